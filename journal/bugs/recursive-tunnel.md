@@ -23,4 +23,4 @@ none is ever uncovered, which fails as soon as some ends are still reachable.
 
 **Cost.** Past about 13 ends the loop, and its repair, are `too_complex`. Traces have a new field, `too_complex`.
 
-**Left.** A step has no one budget over all its classes, and `--from-scratch` has none at all (rows 3.1, 3.8 to 3.10 and 3.12 of the known bugs).
+A budget for all other work [came later](unmetered-work.md).

@@ -14,7 +14,7 @@ mod text;
 
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, random_case};
-pub use run::{Mismatch, compare, compare_at_low_limits};
+pub use run::{Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, low_budget};
 pub use shards::Shards;
 pub use shrink::shrink;
 pub use successor::{SET_UPS, compare_successor};
@@ -41,6 +41,7 @@ pub fn compare_seeds(seeds: Range<u64>, features: Features) -> Result<Tally, Box
     let compare = |case: &Case, seed| match features.successor {
         true => compare_successor(case, seed),
         false if features.low_limits => compare_at_low_limits(case, seed),
+        false if features.low_budget => compare_on_a_low_budget(case, seed),
         false => compare(case),
     };
     let outcomes = seeds.into_par_iter().map(|seed| {

@@ -38,6 +38,20 @@ pub fn compare_at_low_limits(case: &Case, seed: u64) -> Result<Tally, Mismatch> 
     outcome(case, Run { low: Some(low), ..Run::default() })
 }
 
+/// Likewise, with a budget that runs out at any point of many steps and audits.
+pub fn compare_on_a_low_budget(case: &Case, seed: u64) -> Result<Tally, Mismatch> {
+    outcome(case, Run { low: Some(low_budget(seed)), ..Run::default() })
+}
+
+pub fn low_budget(seed: u64) -> Settings {
+    let sizes = if seed.is_multiple_of(3) { Settings::default() } else { Settings::tiny() };
+    Settings {
+        step_work: (40 + seed % 41) << (seed % 11),
+        graph_limit: [100, 400, 1600, sizes.graph_limit, sizes.graph_limit][seed as usize % 5],
+        ..sizes
+    }
+}
+
 fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
     match caught(|| run.all_turns(case)) {
         Ok(()) => Ok(run.tally),

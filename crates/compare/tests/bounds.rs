@@ -1,23 +1,41 @@
 //! Steps and audits that take a careless engine hours, or that its quick searches give up on.
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
-use hopcheck_engine::{Diff, Engine};
-use hopcheck_model::{Edit, End, Judgement, Kind, Network, Reason, Scope, Step, Targets, json};
+use hopcheck_engine::{Diff, Engine, Settings};
+use hopcheck_model::{
+    Edit, End, Judgement, Kind, Network, Reason, Scope, Step, Targets, VrfId, json,
+};
 use hopcheck_oracle::Oracle;
 use serde_json::{Value, json};
 
-/// Only there to end a test that hangs. The work takes a second or two.
+/// Only there to end a test that hangs. The work takes some seconds.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// It counts the work's own processor time where the system tells it, so other load makes no difference.
 fn unless_it_hangs(work: impl FnOnce() + Send + 'static) {
-    let (done, ended) = mpsc::channel();
+    let ((tell, told), (done, ended), began) = (mpsc::channel(), mpsc::channel(), Instant::now());
     std::thread::spawn(move || {
+        tell.send(std::fs::canonicalize("/proc/thread-self").ok()).unwrap();
         work();
         done.send(())
     });
-    ended.recv_timeout(PATIENCE).expect("the work ends well");
+    let thread = told.recv().unwrap();
+    let spent = || {
+        let times = std::fs::read_to_string(thread.as_ref()?.join("stat")).ok()?;
+        let ticks = times.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        Some(Duration::from_millis(10 * ticks.flat_map(str::parse::<u64>).sum::<u64>()))
+    };
+    let mut used = Duration::ZERO;
+    loop {
+        match ended.recv_timeout(Duration::from_secs(1)) {
+            Err(RecvTimeoutError::Timeout) => assert!(used < PATIENCE, "the work hangs"),
+            result => return result.expect("the work ends well"),
+        }
+        used = spent().unwrap_or_else(|| began.elapsed());
+    }
 }
 
 fn route(dst: &str, action: Value) -> Value {
@@ -260,4 +278,42 @@ fn a_trial_leaves_no_filter_of_a_removed_switch_behind() {
     engine.mirror(&engine.lacks_for(&nat));
     engine.apply(&back);
     assert_eq!(engine.judge(&nat).kinds(), [Kind::Loop]);
+}
+
+/// Each address of the chain is a class, and its packets go through all the rest.
+#[test]
+fn a_long_chain_of_translations_is_too_complex_and_an_audit_shows_its_loop() {
+    unless_it_hangs(|| {
+        const LENGTH: u32 = 5_000;
+        let address =
+            |it: u32| std::net::Ipv4Addr::from_bits(0x0a00_0000 + it % LENGTH).to_string();
+        let link = |it| route(&address(it), json!({"set": {"dst": address(it + 1)}}));
+        let settings = Settings { step_work: 5_000_000, ..Settings::default() };
+        let network = pair(Scope::everything()).network().clone();
+        let mut engine = Engine::with_settings(network, Scope::everything(), settings);
+        engine.finish_load();
+        engine.apply(&step(&engine, "a", vec![route("0.0.0.0/0", json!("deliver"))]));
+        let chain = step(&engine, "a", (1..LENGTH).map(link).collect());
+        assert_eq!(engine.judge(&chain).doubt, Some(Reason::TooComplex));
+        let closed = engine.judge(&step(&engine, "a", vec![link(0)]));
+        assert!(!closed.is_safe());
+
+        engine.apply(&step(&engine, "a", vec![route("::/0", out(&["unplugged"]))]));
+        let audit = engine.audit();
+        assert_eq!(audit.too_complex, ["0.0.0.0/0 in default"]);
+        let kinds = Vec::from_iter(audit.faults.iter().map(|it| it.witness.kind));
+        assert!(kinds.contains(&Kind::Loop) && kinds.contains(&Kind::BlackHole), "{kinds:?}");
+        let harmless = step(&engine, "a", vec![route("192.0.2.0/24", json!("deliver"))]);
+        assert_eq!(engine.judge(&harmless), Judgement::default());
+    });
+}
+
+#[test]
+fn an_edit_that_adds_many_vrfs_is_judged() {
+    unless_it_hangs(|| {
+        let mut engine = pair(Scope::everything());
+        let add = |id| Edit::AddVrf { id: VrfId(id), name: format!("v{id}").into() };
+        let step = Step { edits: (1..=100_000).map(add).collect(), ..Step::default() };
+        assert_eq!(engine.judge(&step), Judgement::default());
+    });
 }

@@ -57,7 +57,7 @@ fn check(seed: u64, features: Features) -> (usize, usize) {
             assert_eq!(causes(faults), causes(&audits[0]), "seed {seed}: {excuses:?}");
             for fault in faults {
                 assert!(!is_excused(fault), "seed {seed}: {fault:?}");
-                let own = engines[0].faults_of(&header(fault));
+                let own = engines[0].faults_of(&header(fault)).unwrap();
                 assert!(causes(&own).contains(&fault.cause), "seed {seed}: {fault:?}");
                 known.extend(own.into_iter().filter(|it| excuses.own.contains_key(&it.cause)));
             }

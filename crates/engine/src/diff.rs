@@ -66,7 +66,7 @@ impl Diff {
         self.incomplete = true;
         begin(walker, class);
         let header = class.pick(&mut walker.bdd, Set::ALL);
-        let has_room = self.work <= 2 * MOST_WORK;
+        let has_room = self.work <= 2 * MOST_WORK && !class.plane.budget.is_spent();
         if let Some(header) = header.filter(|_| has_room) {
             self.compare(walker, &class.only(&header), class);
         }
@@ -197,6 +197,7 @@ impl Engine {
                     Area { dest, ..area }.classes(plane).find(|class| !look_at(walker, class));
                 }
             }
+            diff.incomplete |= plane.budget.is_spent();
         });
     }
 }

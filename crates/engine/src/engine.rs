@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Judgement, Key, Network, Op, Scope, Step, SwitchId};
 
+use crate::budget::Job;
 use crate::judge::Known;
 use crate::store::{Closed, Plane};
 use crate::walk::Walker;
@@ -24,11 +25,8 @@ impl Engine {
     }
 
     pub fn with_settings(network: Arc<Network>, scope: Scope, settings: Settings) -> Self {
-        Self {
-            plane: Plane::new(network, scope, settings),
-            walker: Walker::new(),
-            closed: Closed::default(),
-        }
+        let plane = Plane::new(network, scope, settings);
+        Self { walker: Walker::new(&plane.budget), plane, closed: Closed::default() }
     }
 
     /// The network with all edits so far.
@@ -97,7 +95,7 @@ impl Engine {
         let scope = scope.filter(|&scope| *scope != self.plane.scope);
         let own = scope.map(|scope| std::mem::replace(&mut self.plane.scope, scope.clone()));
         self.plane.narrowed = own.is_some();
-        let seen = look(&self.plane, &mut self.walker);
+        let seen = Job::Step.run(&self.plane, &mut self.walker, look);
         if let Some(own) = own {
             (self.plane.scope, self.plane.narrowed) = (own, false);
         }
@@ -123,7 +121,7 @@ impl Engine {
 
     /// The faults that stand in the scope.
     pub fn audit(&mut self) -> Audit {
-        audit::audit(&self.plane, &mut self.walker)
+        self.between_steps(audit::audit)
     }
 
     /// How many switches have rules that the model can't express. Audits don't allow for them.

@@ -17,11 +17,13 @@
 //! | `overlay` | which classes a step bears on by way of tunnels and other rewrites |
 //! | `audit` | what stands, by root cause |
 //! | `decision` | how a step was decided, for operators |
+//! | `budget` | the limit on all the work of a step or an audit |
 //! | `hurry` | judging a step only if that is quick |
 //! | `meet`, `blind_senders`, `together`, `diff` | what the gate, plans and `diff` ask |
 
 mod audit;
 mod blind_senders;
+mod budget;
 mod chart;
 mod decision;
 mod diff;

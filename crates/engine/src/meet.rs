@@ -65,7 +65,7 @@ impl Engine {
         });
         let mut matches: Vec<Match> = matches.collect();
         matches.dedup();
-        let mut pace = Pace::Hurried { visits_left: self.plane.settings.quick_visits };
+        let mut pace = Pace::hurried(self.plane.settings.quick_visits);
         let mut ranges = Vec::new();
         for Area { dest, .. } in matches.iter().flat_map(|it| Area::of(&self.plane, it)) {
             ranges.push(dest.range());
@@ -73,7 +73,7 @@ impl Engine {
                 let _ = pace.allow_family(&self.plane, dest);
             }
         }
-        Reach { ranges, is_wide: pace == Pace::Left }
+        Reach { ranges, is_wide: pace.has_stopped() }
     }
 
     /// Applies the step, and judges it unless that would hold up the gate.

@@ -1,8 +1,12 @@
-//! Sizes and limits. Only `work_limit`, `nesting_limit` and `visits_in_doubt` can alter an answer, and only by a doubt.
+//! Sizes and limits. Only `step_work`, the `_limit`s and `visits_in_doubt` can alter an answer, and only by a doubt.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// Steps of symbolic work allowed for one class, past which the answer is `too_complex`.
+    /// All the work allowed for one step in a small shard, past which the answer is `too_complex`.
+    pub step_work: u64,
+    /// Likewise, the size of one graph, in arcs. It bounds the memory.
+    pub graph_limit: usize,
+    /// Likewise, the steps of symbolic work for one class.
     pub work_limit: u64,
     /// Likewise, the arcs of one graph for packets that have more than one outer header.
     pub nesting_limit: u64,
@@ -32,6 +36,8 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            step_work: 500_000_000,
+            graph_limit: 16_000_000,
             work_limit: 4_000_000,
             nesting_limit: 2_000_000,
             sketch_steps: 100_000,

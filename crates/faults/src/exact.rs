@@ -120,7 +120,7 @@ impl Exact {
     /// Gives a step's own `expect` to the open faults that it has added to.
     fn note_meant(&mut self, register: &mut Register, occasion: &Occasion, around: &Around) {
         let shown = headers_of(occasion.judgement, occasion.network);
-        let shown = shown.iter().flat_map(|it| self.engine.faults_of(it));
+        let shown = shown.iter().filter_map(|it| self.engine.faults_of(it)).flatten();
         let shown: BTreeSet<Name> = shown.map(|it| id_of(&it)).collect();
         let earlier = BTreeMap::from_iter(around.before.iter().map(|it| (&it.cause, it)));
         let extent = |it: &Fault| (it.witness.addresses.clone(), it.prefixes);

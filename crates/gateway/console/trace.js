@@ -30,7 +30,7 @@ function showTrace({ position, header, complete, too_complex: tooComplex, paths,
     ["State", isOther && `This isn't the state that had the fault: no path ends as its witness did (${words(ends)}).`],
     ["Unmodelled rules", unmodelled.join("; ")],
     ["Blind switches", blind.join("; ")],
-    ["Paths", tooComplex ? "There are more, through too many nested tunnels to say how they end."
+    ["Paths", tooComplex ? "There are more, through too many tunnels or rewrites to say how they end."
       : !complete && "There are more, which end like these. Raise Most paths to list them."],
   ]);
   showWitnesses(choices);

@@ -3,7 +3,9 @@
 //! The engine uses a library for the same job. This copy is kept apart from it on purpose, so that
 //! the two checkers can't share a fault. A diagram lives as long as its [`Diagrams`].
 
+use crate::limits::Meter;
 use foldhash::HashMap;
+use std::rc::Rc;
 
 /// A Boolean function. Two functions of one [`Diagrams`] are equal exactly when their ids are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +39,7 @@ pub(crate) struct Diagrams {
     nodes: Vec<Node>,
     ids: HashMap<Node, Bdd>,
     known: HashMap<(Bdd, Bdd, Bdd), Bdd>,
+    pub meter: Rc<Meter>,
 }
 
 impl Default for Diagrams {
@@ -46,6 +49,7 @@ impl Default for Diagrams {
             nodes: vec![leaf(Bdd::FALSE), leaf(Bdd::TRUE)],
             ids: HashMap::default(),
             known: HashMap::default(),
+            meter: Rc::default(),
         }
     }
 }
@@ -67,6 +71,7 @@ impl Diagrams {
         }
         let node = Node { var, low, high };
         *self.ids.entry(node).or_insert_with(|| {
+            self.meter.make(1);
             self.nodes.push(node);
             Bdd(u32::try_from(self.nodes.len() - 1).expect("memory runs out before ids do"))
         })
@@ -89,6 +94,10 @@ impl Diagrams {
         if let Some(&result) = self.known.get(&key.into()) {
             return result;
         }
+        if self.meter.has_run_out() {
+            return Bdd::FALSE;
+        }
+        self.meter.make(1);
         let nodes = key.map(|f| self.node(f));
         let var = nodes[0].var.min(nodes[1].var).min(nodes[2].var);
         let [f, g, h] = [0, 1, 2].map(|i| {

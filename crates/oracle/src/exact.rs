@@ -23,13 +23,6 @@ pub(crate) struct Exact {
 }
 
 impl Exact {
-    /// Bounds the memory. No diagram may be kept across this call.
-    pub fn forget_if_large(&mut self) {
-        if self.diagrams.entries() > 8_000_000 {
-            *self = Exact::default();
-        }
-    }
-
     /// The caller has checked the match's VRF and family.
     pub fn matching(&mut self, matching: &Match) -> Bdd {
         let diagrams = &mut self.diagrams;

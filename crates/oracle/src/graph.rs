@@ -6,9 +6,11 @@
 use crate::bdd::Bdd;
 use crate::cut::Cut;
 use crate::hop::{Arrival, Hops, Move, Stack, State};
+use crate::limits::Meter;
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{End, Name, Rewrite, Stage, SwitchId};
+use std::rc::Rc;
 
 pub(crate) type NodeId = usize;
 
@@ -38,6 +40,7 @@ pub(crate) struct Graph<'a> {
     pub nodes: Vec<Node<'a>>,
     pub starts: Vec<Start<'a>>,
     ends_first: Vec<NodeId>,
+    meter: Rc<Meter>,
 }
 
 /// A move from a node, with some of the headers that take it.
@@ -120,32 +123,33 @@ impl<'a> Graph<'a> {
     ) -> (Graph<'a>, Vec<NodeId>) {
         let mut numbering = Numbering::default();
         let firsts = states.map(|state| numbering.id(cut, state)).collect();
+        let meter = sets.meter.clone();
         let mut hops = Hops::new(cut, sets);
         (hops.only, hops.nested_moves_left) = (headers, nested_moves);
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
-            let moves = hops.moves(&state).into_iter().map(
-                |Move { when, action, is_a_filters, out, to, .. }| Move {
+            let moves = if meter.has_run_out() { Vec::new() } else { hops.moves(&state) };
+            let moves =
+                moves.into_iter().map(|Move { when, action, is_a_filters, out, to, .. }| Move {
                     leaving: None,
                     when,
                     action,
                     is_a_filters,
                     out,
                     to: to.map(|next| numbering.id(cut, next)),
-                },
-            );
+                });
             nodes.push(Node { moves: moves.collect(), state, sources: Vec::new() });
         }
-        (Graph::of_nodes(cut, nodes), firsts)
+        (Graph::of_nodes(cut, nodes, meter), firsts)
     }
 
-    fn of_nodes(cut: &'a Cut, mut nodes: Vec<Node<'a>>) -> Graph<'a> {
+    fn of_nodes(cut: &'a Cut, mut nodes: Vec<Node<'a>>, meter: Rc<Meter>) -> Graph<'a> {
         for from in 0..nodes.len() {
             for (to, when) in nodes[from].targets().collect::<Vec<_>>() {
                 nodes[to].sources.push((from, when));
             }
         }
-        Graph { cut, ends_first: ends_first(&nodes), nodes, starts: Vec::new() }
+        Graph { cut, ends_first: ends_first(&nodes), nodes, starts: Vec::new(), meter }
     }
 
     /// Keeps at each node only the slices that may come to it from `firsts`. The paths from those
@@ -162,7 +166,7 @@ impl<'a> Graph<'a> {
                 !it.when.is_empty()
             });
         }
-        Graph::of_nodes(self.cut, self.nodes)
+        Graph::of_nodes(self.cut, self.nodes, self.meter)
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Start<'a>> {
@@ -264,7 +268,7 @@ impl<'a> Graph<'a> {
         let level = || self.nodes.iter().enumerate().filter(|it| it.1.state.stack.len() == height);
         let mut steps = Vec::new();
         for (pivot, _) in level() {
-            if open[pivot].is_empty() {
+            if open[pivot].is_empty() || self.meter.has_run_out() {
                 continue;
             }
             let mut only_pivot = self.nothing();
@@ -277,6 +281,7 @@ impl<'a> Graph<'a> {
             });
             for (id, node) in level().filter(|&(id, _)| !component[id].is_empty()) {
                 open[id] = sets.minus(open[id], component[id]);
+                self.meter.make(node.moves.len());
                 for step in &node.moves {
                     let returns = sets.and(step.when, step.to.map_or(Bdd::FALSE, |to| back[to]));
                     steps.push((id, step, sets.and(component[id], returns)));
@@ -298,11 +303,13 @@ impl<'a> Graph<'a> {
             order.reverse();
         }
         let mut due = vec![true; self.nodes.len()];
-        while due.contains(&true) {
+        while due.contains(&true) && !self.meter.has_run_out() {
+            self.meter.spend(order.len() / 16);
             for &id in &order {
                 if !std::mem::take(&mut due[id]) {
                     continue;
                 }
+                self.meter.spend(1 + self.nodes[id].moves.len() / 4);
                 let set = rule(id, &known);
                 if std::mem::replace(&mut known[id], set) == set {
                     continue;

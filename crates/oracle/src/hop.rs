@@ -16,6 +16,9 @@ use std::rc::Rc;
 /// The limit on nested tunnels for questions about one header, which a cluster's leader answers. A
 /// tunnel to N ends that is routed into itself has N^4 stacks.
 pub(crate) const MOST_NESTED_MOVES: usize = 20_000;
+/// What a state and a move take up, in a diagram's entries.
+const STATE_ENTRIES: usize = 24;
+const MOVE_ENTRIES: usize = 4;
 
 /// One header of a stack. A field that isn't set is the starting header's. The VRF is always set.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,11 +27,14 @@ pub(crate) struct Layer {
     pub fields: Fields,
 }
 
-/// One is hashed for every move, and these fields tell nearly all apart.
+/// One is hashed for every move, so its fields are packed first.
 impl Hash for Layer {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let bits = |address: Option<IpAddr>| address.map_or(0, |it| Family::split(it).1);
-        (bits(self.fields.dst) ^ bits(self.fields.src).rotate_left(64)).hash(hasher);
+        let Fields { vrf, dst, src, proto, sport, dport, dscp } = self.fields;
+        let numbers = [proto.map(u16::from), sport, dport, dscp.map(u16::from)];
+        let numbers = numbers.iter().fold(0, |all, it| all << 16 | u64::from(it.unwrap_or(0)));
+        (bits(dst) ^ bits(src).rotate_left(64), numbers, vrf.map_or(0, |it| it.0)).hash(hasher);
     }
 }
 
@@ -178,6 +184,7 @@ impl<'a, 's> Hops<'a, 's> {
             }
         }
         moves.retain(|it| !it.when.is_empty());
+        self.sets.meter.make(STATE_ENTRIES + moves.len() * MOVE_ENTRIES);
         if self.omits(&state.stack, moves.len()) {
             moves.truncate(1);
         }
@@ -206,6 +213,7 @@ impl<'a, 's> Hops<'a, 's> {
         };
         let entries: Vec<(Match, &Action)> = table
             .filters_for(stage, dsts)
+            .inspect(|_| self.sets.meter.spend(1))
             .filter_map(|it| Some((outermost(stack).requires(&it.matching)?, it)))
             .filter(|(matching, _)| self.sets.block.may_meet(matching))
             .filter(|(_, it)| {
@@ -219,6 +227,10 @@ impl<'a, 's> Hops<'a, 's> {
         let mut choices = Vec::new();
         let mut rest = Bdd::TRUE;
         for action in actions.into_iter().filter(|&action| *action != Action::Permit) {
+            if self.sets.meter.has_run_out() {
+                break;
+            }
+            self.sets.meter.spend(entries.len());
             let acts = self.sets.first_match(entries.iter().map(|&(it, own)| (it, own == action)));
             choices.push((self.sets.and(rest, acts), Some(action)));
             rest = self.sets.minus(rest, acts);

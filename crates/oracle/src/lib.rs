@@ -19,6 +19,8 @@ mod findings;
 mod graph;
 mod hop;
 mod intents;
+mod limits;
+mod parts;
 mod routes;
 mod sets;
 mod table;
@@ -27,6 +29,7 @@ mod witness;
 
 pub use confirm::FalseWitness;
 pub use findings::{Finding, Site};
+pub use limits::Limits;
 
 use blocks::Block;
 use cut::Cut;
@@ -35,16 +38,17 @@ use downstream::Downstream;
 use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Change, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Row, Scope, Step,
-    SwitchId, Violation,
+    Change, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Prefix, Row, Scope, Step,
+    SwitchId, Violation, VrfId,
 };
+use limits::Meter;
+use parts::Effort;
 use rayon::prelude::*;
 use sets::Sets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-const SLICES_PER_BLOCK: usize = 2048;
 /// In a limit on blocks, this many that have one address each count as one.
 const ADDRESSES_PER_BLOCK: usize = 16;
 
@@ -56,12 +60,25 @@ pub struct Oracle {
     cut: Cut,
     routes_per_block: usize,
     looks_downstream: bool,
+    limits: Limits,
 }
 
 impl Oracle {
     pub fn new(network: Arc<Network>) -> Oracle {
         let looks_downstream = network.switch_slots() > 100;
-        Oracle { cut: Cut::new(network), routes_per_block: 500_000, looks_downstream }
+        Oracle {
+            cut: Cut::new(network),
+            routes_per_block: 500_000,
+            looks_downstream,
+            limits: Limits::NONE,
+        }
+    }
+
+    /// Past these, a verdict is `too_complex`, and [`Self::audit_as_far_as_possible`] leaves destinations
+    /// out. The other questions are a test's reference, and have no limits.
+    #[must_use]
+    pub fn with_limits(self, limits: Limits) -> Oracle {
+        Oracle { limits, ..self }
     }
 
     /// Sets how much is judged at a time. No answer depends on it.
@@ -110,11 +127,15 @@ impl Oracle {
     pub fn judge_within(&mut self, step: &Step, scope: &Scope) -> Judgement {
         let before = self.cut.clone();
         self.cut.apply(step);
+        let effort = Effort::new(self.limits);
         let (Answer { topics, unexpected }, _) =
-            self.answer([&before, &self.cut], step, scope, &[], usize::MAX);
-        let witness = |(finding, header)| witness::witness(&self.cut, &before, &finding, &header);
-        let violations = topics.into_values().map(witness).collect();
-        Judgement { violations, unexpected, ..Judgement::default() }
+            self.answer([&before, &self.cut], step, scope, &[], (&effort, usize::MAX));
+        let witness = |(finding, header)| effort.witness([&self.cut, &before], &finding, &header);
+        let violations = topics.into_values().filter_map(witness).collect();
+        match effort.has_given_up() {
+            true => Judgement::too_complex(),
+            false => Judgement { violations, unexpected, ..Judgement::default() },
+        }
     }
 
     /// The kinds, apart from `known` ones, of which a step that isn't yet applied has a new finding.
@@ -133,7 +154,8 @@ impl Oracle {
         if all.into_iter().all(|kind| known.contains(&kind) || !is_possible(kind)) {
             return Ok(Vec::new());
         }
-        let (answer, is_whole) = self.answer(cuts, step, scope, known, most_blocks);
+        let (answer, is_whole) =
+            self.answer(cuts, step, scope, known, (&Effort::new(Limits::NONE), most_blocks));
         let mut kinds: Vec<_> = answer.topics.into_keys().map(|topic| topic.0).collect();
         kinds.dedup();
         kinds.retain(|kind| !known.contains(kind));
@@ -147,7 +169,7 @@ impl Oracle {
         step: &Step,
         scope: &Scope,
         known: &[Kind],
-        most_blocks: usize,
+        (effort, most_blocks): (&Effort, usize),
     ) -> (Answer, bool) {
         let (mut touched, bounds) = blocks::touched(cuts[0], cuts[1], step);
         let mut is_whole = true;
@@ -158,8 +180,8 @@ impl Oracle {
             let outermost = if cuts[1].rewrites.any { &touched } else { scope };
             let blocks = self.blocks(cuts[1], [outermost, &touched], bounds);
             let doubts = AtomicUsize::new(0);
-            let is_over = || doubts.load(Ordering::Relaxed) > most_blocks;
-            let unclear = each_part(cuts, blocks, is_over, |sets, exact| {
+            let is_over = || doubts.load(Ordering::Relaxed) > most_blocks || effort.has_given_up();
+            let unclear = effort.each_part(cuts, blocks, is_over, |sets, exact| {
                 let doubt = downstream.doubt(sets, exact);
                 doubts.fetch_add(usize::from(doubt.is_some()), Ordering::Relaxed);
                 Some((sets.block.range, doubt?))
@@ -176,8 +198,8 @@ impl Oracle {
         let expect: Vec<_> = step.expectations().collect();
         // The hosts behind a tunnel end are scattered, so each is a block, and a cheap one.
         let room = most_blocks.saturating_mul(ADDRESSES_PER_BLOCK);
-        let is_over = || begun.load(Ordering::Relaxed) > room;
-        let answers = each_part(cuts, blocks, is_over, |sets, exact| {
+        let is_over = || begun.load(Ordering::Relaxed) > room || effort.has_given_up();
+        let answers = effort.each_part(cuts, blocks, is_over, |sets, exact| {
             let cost = if sets.block.is_one_address() { 1 } else { ADDRESSES_PER_BLOCK };
             let has_room = begun.fetch_add(cost, Ordering::Relaxed) + cost <= room;
             has_room.then(|| question.answer(sets, exact, &expect))
@@ -210,17 +232,19 @@ impl Oracle {
     }
 
     /// Likewise, as far as the starts of these switches have them. It looks only downstream of those.
-    pub fn findings_from(&self, header: &Header, switches: &[SwitchId]) -> Vec<Finding> {
-        let (sets, first) = (&mut Sets::of_one(header), [hop::Layer::constant(header)].into());
+    /// `None` if that is too complex.
+    pub fn findings_from(&self, header: &Header, switches: &[SwitchId]) -> Option<Vec<Finding>> {
+        let meter = Meter::new(Limits::ONE_HEADER);
+        let sets = &mut Sets::of_one(header).on(&meter);
         let graph = graph::Graph::of_switches(
             &self.cut,
             sets,
-            first,
+            [hop::Layer::constant(header)].into(),
             |it| switches.contains(&it),
             hop::MOST_NESTED_MOVES,
         );
         let found = findings::findings(&graph, sets, &self.cut.intents, &[]);
-        found.all.into_iter().map(|(finding, _)| finding).collect()
+        (!meter.has_run_out()).then(|| found.all.into_iter().map(|(finding, _)| finding).collect())
     }
 
     /// The findings in `scope` that an audit counts and `keep` accepts, each with one of its headers.
@@ -229,10 +253,24 @@ impl Oracle {
         scope: &Scope,
         keep: impl Fn(&Finding) -> bool + Sync,
     ) -> BTreeMap<Finding, Header> {
+        self.standing_with(&Effort::new(Limits::NONE), scope, keep)
+    }
+
+    fn standing_with(
+        &self,
+        effort: &Effort,
+        scope: &Scope,
+        keep: impl Fn(&Finding) -> bool + Sync,
+    ) -> BTreeMap<Finding, Header> {
         let blocks = self.blocks(&self.cut, [scope, scope], Match::ANY);
         let list = |sets: &mut Sets, exact: &mut Exact| self.now().list(sets, exact, &keep);
         // Of several headers the last is kept, and the least is wanted.
-        each_part([&self.cut; 2], blocks, || false, list).into_iter().rev().flatten().collect()
+        effort
+            .each_part([&self.cut; 2], blocks, || false, list)
+            .into_iter()
+            .rev()
+            .flatten()
+            .collect()
     }
 
     /// The `cause` of each line of the engine's audit, apart from those of intents.
@@ -246,7 +284,8 @@ impl Oracle {
             all.retain(|it| sets.example(it.1, exact).is_some());
             all
         };
-        each_part([&self.cut; 2], blocks, || false, list)
+        Effort::new(Limits::NONE)
+            .each_part([&self.cut; 2], blocks, || false, list)
             .into_iter()
             .flatten()
             .map(|it| it.0)
@@ -256,17 +295,31 @@ impl Oracle {
     /// One standing fault for each switch that is on a loop or loses packets, and one each for dead
     /// ends, inconsistency and every broken intent.
     pub fn audit(&self) -> Vec<Fault> {
+        self.audit_with(&Effort::new(Limits::NONE))
+    }
+
+    /// The same within the limits, and the prefixes that may have other faults, each with its VRF.
+    pub fn audit_as_far_as_possible(&self) -> (Vec<Fault>, BTreeSet<(VrfId, Prefix)>) {
+        let effort = Effort::new(self.limits);
+        let faults = self.audit_with(&effort);
+        let around = |KeyRange { first, last }| {
+            let length = (first.dst ^ last.dst).leading_zeros().min(first.family.width().into());
+            (first.vrf, Prefix::new(first.family, first.dst, length as u8))
+        };
+        (faults, effort.into_unfinished().into_iter().map(around).collect())
+    }
+
+    fn audit_with(&self, effort: &Effort) -> Vec<Fault> {
         let is_cause = |it: &Finding| {
             !matches!((it.kind, it.row), (Kind::Loop | Kind::BlackHole, Row::From | Row::CutsOff))
         };
         let mut causes = BTreeMap::new();
-        for (finding, header) in self.standing(&Scope::everything(), is_cause) {
+        for (finding, header) in self.standing_with(effort, &Scope::everything(), is_cause) {
             causes.entry(self.cause(&finding)).or_insert((finding, header));
         }
-        let faults = causes.into_par_iter().map(|(cause, (finding, header))| Fault {
-            prefixes: None,
-            witness: witness::witness(&self.cut, &self.cut, &finding, &header),
-            cause,
+        let faults = causes.into_par_iter().filter_map(|(cause, (finding, header))| {
+            let witness = effort.witness([&self.cut; 2], &finding, &header)?;
+            Some(Fault { prefixes: None, witness, cause })
         });
         Fault::merge(faults.collect::<Vec<_>>())
     }
@@ -295,21 +348,4 @@ impl Oracle {
         after.apply(step);
         after
     }
-}
-
-/// Does `work` on each part of the blocks, on all cores, and leaves out the rest once it `is_over`.
-fn each_part<T: Send>(
-    [before, after]: [&Cut; 2],
-    blocks: Vec<Block>,
-    is_over: impl Fn() -> bool + Sync,
-    work: impl Fn(&mut Sets, &mut Exact) -> T + Sync,
-) -> Vec<T> {
-    let blocks = blocks.into_par_iter().with_max_len(1).filter(|_| !is_over());
-    let parts = blocks.flat_map(|it| it.parts(&it.slices(before, after), SLICES_PER_BLOCK));
-    let parts = parts.filter(|_| !is_over());
-    let work = |exact: &mut Exact, (block, slices)| {
-        exact.forget_if_large();
-        work(&mut Sets::new(block, slices), exact)
-    };
-    parts.map_init(Exact::default, work).collect()
 }

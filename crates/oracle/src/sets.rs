@@ -11,9 +11,11 @@
 use crate::bdd::{Bdd, Diagrams, Field, Node};
 use crate::blocks::Block;
 use crate::exact::{Exact, List};
+use crate::limits::Meter;
 use foldhash::HashMap;
 use hopcheck_model::{Header, Key, Masked, Match, Prefix};
 use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
 
 pub(crate) struct Sets {
     pub block: Block,
@@ -61,6 +63,12 @@ impl Sets {
             compiled: HashMap::default(),
             examples: HashMap::default(),
         }
+    }
+
+    /// Its work, and that on its graphs, counts on this meter.
+    pub fn on(mut self, meter: &Rc<Meter>) -> Sets {
+        self.diagrams.meter = meter.clone();
+        self
     }
 
     /// For each label, the headers whose longest prefix has it. `routes` overlap the block, and each
@@ -131,6 +139,7 @@ impl Sets {
         list.push((Match::ANY, otherwise));
         *self.list_sets.entry(list.into()).or_insert_with_key(|list| {
             let var = self.slice_number.end() + self.lists.len() as u32;
+            self.diagrams.meter.make(list.len() * 4);
             self.lists.push(list.clone());
             self.diagrams.branch(var, Bdd::FALSE, Bdd::TRUE)
         })
@@ -191,7 +200,8 @@ impl Sets {
         start: usize,
         exact: &mut Exact,
     ) -> Option<Header> {
-        let dst = *self.slices.get(start).filter(|_| !set.is_empty())?;
+        let dst =
+            *self.slices.get(start).filter(|_| !set.is_empty() && !self.meter.has_run_out())?;
         let count = 1 << (self.slice_number.bits - var);
         let node = self.node(set);
         if node.var >= self.slice_number.end() {

@@ -13,6 +13,10 @@ use hopcheck_model::{
 };
 use std::collections::BTreeSet;
 
+/// Rewrites can give a packet more headers than any table has rules, so a trace ends after this many
+/// moves of a rewritten one.
+const MOST_REWRITTEN_MOVES: usize = 500_000;
+
 /// One way out of a state, to the state of that number or to an end.
 struct Step {
     hop: Hop,
@@ -27,6 +31,8 @@ struct States {
     looked_up: Vec<Key>,
     unmodelled: BTreeSet<String>,
     too_complex: bool,
+    /// Whether the farthest states have been given no steps.
+    is_cut_off: bool,
 }
 
 /// The numbers of a state and of one of its steps.
@@ -44,7 +50,8 @@ impl Oracle {
         let stack = [Layer::constant(header)].into();
         let states =
             States::new(&self.cut, header, State { switch, arrival: arrival.into(), stack });
-        let mut ways = states.first_ways(most + 1);
+        // Countless ways may lead to where the states are cut off, and none to an end.
+        let mut ways = if states.is_cut_off { Vec::new() } else { states.first_ways(most + 1) };
         let (too_complex, complete) =
             (states.too_complex, ways.len() <= most && !states.too_complex);
         if !complete {
@@ -81,12 +88,19 @@ impl States {
             looked_up: Vec::new(),
             unmodelled: BTreeSet::new(),
             too_complex: false,
+            is_cut_off: false,
         };
         // No state from before the first link is the same as one after it.
         let mut found = vec![(start, false)];
         let mut numbers: HashMap<(State, bool), usize> =
             [(found[0].clone(), 0)].into_iter().collect();
+        let (first, mut rewritten) = (found[0].0.stack.clone(), 0);
         while let Some((state, crossed)) = found.get(states.steps.len()).cloned() {
+            if rewritten > MOST_REWRITTEN_MOVES {
+                states.is_cut_off = true;
+                states.steps.resize_with(found.len(), Vec::new);
+                break;
+            }
             let outer = state.stack.last().expect("a packet has a header").header();
             states.looked_up.push(Key::of(&outer));
             let hop = Hop {
@@ -96,6 +110,7 @@ impl States {
                 ..Hop::default()
             };
             let moves = hops.moves(&state);
+            rewritten += if state.stack == first { 0 } else { moves.len() };
             let rules = cut.table(state.switch).unmodelled.values();
             let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states
@@ -119,7 +134,7 @@ impl States {
             }
             states.steps.push(steps);
         }
-        States { too_complex: hops.has_omitted, ..states }
+        States { too_complex: hops.has_omitted || states.is_cut_off, ..states }
     }
 
     /// Up to `most` paths, depth first.

@@ -16,22 +16,27 @@ use std::collections::VecDeque;
 /// Which of its moves to take at some nodes.
 type Plan = HashMap<NodeId, usize>;
 
-/// The finding must hold for the header at the cut, and name one of `intents` if any.
-pub(crate) fn witness(cut: &Cut, intents: &Cut, finding: &Finding, header: &Header) -> Violation {
-    let mut sets = Sets::of_one(header);
+/// The finding must hold for the header at the cut, and name one of `intents` if any. `None`
+/// only if the meter of the header's sets runs out.
+pub(crate) fn witness(
+    cut: &Cut,
+    intents: &Cut,
+    finding: &Finding,
+    (header, mut sets): (&Header, Sets),
+) -> Option<Violation> {
     let graph = Graph::new(cut, &mut sets, [Layer::constant(header)].into());
     let search = Search { looping: graph.looping(&mut sets), graph: &graph, header };
+    (!sets.meter.has_run_out()).then_some(())?;
     let intent = intents.intents.iter().find(|it| Some(&it.id) == finding.intent.as_ref());
     let paths = match intent {
         Some(intent) => search.against(Places(&cut.network, intent), &finding.site),
         None => search.of_kind(finding.kind, &finding.site, &mut sets),
     };
-    let paths = paths.expect("a finding has a path that shows it");
-    Violation {
+    Some(Violation {
         intent: finding.intent.clone(),
         finding: Some(finding.row),
-        ..Violation::new(finding.kind, header.named(&cut.network), paths)
-    }
+        ..Violation::new(finding.kind, header.named(&cut.network), paths?)
+    })
 }
 
 /// What a hop shows of a state's stack.

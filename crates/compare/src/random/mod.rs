@@ -68,6 +68,9 @@ pub struct Features {
     /// Set the limits on work so low that quick searches give up, and allow `too_complex`
     #[arg(long)]
     pub low_limits: bool,
+    /// Give each step and audit so little work that many are broken off, and allow `too_complex`
+    #[arg(long, conflicts_with = "low_limits")]
+    pub low_budget: bool,
     /// Compare the verdicts of the proof and the core, which the engine doesn't use yet
     #[arg(long)]
     pub successor: bool,

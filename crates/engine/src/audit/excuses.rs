@@ -39,7 +39,8 @@ impl Engine {
     /// Those of the causes asked about that stand for other headers than their excuses hold, each
     /// with such a witness.
     pub fn audit_beyond(&mut self, excuses: &Excuses) -> Audit {
-        let mut audit = super::audit_with(&self.plane, &mut self.walker, Some(excuses));
+        let mut audit =
+            self.between_steps(|plane, walker| super::audit_with(plane, walker, Some(excuses)));
         audit.faults.retain(|it| excuses.own.contains_key(&it.cause));
         audit
     }

@@ -11,7 +11,10 @@ use crate::walk::{Class, GuardId, Walker};
 
 impl<'a> Auditor<'a> {
     pub(super) fn family(&mut self, head: &Class<'a>) {
-        let routes = &self.plane.routes;
+        let (routes, budget) = (&self.plane.routes, &self.plane.budget);
+        if budget.is_spent() {
+            return;
+        }
         if !matches!(head.id, ClassId::Trunk(trunk) if routes.trunk(trunk).inner) {
             return self.single(head);
         }
@@ -41,13 +44,16 @@ impl<'a> Auditor<'a> {
             &wanted,
             [head.id].into_iter().chain(trunks).chain(classes_of(&plain)),
         );
-        while let Some(takeover) =
-            kin.common_takeover(&self.walker.digests, self.plane.settings.fewest_together)
+        while !budget.is_spent()
+            && let Some(takeover) =
+                kin.common_takeover(&self.walker.digests, self.plane.settings.fewest_together)
         {
             let (survey, group) = self.survey_kin(head, takeover.variant(), &mut kin);
             self.suspects_among(head, &survey, &Leads::default(), classes_of(&group));
         }
-        kin.left_over().for_each(|leaf| self.single(&head.inside(leaf)));
+        kin.left_over()
+            .take_while(|_| !budget.is_spent())
+            .for_each(|leaf| self.single(&head.inside(leaf)));
         for id in Kin::outermost(self.plane, [own_sketches, kin.strangers].concat()) {
             self.family(&head.inside(ClassId::Trunk(id)));
         }
@@ -98,7 +104,7 @@ impl<'a> Auditor<'a> {
         // The cycles that were found under each set of guards, and how many more classes have those.
         let mut cycles_seen = HashMap::<Vec<GuardId>, (Vec<Cause>, usize)>::default();
         let mut passed_over = Vec::new();
-        for id in classes {
+        for id in classes.take_while(|_| !head.plane.budget.is_spent()) {
             let dest =
                 if id == head.id { head.dest } else { self.plane.routes.dest_and_rules(id).0 };
             let class = || if id == head.id { head.clone() } else { head.inside(id) };

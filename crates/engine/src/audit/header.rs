@@ -15,59 +15,68 @@ impl Engine {
     }
 
     /// The lines that an audit would have if there were no other header. It must be in the scope.
-    pub fn faults_of(&mut self, header: &Header) -> Vec<Fault> {
-        let (plane, walker) = (&self.plane, &mut self.walker);
-        let Some(class) = class_of(plane, walker, header) else { return Vec::new() };
-        let standing = Standing::new(walker, &class);
-        let causes = standing.causes(walker).into_keys().map(|cause| {
-            let witness = standing.witness(&walker.bdd, &cause, *header);
-            Fault::new(witness, cause.describe(plane.network()))
-        });
-        let mut faults: Vec<Fault> = causes.collect();
-        faults.extend(intents::faults_of(walker, &class, header));
-        let addresses = Class::new(plane, class.id).addresses(&walker.bdd, Set::ALL, header);
-        faults.iter_mut().for_each(|fault| fault.witness.addresses = vec![addresses.clone()]);
-        faults
+    /// `None` if that is too complex.
+    pub fn faults_of(&mut self, header: &Header) -> Option<Vec<Fault>> {
+        self.between_steps(|plane, walker| faults_of(plane, walker, header))
     }
 
     /// How many entries have a path to a fault, for its witness's header.
     pub fn blast(&mut self, fault: &Fault) -> Option<Blast> {
-        let (witness, prefixes) = (&fault.witness, fault.prefix_count());
-        let (plane, walker) = (&self.plane, &mut self.walker);
-        let (view, header) = (plane.view(Side::After), witness.header.resolve(plane.network())?);
-        let class = class_of(plane, walker, &header)?;
-        let omissions = walker.nesting.omissions;
-        let entries = view.network.switches().flat_map(|(switch, _)| {
-            view.entry_ports(switch).map(move |port| State { switch, arrival: port.cloned() })
-        });
-        if let Some(id) = &witness.intent {
-            return Some(Blast { prefixes, ..intents::blast(walker, &class, id, entries)? });
-        }
-        let roots: Vec<_> = entries.map(|entry| entry.vertex(view)).collect();
-        let runs = || roots.chunk_by(|a, b| a == b);
-        let analysis = Analysis::new(walker, view, &class, runs().map(|run| run[0]));
-        let (graph, path) = (&analysis.graph, witness.paths.last()?);
-        let last = view.network.switch_id(&path.hops.last()?.switch)?;
-        let leading = if path.end == End::Loop {
-            let there = (0..graph.len()).filter(|&it| graph.vertex(it).switch() == Some(last));
-            graph.backward(&mut walker.bdd, there.map(|it| (it, analysis.fate(it).looping)), |_| {
-                true
-            })
-        } else {
-            graph.ending_in(&mut walker.bdd, |it: &Ending| it.switch == last && it.end == path.end)
-        };
-        let mut blast = Blast { prefixes, ..Blast::default() };
-        for run in runs() {
-            let (root, count) = (graph.id(run[0]), run.len() as u64);
-            let is_cut_off = analysis.fate(root).delivered.is_empty();
-            // An entry whose paths are all denied is handled consistently.
-            if !(leading[root].is_empty() || is_cut_off && path.end == End::Denied) {
-                blast.entries += count;
-                blast.cut_off += if is_cut_off { count } else { 0 };
-            }
-        }
-        Some(blast).filter(|_| walker.nesting.omissions == omissions)
+        self.between_steps(|plane, walker| {
+            let omissions = walker.nesting.omissions;
+            blast(plane, walker, fault)
+                .filter(|_| walker.nesting.omissions == omissions && !walker.bdd.exhausted())
+        })
     }
+}
+
+fn faults_of(plane: &Plane, walker: &mut Walker, header: &Header) -> Option<Vec<Fault>> {
+    let Some(class) = class_of(plane, walker, header) else { return Some(Vec::new()) };
+    let (standing, mut faults) = (Standing::new(walker, &class), Vec::new());
+    for cause in standing.causes(walker).into_keys() {
+        walker.bdd.spend(1);
+        (!walker.bdd.exhausted()).then_some(())?;
+        let witness = standing.witness(&walker.bdd, &cause, *header);
+        faults.push(Fault::new(witness, cause.describe(plane.network())));
+    }
+    faults.extend(intents::faults_of(walker, &class, header));
+    let addresses = Class::new(plane, class.id).addresses(&walker.bdd, Set::ALL, header);
+    faults.iter_mut().for_each(|fault| fault.witness.addresses = vec![addresses.clone()]);
+    (!walker.bdd.exhausted()).then_some(faults)
+}
+
+fn blast(plane: &Plane, walker: &mut Walker, fault: &Fault) -> Option<Blast> {
+    let (witness, prefixes) = (&fault.witness, fault.prefix_count());
+    let (view, header) = (plane.view(Side::After), witness.header.resolve(plane.network())?);
+    let class = class_of(plane, walker, &header)?;
+    let entries = view.network.switches().flat_map(|(switch, _)| {
+        view.entry_ports(switch).map(move |port| State { switch, arrival: port.cloned() })
+    });
+    if let Some(id) = &witness.intent {
+        return Some(Blast { prefixes, ..intents::blast(walker, &class, id, entries)? });
+    }
+    let roots: Vec<_> = entries.map(|entry| entry.vertex(view)).collect();
+    let runs = || roots.chunk_by(|a, b| a == b);
+    let analysis = Analysis::new(walker, view, &class, runs().map(|run| run[0]));
+    let (graph, path) = (&analysis.graph, witness.paths.last()?);
+    let last = view.network.switch_id(&path.hops.last()?.switch)?;
+    let leading = if path.end == End::Loop {
+        let there = (0..graph.len()).filter(|&it| graph.vertex(it).switch() == Some(last));
+        graph.backward(&mut walker.bdd, there.map(|it| (it, analysis.fate(it).looping)), |_| true)
+    } else {
+        graph.ending_in(&mut walker.bdd, |it: &Ending| it.switch == last && it.end == path.end)
+    };
+    let mut blast = Blast { prefixes, ..Blast::default() };
+    for run in runs() {
+        let (root, count) = (graph.id(run[0]), run.len() as u64);
+        let is_cut_off = analysis.fate(root).delivered.is_empty();
+        // An entry whose paths are all denied is handled consistently.
+        if !(leading[root].is_empty() || is_cut_off && path.end == End::Denied) {
+            blast.entries += count;
+            blast.cut_off += if is_cut_off { count } else { 0 };
+        }
+    }
+    Some(blast)
 }
 
 /// `None` if the header's VRF has been removed.

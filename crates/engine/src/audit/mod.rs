@@ -17,10 +17,11 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Fault, Match, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Job;
 use crate::judge::{Area, clip};
 use crate::overlay::rewriters;
 use crate::sets::Set;
-use crate::store::Plane;
+use crate::store::{Dest, Plane};
 use crate::walk::{Class, Walker};
 pub(crate) use causes::{Cause, Denier, Standing};
 use deniers::Deniers;
@@ -31,6 +32,8 @@ const MOST_ADDRESSES: usize = 32;
 /// Each address costs a pass over the network. No more are looked for once the passes for one cause
 /// have come to this many switches.
 const SWITCH_VISITS_FOR_ADDRESSES: usize = 8_000;
+/// An area with more classes than this that are too complex is listed as a whole.
+const MOST_UNFINISHED: usize = 64;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,9 +49,28 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
 }
 
 fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
+    let mut audit = Job::Audit.run(plane, walker, |plane, walker| causes(plane, walker, excuses));
+    crate::intents::audit(plane, walker, excuses, &mut audit);
+    audit
+}
+
+/// All but the broken intents.
+fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
     let mut auditor = Auditor { excuses, ..Auditor::new(plane, walker) };
-    clip(plane, Area::of(plane, &Match::ANY).collect()).iter().for_each(|it| auditor.area(it));
+    for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
+        let known = auditor.too_complex.len();
+        let is_whole = plane.budget.share(|| auditor.area(&area));
+        if !is_whole || auditor.too_complex.len() - known > MOST_UNFINISHED {
+            auditor.too_complex.truncate(known);
+            auditor.too_complex.push(unfinished(plane, area.dest));
+        }
+    }
     auditor.finish()
+}
+
+/// An item of [`Audit::too_complex`].
+pub(crate) fn unfinished(plane: &Plane, dest: Dest) -> String {
+    format!("{} in {}", dest.prefix, plane.network().vrf_name(dest.vrf))
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +91,8 @@ struct Auditor<'a> {
     excuses: Option<&'a Excuses>,
     tally: tally::Tally,
     too_complex: Vec<String>,
+    /// The last part in which even one header was too complex. It isn't tried again.
+    hopeless: Option<single::Part>,
 }
 
 impl<'a> Auditor<'a> {
@@ -84,6 +108,7 @@ impl<'a> Auditor<'a> {
             excuses: None,
             tally: Default::default(),
             too_complex: Vec::new(),
+            hopeless: None,
         }
     }
 
@@ -95,16 +120,14 @@ impl<'a> Auditor<'a> {
         if !plane.settings.shortcuts || plane.rewrites.meets(area.dest) {
             let unsketched = area
                 .classes(plane)
+                .take_while(|_| !plane.budget.is_spent())
                 .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
             unsketched.for_each(|class| self.counting(&class, |it| it.exactly(&class)));
         }
     }
 
-    /// What it has found, and the broken intents.
     fn finish(self) -> Audit {
-        let excuses = self.excuses;
-        let Auditor { plane, walker, witnesses, enough_addresses, tally, mut too_complex, .. } =
-            self;
+        let Auditor { plane, witnesses, enough_addresses, tally, too_complex, .. } = self;
         let faults = witnesses.into_iter().map(|(cause, witness)| {
             // A cycle is witnessed once for all the classes that have it alike.
             let is_cycle = matches!(cause, Cause::Cycle(_));
@@ -114,10 +137,7 @@ impl<'a> Auditor<'a> {
             let prefixes = is_cut_short.then(|| tally.of(&cause));
             Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
         });
-        too_complex.dedup();
-        let mut audit = Audit { faults: Fault::merge(faults), too_complex };
-        crate::intents::audit(plane, walker, excuses, &mut audit);
-        audit
+        Audit { faults: Fault::merge(faults), too_complex }
     }
 
     fn addresses_of(&self, cause: &Cause) -> usize {
@@ -129,17 +149,35 @@ impl<'a> Auditor<'a> {
         self.look_for(class, Sought::Everything);
     }
 
-    /// A cause stands in a class just if it does in one of its pieces.
+    /// A cause stands in a class just if it does in one of its pieces. Sets get only half of an area's
+    /// budget. The rest is for single headers, so that a few dear classes hide no plain fault.
     fn look_for(&mut self, class: &Class, sought: Sought) {
+        if self.is_hopeless(class) {
+            return;
+        }
         let omissions = self.walker.nesting.omissions;
-        let cuts = class.in_pieces(1, |piece, steps| self.attempt(piece, sought, steps));
+        let (budget, mut is_cut_short) = (&self.plane.budget, false);
+        let cuts = class.in_pieces(1, |piece, steps| {
+            is_cut_short |= budget.is_half_spent();
+            is_cut_short || self.attempt(piece, sought, steps)
+        });
+        let cuts = cuts.filter(|_| !is_cut_short);
+        if cuts.is_none() {
+            self.probe(class);
+        }
         match cuts.filter(|_| self.walker.nesting.omissions == omissions) {
             Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
-            None => {
-                let vrf = self.plane.network().vrf_name(class.dest.vrf);
-                self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
-            }
+            None => self.give_up_on(class),
         }
+    }
+
+    fn is_hopeless(&self, class: &Class) -> bool {
+        self.hopeless == Some((class.dest, class.focus))
+    }
+
+    fn give_up_on(&mut self, class: &Class) {
+        let own = unfinished(self.plane, class.dest);
+        self.too_complex.extend((self.too_complex.last() != Some(&own)).then_some(own));
     }
 
     /// Records what is sought, and says whether that took no more than these steps.
@@ -160,6 +198,7 @@ impl<'a> Auditor<'a> {
     }
 
     fn begin(&mut self) {
+        self.plane.forget_many_stacks();
         self.walker.tidy(&self.plane.settings);
         self.walker.bdd.allow(self.plane.settings.work_limit);
     }
@@ -168,6 +207,7 @@ impl<'a> Auditor<'a> {
     fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
         let class = standing.analysis.class;
         for (cause, whole) in causes {
+            self.walker.bdd.spend(1);
             let Some(first) = class.pick(&mut self.walker.bdd, whole) else { continue };
             self.tally.own.insert(cause.clone());
             let set = self.unexcused(class, &cause, whole);

@@ -9,7 +9,7 @@ use crate::store::{Dest, Side};
 use crate::walk::{Class, Walker};
 
 /// Tells the parts of one class apart.
-type Part = (Dest, Option<Match>);
+pub(super) type Part = (Dest, Option<Match>);
 
 impl Auditor<'_> {
     pub(super) fn single(&mut self, class: &Class) {
@@ -39,7 +39,7 @@ impl Auditor<'_> {
             if !own.gave_up {
                 let mut probed = Vec::new();
                 for (cause, leads) in &own.causes {
-                    if !self.witnesses.contains_key(cause) {
+                    if !self.witnesses.contains_key(cause) && !self.plane.budget.is_spent() {
                         self.probe_leads(class, leads, &mut probed);
                         self.settle(class, cause, leads, &mut settled);
                     }
@@ -85,7 +85,7 @@ impl Auditor<'_> {
             let mut parts = distinct(unknown.parts_of(class));
             parts.retain(|part| !settled.contains(&(part.dest, part.focus)));
             for part in parts {
-                if in_vain == 0 {
+                if in_vain == 0 || self.plane.budget.is_spent() {
                     return false;
                 }
                 self.walker.hits.audited_by_lead += 1;
@@ -160,7 +160,10 @@ impl Auditor<'_> {
     }
 
     /// Records the causes of one header of the class.
-    fn probe(&mut self, class: &Class) {
+    pub(super) fn probe(&mut self, class: &Class) {
+        if self.is_hopeless(class) {
+            return;
+        }
         self.begin();
         let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return };
         let (shown, only) =
@@ -168,6 +171,10 @@ impl Auditor<'_> {
         let standing = Standing::new(self.walker, &only);
         let causes = standing.causes(self.walker);
         self.record(&standing, causes, Some(&shown));
+        if self.walker.bdd.exhausted() {
+            self.give_up_on(class);
+            self.hopeless = Some((class.dest, class.focus));
+        }
     }
 }
 

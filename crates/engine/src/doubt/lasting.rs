@@ -118,32 +118,38 @@ impl Engine {
                     standing.0.push(sets);
                 }
             }
+            new.is_whole &= !plane.budget.is_spent();
             (new, standing)
         })
     }
 
     /// Keeps of the findings those that firmly hold now.
     pub fn keep_standing(&mut self, new: &mut NewFindings, standing: &mut Standing) {
-        let (plane, walker) = (&self.plane, &mut self.walker);
-        let classes = new.classes.iter().zip(&mut standing.0);
-        for ((area, facts), sets) in classes.filter(|it| it.1.iter().any(|set| !set.is_empty())) {
-            let inner = new.written.iter().filter(|&&it| it != area.dest && area.dest.contains(it));
-            let (whole, mut holding) = (area.first_class(plane), vec![Set::NONE; facts.len()]);
-            for &dest in [&area.dest].into_iter().chain(inner) {
-                prepare(plane, walker);
-                let class = Area { dest, ..*area }.first_class(plane);
-                let (found, _) = new.query.list(walker, &class, Side::After, &new.query.doubts);
-                new.is_whole &= !walker.has_given_up();
-                let own = facts.iter().map(|fact| found.get(fact).copied().unwrap_or_default());
-                let (own, bdd) = (import(&mut new.bdd, &walker.bdd, own), &mut new.bdd);
-                let part = whole.set_of(bdd, [&Match::route(dest.vrf, dest.prefix)]);
-                for (holding, own) in holding.iter_mut().zip(own) {
-                    let (inside, outside) = (bdd.and(own, part), bdd.minus(*holding, part));
-                    *holding = bdd.or(inside, outside);
+        self.between_steps(|plane, walker| {
+            let classes = new.classes.iter().zip(&mut standing.0);
+            for ((area, facts), sets) in classes.filter(|it| it.1.iter().any(|set| !set.is_empty()))
+            {
+                let inner =
+                    new.written.iter().filter(|&&it| it != area.dest && area.dest.contains(it));
+                let (whole, mut holding) = (area.first_class(plane), vec![Set::NONE; facts.len()]);
+                for &dest in [&area.dest].into_iter().chain(inner) {
+                    prepare(plane, walker);
+                    let class = Area { dest, ..*area }.first_class(plane);
+                    let (found, _) = new.query.list(walker, &class, Side::After, &new.query.doubts);
+                    new.is_whole &= !walker.has_given_up();
+                    let own = facts.iter().map(|fact| found.get(fact).copied().unwrap_or_default());
+                    let (own, bdd) = (import(&mut new.bdd, &walker.bdd, own), &mut new.bdd);
+                    let part = whole.set_of(bdd, [&Match::route(dest.vrf, dest.prefix)]);
+                    for (holding, own) in holding.iter_mut().zip(own) {
+                        let (inside, outside) = (bdd.and(own, part), bdd.minus(*holding, part));
+                        *holding = bdd.or(inside, outside);
+                    }
                 }
+                sets.iter_mut()
+                    .zip(holding)
+                    .for_each(|(set, holds)| *set = new.bdd.and(*set, holds));
             }
-            sets.iter_mut().zip(holding).for_each(|(set, holds)| *set = new.bdd.and(*set, holds));
-        }
+        });
     }
 
     /// Applies the step again, on the same cut, and shows one of the findings that still stand.
@@ -154,13 +160,15 @@ impl Engine {
         standing: &Standing,
     ) -> Option<Violation> {
         self.across_within(step, Some(scope), |plane, walker| {
-            let NewFindings { query, bdd, classes, .. } = new;
+            let NewFindings { query, bdd, classes, is_whole, .. } = new;
             classes.iter().zip(&standing.0).find_map(|((area, facts), sets)| {
                 let class = area.first_class(plane);
                 facts.iter().zip(sets).find_map(|(fact, &set)| {
                     let header = class.pick(bdd, set)?;
                     prepare(plane, walker);
-                    let witness = query.witness(walker, step, &class.only(&header), fact)?;
+                    let witness = query.witness(walker, step, &class.only(&header), fact);
+                    *is_whole &= !walker.has_given_up();
+                    let witness = witness?;
                     let addresses = vec![class.addresses(bdd, set, &header)];
                     Some(Violation { addresses, blame: blame(plane, step, &header), ..witness })
                 })

@@ -119,12 +119,13 @@ impl Engine {
         doubts: &[Doubt],
         look: impl FnOnce(&mut Walker, &Comparison, &mut Firm) -> T,
     ) -> T {
-        let (plane, walker) = (&self.plane, &mut self.walker);
-        let class = class_of(plane, walker, header);
-        let switches = all_switches(&class, &[]);
-        let comparison = Comparison::new(walker, &class, &switches);
-        let mut firm = Firm::new(walker, &comparison, &with_unmodelled(plane, doubts));
-        look(walker, &comparison, &mut firm)
+        self.between_steps(|plane, walker| {
+            let class = class_of(plane, walker, header);
+            let switches = all_switches(&class, &[]);
+            let comparison = Comparison::new(walker, &class, &switches);
+            let mut firm = Firm::new(walker, &comparison, &with_unmodelled(plane, doubts));
+            look(walker, &comparison, &mut firm)
+        })
     }
 }
 

@@ -104,7 +104,9 @@ impl<'a> Scales<'a> {
         let first = homes.iter().filter(|_| by_sets).map(|&id| Class::new(plane, id));
         let rest = classes.filter(|class| !homes.contains(&class.id));
         for mut class in first.chain(rest).flat_map(|it| pieces(&it)).take(most_classes) {
-            let is_spent = self.visits_left == 0 || self.walker.nesting.omissions > 0;
+            let is_spent = self.visits_left == 0
+                || self.walker.nesting.omissions > 0
+                || plane.budget.is_spent();
             if self.kinds.is_empty() || comparisons == 0 || is_spent {
                 break;
             }

@@ -72,7 +72,7 @@ impl<'a> Breaches<'a> {
         let (witness, _) = match breach {
             &Breach::Spread(switch, _) => {
                 let choice = any.choose(&mut walker.bdd, class, vec![(switch, Set::ALL)])?;
-                spread::witness(self.case, walker, choice)
+                spread::witness(self.case, walker, choice)?
             }
             Breach::Entry(row, entry) => {
                 let place = self.entries.iter().position(|(own, _)| own == entry)?;

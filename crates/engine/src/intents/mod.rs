@@ -49,7 +49,7 @@ impl Engine {
     /// The part of an audit that is about intents.
     pub fn audit_intents(&mut self) -> Audit {
         let mut found = Audit::default();
-        audit(&self.plane, &mut self.walker, None, &mut found);
+        self.between_steps(|plane, walker| audit(plane, walker, None, &mut found));
         found
     }
 }

@@ -10,12 +10,11 @@ use super::moved::{may_meet, moved_classes};
 use super::ranges::acting_switches;
 use super::set::Watched;
 use super::sift::{Look, sift};
-use crate::hurry::Pace;
 use crate::judge::{Area, Expectations, HALVING_FACTOR, areas, blame, changed_switches};
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Mask, Walker};
 
-/// What a look at one intent in one class is taken to cost, in the visits of a [`Pace`].
+/// What a look at one intent in one class is taken to cost, in the visits of a [`Pace`](crate::hurry::Pace).
 const CLASS_VISITS: usize = 256;
 
 /// Adds a witness for each intent of which the open step makes a finding new.
@@ -81,6 +80,10 @@ impl Search<'_> {
         let (acting, mut pending) =
             (acting_switches(plane, &area), BTreeMap::<Dest, Vec<_>>::new());
         for (watched, part) in overlapping {
+            if self.walker.sketcher.pace.has_stopped() {
+                return;
+            }
+            plane.budget.charge(1);
             match sift(plane, self.walker, watched, part, &acting) {
                 Look::Nowhere => {}
                 Look::WhereMoved => pending.entry(part.dest).or_default().push(watched.number),
@@ -149,7 +152,7 @@ impl Search<'_> {
             || self
                 .again
                 .is_some_and(|it| it.visits_left.get() == 0 || !it.broken.iter().any(is_own))
-            || self.walker.sketcher.pace == Pace::Left
+            || self.walker.sketcher.pace.has_stopped()
             || self.judgement.unexpected && self.witnesses.contains_key(&watched.intent.id)
     }
 

@@ -23,17 +23,19 @@ pub(super) fn finding(
         findings.extend(new_sets(case, walker, switch).into_iter().map(|set| (switch, set)));
     }
     let choice = sought.choose(&mut walker.bdd, case.class, findings)?;
-    Some(witness(case, walker, choice))
+    witness(case, walker, choice)
 }
 
-pub(super) fn witness(case: Case, walker: &mut Walker, choice: Choice<SwitchId>) -> Found {
+/// `None` if that is past a limit on work.
+pub(super) fn witness(case: Case, walker: &mut Walker, choice: Choice<SwitchId>) -> Option<Found> {
     let (view, start) =
         (case.class.plane.view(Side::After), State { switch: choice.finding, arrival: None });
     let class = case.class.only(&choice.header);
     let graph = Graph::explore(walker, view, &class, [start.vertex(view)]);
+    (!walker.bdd.exhausted()).then_some(())?;
     let analysis = Analysis::without_fates(view, &class, graph);
     let path = Tracer::new(&analysis, &walker.bdd, choice.header).any_path(&start);
-    choice.witness(case.class, case.watched, Row::At, vec![path])
+    Some(choice.witness(case.class, case.watched, Row::At, vec![path]))
 }
 
 /// False if none of these switches has a finding, or with `only_new` a new one, in any class of the

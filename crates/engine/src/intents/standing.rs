@@ -7,13 +7,16 @@ use hopcheck_model::{Fault, Kind, Match, Must, Name, Violation};
 use super::findings::{Case, Sought};
 use super::paths::Paths;
 use super::set::Watched;
+use crate::audit::unfinished;
+use crate::budget::Job;
 use crate::judge::{Area, clip};
 use crate::sets::Set;
 use crate::store::{Door, Plane, Side};
 use crate::walk::{Class, Vertex, Walker};
 use crate::{Audit, Excuses};
 
-/// Adds one fault for each intent that is broken in the scope, beyond any excuses.
+/// Adds one fault for each intent that is broken in the scope, beyond any excuses. It has a budget
+/// of its own, so that faults which have used theirs up hide no broken intent.
 pub(crate) fn audit(
     plane: &Plane,
     walker: &mut Walker,
@@ -24,7 +27,9 @@ pub(crate) fn audit(
         Some(excuses) => excuses.of(&cause_of(id), Kind::Intent, Some(id)),
         None => Some(Vec::new()),
     };
-    let broken = broken(plane, walker, excused, &mut audit.too_complex);
+    let broken = Job::Audit
+        .run(plane, walker, |plane, walker| broken(plane, walker, excused, &mut audit.too_complex));
+    audit.too_complex.dedup();
     audit.faults.extend(broken.into_values().map(fault));
 }
 
@@ -41,13 +46,16 @@ fn broken(
     for area in clip(plane, areas.collect()) {
         for (watched, part) in plane.intents.within(area) {
             let id = &watched.intent.id;
-            if let Some(excused) = excused(id)
-                && !witnesses.contains_key(id)
-                && may_be_broken(plane, walker, watched, part)
-            {
-                let found = in_part(plane, walker, (watched, &excused), part, too_complex);
-                witnesses.extend(found.map(|it| (id.clone(), it)));
-            }
+            let Some(excused) = excused(id).filter(|_| !witnesses.contains_key(id)) else {
+                continue;
+            };
+            let is_whole = plane.budget.share(|| {
+                if !plane.budget.is_spent() && may_be_broken(plane, walker, watched, part) {
+                    let found = in_part(plane, walker, (watched, &excused), part, too_complex);
+                    witnesses.extend(found.map(|it| (id.clone(), it)));
+                }
+            });
+            too_complex.extend((!is_whole).then(|| unfinished(plane, part.dest)));
         }
     }
     witnesses
@@ -80,7 +88,7 @@ fn in_part(
     too_complex: &mut Vec<String>,
 ) -> Option<Violation> {
     let (head, mut holds_by_head) = (part.first_class(plane), None);
-    part.classes(plane).find_map(|class| {
+    part.classes(plane).take_while(|_| !plane.budget.is_spent()).find_map(|class| {
         // A path follows the head's routes until it comes to a switch with a longer one. So if the
         // intent holds on those routes for the whole prefix, only the paths from there can break it.
         if class.id != head.id
@@ -91,8 +99,7 @@ fn in_part(
             return None;
         }
         standing(walker, &class, watched, excused).unwrap_or_else(|TooComplex| {
-            let vrf = plane.network().vrf_name(class.dest.vrf);
-            too_complex.push(format!("{} in {vrf}", class.dest.prefix));
+            too_complex.push(unfinished(plane, class.dest));
             None
         })
     })
@@ -141,6 +148,7 @@ fn is_kept_from(
 
 /// Starts on a class, and returns its headers that the intent is about.
 fn begin(walker: &mut Walker, class: &Class, watched: &Watched, steps: u64) -> Set {
+    class.plane.forget_many_stacks();
     walker.tidy(&class.plane.settings);
     walker.bdd.allow(steps);
     watched.headers(&mut walker.bdd, class)

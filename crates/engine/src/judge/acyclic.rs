@@ -66,6 +66,7 @@ fn is_acyclic(walker: &mut Walker, class: &Class) -> bool {
         }));
         starts.push(arcs.len());
     }
+    class.plane.budget.charge(starts.len() + arcs.len() / 4);
     let mut inward = vec![0u32; starts.len() - 1];
     arcs.iter().for_each(|&next| inward[next] += 1);
     let mut free: Vec<usize> = (0..inward.len()).filter(|&node| inward[node] == 0).collect();

@@ -296,7 +296,7 @@ impl Judge<'_> {
             };
             let witness = self.witness(comparison, &finding, header);
             let Some(mut witness) = witness else {
-                assert!(self.walker.nesting.omissions > 0, "a finding has a path that shows it");
+                assert!(self.walker.has_given_up(), "a finding has a path that shows it");
                 continue;
             };
             witness.addresses = vec![
@@ -322,6 +322,7 @@ fn active_switches(class: &Class, changed: &[SwitchId]) -> Option<Vec<SwitchId>>
     let view = plane.view(Side::After);
     let routed = class.levels.iter().flat_map(|level| level.rules.iter()).map(|rule| rule.switch);
     let all = (0..view.network.switch_slots() as u32).map(SwitchId);
+    plane.budget.charge(view.network.switch_slots() / 8);
     let steering = all.filter(|&switch| !view.config(switch).plain_doors);
     let active = routed.chain(steering).chain(changed.iter().copied());
     let with_peers = |switch| view.config(switch).peers.iter().copied().chain([switch]);

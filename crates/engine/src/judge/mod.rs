@@ -90,13 +90,12 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, known: Know
     };
     let mut judgement = judge.search.finish();
     walker.tunnels.abridged = false;
-    if walker.sketcher.pace == crate::hurry::Pace::Left {
-        return judgement;
+    if !walker.sketcher.pace.has_stopped() {
+        crate::doubt::note_filters(plane, walker);
+        crate::intents::judge(plane, walker, step, &mut judgement);
+        judgement = crate::doubt::qualify(plane, walker, step, judgement);
     }
-    crate::doubt::note_filters(plane, walker);
-    crate::intents::judge(plane, walker, step, &mut judgement);
-    let mut judgement = crate::doubt::qualify(plane, walker, step, judgement);
-    if walker.nesting.omissions > 0 {
+    if walker.nesting.omissions > 0 || walker.sketcher.pace.has_stopped() {
         walker.sketcher.stirred += 1;
         let suspected = std::mem::take(&mut judgement.violations);
         judgement.merge(Judgement { suspected, ..Judgement::too_complex() });
@@ -123,6 +122,7 @@ struct Judge<'a> {
 impl Judge<'_> {
     fn area(&mut self, area: &Area) -> ControlFlow<()> {
         let plane = self.plane;
+        self.walker.sketcher.pace.allow(0)?;
         let exists = Sided::from_fn(|side| plane.view(side).network.has_vrf(area.dest.vrf));
         if !exists.after {
             return ControlFlow::Continue(());

@@ -141,6 +141,7 @@ pub(crate) fn own_changed_switches(class: &Class) -> SmallVec<[SwitchId; 4]> {
         .filter(|&switch| class.action(Side::Before, switch) != class.action(Side::After, switch));
     let mut switches: SmallVec<[SwitchId; 4]> =
         rerouted.chain(delta.refiltered.iter().chain(&delta.replugged).copied()).collect();
+    class.plane.budget.charge(switches.len());
     switches.sort_unstable();
     switches.dedup();
     // A removed switch keeps its tables, and they can still be written.

@@ -119,7 +119,7 @@ impl Judge<'_> {
         kinds: Kinds,
     ) -> ControlFlow<()> {
         if changed.is_some_and(<[_]>::is_empty) && !self.plane.delta.edited {
-            return Continue(());
+            return self.walker.sketcher.pace.allow(0);
         }
         self.walker.sketcher.stirred += 1;
         let pieces = pieces(class);
@@ -159,6 +159,7 @@ impl Judge<'_> {
         };
         let whole = Comparison::new(walker, &class, starts);
         walker.tunnels.abridged = abridged;
+        (!walker.bdd.exhausted()).then_some(())?;
         whole.witness(&Tracer::new(&whole.sides.after, &walker.bdd, header), finding)
     }
 }

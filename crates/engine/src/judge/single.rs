@@ -236,7 +236,7 @@ impl<'a> Judge<'a> {
         kinds: Kinds,
     ) -> ControlFlow<()> {
         if changed.is_empty() && !self.plane.delta.edited {
-            return Continue(());
+            return self.walker.sketcher.pace.allow(0);
         }
         self.walker.sketcher.stirred += 1;
         self.walker.sketcher.pace.allow_slow()?;
@@ -250,7 +250,8 @@ impl<'a> Judge<'a> {
             }
             !self.walker.bdd.exhausted()
         });
-        let tries_again = cuts.is_none() && self.plane.settings.shortcuts;
+        let tries_again =
+            cuts.is_none() && self.plane.settings.shortcuts && !self.plane.budget.is_spent();
         let again = tries_again && self.as_a_last_resort(class, changed, kinds);
         match cuts.or(again.then_some(0)) {
             Some(cuts) => {

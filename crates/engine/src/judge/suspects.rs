@@ -7,7 +7,6 @@ use hopcheck_model::Action;
 
 use super::{Area, Judge};
 use crate::chart::{Outlook, Suspect};
-use crate::hurry::Pace;
 use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::sketch::Entries;
@@ -84,7 +83,7 @@ impl<'a> Judge<'a> {
             self.covered.clear();
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
             (self.search.kinds, self.search.only_from) = (Kinds::all(), None);
-            if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
+            if self.search.is_over() || self.walker.sketcher.pace.has_stopped() {
                 return Break(());
             }
         }

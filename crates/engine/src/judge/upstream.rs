@@ -55,6 +55,7 @@ impl Upstream {
             if walker.sketcher.has_entry(peer) != is_first_pass {
                 continue;
             }
+            class.plane.budget.charge(1);
             let fan = walker.fans.of_route(view, peer, class.action(Side::After, peer));
             let mut spokes = walker.fans.spokes(fan);
             let sends_here = view.config(peer).may_steer(class.dest)

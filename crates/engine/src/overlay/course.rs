@@ -10,11 +10,13 @@ use foldhash::HashMap;
 use hopcheck_model::{Action, End, Name, Rewrite, Stage, SwitchId};
 use smallvec::{SmallVec, smallvec};
 
+use crate::budget::STACK_SIZE;
 use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{ActionId, Door, Side, StackId, View, end_of, only_tunnels};
 use crate::walk::{
-    Class, Effect, FanId, GuardId, Landing, Packet, STACK_WORK, Spot, Target, Vertex, Walker,
+    Class, Effect, FanId, GuardId, ITEM_SIZE, Landing, Packet, STACK_WORK, Spot, Target, Vertex,
+    Walker,
 };
 
 /// A walk that gets this deep rules nothing out.
@@ -164,7 +166,12 @@ impl<'a, 'p> Course<'a, 'p> {
     /// Works a vertex out once.
     fn visit(&mut self, vertex: Vertex, work_out: impl FnOnce(&mut Self) -> Colour) -> Colour {
         self.nested_work += STACK_WORK * u64::from(vertex.depth() > 1);
-        let is_spent = self.nested_work > self.view.plane.settings.nesting_limit;
+        self.walker.bdd.spend(1);
+        let size =
+            (self.seen.len() + self.tolls.len()) * ITEM_SIZE + self.packets.len() * 2 * STACK_SIZE;
+        let is_spent = self.nested_work > self.view.plane.settings.nesting_limit
+            || size > self.view.plane.graph_limit() / 4
+            || self.walker.bdd.exhausted();
         if self.depth == MOST_DEPTH || is_spent || self.room.is_all() {
             self.room = Kinds::all();
             return Colour::NONE;

@@ -25,6 +25,7 @@ pub(crate) fn rewriters(class: &Class) -> Switches {
     }
     let filters = plane.rewrites.filters_meeting(class.dest);
     switches.extend(filters.filter(|it| class.restrict(&it.1.matching).is_some()).map(|it| it.0));
+    plane.budget.charge(switches.len());
     switches.sort_unstable();
     switches.dedup();
     switches.retain(|&mut switch| plane.delta.edited || plane.network().has_switch(switch));

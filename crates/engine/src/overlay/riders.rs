@@ -175,6 +175,7 @@ impl Closure<'_, '_, '_> {
 
     fn add(&mut self, source: Target, harm: &Harm) {
         for dest in dests(self.plane, source) {
+            self.plane.budget.charge(1);
             let grew = self.riders.get_mut(&dest).is_none_or(|known| known.add(harm));
             self.riders.entry(dest).or_insert_with(|| harm.clone());
             self.pending.extend(grew.then_some(dest));

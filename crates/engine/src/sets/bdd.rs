@@ -6,6 +6,8 @@
 
 use std::ops::Not;
 
+use crate::budget::Budget;
+
 /// A set of headers. Two sets from one [`Bdd`] are equal exactly when their handles are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) struct Set(u32);
@@ -65,6 +67,9 @@ pub(crate) struct Bdd {
     step_limit: u64,
     depth: u32,
     exhausted: bool,
+    budget: Budget,
+    /// How many of the steps that has been charged with.
+    charged: u64,
 }
 
 fn mix(a: u32, b: u32, c: u32) -> usize {
@@ -76,6 +81,11 @@ fn mix(a: u32, b: u32, c: u32) -> usize {
 
 impl Bdd {
     pub fn new() -> Self {
+        Self::on(Budget::default())
+    }
+
+    /// One whose work counts against a wider budget too, and ends with it.
+    pub fn on(budget: Budget) -> Self {
         Self {
             nodes: vec![TERMINAL],
             unique: vec![0; FIRST_TABLE_SIZE],
@@ -84,6 +94,8 @@ impl Bdd {
             step_limit: u64::MAX,
             depth: 0,
             exhausted: false,
+            budget,
+            charged: 0,
         }
     }
 
@@ -91,7 +103,8 @@ impl Bdd {
     /// `room` nodes is kept, since the first touch of fresh memory can take milliseconds.
     pub fn clear(&mut self, room: usize) {
         if self.unique.capacity() > 2 * room.next_power_of_two().max(FIRST_TABLE_SIZE) {
-            *self = Self { steps: self.steps, ..Self::new() };
+            *self =
+                Self { steps: self.steps, charged: self.charged, ..Self::on(self.budget.clone()) };
         }
         self.nodes.truncate(1);
         self.empty_tables(FIRST_TABLE_SIZE);
@@ -117,6 +130,22 @@ impl Bdd {
     /// Allows this many steps from now on.
     pub fn allow(&mut self, steps: u64) {
         self.step_limit = self.steps.saturating_add(steps);
+        self.spend(0);
+    }
+
+    /// Charges the wider budget with other work on these sets, and gives up if it is spent.
+    #[inline]
+    pub fn spend(&mut self, work: usize) {
+        self.settle_up();
+        self.budget.charge(work);
+        self.exhausted |= self.budget.is_spent();
+    }
+
+    /// Charges the wider budget with the steps taken so far.
+    #[inline]
+    pub fn settle_up(&mut self) {
+        self.budget.charge((self.steps - self.charged) as usize);
+        self.charged = self.steps;
     }
 
     pub fn exhausted(&self) -> bool {

@@ -53,6 +53,7 @@ impl Sketcher {
         };
         switches.extend(changes.rerouted.iter().copied().filter(|switch| !is_disturbed(switch)));
 
+        plane.budget.charge(switches.len());
         let views = Sided::from_fn(|side| plane.view(side));
         for (place, switch) in switches
             .into_iter()

@@ -81,11 +81,15 @@ pub(crate) struct Sketch<'a> {
     pub(super) packed_prefix: u64,
     pub(super) hops: u32,
     pub(super) unsettled: bool,
+    /// How many steps the sketches' diagrams had taken before this one.
+    earlier_steps: u64,
 }
 
 impl Drop for Sketch<'_> {
     fn drop(&mut self) {
         self.sketcher.pace.spend(self.visited_count);
+        let steps = self.sketcher.outcomes.bdd.steps().saturating_sub(self.earlier_steps);
+        self.class.plane.budget.charge(steps as usize);
         for switch in &self.flagged {
             self.sketcher.flags[switch.index()] &= !(flag::REROUTED | flag::EXIT);
         }
@@ -117,6 +121,7 @@ impl<'a> Sketch<'a> {
             (OutcomeId::DELIVERED, OutcomeId::DENIED)
         };
         let mut sketch = Self {
+            earlier_steps: sketcher.outcomes.bdd.steps(),
             sketcher,
             fans,
             class,
@@ -260,6 +265,7 @@ impl<'a> Sketch<'a> {
 
     fn spokes(&mut self, side: Side, fan: FanId) -> Value {
         let (span, mut value) = (self.fans.span(fan), Value::default());
+        self.class.plane.budget.charge(span.len() / 4);
         if span.len() < WIDE_FAN {
             return span.fold(value, |value, place| {
                 let taken = self.spoke(side, self.fans.spoke(place));

@@ -123,6 +123,7 @@ impl Sketch<'_> {
             if around.is_some_and(|around| around.contains(trunk.dest)) {
                 return false;
             }
+            self.class.plane.budget.charge(1 + trunk.rules.len() / 8);
             around = trunk.rules.any(|rule| self.matters(rule)).then_some(trunk.dest);
             around.is_some()
         };
@@ -202,6 +203,7 @@ impl Sketch<'_> {
         if leaves == 0 {
             return found;
         }
+        self.class.plane.budget.charge(1 + digest.open.len() / 8);
         let shielded = self.shielded(digest);
         for route in &digest.open {
             if self.has_visited(route.switch)

@@ -191,7 +191,8 @@ impl Labels {
         };
         let mut label = Label { denied, others: Vec::new() };
         if !quick.rare_roles.is_empty() {
-            let ranks = quick.rare.ranks_near(class.dest.prefix);
+            let ranks =
+                quick.rare.ranks_near(class.dest.prefix).inspect(|_| class.plane.budget.charge(1));
             let filters = ranks
                 .map(|rank| (&quick.rare.filters[rank as usize], quick.rare_roles[rank as usize]));
             let filters = filters.filter(|(filter, _)| {
@@ -218,6 +219,7 @@ impl Labels {
         }
         self.table_parts += 1;
         let mut ranks: SmallVec<[u32; 8]> = acl.ranks_near(class.dest.prefix).collect();
+        class.plane.budget.charge(ranks.len());
         ranks.sort_unstable();
         let detail = if detail == Detail::Rough { Detail::Without(&[]) } else { detail };
         let (mut bearing, mut steering) = (Vec::new(), 0);

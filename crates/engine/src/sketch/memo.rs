@@ -126,6 +126,7 @@ impl Sketch<'_> {
         if self.hops >= self.class.plane.settings.sketch_hops {
             self.sketcher.outcomes.bdd.give_up();
         }
+        self.class.plane.budget.charge(1);
         self.hops += 1;
         let mut value = if self.gave_up() { Value::default() } else { walk(self) };
         self.hops -= 1;

@@ -67,7 +67,8 @@ pub(crate) use suspect::{Sought, Suspicion};
 pub(crate) use upstream::Entries;
 
 use crate::Settings;
-
+use crate::budget::Budget;
+use crate::hurry::Pace;
 use crate::store::{Acl, Dest, Door, Side};
 
 use labels::Labels;
@@ -111,7 +112,7 @@ pub(crate) struct Sketcher {
     /// How many atoms and variables there were when all lists were last learnt.
     learnt: (usize, usize),
     pub step: step::Disturbance,
-    pub pace: crate::hurry::Pace,
+    pub pace: Pace,
     wanted: wanted::Deliveries,
     /// If known, all the switches that may deliver a fenced header by a route, and perhaps more.
     leaky: Option<Vec<SwitchId>>,
@@ -136,14 +137,14 @@ pub(crate) struct Sketcher {
 }
 
 impl Sketcher {
-    pub fn new() -> Self {
+    pub fn new(budget: Budget) -> Self {
         Self {
             labels: Labels::default(),
             outcomes: Outcomes::new(),
             marks: Default::default(),
             learnt: (0, 0),
             step: Default::default(),
-            pace: Default::default(),
+            pace: Pace::thorough(budget),
             wanted: Default::default(),
             leaky: None,
             absorbed: 0,

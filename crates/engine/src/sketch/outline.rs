@@ -123,7 +123,7 @@ impl Outline {
         class: &Class,
         detail: Detail,
     ) -> Label {
-        let ranks = acl.ranks_near(class.dest.prefix);
+        let ranks = acl.ranks_near(class.dest.prefix).inspect(|_| class.plane.budget.charge(1));
         let playing = ranks
             .map(|rank| (&acl.filters[rank as usize], self.roles[rank as usize]))
             .filter(|(_, role)| *role != Role::Idle);

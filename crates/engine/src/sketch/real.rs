@@ -32,7 +32,7 @@ pub(crate) struct Meanings<'a> {
 
 impl<'a> Meanings<'a> {
     pub fn new(within: Class<'a>) -> Self {
-        let mut bdd = Bdd::new();
+        let mut bdd = Bdd::on(within.plane.budget.clone());
         bdd.allow(within.plane.settings.work_limit / 4);
         Self { within, bdd, variables: HashMap::default(), formulas: Default::default() }
     }
@@ -48,6 +48,7 @@ impl<'a> Meanings<'a> {
         }
         let set = self.of_formula(sketcher, formula.set);
         let set = self.within.focused(&mut self.bdd, set);
+        self.bdd.spend(1);
         self.bdd.exhausted() || self.bdd.least_dst(set, dest.prefix, dest.prefix.bits()).is_some()
     }
 

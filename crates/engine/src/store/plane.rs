@@ -13,6 +13,7 @@ use hopcheck_model::{
 use super::config::entry_ports;
 use super::doors::Doorway;
 use super::{ActionId, Actions, Config, Dest, Door, Filters, Rewrites, Routes, Rules, Stacks};
+use crate::budget::Budget;
 use crate::{Settings, Stats};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -149,6 +150,7 @@ pub(crate) struct Plane {
     pub actions: Actions,
     pub rewrites: Rewrites,
     pub stacks: Stacks,
+    pub budget: Budget,
     /// The destinations outside the scope whose rules are kept too.
     pub mirrored: Targets,
     pub delta: Delta,
@@ -180,6 +182,7 @@ impl Plane {
             actions: Actions::default(),
             rewrites: Rewrites::default(),
             stacks: Stacks::default(),
+            budget: Budget::default(),
             mirrored: Targets::default(),
             delta: Delta::default(),
             filters: vec![Filters::default(); network.switch_slots()],

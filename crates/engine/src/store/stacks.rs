@@ -38,7 +38,7 @@ impl StackId {
     }
 }
 
-/// Ids last until the step ends. Walks add stacks through a shared reference, hence the lock.
+/// Ids last until the step ends, or in an audit the class. Walks add stacks through a shared reference, hence the lock.
 #[derive(Default)]
 pub(crate) struct Stacks(Mutex<Numbered>);
 
@@ -67,8 +67,12 @@ impl Stacks {
         place.map_or_else(Arc::default, |it| self.0.lock().expect(UNPOISONED).stacks[it].clone())
     }
 
-    pub fn clear(&mut self) {
-        let numbered = self.0.get_mut().expect(UNPOISONED);
+    pub fn len(&self) -> usize {
+        self.0.lock().expect(UNPOISONED).stacks.len()
+    }
+
+    pub fn clear(&self) {
+        let numbered = &mut *self.0.lock().expect(UNPOISONED);
         if !numbered.stacks.is_empty() {
             *numbered = Numbered::default();
         }

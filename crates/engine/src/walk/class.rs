@@ -5,6 +5,9 @@ use hopcheck_model::{Header, Interval, Masked, Match, Prefix, SwitchId};
 use crate::sets::{Bdd, Set};
 use crate::store::{ActionId, ClassId, Dest, Plane, RouteEdit, Rules, Side};
 
+/// What it costs to look at a class at all.
+const CLASS_WORK: usize = 4;
+
 /// One of the prefixes that hold a class.
 #[derive(Clone, Copy)]
 pub(crate) struct Level<'a> {
@@ -63,6 +66,7 @@ pub(crate) struct Class<'a> {
 impl<'a> Class<'a> {
     /// The whole of a class.
     pub fn new(plane: &'a Plane, id: ClassId) -> Self {
+        plane.budget.charge(CLASS_WORK);
         let (dest, _) = plane.routes.dest_and_rules(id);
         let above = match id {
             ClassId::Trunk(trunk) => plane.routes.trunk(trunk).parent,

@@ -87,7 +87,7 @@ impl Graph {
                 settle(bdd, true, |bdd| {
                     let mut grew = false;
                     for &vertex in members.iter().rev() {
-                        for arc in self.arcs(vertex) {
+                        for arc in self.paid_arcs(bdd, vertex) {
                             let passing = bdd.and(from_pivot[vertex], arc.set);
                             let passing = bdd.and(passing, left[arc.to()]);
                             grew |= bdd.grow_by(&mut from_pivot[arc.to()], passing);

@@ -1,6 +1,6 @@
 //! Builds a [`Graph`] from the tables: the rules of one hop, over sets of headers.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::rc::Rc;
 
 use foldhash::HashMap;
@@ -13,10 +13,15 @@ use super::rewrite::{Effect, Packet};
 use super::{
     Class, Ending, FanId, Graph, GuardId, Landing, STACK_WORK, Spot, Target, Vertex, Walker,
 };
+use crate::budget::STACK_SIZE;
 use crate::sets::Set;
 use crate::store::{ActionId, Door, StackId, View};
 
+/// What a vertex, an ending or a guard's clause counts for, in arcs.
+pub(crate) const ITEM_SIZE: usize = 4;
+
 impl Graph {
+    /// Once the walker's sets are exhausted, it has the roots but may lack any path from them.
     pub fn explore<'p>(
         walker: &mut Walker,
         view: View<'p>,
@@ -44,18 +49,28 @@ impl Graph {
         goes_on: impl Fn(Vertex) -> bool,
     ) -> Self {
         let (graph, packets) = Default::default();
-        let mut builder = Builder { graph, walker, view, class, packets, nested_work: 0 };
+        let mut builder =
+            Builder { graph, walker, view, class, packets, nested_work: 0, new_stacks: 0 };
         roots.into_iter().for_each(|root| _ = builder.enter(root));
         let roots = builder.graph.len();
+        let (mut charged, cached, limit) =
+            (0, builder.walker.guards.items(), class.plane.graph_limit());
         while let Some(&vertex) = builder.graph.vertices.get(builder.graph.arc_starts.len()) {
             builder.graph.arc_starts.push(builder.graph.arcs.len() as u32);
-            if goes_on(vertex) {
+            if goes_on(vertex) && !builder.walker.bdd.exhausted() {
                 builder.expand(vertex);
             }
-            let nesting = &mut builder.walker.nesting;
-            if builder.nested_work > class.plane.settings.nesting_limit && nesting.narrow() {
-                builder.nested_work = 0;
+            let size = builder.size(cached);
+            builder.walker.bdd.spend(size.saturating_sub(replace(&mut charged, size)));
+            let is_too_large = size > limit && !builder.walker.bdd.exhausted();
+            let nested_limit = if is_too_large { 0 } else { class.plane.settings.nesting_limit };
+            if builder.nested_work > nested_limit && builder.walker.nesting.narrow() {
+                (builder.nested_work, builder.new_stacks) = (0, 0);
+                builder.packets.clear();
                 builder.graph.keep_only_roots(roots);
+            } else if is_too_large {
+                builder.walker.bdd.give_up();
+                class.plane.budget.give_up_a_graph();
             }
         }
         let mut graph = builder.graph;
@@ -80,9 +95,17 @@ struct Builder<'a, 'p> {
     packets: HashMap<StackId, Rc<Packet<'p>>>,
     /// On packets with more than one outer header.
     nested_work: u64,
+    new_stacks: usize,
 }
 
 impl<'p> Builder<'_, 'p> {
+    /// What the graph holds on to, in arcs. Before it, the guards had `cached` items.
+    fn size(&self, cached: usize) -> usize {
+        let Graph { vertices, arcs, endings, .. } = &self.graph;
+        let items = vertices.len() + endings.len() + self.walker.guards.items() - cached;
+        arcs.len() + items * ITEM_SIZE + (self.packets.len() + self.new_stacks) * STACK_SIZE
+    }
+
     /// `None` for the packets as they start.
     #[inline]
     fn packet(&mut self, stack: StackId) -> Option<Rc<Packet<'p>>> {
@@ -154,7 +177,10 @@ impl<'p> Builder<'_, 'p> {
         barred: Option<&Name>,
         set: Set,
     ) {
+        let stacks = || action.rewrite().map_or(0, |_| self.view.plane.stacks.len());
+        let known = stacks();
         let effects = self.walker.effects(self.class, stack, action, set);
+        self.new_stacks += stacks() - known;
         if stack.depth() > 0 {
             self.nested_work += STACK_WORK * effects.len().saturating_sub(1) as u64;
         }

@@ -249,6 +249,7 @@ impl Fans {
         if !matches!(action, Action::Ports(_) | Action::Group(_)) {
             return self.resolve(view, switch, action, barred);
         }
+        view.plane.budget.charge(2);
         let key = (view.config(switch).wiring, action.clone(), barred.cloned());
         if switch.index() >= self.of_action.len() {
             self.of_action.resize_with(switch.index() + 1, HashMap::default);

@@ -138,6 +138,14 @@ impl Graph {
         &self.arcs[self.arc_starts[from] as usize..self.arc_starts[from + 1] as usize]
     }
 
+    /// The same, for a pass that carries sets along them.
+    #[inline]
+    pub(super) fn paid_arcs(&self, bdd: &mut Bdd, from: VertexId) -> &[Arrow] {
+        let arcs = self.arcs(from);
+        bdd.spend(1 + arcs.len() / 8);
+        arcs
+    }
+
     pub fn endings(&self) -> &[Ending] {
         &self.endings
     }
@@ -183,7 +191,7 @@ impl Graph {
             settle(bdd, cyclic, |bdd| {
                 let mut grew = false;
                 for &vertex in members.iter().rev().filter(|&&vertex| passable(vertex)) {
-                    for arc in self.arcs(vertex) {
+                    for arc in self.paid_arcs(bdd, vertex) {
                         let passing = bdd.and(sets[vertex], arc.set);
                         grew |= bdd.grow_by(&mut sets[arc.to()], passing);
                     }
@@ -214,7 +222,7 @@ impl Graph {
     #[inline]
     pub(super) fn onward(&self, bdd: &mut Bdd, vertex: VertexId, sets: &[Set]) -> Set {
         let mut varied: SmallVec<[Set; 16]> = SmallVec::new();
-        for arc in self.arcs(vertex) {
+        for arc in self.paid_arcs(bdd, vertex) {
             match bdd.and(arc.set, sets[arc.to()]) {
                 Set::ALL => return Set::ALL,
                 Set::NONE => {}

@@ -125,6 +125,7 @@ impl Guards {
             self.plain.insert(context, id);
             return id;
         }
+        class.plane.budget.charge(specifics.len());
         specifics.sort_unstable();
         let key = (context, specifics);
         self.specific.get(&key).copied().unwrap_or_else(|| {
@@ -141,6 +142,7 @@ impl Guards {
             .copied()
             .chain(specifics.iter().map(|&(rank, _)| rank))
             .collect();
+        class.plane.budget.charge(ranks.len());
         ranks.sort();
         let filters = ranks.into_iter().map(|rank| &acl.filters[rank as usize]);
         self.of_clauses(filters.filter_map(|it| Some((class.restrict(&it.matching)?, &it.action))))

@@ -11,6 +11,8 @@ use crate::store::Side;
 
 /// One class is cut no more often than this.
 const MOST_CUTS: usize = 4096;
+/// What it costs to hold one match against every cut.
+const CUT_WORK: usize = 8;
 
 impl<'a> Class<'a> {
     /// Gives `attempt` pieces that together hold the class, each with the steps that it may take. It
@@ -30,6 +32,9 @@ impl<'a> Class<'a> {
                 if attempt(&piece, steps.min(settings.work_limit)) {
                     continue;
                 }
+                if self.plane.budget.is_spent() {
+                    return None;
+                }
                 if let Some(halves) = piece.halves() {
                     let first = pieces.len();
                     pieces.extend(halves);
@@ -47,6 +52,7 @@ impl<'a> Class<'a> {
     /// each side, as with masks that are scattered over many bits.
     fn halves(&self) -> Option<impl Iterator<Item = Class<'a>>> {
         let matches = self.telling_matches();
+        self.plane.budget.charge(self.plane.filter_count / 4 + matches.len() * CUT_WORK);
         let meeting = |half: &Match| matches.iter().filter(|it| it.overlaps(half)).count();
         let sizes = self.cuts(&matches).map(|cut| (meeting(&cut[0]).max(meeting(&cut[1])), cut));
         let (larger, cut) = sizes.min_by_key(|&(larger, _)| larger)?;

@@ -41,6 +41,7 @@ use hopcheck_model::Stage;
 pub(crate) use analysis::{Analysis, Fate, Finding, State};
 pub(crate) use class::{Class, Level};
 pub(crate) use entries::entry_doors;
+pub(crate) use explore::ITEM_SIZE;
 pub(crate) use fan::{FanId, Fans, Spoke, Target};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
@@ -51,6 +52,7 @@ pub(crate) use trace::Tracer;
 pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
 pub(crate) use twins::Twins;
 
+use crate::budget::Budget;
 use crate::chart::Charts;
 use crate::sets::Bdd;
 use crate::sketch::{Digests, Sketcher};
@@ -100,14 +102,14 @@ impl Room {
 }
 
 impl Walker {
-    pub fn new() -> Self {
+    pub fn new(budget: &Budget) -> Self {
         Self {
-            bdd: Bdd::new(),
+            bdd: Bdd::on(budget.clone()),
             guards: Guards::new(),
             fans: Fans::new(),
             tunnels: Tunnels::default(),
             nesting: Nesting::default(),
-            sketcher: Sketcher::new(),
+            sketcher: Sketcher::new(budget.clone()),
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
@@ -117,7 +119,7 @@ impl Walker {
 
     /// Whether a limit on work may have kept a finding from being seen.
     pub fn has_given_up(&self) -> bool {
-        self.bdd.exhausted() || self.nesting.omissions > 0
+        self.bdd.exhausted() || self.nesting.omissions > 0 || self.sketcher.pace.has_stopped()
     }
 
     /// What the filters at a door of this stage do within the class.

@@ -17,6 +17,9 @@ use crate::judge::Area;
 use crate::sets::{Bdd, Set};
 use crate::store::{ActionId, Dest, Door, Plane, Side, Stack, StackId, View};
 
+/// What it costs to look a stack up.
+const EFFECT_WORK: usize = 8;
+
 /// A class's packets under one stack, as rules see them.
 pub(crate) struct Packet<'p> {
     /// Holds the outermost header.
@@ -114,6 +117,7 @@ impl<'p> Packet<'p> {
             return smallvec![(None, Set::ALL)];
         }
         let mut routes: SmallVec<[_; 1]> = smallvec![(self.seen.action(side, switch), Set::ALL)];
+        bdd.spend(self.inside.len() / 4);
         for (level, own) in self.inside.iter().map(|(inside, own)| (&inside.levels[0], own)) {
             let Some(action) = level.get(side, switch) else { continue };
             let matching = Match::route(class.dest.vrf, level.dest.prefix);
@@ -203,6 +207,7 @@ impl Walker {
         let guard = self.guard(view, packet.map_or(class, |it| &it.seen), stage, door);
         match packet.and_then(|it| it.fixed.as_ref()) {
             Some(fixed) if guard != GuardId::PERMIT => {
+                class.plane.budget.charge(self.guards.actions(guard).count());
                 self.guards.translated(guard, |term| Packet::requires(class, fixed, term))
             }
             _ => guard,
@@ -247,6 +252,8 @@ impl Walker {
                     .push((then.map_or(Effect::Inside(stack), |it| Effect::Act(stack, it)), set));
             }
         }
+        class.plane.check_stacks();
+        self.bdd.spend(effects.len() * EFFECT_WORK);
         effects
     }
 }

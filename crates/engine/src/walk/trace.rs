@@ -78,6 +78,7 @@ impl<'a> Tracer<'a> {
         let mut queue: VecDeque<(VertexId, bool)> = sources.map(|source| (source, false)).collect();
         let mut came_from: HashMap<_, _> = queue.iter().map(|&source| (source, None)).collect();
         while let Some(at @ (vertex, crossed)) = queue.pop_front() {
+            self.analysis.class.plane.budget.charge(1 + graph.arcs(vertex).len());
             if is_goal(vertex, crossed) {
                 let mut way: Way =
                     std::iter::successors(Some(at), |at| came_from[at]).map(|at| at.0).collect();

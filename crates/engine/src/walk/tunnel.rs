@@ -162,6 +162,7 @@ impl Search<'_, '_> {
         if walker.tunnels.visits.get(fan.index()) == Some(&walker.tunnels.searches) {
             return Some(());
         }
+        self.view.plane.budget.charge(walker.fans.span(fan).len());
         for place in walker.fans.span(fan) {
             self.spoke(walker, walker.fans.spoke(place), hops, ends)?;
         }

@@ -89,6 +89,18 @@ pub(crate) enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Place(Row, pub Option<Name>, Option<Name>);
 
+impl Place {
+    /// Stands for any finding of a header that is too complex to follow. A real one of this row names an entry.
+    const UNTOLD: Place = Place(Row::From, None, None);
+}
+
+/// Whether one of the findings may be among those that stand. What can't be told ends no alarm.
+fn have_one_of(standing: &BTreeSet<Place>, findings: &[Place]) -> bool {
+    let is_untold = standing.contains(&Place::UNTOLD);
+    let may_stand = |it: &Place| is_untold || *it == Place::UNTOLD || standing.contains(it);
+    !standing.is_empty() && findings.iter().any(may_stand)
+}
+
 /// What a round knows beside the alarm.
 pub(super) struct Evidence<'a> {
     pub cuts: &'a Cuts,
@@ -213,7 +225,7 @@ impl Alarm {
         if !is_dropped && !self.is_late {
             self.kept = Some(Kept::new(step, [before, now], &given.own).into());
         }
-        let is_known = is_dropped && self.findings.iter().any(|it| standing.contains(it));
+        let is_known = is_dropped && have_one_of(&standing, &self.findings);
         let findings = if is_known { self.findings.clone() } else { self.brought(before, after) };
         let (undone, others): (Vec<_>, Vec<_>) =
             lulls.iter().map(|lull| &at[lull]).partition(|cut| is_undone(cut));
@@ -224,7 +236,7 @@ impl Alarm {
         };
         let was_undone = has_lapsed(&undone);
         let is_foreign = findings.is_empty() || was_undone || has_lapsed(&others);
-        let lasts = !is_foreign && findings.iter().any(|it| standing.contains(it));
+        let lasts = !is_foreign && have_one_of(&standing, &findings);
         let header = self.header().resolve(now.oracle.network());
         let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
         let mut excuses = Vec::from_iter(links.filter_map(|it| it.expectation()));
@@ -330,16 +342,17 @@ impl Alarm {
     }
 
     fn has_any(&self, findings: &[Place], cut: &Cut) -> bool {
-        self.findings_at(cut).iter().any(|it| findings.contains(it))
+        have_one_of(&self.findings_at(cut), findings)
     }
 
     /// The findings that the step brought. A header that nothing delivers has none but a dead end.
     fn brought(&self, before: &Cut, after: &Cut) -> Vec<Place> {
-        let old = if self.is_late { BTreeSet::new() } else { self.findings_at(before) };
+        let mut old = if self.is_late { BTreeSet::new() } else { self.findings_at(before) };
+        old.remove(&Place::UNTOLD);
         let is_alone = self.is_late || self.witness.finding == Some(Row::DeadEnd);
         let counts = |it: &Place| !is_alone || self.witness.finding.is_none_or(|row| row == it.0);
         let mut new: Vec<Place> = self.findings_at(after).difference(&old).cloned().collect();
-        new.retain(counts);
+        new.retain(|it| *it == Place::UNTOLD || counts(it));
         // The witness's own row comes first, and then those that are slowest to go.
         new.sort_by_key(|it| (Some(it.0) != self.witness.finding, it.0 != Row::From));
         new.truncate(MOST_FINDINGS);
@@ -360,8 +373,11 @@ impl Alarm {
             };
             Place(row, Some(network.switch_name(switch).clone()), detail)
         };
-        let findings = oracle.findings_from(&header, &starts).into_iter();
+        let Some(findings) = oracle.findings_from(&header, &starts) else {
+            return [Place::UNTOLD].into();
+        };
         findings
+            .into_iter()
             .filter(|it| (it.kind, it.intent.as_ref()) == self.witness.topic())
             .map(place)
             .collect()

@@ -122,7 +122,7 @@ fn cause_of(alarm: &Alarm, header: &Header, engine: &mut Engine) -> Option<Fault
         let is_changed = hops.iter().any(|hop| alarm.opened.switch.as_ref() == Some(&hop.switch));
         Some((is_changed, hops.iter().any(|hop| is_named(&hop.switch))))
     };
-    let faults = engine.faults_of(header).into_iter();
+    let faults = engine.faults_of(header).into_iter().flatten();
     faults.filter(|it| it.witness.topic() == alarm.witness.topic()).max_by_key(nearness)
 }
 

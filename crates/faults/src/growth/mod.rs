@@ -107,17 +107,20 @@ impl Listing {
             return Ok(());
         }
         let mut engine = engine_for(ledger, now, headers)?;
+        // `None` if the header is too complex to tell.
         let mut fault_of = |id: &Name, header: &Header| {
-            engine.faults_of(header).into_iter().find(|it| id_of(it) == *id)
+            Some(engine.faults_of(header)?.into_iter().find(|it| id_of(it) == *id))
         };
         for (id, record) in &mut register.open {
             record.additions.retain_mut(|addition| {
-                addition.destinations.retain(|it| fault_of(id, &it.0).is_some());
+                addition
+                    .destinations
+                    .retain(|it| fault_of(id, &it.0).is_none_or(|it| it.is_some()));
                 !addition.destinations.is_empty()
             });
         }
         let gains = new.into_iter().filter_map(|(_, id, header, listed)| {
-            Some(Gain { witness: fault_of(&id, &header)?.witness, id, header, listed })
+            Some(Gain { witness: fault_of(&id, &header)??.witness, id, header, listed })
         });
         let mut gains = self.inherit(ledger, register, (since, &lately), gains.collect())?;
         gains.retain(|it| self.may_add_to(&register.open[&it.id]));
@@ -147,8 +150,11 @@ fn add(
         false => before(now, register.through_ms),
     };
     for Gain { id, header, listed, .. } in gains {
-        let had_one =
-            earlier.faults_of(&header).iter().any(|it| it.witness.kind == Kind::BlackHole);
+        let had_one = earlier
+            .faults_of(&header)
+            .iter()
+            .flatten()
+            .any(|it| it.witness.kind == Kind::BlackHole);
         let Some(record) = register.open.get_mut(&id).filter(|_| !had_one) else { continue };
         let all = &mut record.additions;
         if all.last().is_none_or(|it| it.opened != opened) && all.len() < MOST_ADDITIONS {
@@ -171,7 +177,7 @@ impl Gain {
     fn findings(&self, Cut { oracle, .. }: &Cut) -> BTreeSet<Finding> {
         let start =
             self.witness.hops().next().and_then(|it| oracle.network().switch_id(&it.switch));
-        let all = oracle.findings_from(&self.header, start.as_slice()).into_iter();
+        let all = oracle.findings_from(&self.header, start.as_slice()).into_iter().flatten();
         all.filter(|it| (it.kind, it.intent.as_ref()) == self.witness.topic()).collect()
     }
 }

@@ -63,6 +63,6 @@ pub(crate) fn causes_behind<'a>(
     header: &Header,
     kinds: &'a [Kind],
 ) -> impl Iterator<Item = Name> + use<'a> {
-    let faults = engine.faults_of(header).into_iter();
+    let faults = engine.faults_of(header).into_iter().flatten();
     faults.filter(|it| kinds.contains(&it.witness.kind)).map(|it| id_of(&it))
 }

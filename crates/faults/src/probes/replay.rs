@@ -184,7 +184,7 @@ impl<'a> Replay<'a> {
     fn take_witnesses(&mut self, occasion: &Occasion, headers: &[Header]) {
         let judgement = occasion.judgement;
         let meant = headers.iter().filter(|_| !occasion.given.own.is_empty());
-        for fault in meant.flat_map(|it| self.engine.faults_of(it)) {
+        for fault in meant.filter_map(|it| self.engine.faults_of(it)).flatten() {
             let Some(record) = self.register.open.get_mut(&id_of(&fault)) else { continue };
             record.note_meant(occasion, Some(&record.tracked.fault.clone()), &fault);
         }
@@ -219,7 +219,12 @@ impl<'a> Replay<'a> {
         self.work += self.engine.network().switch_slots();
         self.looks += 1;
         self.stale.remove(&header);
-        let faults = self.engine.faults_of(&header);
+        // A header that is too complex ends no fault, and takes the work of a whole replay.
+        let Some(faults) = self.engine.faults_of(&header) else {
+            self.work += MOST_WORK;
+            self.seen.entry(header).or_default();
+            return;
+        };
         let ids: Vec<Name> = faults.iter().map(id_of).collect();
         for (id, record) in self.register.open.iter_mut().filter(|(id, _)| !ids.contains(id)) {
             if record.probes.remove(&header) {

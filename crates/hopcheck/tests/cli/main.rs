@@ -30,6 +30,7 @@ mod searches;
 mod storage;
 mod stored_data;
 mod time;
+mod too_complex;
 mod undo;
 mod unmodelled;
 mod up;

@@ -205,3 +205,27 @@ fn a_second_outage_that_a_safe_change_gives_a_firing_root_cause_pages_too() {
         assert_eq!(scene.audit(), 1);
     }
 }
+
+#[test]
+fn a_probe_that_becomes_too_complex_clears_no_fault() {
+    const DIGITS: [&str; 3] = ["sport", "dport", "proto"];
+    const LAST: usize = 69;
+    let [_, mut scene] = Scene::of_both_sizes();
+    scene.lead("spine1", HOSTS[0], &[]);
+    assert_eq!(scene.settle(), 1);
+    // spine2 sends each packet back with its three fields counted up by one.
+    let count = |(place, value): (usize, usize)| {
+        let (mut matching, mut set) = (json!({"dst": HOSTS[0]}), json!({}));
+        for lower in &DIGITS[..place] {
+            (matching[lower], set[lower]) = (LAST.into(), 0.into());
+        }
+        (matching[DIGITS[place]], set[DIGITS[place]]) = (value.into(), (value + 1).into());
+        json!({"op": "set_filter", "id": format!("{place}-{value}"), "priority": 1,
+            "match": matching, "action": {"set": set, "ports": ["t1"]}})
+    };
+    let digits = (0..DIGITS.len()).flat_map(|place| (0..LAST).map(move |value| (place, value)));
+    assert_eq!(scene.world.submit("spine2", digits.map(count).collect()), Judgement::too_complex());
+    let ledger = scene.world.ledger();
+    scene.leader.tracker.advance(&ledger, ledger.head().stored, scene.now_ms, &|| false).unwrap();
+    assert_eq!(scene.leader.tracker.register.open_faults(&[]).len(), 1);
+}

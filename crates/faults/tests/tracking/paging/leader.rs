@@ -15,7 +15,7 @@ pub const AFTER_MS: u64 = 10_000;
 const URL: &str = "w";
 
 pub struct Leader {
-    tracker: Tracker,
+    pub tracker: Tracker,
     alarms: Alarms,
     /// As the log has them.
     stored_alarms: Alarms,

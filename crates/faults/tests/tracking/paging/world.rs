@@ -138,7 +138,7 @@ impl World {
     }
 
     pub fn causes_of(&mut self, (header, kind): (Header, Kind)) -> Vec<String> {
-        let faults = self.engine.faults_of(&header).into_iter();
+        let faults = self.engine.faults_of(&header).unwrap().into_iter();
         faults.filter(|it| it.witness.kind == kind).map(|it| it.cause).collect()
     }
 

@@ -121,7 +121,7 @@ fn plain(trace: &Trace) -> String {
     let more = match (trace.complete, trace.too_complex) {
         (true, _) => "",
         (_, false) => " There are more, which end like these.",
-        (_, true) => " There are more, through too many nested tunnels to say how they end.",
+        (_, true) => " There are more, through too many tunnels or rewrites to say how they end.",
     };
     format!("{text}\nPaths: {}.{more}", ends.join(", "))
 }

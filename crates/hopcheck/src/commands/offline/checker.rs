@@ -2,8 +2,8 @@
 
 use hopcheck_engine::{Audit, Engine};
 use hopcheck_model::{Judgement, Network, Op, Scope, Step, SwitchId};
-use hopcheck_oracle::Oracle;
-use std::sync::Arc;
+use hopcheck_oracle::{Limits, Oracle};
+use std::sync::{Arc, Once};
 
 #[derive(clap::Args)]
 pub struct Method {
@@ -16,7 +16,8 @@ impl Method {
     /// An empty checker. It is never freed: at full size that takes seconds, just before the exit.
     pub fn checker(&self, network: &Arc<Network>) -> &'static mut dyn Checker {
         if self.from_scratch {
-            return Box::leak(Box::new(Oracle::new(network.clone())));
+            let limits = Limits::for_switches(network.switch_slots());
+            return Box::leak(Box::new(Oracle::new(network.clone()).with_limits(limits)));
         }
         Box::leak(Box::new(Engine::new(network.clone(), Scope::everything())))
     }
@@ -82,14 +83,33 @@ impl Checker for Oracle {
     }
 
     fn judge(&mut self, step: &Step) -> Judgement {
-        Oracle::judge(self, step)
+        let judgement = Oracle::judge(self, step);
+        if judgement.doubt.is_some() {
+            explain_limit();
+        }
+        judgement
     }
 
     fn audit(&mut self) -> Audit {
-        Audit { faults: Oracle::audit(self), too_complex: Vec::new() }
+        let (faults, unfinished) = self.audit_as_far_as_possible();
+        if !unfinished.is_empty() {
+            explain_limit();
+        }
+        let named = |(vrf, prefix)| format!("{prefix} in {}", self.network().vrf_name(vrf));
+        Audit { faults, too_complex: unfinished.into_iter().map(named).collect() }
     }
 
     fn unmodelled_switches(&self) -> usize {
         Oracle::unmodelled_switches(self)
     }
+}
+
+fn explain_limit() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        eprintln!(
+            "unknown: the from-scratch checker has reached its limit on work or memory; \
+             the engine may still decide this, without --from-scratch"
+        );
+    });
 }
