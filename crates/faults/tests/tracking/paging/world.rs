@@ -6,8 +6,8 @@ use hopcheck_engine::Engine;
 use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
 use hopcheck_model::{
-    Change, Edit, Expect, Header, Judgement, Kind, Network, Position, Prefix, Scope, Seq, Step,
-    Targets, VrfId, Waiver, json,
+    Change, Edit, Expect, Header, Judgement, Kind, Match, Network, Position, Prefix, Scope, Seq,
+    Step, Targets, VrfId, Waiver, json,
 };
 use hopcheck_oracle::Oracle;
 use rand::prelude::*;
@@ -180,7 +180,7 @@ impl World {
 
     /// Records a step. It returns that without the waivers, and its verdict.
     pub fn step(&mut self) -> (Step, Judgement) {
-        if self.has_flaps && self.rng.random_ratio(1, 3) {
+        if self.has_flaps && self.rng.random_ratio(if self.down.is_some() { 2 } else { 1 }, 4) {
             let rack = self.down.unwrap_or(SWITCHES[self.rng.random_range(..2usize)]);
             let ops = port("h", self.down.is_some());
             self.down = self.down.xor(Some(rack));
@@ -188,6 +188,7 @@ impl World {
         }
         let own = match self.rng.random_ratio(self.undos.len().min(4) as u32, 5) {
             true => self.random_mend(),
+            false if self.has_flaps && self.rng.random_ratio(4, 5) => self.random_loss(),
             false => self.random_harm(),
         };
         self.record(own)
@@ -251,6 +252,20 @@ impl World {
             return part.into();
         }
         undo
+    }
+
+    /// One that pages for nothing by itself: it is expected, or of a rack whose port is down.
+    fn random_loss(&mut self) -> Step {
+        let (network, rng) = (self.oracle.network().clone(), &mut self.rng);
+        let (any, dst) = (*SWITCHES.choose(rng).unwrap(), PREFIXES[1..].choose(rng).unwrap());
+        let ways = [route(dst, "discard".into()), route(dst, json!({"ports": []})), unroute(dst)];
+        let op = ways.choose(rng).unwrap().clone();
+        let mut step = Step::from(change(&network, self.down.unwrap_or(any), vec![op]));
+        let matching = Match::route(VrfId(0), dst.parse().unwrap());
+        let expect = Expect { kind: Kind::BlackHole, matching, intent: None };
+        step.changes[0].expect.extend(self.down.is_none().then_some(expect));
+        self.undos.push(self.engine.inverse(&step));
+        step
     }
 
     /// Some of it mends part of an earlier harm, or takes the place of its rules.
