@@ -25,7 +25,7 @@ ahead of its clock for a firing alert, and keeps the later `endsAt`.
 | Report failed posts only | A quiet network posts nothing, so the first failure is the page that mattered |
 | Post an empty group, or a watchdog alert | Alertmanager never sends the first, so receivers may choke on it. The second pages whoever hasn't routed it away |
 | Open a TCP connection | Misses an expired certificate and a proxy with nothing behind it |
-| **`HEAD`, with any answer but 502 to 504 counted as alive** | Chosen. It misses a wrong path or token, which the first post then shows |
+| **`HEAD`, with any answer but 502 to 504 counted as alive** | Chosen. A 401 now counts as a failure, and an Alertmanager gets [an empty post](bugs/wrong-webhook-looks-healthy.md) |
 
 `status` is open to every credential and a URL may hold a token, so it numbers the webhooks and `alerts` names them.
 
@@ -40,7 +40,4 @@ The record of what was sent is in the log, so a restore loses it.
 | A copy of the outbox beside each node's log | Used. A restore replaces one node's folder, and the others hand their copies to the new leader. It is up to 100 ms behind |
 | Post each group whole | Used. It is all that can be done for a plain receiver when every disk is lost, and helps only one that goes by `groupKey` |
 
-A lost alert is resolved at once, with the annotation `closed`, although its fault may stand. Holding it until every switch has resynced would strand it behind one dead switch.
-Nobody is left unpaged meanwhile, since each switch is a blind spot until it resyncs, and the resync's verdict then fires for what stands.
-
-A backup that is restored for a drill has the same webhooks and the same `source`. It posts its blind spots, and resolves what the real cluster has fired since, until that repeats it a minute later.
+A lost alert goes on until the switches have resynced, and a backup that is restored elsewhere holds its posts: see [the bug](bugs/restore-and-the-webhooks.md).

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_model::{
-    Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Violation,
-    Waiver,
+    End, Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row,
+    Violation, Waiver,
 };
 use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub(crate) struct Alarm {
     /// Its witness is from an audit, and may have nothing to do with its step.
     #[serde(default)]
     pub is_guess: bool,
+    #[serde(default)]
+    pub(super) gravity: Gravity,
     /// The waivers that were in force when it began to fire. What they cover hasn't paged.
     #[serde(default)]
     pub(super) spared_by: Vec<Name>,
@@ -83,6 +85,16 @@ pub(crate) enum Phase {
     Over,
     /// It can't be told whether it stands, so it is left to audits.
     Unsettled,
+}
+
+/// A port that isn't declared may well lead to where a header belongs that nothing else delivers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Gravity {
+    #[default]
+    Grave,
+    /// Its witness is such a dead end, and retrials are to say whether the step has any other finding.
+    Unweighed,
+    Mild,
 }
 
 /// A finding less its kind and header: the row, and a switch with a port or a number of ports.
@@ -118,6 +130,8 @@ impl Alarm {
     pub fn new(opened: Moment, witness: &Violation, is_late: bool) -> Self {
         let starts =
             witness.paths.iter().filter_map(|path| Some(path.hops.first()?.switch.clone()));
+        let is_undeclared = witness.finding == Some(Row::DeadEnd)
+            && witness.paths.iter().any(|it| it.end == End::UnlinkedPort);
         let mut witness = Violation { paths: Vec::new(), ..witness.clone() };
         witness.addresses.truncate(crate::alerts::SHOWN_ADDRESSES);
         Self {
@@ -136,6 +150,7 @@ impl Alarm {
             kept: None,
             sequel: None,
             is_guess: false,
+            gravity: if is_undeclared { Gravity::Unweighed } else { Gravity::Grave },
             spared_by: Vec::new(),
             retired: Vec::new(),
         }
@@ -252,7 +267,11 @@ impl Alarm {
                 && !is_dropped
                 && still_hold(&given.waived, evidence.waivers);
         self.findings = if lasts { findings } else { Vec::new() };
+        let may_weigh =
+            is_left && !self.is_guess && self.alert.is_none() && self.retrials < MOST_RETRIALS;
+        let weighs = lasts && !is_excused && self.gravity == Gravity::Unweighed && may_weigh;
         match (lasts, is_excused) {
+            _ if weighs => self.misled.extend(self.own_destinations(now.oracle.network())),
             (true, false) => return self.end(Phase::Standing),
             (false, _) if was_undone && !has_sequel || !is_left => return self.end(Phase::Over),
             (false, _) if self.is_guess => return self.end(Phase::Over),
@@ -275,7 +294,9 @@ impl Alarm {
         if self.witness.kind == Kind::BlackHole {
             excuses.extend(link_excuses(step, evidence.cuts));
         }
-        Some(Retrial::new((step, was_undone), [before, now], sequel, excuses, evidence.waivers))
+        let retrial =
+            Retrial::new((step, was_undone), [before, now], sequel, excuses, evidence.waivers);
+        Some(Retrial { weighs, ..retrial })
     }
 
     /// `judgement` is that of the retrial's second step.
@@ -293,16 +314,23 @@ impl Alarm {
         // What is left may be covered by no more than waivers.
         let is_excused = self.phase == (Phase::Retried { is_excused: true })
             || witnesses().any(|it| it.topic() == self.witness.topic());
-        match witnesses().find(is_open) {
-            Some(witness) => {
-                let Self { witness, starts, .. } = Self::new(Moment::default(), witness, false);
+        let is_too_complex = judgement.doubt == Some(hopcheck_model::Reason::TooComplex);
+        match witnesses().find(is_open).map(|it| Self::new(Moment::default(), it, false)) {
+            Some(other) if retrial.weighs => {
+                self.misled.extend(other.own_destinations(network));
+                (self.phase, self.gravity) = (Phase::Due, other.gravity);
+            }
+            None if retrial.weighs => {
+                self.gravity = if is_too_complex { Gravity::Grave } else { Gravity::Mild };
+                self.phase = Phase::Due;
+            }
+            Some(Self { witness, starts, gravity, .. }) => {
+                self.gravity = gravity;
                 let blame = self.witness.blame.take();
                 (self.witness, self.starts) = (Violation { blame, ..witness }, starts);
                 (self.phase, self.findings) = (Phase::Due, Vec::new());
             }
-            None if judgement.doubt == Some(hopcheck_model::Reason::TooComplex) => {
-                self.phase = Phase::Unsettled;
-            }
+            None if is_too_complex => self.phase = Phase::Unsettled,
             None if is_excused => _ = self.excuse(&retrial.waivers),
             None => self.phase = Phase::Over,
         }

@@ -8,7 +8,7 @@ use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Fault, Header, Kind, Name, Position, TrackedFault, Waiver};
 
-use super::alarm::{Alarm, Phase};
+use super::alarm::{Alarm, Gravity, Phase};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
 use crate::sieve::{Sieve, scope_of};
@@ -67,6 +67,7 @@ pub(super) fn name(
         let alike = |it: &&Alarm| {
             (it.header() == alarms[&number].header() || alarms[&number].is_late)
                 && matches!(it.phase, Phase::Standing | Phase::Waived(_))
+                && (it.gravity != Gravity::Mild || alarms[&number].gravity == Gravity::Mild)
                 && it.alert.as_ref().is_some_and(|alert| alert.fault() == Some(id.as_str()))
         };
         // A finding that is new again has gone and come back, perhaps by another rule.
@@ -104,7 +105,8 @@ pub(super) fn name(
         }
     }
     for (fault, numbers) in new.into_values() {
-        let alert = Alert::of_alarm(&fault);
+        let is_mild = numbers.iter().all(|it| alarms[it].gravity == Gravity::Mild);
+        let alert = Alert::of_alarm(&fault, is_mild);
         for number in numbers {
             alarms.entry(number).and_modify(|it| it.alert = Some(alert.clone()));
         }

@@ -13,6 +13,8 @@ pub struct Retrial {
     pub redo: Step,
     /// Those that were in force, and so are in the second's `expect`.
     pub(super) waivers: Vec<Waiver>,
+    /// The witness stands, and the question is only how grave the step's other findings are.
+    pub(super) weighs: bool,
 }
 
 impl Retrial {
@@ -43,7 +45,7 @@ impl Retrial {
                 }
             }
         }
-        Self { undo, redo: Step { expect, ..redo }, waivers: waivers.to_vec() }
+        Self { undo, redo: Step { expect, ..redo }, waivers: waivers.to_vec(), weighs: false }
     }
 }
 

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Kind, TrackedFault, Unmodelled, Violation};
+use hopcheck_model::{Kind, Row, TrackedFault, Unmodelled, Violation};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
 const SHOWN_RULES: usize = 8;
+/// How the root cause ends when a port is neither linked nor an edge port.
+const UNLINKED: &str = "sends out of an unlinked port";
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
 const UNMODELLED: &str = "HopcheckUnmodelled";
@@ -24,9 +26,18 @@ pub(crate) struct Alert {
 }
 
 impl Alert {
+    /// An audit's witness speaks for just one of its destinations.
     pub fn of_fault(tracked: &TrackedFault) -> Self {
+        let fault = &tracked.fault;
+        let is_undeclared =
+            fault.witness.finding == Some(Row::DeadEnd) && fault.cause.ends_with(UNLINKED);
+        Self::of(tracked, is_undeclared && fault.prefix_count() == 1)
+    }
+
+    fn of(tracked: &TrackedFault, is_mild: bool) -> Self {
         let witness = &tracked.fault.witness;
-        let severity = if witness.kind == Kind::Inconsistent { "warning" } else { "critical" };
+        let is_mild = is_mild || witness.kind == Kind::Inconsistent;
+        let severity = if is_mild { "warning" } else { "critical" };
         let mut alert = Self::new(FAULT, severity, &tracked.fault.cause, tracked.opened.unix_ms);
         let labels = [
             ("fault", Some(tracked.id.to_string())),
@@ -46,8 +57,8 @@ impl Alert {
         alert
     }
 
-    pub fn of_alarm(tracked: &TrackedFault) -> Self {
-        Self { position: Some(tracked.opened.position.0), ..Self::of_fault(tracked) }
+    pub fn of_alarm(tracked: &TrackedFault, is_mild: bool) -> Self {
+        Self { position: Some(tracked.opened.position.0), ..Self::of(tracked, is_mild) }
     }
 
     pub fn of_blind_spot(switch: &str, why: &str, since_ms: u64) -> Self {
@@ -115,6 +126,11 @@ impl Alert {
     /// Whether it sends its reader to another rule.
     pub fn blames_otherwise_than(&self, older: &Self) -> bool {
         self.annotations.get("blame") != older.annotations.get("blame")
+    }
+
+    pub fn is_graver_than(&self, other: &Self) -> bool {
+        let is_critical = |it: &Self| it.labels.get("severity").is_some_and(|it| it == "critical");
+        is_critical(self) && !is_critical(other)
     }
 
     /// Whether it has the witness's topic.

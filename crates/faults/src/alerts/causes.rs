@@ -45,7 +45,7 @@ impl Situation<'_> {
                     let mut shown =
                         TrackedFault { opened: opened.clone(), blast: None, ..tracked.clone() };
                     shown.fault.witness.addresses = addresses;
-                    alerts.push(Alert::of_alarm(&shown));
+                    alerts.push(Alert::of_alarm(&shown, false));
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::{Alert, Entry, Outbox, Sightings, Webhook};
+use super::{Alert, Entry, Home, Outbox, Resync, Sightings, Webhook};
 use crate::register::Register;
 
 /// An outbox of any release. 0.5.0 had one `webhook`, and kept what it was owed among the alerts.
@@ -12,6 +12,8 @@ use crate::register::Register;
 #[serde(default)]
 pub(super) struct Stored {
     generation: u64,
+    home: Option<Home>,
+    resync: Option<Resync>,
     alerts: BTreeMap<String, StoredEntry>,
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
@@ -28,7 +30,9 @@ struct StoredEntry {
 }
 
 impl From<Stored> for Outbox {
-    fn from(Stored { generation, alerts: entries, mut webhooks, blind, webhook }: Stored) -> Self {
+    fn from(stored: Stored) -> Self {
+        let Stored { generation, home, resync, alerts: entries, mut webhooks, blind, webhook } =
+            stored;
         let (mut alerts, mut only) = (BTreeMap::new(), Webhook::default());
         for (key, StoredEntry { entry, ended_ms, is_due }) in entries {
             if let Some(ended_ms) = ended_ms {
@@ -41,7 +45,7 @@ impl From<Stored> for Outbox {
             alerts.insert(key, entry);
         }
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self { generation, alerts, webhooks, blind, ..Self::default() }
+        Self { generation, home, resync, alerts, webhooks, blind, ..Self::default() }
     }
 }
 
@@ -49,7 +53,11 @@ impl Outbox {
     /// For a cluster that has stored none. Up to 0.4.0 the register said which alerts fired.
     pub fn inherited(register: &Register, urls: &[String]) -> Self {
         let firing = register.open.values().chain(&register.cleared).filter(|it| it.firing);
-        let entries = firing.map(|it| Entry { alert: Alert::of_fault(&it.tracked), over: None });
+        let entries = firing.map(|it| Entry {
+            alert: Alert::of_fault(&it.tracked),
+            over: None,
+            is_lost: false,
+        });
         Self {
             alerts: entries.map(|it| (it.alert.fingerprint(), it)).collect(),
             webhooks: urls.iter().map(|url| (url.clone(), Webhook::default())).collect(),

@@ -7,6 +7,7 @@ mod blind;
 mod causes;
 mod earlier;
 mod notification;
+mod restore;
 mod situation;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
+pub use self::restore::Home;
+use self::restore::Resync;
 pub use self::situation::Situation;
 use self::webhook::Webhook;
 use crate::register::Register;
@@ -31,8 +34,6 @@ const FORMER_MS: u64 = 86_400_000;
 const MOST_FORMER: usize = 32;
 /// A former webhook's ends aren't repeated, so they are dated this far back, for a clock that is behind.
 const BACKDATED_MS: u64 = 10_000;
-const LOST: &str = "hopcheck's log was restored. If this still stands, it fires again once its \
-    switches have sent their tables";
 
 /// Store it before each post, so that a new leader knows every alert that it may have to resolve.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,6 +41,9 @@ const LOST: &str = "hopcheck's log was restored. If this still stands, it fires 
 pub struct Outbox {
     /// Of the log. In a later one, it may lack alerts that have fired.
     generation: u64,
+    /// Where that generation runs. `None` from 0.5.0 or before.
+    home: Option<Home>,
+    resync: Option<Resync>,
     alerts: Firing,
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
@@ -59,6 +63,9 @@ struct Entry {
     alert: Alert,
     /// Since when it has had no reason to fire, and where that was seen.
     over: Option<(u64, Position)>,
+    /// It fired in a part of the log that is lost, and hasn't again.
+    #[serde(default)]
+    is_lost: bool,
 }
 
 /// A webhook that is in the settings, or `is_former` and still owed something.
@@ -78,9 +85,13 @@ impl Outbox {
 
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
+        fn brief<'a>((key, entry): (&'a String, &Entry)) -> (&'a String, bool) {
+            (key, entry.is_lost)
+        }
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
-        self.generation != older.generation
-            || !self.alerts.keys().eq(older.alerts.keys())
+        (self.generation, &self.home) != (older.generation, &older.home)
+            || self.resync.is_some() != older.resync.is_some()
+            || !self.alerts.iter().map(brief).eq(older.alerts.iter().map(brief))
             || self.blind.has_news_for(&older.blind)
             || !self.webhooks.keys().eq(older.webhooks.keys())
             || pairs.any(|(own, older)| own.has_news_for(older))
@@ -117,7 +128,7 @@ impl Outbox {
             }
         }
         if urls.is_empty() {
-            (self.alerts, self.blind) = Default::default();
+            (self.alerts, self.blind, self.resync) = Default::default();
         }
         let mut left = Vec::from_iter(self.webhooks.values().filter_map(|it| it.left_ms));
         left.sort_unstable();
@@ -127,37 +138,6 @@ impl Outbox {
             let is_owed = it.owed() > 0 || it.must_be_listed;
             it.left_ms.is_none_or(|at| is_owed && at >= first_kept && at + FORMER_MS > now_ms)
         });
-    }
-
-    /// After a restore or a recovery, what the webhooks were last told is unknown. Each is told all
-    /// that fires. An Alertmanager is asked what else it has, and any other gets every group whole.
-    pub fn handle_generation(&mut self, generation: u64, now_ms: u64) {
-        if std::mem::replace(&mut self.generation, generation) == generation {
-            return;
-        }
-        for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
-            webhook.must_be_listed = is_alertmanager(url);
-            for group in Alert::of_lost_groups(now_ms).into_iter().filter(|_| !is_alertmanager(url))
-            {
-                webhook.owe_end(group.closed(LOST), now_ms);
-            }
-            self.alerts.keys().for_each(|key| webhook.owe_firing(key));
-        }
-    }
-
-    /// Ends what an outbox of an earlier generation had firing or had yet to end, unless it fires.
-    pub fn handle_lost(&mut self, lost: Self, now_ms: u64) {
-        for (url, webhook) in &lost.webhooks {
-            let firing = lost.alerts.values().filter(|_| webhook.left_ms.is_none());
-            let alerts = firing.map(|it| &it.alert).chain(webhook.owed_ends());
-            self.end_lost(url, alerts.cloned(), now_ms);
-        }
-    }
-
-    /// Ends the alerts that an Alertmanager has from `source`, unless they fire.
-    pub fn handle_listed(&mut self, url: &str, listed: Vec<Listed>, source: &str, now_ms: u64) {
-        self.end_lost(url, listed.into_iter().filter_map(|it| it.of(source)), now_ms);
-        self.webhooks.entry(url.into()).and_modify(|it| it.must_be_listed = false);
     }
 
     /// Begins and ends alerts.
@@ -178,11 +158,16 @@ impl Outbox {
             // An overdue alarm goes on as the alert of the cause that its step opened.
             let record = alert.fault().and_then(|it| register.open.get(it));
             let opened = record.map(|it| it.tracked.opened.position.0);
-            let is_taken = first.is_some_and(|it| it.alert.position.or(opened) != position);
+            let is_taken = first.is_some_and(|it| match it.alert.position {
+                _ if it.is_lost => alert.is_graver_than(&it.alert),
+                None if alert.is_graver_than(&it.alert) => true,
+                Some(_) => it.alert.position != position,
+                None => opened != position,
+            });
             let is_apart = is_taken || self.alerts.contains_key(&apart.fingerprint());
             firing.insert(self.fire(if is_apart { apart } else { alert.clone() }));
         }
-        let unheld = self.alerts.iter().filter(|(key, _)| !firing.contains(*key));
+        let unheld = self.alerts.iter().filter(|(key, it)| !firing.contains(*key) && !it.is_lost);
         let causes = situation.of_causes(unheld.map(|(_, entry)| entry));
         // A stored copy still lists verdicts that the last leader had looked at, so a new one counts afresh.
         let led_ms = *self.led_ms.get_or_insert(now_ms);
@@ -199,7 +184,7 @@ impl Outbox {
         let mut awaits_an_audit = causes.await_an_audit;
         let ended = self.alerts.extract_if(.., |key, entry| {
             let cause = entry.alert.fault();
-            if firing.contains(key) {
+            if firing.contains(key) || entry.is_lost {
                 return false;
             }
             let (since_ms, seen) = *entry.over.get_or_insert((now_ms, stored));
@@ -217,13 +202,14 @@ impl Outbox {
             awaits_an_audit |= !is_confirmed;
             is_confirmed
         });
-        for (_, Entry { mut alert, over }) in ended {
+        for (_, Entry { mut alert, over, .. }) in ended {
             let mended = mending_of(&alert, register).map(|at| ("cleared".into(), at.to_string()));
             alert.annotations.extend(mended);
             let ended_ms = over.map_or(now_ms, |it| it.0);
             current(&mut self.webhooks).for_each(|it| it.owe_end(alert.clone(), ended_ms));
         }
         self.awaits_an_audit = awaits_an_audit;
+        self.follow_resync(situation);
     }
 
     /// Has every firing alert sent again to each Alertmanager, which forgets them when it restarts.
@@ -259,27 +245,19 @@ impl Outbox {
 
     fn fire(&mut self, alert: Alert) -> String {
         let key = alert.fingerprint();
-        if self.alerts.get(&key).is_none_or(|it| alert.blames_otherwise_than(&it.alert)) {
+        let earlier = self.alerts.remove(&key);
+        if earlier.as_ref().is_none_or(|it| it.is_lost || alert.blames_otherwise_than(&it.alert)) {
             current(&mut self.webhooks).for_each(|it| it.owe_firing(&key));
         }
-        match self.alerts.get_mut(&key) {
-            Some(entry) => {
-                let alert = Alert { starts_ms: entry.alert.starts_ms, ..alert };
-                *entry = Entry { alert, over: None };
+        // A receiver knows it by its labels.
+        let alert = match earlier {
+            Some(Entry { alert: Alert { labels, starts_ms, .. }, .. }) => {
+                Alert { labels, starts_ms, ..alert }
             }
-            None => _ = self.alerts.insert(key.clone(), Entry { alert, over: None }),
-        }
+            None => alert,
+        };
+        self.alerts.insert(key.clone(), Entry { alert, over: None, is_lost: false });
         key
-    }
-
-    /// A webhook that isn't known was set after the backup, and is a former one.
-    fn end_lost(&mut self, url: &str, alerts: impl Iterator<Item = Alert>, now_ms: u64) {
-        let webhook = self.webhooks.entry(url.into()).or_insert_with(|| Webhook::former(now_ms));
-        for alert in alerts {
-            if webhook.left_ms.is_some() || !self.alerts.contains_key(&alert.fingerprint()) {
-                webhook.owe_end(alert.closed(LOST), now_ms.saturating_sub(BACKDATED_MS));
-            }
-        }
     }
 }
 

@@ -127,10 +127,14 @@ impl Listing {
         for (id, (entries, listed)) in heirs {
             let record = register.open.get_mut(&id).expect("it has gained");
             let (whole, mut rest) = (record.tracked.fault.clone(), record.tracked.fault.clone());
-            rest.witness.addresses.retain(|it| !listed.contains(it));
+            let old = self.before(record).map_or(&[][..], |it| &it.witness.addresses);
+            let is_all = whole.witness.addresses.iter().all(|it| listed.contains(it));
+            rest.witness.addresses.retain(|own| {
+                old.contains(own) || others.iter().any(|it| it.id == id && it.listed == *own)
+            });
             record.excuse(entries, Some(&rest), &whole, &network);
             let opened = record.tracked.opened.position;
-            if rest.witness.addresses.is_empty() && opened > since {
+            if is_all && opened > since {
                 let verdicts = ledger.exceptions(opened..=now)?;
                 record.tracked.expected |= verdicts.values().all(|it| !it.unexpected);
             }

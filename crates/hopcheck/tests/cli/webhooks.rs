@@ -1,9 +1,10 @@
 //! How alerts reach their webhooks: in groups, through failures, and across a restore.
 
 use crate::faults::{delete, null};
-use crate::harness::webhook::{Pager, webhook, webhook_on};
-use crate::harness::{Cluster, Run, base, eventually, free_ports};
+use crate::harness::webhook::{Pager, webhook, webhook_on, webhook_that_answers};
+use crate::harness::{Cluster, Run, base, eventually, fabric, free_ports};
 use hopcheck_needs::needs;
+use hopcheck_net::Config;
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -43,14 +44,37 @@ pub fn restore(cluster: &mut Cluster, lost: &[&str]) {
     cluster.resume();
 }
 
-/// spine1 sends its tables again: those of the base, and a null route.
-fn resync_with_null_route(cluster: &Cluster, dst: &str) {
-    let lines = base() + &null("spine1", 0, dst);
+/// A switch sends its tables again: those of the base, and what it has among these lines.
+fn resync(cluster: &Cluster, switch: &str, more: &str) -> Run {
+    let lines = base() + more;
     let lines = lines.lines().map(|it| it.parse::<Value>().unwrap());
-    let own = lines.filter(|it| it["switch"] == "spine1").map(|it| it["ops"][0].clone());
+    let own = lines.filter(|it| it["switch"] == switch).map(|it| it["ops"][0].clone());
     let ops = Vec::from_iter([json!({"op": "clear"})].into_iter().chain(own));
-    let resync = json!({"switch": "spine1", "seq": 100, "resync": true, "ops": ops});
-    cluster.submit(&resync.to_string()).exits(1);
+    cluster.submit(&json!({"switch": switch, "seq": 100, "resync": true, "ops": ops}).to_string())
+}
+
+/// spine1 is the last.
+fn resync_all(cluster: &Cluster, more: &str) -> Run {
+    ["tor1", "tor2", "spine2"].iter().for_each(|it| _ = resync(cluster, it, more).exits(0));
+    resync(cluster, "spine1", more)
+}
+
+/// Restores the cluster's backup as a second one, at other addresses and perhaps under another name.
+fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
+    let mut copy = Cluster::start_in(fabric(), &[]);
+    let [own, file] = [cluster, &copy].map(|it| it.folder().join("cluster.toml"));
+    let mut config = Config::load(&file).unwrap();
+    config.cluster = name.map_or(Config::load(&own).unwrap().cluster, Into::into);
+    copy.stop();
+    config.save(&file).unwrap();
+    std::os::unix::fs::symlink(cluster.dir.path().join("backup"), copy.dir.path().join("backup"))
+        .unwrap();
+    restore(&mut copy, &["log1", "log2", "log3"]);
+    copy
+}
+
+fn until_failing(cluster: &Cluster, why: &str) {
+    eventually(why, || cluster.status()["webhooks"].to_string().contains(why).then_some(()));
 }
 
 #[test]
@@ -123,7 +147,7 @@ fn a_dead_webhook_shows_before_any_alert_and_holds_up_no_other() {
 }
 
 #[test]
-fn after_a_restore_what_fired_since_the_backup_is_resolved_and_fires_again_if_it_stands() {
+fn after_a_restore_what_fired_since_the_backup_is_resolved_only_if_the_resyncs_lack_it() {
     let mut cluster = Cluster::fabric(&[]);
     let mut pager = Pager::of(&cluster, "0s");
     cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
@@ -132,19 +156,50 @@ fn after_a_restore_what_fired_since_the_backup_is_resolved_and_fires_again_if_it
     cluster.submit(&(null("spine1", 1, "10.1.2.1") + &null("spine1", 2, "10.1.2.2"))).exits(1);
     let lost = ["10.1.2.1", "10.1.2.2"].map(|dst| (dst, pager.until("firing", dst)));
     restore(&mut cluster, &["log1"]);
-    for (dst, fired) in lost {
-        assert_eq!(pager.until("resolved", dst)["fingerprint"], fired["fingerprint"]);
-    }
+    // Switches are blind for some seconds before they page.
+    pager.until("firing", "the tables of spine1 aren't known");
+    let is_over = |it: &Value| it["status"] == "resolved" && it["labels"]["fault"].is_string();
+    assert!(!pager.alerts.iter().any(is_over), "{:#?}", pager.alerts);
+    resync_all(&cluster, &(null("spine2", 0, "10.1.1.9") + &null("spine1", 0, "10.1.2.2")))
+        .exits(1);
+    assert_eq!(pager.until("firing", "by spine1 #100")["fingerprint"], lost[1].1["fingerprint"]);
+    assert_eq!(pager.until("resolved", "10.1.2.1")["fingerprint"], lost[0].1["fingerprint"]);
     assert_eq!(pager.last["status"], "firing");
-    assert!(
-        pager
-            .alerts
-            .iter()
-            .all(|it| it["status"] == "firing" || !it.to_string().contains("10.1.1.9"))
-    );
-    pager.alerts.clear();
-    resync_with_null_route(&cluster, "10.1.2.2");
-    pager.until("firing", "by spine1 #100");
+    assert_eq!(pager.alerts.iter().filter(|it| is_over(it)).count(), 1, "{:#?}", pager.alerts);
+}
+
+#[test]
+fn a_backup_that_is_restored_elsewhere_posts_only_once_it_is_put_to_use() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut real = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
+    real.until("firing", "10.1.1.9");
+    back_up(&cluster);
+    cluster.stop();
+
+    let drill = restore_elsewhere(&cluster, Some("drill"));
+    until_failing(&drill, "under another cluster name");
+    resync_all(&drill, &null("spine1", 0, "10.1.2.1")).exits(1);
+    Pager::of(&drill, "0s").until("firing", "10.1.2.1");
+    drop(drill);
+
+    let moved = restore_elsewhere(&cluster, None);
+    until_failing(&moved, "restored elsewhere");
+    resync(&moved, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
+    real.until("firing", "10.1.2.2");
+    let is_the_drills =
+        |it: &Value| it["status"] == "resolved" || it.to_string().contains("10.1.2.1");
+    assert!(!real.alerts.iter().any(is_the_drills), "{:#?}", real.alerts);
+}
+
+#[test]
+fn a_webhook_with_a_wrong_token_or_an_alertmanager_with_a_wrong_path_shows_before_any_alert() {
+    let cluster = Cluster::fabric(&[]);
+    for (path, status) in [("hook", "401 Unauthorized"), ("typo/api/v2/alerts", "404 Not Found")] {
+        let url = webhook_that_answers(TcpListener::bind("127.0.0.1:0").unwrap(), Some(status)).0;
+        alert_to(&cluster, &[&format!("{url}/{path}")]).exits(0);
+        until_failing(&cluster, status);
+    }
 }
 
 #[test]
@@ -156,6 +211,7 @@ fn after_a_restore_with_every_disk_lost_each_group_is_posted_whole() {
     pager.until("firing", "10.1.2.1");
     let group = pager.last["groupKey"].clone();
     restore(&mut cluster, &["log1", "log2", "log3"]);
+    resync_all(&cluster, "").exits(0);
     pager.until("resolved", "HopcheckFault");
     assert_eq!((&pager.last["groupKey"], &pager.last["status"]), (&group, &json!("resolved")));
 }
@@ -221,13 +277,14 @@ fn every_alertmanager_has_what_fires_through_a_restore_until_alerts_are_off() {
     all_have(&["10.1.1.9/32", "10.1.2.1/32"]);
     back_up(&cluster);
     cluster.submit(&(delete("spine1", 2, "10.1.2.1") + &null("spine1", 3, "10.1.2.2"))).exits(1);
-    all_have(&["10.1.1.9/32", "10.1.2.2/32"]);
+    cluster.submit(&null("spine1", 4, "10.1.2.3")).exits(1);
+    all_have(&["10.1.1.9/32", "10.1.2.2/32", "10.1.2.3/32"]);
     // Stopped, the other cluster can't repeat an alert that is wrongly resolved.
     drop(other);
 
     restore(&mut cluster, &["log1", "log2", "log3"]);
-    all_have(&["10.1.1.9/32", "10.1.2.1/32"]);
-    resync_with_null_route(&cluster, "10.1.2.2");
+    all_have(&["10.1.1.9/32", "10.1.2.1/32", "10.1.2.2/32", "10.1.2.3/32"]);
+    resync_all(&cluster, &null("spine1", 0, "10.1.2.2")).exits(1);
     all_have(&["10.1.1.9/32", "10.1.2.2/32"]);
     cluster.run("alerts", &["--off"], "").exits(0);
     all_have(&["10.1.1.9/32"]);

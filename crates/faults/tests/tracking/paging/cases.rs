@@ -229,3 +229,17 @@ fn a_probe_that_becomes_too_complex_clears_no_fault() {
     scene.leader.tracker.advance(&ledger, ledger.head().stored, scene.now_ms, &|| false).unwrap();
     assert_eq!(scene.leader.tracker.register.open_faults(&[]).len(), 1);
 }
+
+#[test]
+fn a_route_out_of_an_undeclared_port_is_a_warning_unless_its_prefix_is_delivered_somewhere() {
+    let mut scene = Scene::new(Settings::default());
+    let subnets =
+        ["192.168.0.0/24", "2001:db8::/64"].map(|dst| route(dst, json!({"ports": ["eth9"]})));
+    scene.world.submit("tor1", subnets.into());
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(scene.leader.paged("severity"), ["warning"].into());
+    let astray = ["1.0.0.0/8", HOSTS[0]].map(|dst| route(dst, json!({"ports": ["eth9"]})));
+    scene.world.submit("tor1", astray.into());
+    assert_eq!(scene.settle(), 2);
+    assert_eq!(scene.leader.paged("severity"), ["critical", "warning"].into());
+}

@@ -13,6 +13,14 @@ pub fn webhook() -> (String, Receiver<Value>) {
 
 /// It never gives up its port, which a cluster may still post to.
 pub fn webhook_on(listener: TcpListener) -> (String, Receiver<Value>) {
+    webhook_that_answers(listener, None)
+}
+
+/// With a `refusal`, that is the status of every answer.
+pub fn webhook_that_answers(
+    listener: TcpListener,
+    refusal: Option<&'static str>,
+) -> (String, Receiver<Value>) {
     let (url, (sender, posts)) = (format!("http://{}", listener.local_addr().unwrap()), channel());
     std::thread::spawn(move || {
         let mut has_refused = false;
@@ -35,6 +43,7 @@ pub fn webhook_on(listener: TcpListener) -> (String, Receiver<Value>) {
                     "200 OK"
                 }
             };
+            let status = refusal.unwrap_or(status);
             _ = write!(
                 stream.get_mut(),
                 "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"

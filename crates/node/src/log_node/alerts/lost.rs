@@ -1,7 +1,7 @@
 //! Carries the outbox across a restore or a recovery, which loses the log's own latest copy.
 //!
 //! Every log node keeps one beside its log, in a file for each generation. When the log goes on in
-//! another generation, it hands the file to the leader, which ends the alerts that no longer fire.
+//! another generation, it hands the file to the leader, which takes its alerts over.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -23,7 +23,7 @@ use super::OUTBOX_BLOB;
 use crate::log_node::LogNode;
 use crate::process::blocking;
 
-/// Takes a stored outbox, and answers once its ends are in the log.
+/// Takes a stored outbox, and answers once its alerts are in the log.
 pub const SERVICE: &str = "lost-alerts";
 const FILE_PREFIX: &str = "outbox-";
 const LOOK_EVERY: Duration = Duration::from_millis(100);

@@ -19,6 +19,8 @@ use super::inquiries::line;
 use super::requests::{Serving, Stop};
 
 const BLOB: &str = "alerts";
+/// Beside the settings: the log's generation when they were made.
+const GENERATION: &str = "generation";
 const OUTBOX_BLOB: &str = "outbox";
 const MOST_WEBHOOKS: usize = 16;
 /// A change of the settings waits this long for former webhooks to be tried: for a post that is
@@ -59,6 +61,12 @@ pub fn settings(ledger: &Ledger) -> AlertSettings {
     bare.or_else(|| faults::load(ledger, BLOB)).unwrap_or_default()
 }
 
+/// Whether the settings were made since the log was last restored.
+fn are_set_in(ledger: &Ledger, generation: u64) -> bool {
+    let stored = ledger.head().blobs.get(BLOB).and_then(|it| hopcheck_faults::stored::decode(it));
+    stored.is_some_and(|it: serde_json::Value| it[GENERATION] == generation)
+}
+
 /// New settings come with their call's attempt.
 pub async fn serve(
     serving: &Serving<'_>,
@@ -67,10 +75,10 @@ pub async fn serve(
     let delivery = &serving.office.desk.delivery;
     if let Some((new, attempt)) = new {
         check(&new.urls())?;
-        let entry = Entry::Blob {
-            name: BLOB.into(),
-            value: Some(hopcheck_faults::stored::encode(&new).into()),
-        };
+        let mut value = json!(new);
+        value[GENERATION] = serving.node.log.status().generation().into();
+        let value = Some(hopcheck_faults::stored::encode(&value).into());
+        let entry = Entry::Blob { name: BLOB.into(), value };
         serving.office.attempt(attempt, move |leader| leader.log_once(attempt, entry)).await?;
         serving.flush().await?;
         let urls = settings(&serving.node.ledger).urls();

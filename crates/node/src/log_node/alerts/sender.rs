@@ -10,10 +10,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
-use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
+use hopcheck_faults::{Home, Listed, Outbox, Situation, is_alertmanager};
+use hopcheck_net::Role;
 use tokio::time::{Instant, sleep};
 
-use super::{ByUrl, OUTBOX_BLOB, settings, web};
+use super::{ByUrl, OUTBOX_BLOB, are_set_in, settings, web};
 use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
 use crate::log_node::lineage;
@@ -40,8 +41,16 @@ pub async fn send(serving: &Background<'_>) {
     let outbox = if let Some(stored) = &stored { stored.clone() } else { inherited().await };
     let (stored, now) = (Arc::new(stored.unwrap_or_default()), Instant::now());
     let (contacts, calls, blind_spots) = Default::default();
-    let mut sender =
-        Sender { outbox, stored, contacts, calls, blind_spots, ask_at: now, repeat_at: now };
+    let mut sender = Sender {
+        outbox,
+        stored,
+        contacts,
+        calls,
+        blind_spots,
+        ask_at: now,
+        repeat_at: now,
+        held_at: None,
+    };
     loop {
         let ended = tokio::select! {
             biased;
@@ -65,6 +74,8 @@ struct Sender {
     blind_spots: Vec<BlindSpot>,
     ask_at: Instant,
     repeat_at: Instant,
+    /// Since when it has posted nothing, because this cluster may be a drill.
+    held_at: Option<Instant>,
 }
 
 /// How the calls to one webhook have gone.
@@ -89,22 +100,39 @@ type Call = Box<dyn FnOnce(&str) -> Result<Answer, String> + Send>;
 
 impl Sender {
     async fn round(&mut self, serving: &Background<'_>, ended: Option<Ended>) -> Result<(), Stop> {
-        let (settings, lineage) = (settings(&serving.node.ledger), lineage::of(serving.node));
+        // Read first, so that it is never said of earlier settings.
+        let lineage = lineage::of(serving.node);
+        let is_set_anew = are_set_in(&serving.node.ledger, lineage.generation);
+        let settings = settings(&serving.node.ledger);
         let (urls, source) = (settings.urls(), format!("hopcheck {:x}", lineage.founded_us));
         let (waivers, now_ms) = faults::in_force(serving).await?;
         ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
+        let is_restored = self.outbox.generation() != lineage.generation;
+        if !urls.is_empty() && self.ask_at <= Instant::now() || is_restored {
+            self.blind_spots =
+                serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
+            self.ask_at = Instant::now() + ASK_EVERY;
+        }
+        let (config, switches) = (&serving.node.config, serving.network()?.switches().count());
+        let addresses = config.nodes_with(Role::Log).map(|it| it.address.clone()).collect();
+        let home = Home { cluster: config.cluster.clone(), addresses };
+        if let Some(why) =
+            self.outbox.hold((&home, lineage.generation), &self.blind_spots, switches)
+        {
+            if !is_set_anew {
+                self.show_hold(serving, urls, why);
+                return Ok(());
+            }
+            self.outbox.release_to(&urls);
+        }
+        self.held_at = None;
+        self.outbox.handle_generation(home, lineage.generation);
         self.outbox.handle_settings(&urls, now_ms);
-        self.outbox.handle_generation(lineage.generation, now_ms);
 
         // Neither a round of the tracker nor an audit holds up a page.
         let (tracking, delivery) = (&serving.office.desk.tracking, &serving.office.desk.delivery);
         let known = tracking.latest().zip(tracking.alarms.borrow().clone());
         if let Some((register, alarms)) = known.filter(|_| !urls.is_empty()) {
-            if self.ask_at <= Instant::now() {
-                self.blind_spots =
-                    serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
-                self.ask_at = Instant::now() + ASK_EVERY;
-            }
             let accepted = serving.office.call(|leader| {
                 let active = leader.waivers().iter().filter(|it| leader.now_us() < it.expires_us);
                 Vec::from_iter(
@@ -153,6 +181,19 @@ impl Sender {
             self.calls.push(blocking(move || call(&own)).map(move |it| (url, ended(it))).boxed());
         }
         Ok(())
+    }
+
+    /// Each webhook shows as failing.
+    fn show_hold(&mut self, serving: &Background<'_>, urls: Vec<String>, why: &str) {
+        if self.held_at.is_none() && !urls.is_empty() {
+            tracing::warn!(why, "alerts are held back");
+        }
+        let failing_s = self.held_at.get_or_insert_with(Instant::now).elapsed().as_secs();
+        let status = WebhookStatus { failure: Some(why.into()), failing_s, ..Default::default() };
+        let statuses = urls.iter().map(|url| (url.clone(), status.clone())).collect();
+        serving.office.desk.delivery.webhooks.send_replace((urls, statuses));
+        // Their givers have timed out, and will ask again.
+        serving.office.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
     }
 
     fn poll_calls(&mut self, source: &str, now_ms: u64) -> Vec<(String, Call)> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopcheck_faults::Listed;
+use hopcheck_faults::{Listed, is_alertmanager};
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
@@ -20,9 +20,14 @@ pub fn post(url: &str, body: String) -> Result<(), String> {
     status.is_success().then_some(()).ok_or_else(|| answered(status))
 }
 
-/// Whether it is there. Most take only posts, so any answer of its own will do.
+/// Whether it is there and lets this cluster in. An Alertmanager takes a post of no alerts. Others may
+/// page for any post, and often answer 403 or 404 to all else, so only a 401 counts against them.
 pub fn probe(url: &str) -> Result<(), String> {
-    reached(agent().head(url).call()).map(drop)
+    if is_alertmanager(url) {
+        return post(url, "[]".into());
+    }
+    let status = reached(agent().head(url).call())?.status();
+    (status != StatusCode::UNAUTHORIZED).then_some(()).ok_or_else(|| answered(status))
 }
 
 /// The alerts that an Alertmanager has firing, silenced ones too. `None` if it won't say.
