@@ -243,3 +243,14 @@ fn a_route_out_of_an_undeclared_port_is_a_warning_unless_its_prefix_is_delivered
     assert_eq!(scene.settle(), 2);
     assert_eq!(scene.leader.paged("severity"), ["critical", "warning"].into());
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_second_outage_that_a_broad_root_cause_does_not_list_pages_too() {
+    let mut scene = Scene::new(Settings::default());
+    let racks = (1..50).map(|it| route(&format!("10.{it}.0.0/24"), json!({"ports": ["h"]})));
+    scene.world.submit("tor2", racks.collect());
+    assert_eq!(scene.settle(), 1);
+    scene.lead("tor2", "10.99.0.0/24", &["h"]);
+    assert_eq!(scene.settle(), 2, "known issue: only the first alert covers it");
+}

@@ -1,7 +1,7 @@
 //! What was expected, or is gone, doesn't page, and an excuse hides nothing else.
 
 use hopcheck_ledger::Settings;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::cases::{HOSTS, Scene};
 use super::leader::AFTER_MS;
@@ -43,6 +43,43 @@ fn a_blanket_expect_excuses_more_than_a_cause_lists_but_not_what_stood_before() 
         scene.lead("tor1", "10.0.0.5", &["up1"]);
         assert_eq!(scene.settle(), 1);
     }
+}
+
+/// A port is shut with a blanket `expect` while its root cause has more prefixes than it lists. So many
+/// steps later those are mended. Returns how many alerts then fire.
+fn mend_what_stood_before_a_blanket_expect(mut scene: Scene, steps: usize) -> usize {
+    let routes = |count: usize, action: Value| {
+        Vec::from_iter((1..count).map(|it| route(&format!("10.{it}.0.0/24"), action.clone())))
+    };
+    for (switch, way) in [("tor2", "h"), ("spine2", "t2"), ("spine1", "t2"), ("tor1", "up1")] {
+        scene.world.submit(switch, routes(100, json!({"ports": [way]})));
+    }
+    scene.audit();
+    scene.world.submit("spine1", routes(50, json!({"ports": []})));
+    assert_eq!(scene.audit(), 1);
+    scene.world.submit_expecting("spine1", port("t2", false), json!({}));
+    assert_eq!(scene.audit(), 1);
+    (0..steps).for_each(|_| scene.lead("tor1", "10.0.0.0/30", &["h"]));
+    scene.audit();
+    scene.world.submit("tor1", routes(50, json!({"ports": ["up2"]})));
+    let left = scene.audit();
+    scene.lead("tor1", "10.49.0.0/24", &["up1"]);
+    assert_ne!(scene.audit(), 0);
+    left
+}
+
+#[test]
+fn a_blanket_expect_excuses_all_that_it_adds_to_a_cause_with_more_prefixes_than_that_lists() {
+    for scene in Scene::of_both_sizes() {
+        assert_eq!(mend_what_stood_before_a_blanket_expect(scene, 0), 0);
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn so_it_does_long_after_its_change() {
+    let left = mend_what_stood_before_a_blanket_expect(Scene::new(Settings::default()), 20_001);
+    assert_eq!(left, 0, "known issue: a finding is traced back only so far");
 }
 
 #[test]

@@ -120,3 +120,13 @@ fn a_null_route_that_is_expected_while_its_prefix_is_down_stays_so_when_that_is_
         assert_eq!(scene.audit(), 0);
     }
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_prefix_that_loops_and_is_then_lost_everywhere_goes_on_paging() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lead("tor2", HOSTS[0], &["up1"]);
+    assert_eq!(scene.settle(), 1);
+    assert!(scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]).is_safe());
+    assert_eq!(scene.settle(), 1, "known issue: no verdict or audit has that black hole");
+}
