@@ -5,6 +5,7 @@
 //! some of the step is left, a [`Retrial`] on the shards looks for another. One that waivers
 //! cover is followed too, and pages when they end.
 
+mod aftermath;
 mod alarm;
 mod arrears;
 mod deferred;
@@ -181,6 +182,9 @@ impl Alarms {
             let mut kept: usize = self.alarms.values().map(Alarm::size).sum();
             for due in in_time(due.iter(), spent) {
                 self.unseen.retain(|&number| number != due.number);
+                if let Some(loss) = self.alarms[&due.number].aftermath(ledger, due, &evidence)? {
+                    self.add(loss);
+                }
                 let alarm = self.alarm(due.number);
                 kept -= alarm.size();
                 let retrial = alarm.examine(due, &evidence);

@@ -93,13 +93,13 @@ impl Outbox {
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that
     /// can't be asked then gets every group whole.
     pub(super) fn follow_resync(&mut self, situation: &Situation) {
-        let Situation { register, alarms, stored, after_ms, now_ms, .. } = *situation;
+        let Situation { register, alarms, placed, after_ms, now_ms, .. } = *situation;
         let Some(resync) = &mut self.resync else { return };
         if awaits_a_resync(situation.blind_spots) {
             resync.done = None;
             return;
         }
-        let (since_ms, seen) = *resync.done.get_or_insert((now_ms, stored));
+        let (since_ms, seen) = *resync.done.get_or_insert((now_ms, placed));
         let is_audited = register.audited >= Some(seen);
         self.awaits_an_audit |= !is_audited;
         // An audit dates what it finds by its own time.

@@ -23,6 +23,8 @@ pub struct Situation<'a> {
     pub waivers: &'a [Waiver],
     pub accepted: &'a [Match],
     pub blind_spots: &'a [BlindSpot],
+    /// The last position that had been given out when those were listed.
+    pub placed: Position,
     /// `None` until they have been read.
     pub unmodelled: Option<&'a UnmodelledIndex>,
     /// The last position that has a verdict.

@@ -51,6 +51,7 @@ fn paged_kinds(alarms: &Alarms) -> BTreeSet<String> {
         waivers,
         blind_spots,
         accepted: &[],
+        placed: Default::default(),
         unmodelled: None,
         stored: Position(0),
         after_ms: 0,

@@ -122,11 +122,30 @@ fn a_null_route_that_is_expected_while_its_prefix_is_down_stays_so_when_that_is_
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn a_prefix_that_loops_and_is_then_lost_everywhere_goes_on_paging() {
+fn a_prefix_that_loops_and_is_then_lost_everywhere_pages_unless_that_is_expected() {
+    for (is_meant, has_paged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut scene = Scene::new(Settings::default());
+        scene.lead("tor2", HOSTS[0], &["up1"]);
+        assert!(!has_paged || scene.settle() == 1);
+        let null = vec![route(HOSTS[0], "discard".into())];
+        match is_meant {
+            true => scene.world.submit_expecting("tor2", null, json!({"dst": HOSTS[0]})),
+            false => assert!(scene.world.submit("tor2", null).is_safe()),
+        }
+        assert_eq!(scene.settle(), usize::from(!is_meant));
+        assert!(!scene.leader.paged("kind").contains("loop"));
+        scene.world.submit("tor2", vec![unroute(HOSTS[0])]);
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
+fn a_null_route_that_ends_a_loop_of_unused_addresses_pages_no_one() {
     let mut scene = Scene::new(Settings::default());
-    scene.lead("tor2", HOSTS[0], &["up1"]);
-    assert_eq!(scene.settle(), 1);
-    assert!(scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]).is_safe());
-    assert_eq!(scene.settle(), 1, "known issue: no verdict or audit has that black hole");
+    let ways = [("tor1", "up1"), ("spine1", "t1")];
+    ways.iter().for_each(|(switch, way)| scene.lead(switch, "10.7.0.0/24", &[way]));
+    scene.settle();
+    assert!(scene.leader.paged("kind").contains("loop"));
+    scene.world.submit("spine1", vec![route("10.7.0.0/24", "discard".into())]);
+    assert_eq!(scene.settle(), 0);
 }

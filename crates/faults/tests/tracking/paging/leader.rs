@@ -165,6 +165,7 @@ impl Leader {
             alarms: &self.alarms,
             waivers,
             accepted: &[],
+            placed: Default::default(),
             blind_spots: &[],
             unmodelled: None,
             stored: ledger.head().stored,

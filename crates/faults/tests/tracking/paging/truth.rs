@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{
-    Expect, Footprint, Header, Kind, Match, Prefix, Row, Scope, Step, SwitchId, VrfId,
-};
+use hopcheck_model::{Footprint, Header, Kind, Match, Prefix, Row, Scope, Step, SwitchId, VrfId};
 use hopcheck_oracle::{Finding, Oracle, Site};
 
 use super::world::{LINK_SUBNETS, SECOND_RACK, World, headers};
@@ -34,7 +32,7 @@ impl Life {
 #[derive(Default)]
 pub struct Truth {
     pub lives: BTreeMap<(Header, Kind), Life>,
-    /// Since when a header's own rack hasn't delivered it, after an unexpected loss. It may have looped.
+    /// Since when a header's own rack hasn't delivered it, after an unexpected loss or loop.
     never_back: BTreeMap<Header, u64>,
     /// What some step has expected. A root cause keeps that for as long as it is open.
     once_meant: BTreeSet<(Header, Kind)>,
@@ -61,9 +59,11 @@ impl Truth {
             let is_cut_off = |it: &Finding| {
                 it.row == Row::CutsOff && matches!(it.site, Site::Entry(at, _) if at == rack)
             };
-            let is_lost = |it: &Finding| it.kind == Kind::BlackHole && is_cut_off(it);
-            let expects = |it: &Expect| it.kind == Kind::BlackHole && it.matching.holds(&header);
-            if new.iter().any(is_lost) && !step.expectations().any(expects) {
+
+            let is_meant = |own: &Finding| {
+                step.expectations().any(|it| it.kind == own.kind && it.matching.holds(&header))
+            };
+            if new.iter().any(|it| is_cut_off(it) && !is_meant(it)) {
                 self.never_back.entry(header).or_insert(now_ms);
             } else if !all.iter().any(is_cut_off) {
                 self.never_back.remove(&header);

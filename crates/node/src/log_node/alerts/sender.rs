@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
 use hopcheck_faults::{Home, Listed, Outbox, Situation, is_alertmanager};
+use hopcheck_model::Position;
 use hopcheck_net::Role;
 use tokio::time::{Instant, sleep};
 
@@ -40,13 +41,14 @@ pub async fn send(serving: &Background<'_>) {
     };
     let outbox = if let Some(stored) = &stored { stored.clone() } else { inherited().await };
     let (stored, now) = (Arc::new(stored.unwrap_or_default()), Instant::now());
-    let (contacts, calls, blind_spots) = Default::default();
+    let (contacts, calls, blind_spots, placed) = Default::default();
     let mut sender = Sender {
         outbox,
         stored,
         contacts,
         calls,
         blind_spots,
+        placed,
         ask_at: now,
         repeat_at: now,
         held_at: None,
@@ -72,6 +74,7 @@ struct Sender {
     contacts: BTreeMap<String, Contact>,
     calls: FuturesUnordered<BoxFuture<'static, Ended>>,
     blind_spots: Vec<BlindSpot>,
+    placed: Position,
     ask_at: Instant,
     repeat_at: Instant,
     /// Since when it has posted nothing, because this cluster may be a drill.
@@ -109,8 +112,10 @@ impl Sender {
         ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
         let is_restored = self.outbox.generation() != lineage.generation;
         if !urls.is_empty() && self.ask_at <= Instant::now() || is_restored {
-            self.blind_spots =
-                serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
+            let listed = serving
+                .office
+                .call(|it| (it.blind_spots().statuses(it.network()), it.last_placed()));
+            (self.blind_spots, self.placed) = listed.await?;
             self.ask_at = Instant::now() + ASK_EVERY;
         }
         let (config, switches) = (&serving.node.config, serving.network()?.switches().count());
@@ -147,6 +152,7 @@ impl Sender {
                 waivers: &waivers,
                 accepted: &accepted,
                 blind_spots: &self.blind_spots,
+                placed: self.placed,
                 unmodelled: unmodelled.as_deref(),
                 stored: serving.node.ledger.head().stored,
                 after_ms: settings.after_ms,
