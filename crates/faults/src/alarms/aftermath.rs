@@ -32,7 +32,7 @@ impl Alarm {
         let cut_off = |Cut { oracle, .. }: &Cut| {
             let starts =
                 Vec::from_iter(self.starts.iter().filter_map(|it| oracle.network().switch_id(it)));
-            let all = oracle.findings_from(&header, &starts).into_iter();
+            let all = oracle.findings_from(&header, &starts).into_iter().flatten();
             Vec::from_iter(all.filter(|it| it.row == Row::CutsOff).map(|it| it.kind))
         };
         let lulls = due.lulls.iter().chain([&self.opened.position]).map(|it| &at[it]);
