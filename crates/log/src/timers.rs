@@ -33,7 +33,8 @@ pub(crate) struct Timers {
     ticked_at: Instant,
     late_ticks: VecDeque<(Instant, Duration)>,
     /// After a stall, what peers sent meanwhile has to be read before their silence means anything.
-    blind_until: Instant,
+    /// This has when each such stall began, and for how much longer the node must run to read that.
+    unread: VecDeque<(Instant, Duration)>,
     term: u64,
     term_began_at: Instant,
     /// The terms begun since a leader last got an entry committed.
@@ -48,7 +49,7 @@ impl Timers {
             timeout,
             ticked_at: now,
             late_ticks: VecDeque::new(),
-            blind_until: now,
+            unread: VecDeque::new(),
             term: 0,
             term_began_at: now,
             fruitless_terms: 0,
@@ -63,11 +64,14 @@ impl Timers {
 
     pub fn handle_tick(&mut self, now: Instant, term: u64, has_committed_in_term: bool) {
         let late = (now - self.ticked_at).saturating_sub(self.tick());
-        self.ticked_at = now;
+        let ran = now - self.ticked_at - late;
+        self.unread.iter_mut().for_each(|(_, left)| *left = left.saturating_sub(ran));
+        self.unread.retain(|(_, left)| !left.is_zero());
         if late > self.tick() {
             self.late_ticks.push_back((now, late));
-            self.blind_until = now + late.min(self.timeout / 2);
+            self.unread.push_back((self.ticked_at, late.min(self.timeout / 2)));
         }
+        self.ticked_at = now;
         while self.late_ticks.pop_front_if(|(at, _)| now - *at > MEMORY).is_some() {}
         if term != self.term {
             (self.term, self.term_began_at) = (term, now);
@@ -88,11 +92,12 @@ impl Timers {
     }
 
     fn silence(&self, heard_at: Option<Instant>) -> Duration {
-        self.ticked_at - heard_at.map_or(self.term_began_at, |at| at.max(self.term_began_at))
+        let read_until = self.unread.front().map_or(self.ticked_at, |(began_at, _)| *began_at);
+        read_until - heard_at.map_or(self.term_began_at, |at| at.max(self.term_began_at))
     }
 
     pub fn is_leader_silent(&self, heard_at: Option<Instant>) -> bool {
-        self.silence(heard_at) > self.patience() && self.ticked_at >= self.blind_until
+        self.silence(heard_at) > self.patience()
     }
 
     /// Whether a follower should ask for pre-votes now. Nodes take turns by a hash of the term.
@@ -112,7 +117,6 @@ impl Timers {
         let overdue = self.silence(quorum_heard_at).checked_sub(patience * 3 / 2);
         match overdue {
             None => Standing::InOffice,
-            Some(_) if self.ticked_at < self.blind_until => Standing::InOffice,
             Some(overdue) if overdue.as_micros() / patience.as_micros() % 4 < 2 => Standing::Muted,
             Some(_) => Standing::Probing,
         }
@@ -148,6 +152,34 @@ mod tests {
         assert!((ms(120)..=ms(160)).contains(&campaign_after(&[10, 10])));
         assert_eq!(campaign_after(&[10, 3000, 10]), campaign_after(&[10, 10]));
         assert!(campaign_after(&[110, 10, 110]) > ms(420));
+    }
+
+    #[test]
+    fn a_node_whose_every_tick_is_late_still_campaigns_and_still_gives_up_office() {
+        let start = Instant::now();
+        let mut timers = Timers::new(1, ms(120), start);
+        for tick in 1..=100 {
+            let now = start + ms(100 * tick);
+            timers.handle_tick(now, 0, true);
+            // It reads a heartbeat after each tick, until the leader dies at 8 s.
+            let heard_at = Some(start + ms(100 * (tick - 1).min(80)));
+            let is_silent = timers.is_leader_silent(heard_at);
+            assert!(!is_silent || tick > 80);
+            if tick == 100 {
+                assert!(timers.poll_campaign(heard_at));
+                assert_ne!(timers.standing(heard_at), Standing::InOffice);
+            }
+        }
+    }
+
+    #[test]
+    fn a_pause_is_no_silence_even_just_after_another() {
+        let start = Instant::now();
+        let mut timers = Timers::new(1, ms(120), start);
+        for at in [100, 110, 120, 130, 140, 150, 3150, 3160] {
+            timers.handle_tick(start + ms(at), 0, true);
+            assert!(!timers.is_leader_silent(Some(start + ms(100))));
+        }
     }
 
     #[test]
