@@ -4,6 +4,7 @@ mod access;
 mod disks;
 mod histories;
 mod lineage;
+mod losses;
 mod members;
 mod old_attempts;
 mod outages;
