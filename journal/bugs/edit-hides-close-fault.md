@@ -14,4 +14,5 @@ Beside a new VRF, a change was `unchecked` if any close one had a rewrite.
 **Cost.** A few more walks for a finding within three times the clock error of an edit.
 
 **Left.** An edit has no clock, and counts as made between the changes stamped before and after it. Where the clocks have swapped two of those there is no such moment, and the test
-skips the trace. With the edit put after both, 7% of all traces failed, mostly in the edit's own findings. Both orders of the two changes are still judged.
+skips the trace. With the edit put after both, 7% of all traces failed, mostly in the edit's own findings. Both orders of the two changes are judged, but each change only on the
+network of its stamp, and no line says `unchecked`. Judging the edit in other places wasn't tried. The last test in `harmful_edits.rs` is expected to fail.

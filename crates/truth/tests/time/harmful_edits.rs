@@ -11,30 +11,31 @@ use crate::mixed::edits;
 use crate::random::{seeds, trace};
 use crate::service::{Log, Placed, START_US, Trace};
 
-/// Every step with its true time. An edit counts as made between the changes that are stamped before
-/// it and those after it. `None` if there is no such moment, as the clocks have swapped two of them.
-fn true_order<'a>(trace: &Trace, log: &'a Log) -> Option<Vec<(u64, &'a Placed)>> {
+/// Every step with its true time. An edit comes after the changes that are stamped before it. Also
+/// says whether some that are stamped after it then come first, as the clocks have swapped two.
+fn true_order<'a>(trace: &Trace, log: &'a Log) -> (Vec<(u64, &'a Placed)>, bool) {
     let mut all = Vec::from_iter(trace.changes.iter().map(|(it, us)| (*us, log.find(it))));
-    let place = |it: &Placed| (it.stamp.unwrap().at_us, it.position);
+    let (place, mut is_straddled) = (|it: &Placed| (it.stamp.unwrap().at_us, it.position), false);
     for edit in &log.edited {
-        let (earlier, later): (Vec<_>, Vec<_>) =
-            all.iter().partition(|it| place(it.1) < place(edit));
-        let stamp_us = place(edit).0.saturating_sub(START_US);
-        let true_us = earlier.iter().map(|it: &&(u64, _)| it.0).fold(stamp_us, u64::max);
-        later.iter().all(|it| it.0 > true_us).then_some(())?;
+        let earlier = all.iter().filter(|it| place(it.1) < place(edit)).map(|it| it.0);
+        let true_us = earlier.fold(place(edit).0.saturating_sub(START_US), u64::max);
+        is_straddled |= all.iter().any(|it| place(it.1) > place(edit) && it.0 <= true_us);
         all.push((true_us, edit));
     }
     all.sort_by_key(|it| it.0);
-    Some(all)
+    (all, is_straddled)
 }
 
 /// Returns how many faults stood for long enough within the clock error of an edit.
-fn check(seed: u64) -> Result<usize, String> {
+fn check(seed: u64, even_if_straddled: bool) -> Result<usize, String> {
     let mut trace = trace(seed, [700, 3000][seed as usize / 4 % 2], 1000);
     let until_us = trace.changes.last().map_or(0, |it| it.1) + 50_000;
     trace.edits = edits(&trace, until_us, &mut ChaCha8Rng::seed_from_u64(!seed));
     let (log, mut oracle, mut faults) = (trace.run(Settings::default()), trace.oracle(), 0);
-    let Some(order) = true_order(&trace, &log) else { return Ok(0) };
+    let (order, is_straddled) = true_order(&trace, &log);
+    if is_straddled && !even_if_straddled {
+        return Ok(0);
+    }
     let (judgements, states): (Vec<_>, Vec<_>) =
         order.iter().map(|it| (oracle.judge(&it.1.step), oracle.clone())).unzip();
     for (index, &(true_us, placed)) in order.iter().enumerate() {
@@ -65,7 +66,7 @@ fn check(seed: u64) -> Result<usize, String> {
 
 #[test]
 fn they_cause_no_false_verdict_and_hide_nothing() {
-    let results: Vec<_> = seeds(200).into_par_iter().map(check).collect();
+    let results: Vec<_> = seeds(200).into_par_iter().map(|seed| check(seed, false)).collect();
     let failures = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
     assert!(failures.is_empty(), "{} fail: {failures:#?}", failures.len());
     assert!(results.iter().flatten().sum::<usize>() > 0);
@@ -73,5 +74,11 @@ fn they_cause_no_false_verdict_and_hide_nothing() {
 
 #[test]
 fn a_fault_that_lasts_only_because_of_an_edit_is_found() {
-    check(876).unwrap();
+    check(876, false).unwrap();
+}
+
+#[test]
+#[should_panic = "has a missed"]
+fn known_issue_an_edit_may_come_after_both_of_two_changes_that_the_clocks_have_swapped() {
+    check(1017, true).unwrap();
 }
