@@ -21,12 +21,12 @@ mod undone_edits;
 mod unmodelled;
 
 pub use changes::{changes_of, claim_at};
-pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
+pub use hopcheck_gate::{BlindSpots, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
 pub use interfaces::InterfaceIndex;
 pub use leader::{
-    Bucket, Chunk, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output,
-    QuestionId, Responses, Settings, Tag, Weights, has_base, waivers_in,
+    Bucket, Chunk, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Order, Output,
+    PendingEdit, QuestionId, Responses, Settings, Tag, Taken, Weights, has_base, waivers_in,
 };
 pub use map::ShardId;
 pub use replica::{Clock, Lack, Replica, Totals};

@@ -137,7 +137,7 @@ impl<T: Clone> DryRuns<T> {
         let Outcomes { mut judgements, mut blinded, .. } = match parts {
             Ok(parts) => Outcomes::join(parts),
             Err(why) => {
-                return out.answers.push((run.asker, vec![Verdict::refused(None, None, why)]));
+                return out.refuse(run.asker, why);
             }
         };
         let (spots, network) = (view.spots_with(&run.network), &*run.network);

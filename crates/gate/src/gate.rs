@@ -69,8 +69,9 @@ impl<T> Outgoing<T> {
         self.actions.push(Action::Forget(id));
     }
 
+    /// It waits for the log, since a deposed leader would lack the latest edits.
     pub fn refuse(&mut self, asker: Asker<T>, reason: impl ToString) {
-        self.actions.push(Action::Answer(asker, Verdict::refused(None, None, reason)));
+        self.answers.push((asker, vec![Verdict::refused(None, None, reason)]));
     }
 }
 

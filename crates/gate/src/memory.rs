@@ -26,6 +26,8 @@ const OLD_TURNED_DOWN: &str = "gate.turned-down";
 const OLD_VERDICTS: &str = "gate.verdicts";
 /// The history counts from 1, so it has no verdict under this number.
 const NO_VERDICT: u64 = 0;
+/// So much of the reason for a rejection takes the room of one more value.
+const REASON_BYTES: usize = 16;
 
 /// A step's position, and the `seq` that each of its unnumbered switches had before it.
 pub type Recorded = (Position, BTreeMap<SwitchId, Seq>);
@@ -47,7 +49,7 @@ pub struct Memory {
     recorded: Ring<Recorded>,
     lines: Ring<KeyedLine>,
     refused: Ring<Ground>,
-    orders: Ring<bool>,
+    orders: Ring<Result<(), String>>,
     pub(crate) shelves: Shelves,
     /// By attempt. Those that no candidate has any more are swept out once there are `most_fates`.
     fates: HashMap<u64, Weak<Fate>>,
@@ -116,15 +118,21 @@ impl Memory {
         self.refused.insert(sending, ground, 1);
     }
 
-    /// For an administrator's order on switches or alerts. `None` for a new attempt.
-    pub fn was_obeyed(&self, attempt: u64) -> Option<bool> {
-        self.orders.get(attempt, &self.shelves)
+    /// For an administrator's call. `None` for a new attempt.
+    pub fn outcome_of_order(&self, key: u64) -> Option<Result<(), String>> {
+        self.orders.get(key, &self.shelves)
     }
 
     /// Returns what to log.
-    pub fn note_order(&mut self, attempt: u64, is_obeyed: bool) -> Vec<Blob> {
-        self.orders.insert(attempt, is_obeyed, 1);
+    pub fn note_order(&mut self, key: u64, outcome: Result<(), String>) -> Vec<Blob> {
+        let weight = 1 + outcome.as_ref().map_or_else(|why| why.len() / REASON_BYTES, |()| 0);
+        self.orders.insert(key, outcome, weight);
         self.orders.take_blobs()
+    }
+
+    /// Whether a copy of the attempt has yet to be dealt with.
+    pub fn is_in_gate(&self, attempt: u64) -> bool {
+        self.fates.get(&attempt).is_some_and(|it| it.strong_count() > 0)
     }
 
     /// For a candidate that has just come.
@@ -159,7 +167,7 @@ impl Memory {
         }
     }
 
-    pub(crate) fn recorded(&self, attempt: u64) -> Option<Recorded> {
+    pub fn recorded(&self, attempt: u64) -> Option<Recorded> {
         self.recorded.get(attempt, &self.shelves)
     }
 

@@ -163,11 +163,11 @@ impl Entry {
         [&[FORMAT_VERSION, 2], rules].concat().into()
     }
 
-    /// The encoded [`Entry::Together`] of some entries, and a last one that is already encoded.
-    pub fn together_with(first: &[Entry], last: &[u8]) -> Bytes {
-        let mut bytes = file::encode(&([FORMAT_VERSION, 11], first.len() + 1));
+    /// The encoded [`Entry::Together`] of some entries, and last ones that are already encoded.
+    pub fn together_with(first: &[Entry], last: &[Bytes]) -> Bytes {
+        let mut bytes = file::encode(&([FORMAT_VERSION, 11], first.len() + last.len()));
         first.iter().for_each(|entry| file::encode_into(&mut bytes, entry));
-        bytes.extend_from_slice(&last[1..]);
+        last.iter().for_each(|entry| bytes.extend_from_slice(&entry[1..]));
         bytes.into()
     }
 
@@ -193,7 +193,7 @@ mod tests {
     #[test]
     fn entries_together_with_an_encoded_one_are_the_same_entry() {
         let all = vec![Entry::BaseBegin { load: 300 }, Entry::BaseDone];
-        let entry = Entry::together_with(&all[..1], &all[1].encode());
+        let entry = Entry::together_with(&all[..1], &[all[1].encode()]);
         assert_eq!(entry, Entry::Together(all).encode());
     }
 

@@ -39,6 +39,8 @@ pub enum ToLeader {
     Abandon(Vec<Named>),
     /// A barrier whose answer says which of these lines are held.
     WhichAreHeld(Ticket, Vec<Named>),
+    /// A barrier by whose answer the gateway has heard of every edit that has been acknowledged.
+    ConfirmNetwork(Ticket),
 }
 
 /// A line that a gateway has found bad.

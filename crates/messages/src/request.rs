@@ -46,6 +46,8 @@ pub enum Request {
     /// Moves every replica off a verifier, and is done when the verifier can be stopped.
     Retire {
         verifier: String,
+        /// The same in each copy of one call.
+        attempt: u64,
     },
     /// Gets [`Reply::Verdicts`] if the step is recorded, and otherwise [`Reply::NotRecorded`].
     Edit(EditFile),

@@ -58,7 +58,7 @@ impl Leader {
         match self.chunks_proposed(id)? {
             Some(next) if index > next => Err(format!("chunk {next} of the load is missing")),
             Some(next) if index == next => {
-                let entry = Entry::together_with(&self.loads.push(chunk), &entry);
+                let entry = Entry::together_with(&self.loads.push(chunk), &[entry]);
                 self.propose_base(entry, Base::Loading { load: id, chunks: next + 1 });
                 Ok(())
             }

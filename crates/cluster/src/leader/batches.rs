@@ -54,6 +54,8 @@ pub struct Batches {
     under_way: usize,
     proposed_us: u64,
     rest_us: u64,
+    /// The parts of an entry that [`Leader::log_together`] is making.
+    together: Option<(Vec<Bytes>, Proposed)>,
 }
 
 impl Batches {
@@ -67,6 +69,7 @@ impl Batches {
             under_way: 0,
             proposed_us: 0,
             rest_us: 0,
+            together: None,
         }
     }
 
@@ -99,13 +102,17 @@ impl Leader {
         self.propose(entry.encode(), Proposed::Other);
     }
 
-    /// The same, unless a copy of the attempt has been logged. A later call may have replaced that.
-    pub fn log_once(&mut self, attempt: u64, entry: Entry) {
-        if self.gating.gate.memory.was_obeyed(attempt).is_none() {
-            let noted = self.gating.gate.memory.note_order(attempt, true).into_iter();
-            let noted = noted.map(|(name, value)| Entry::Blob { name, value });
-            self.log(&Entry::Together(noted.chain([entry]).collect()));
+    /// Makes one entry of all that `act` logs, so that no failover keeps only a part. It may place
+    /// no step, and only one of its entries may need anything done once it is committed.
+    pub(super) fn log_together<R>(&mut self, act: impl FnOnce(&mut Self) -> R) -> R {
+        self.propose_batch();
+        self.batches.together = Some((Vec::new(), Proposed::Other));
+        let result = act(self);
+        let (entries, what) = self.batches.together.take().expect("it was set above");
+        if !entries.is_empty() {
+            self.propose(Entry::together_with(&[], &entries), what);
         }
+        result
     }
 
     /// Takes in a step that the sequencer has just given the next position. Each waiter comes
@@ -209,6 +216,13 @@ impl Leader {
     }
 
     pub(super) fn propose(&mut self, entry: Bytes, what: Proposed) {
+        if let Some((entries, whole)) = &mut self.batches.together {
+            if !matches!(what, Proposed::Other) {
+                assert!(matches!(whole, Proposed::Other), "an entry is of one kind");
+                *whole = what;
+            }
+            return entries.push(entry);
+        }
         self.proposed.push_back(what);
         self.outbox.push(Output::Propose(entry));
     }

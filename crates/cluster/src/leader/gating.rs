@@ -4,34 +4,24 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_gate::{
-    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Ground, LookedUp, Lookup, Moment,
-    Pace, Repeat, Shelving, Spots, TrialId, View,
+    Action, Answered, Asker, BlindSpots, Blob, Gate, Ground, LookedUp, Lookup, Moment, Pace,
+    Repeat, Shelving, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Position, Reason, Seq, Step, SwitchId, Verdict};
 use hopcheck_order::{Stamp, Timing};
 
 use super::batches::Proposed;
+use super::edits::{EditOutcome, Edits};
 use super::fleet::Lane;
 use super::holding::Barrier;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
-use crate::message::{
-    self, Answer, EditFile, GateMode, Question, Response, Status, Ticket, ToGateway, Undo,
-};
+use crate::message::{self, Answer, GateMode, Question, Response, Status, Ticket, ToGateway};
 
-/// Outcomes of edits that nobody has come for are dropped past this many.
-const KEPT_EDITS: usize = 1024;
 const TURNED_DOWN_AN_ENTRY: usize = 64;
 const MOST_LISTED: usize = 1000;
 /// A dry run with no more changes than this is shared between the replicas, like a recorded change.
 const FEW_CHANGES: usize = 16;
-
-#[derive(Debug)]
-pub enum EditOutcome {
-    /// Its verdict is the one that gets stored for this position in this term.
-    Placed(Position),
-    NotRecorded(Box<Verdict>),
-}
 
 /// An answer that waits for the log.
 pub enum Reply {
@@ -52,8 +42,7 @@ pub struct Gating {
     /// Reports with used `seq`s that the ledger is being asked about, and whether it has all their
     /// switches' changes.
     pub repeats: BTreeMap<(LinkId, Ticket), (Repeat, bool)>,
-    edits: BTreeMap<EditId, EditOutcome>,
-    last_edit: u64,
+    pub edits: Edits,
 }
 
 struct Asked {
@@ -67,7 +56,7 @@ impl Gating {
     pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
         let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
         let gate = Gate::new(&head.blobs, head.position, turned_down);
-        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits, last_edit: 0 }
+        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits }
     }
 
     /// Whether any reply waits for the log.
@@ -77,49 +66,6 @@ impl Gating {
 }
 
 impl Leader {
-    pub fn edit(&mut self, file: EditFile) -> EditId {
-        let attempt = Some(file.attempt).filter(|_| file.mode != Some(GateMode::DryRun));
-        self.begin_edit(attempt, |gate, id, view| gate.handle_edit(id, file, view))
-    }
-
-    /// Its outcome comes like an edit's.
-    pub fn undo(&mut self, switch: SwitchId, undo: Undo) -> EditId {
-        self.begin_edit(Some(undo.attempt), |gate, id, view| {
-            gate.handle_undo(id, switch, undo, view)
-        })
-    }
-
-    /// A dry run of each change on top of those before it. Its outcome comes like an edit's, with
-    /// the first verdict that rests on a blind switch, if one does.
-    pub fn try_in_order(&mut self, changes: Vec<Change>) -> EditId {
-        self.begin_edit(None, |gate, id, view| gate.handle_plan(id, changes, view))
-    }
-
-    /// `attempt` is that of one that would be recorded.
-    fn begin_edit(
-        &mut self,
-        attempt: Option<u64>,
-        begin: impl FnOnce(&mut Gate<Tag>, EditId, &View<Tag>),
-    ) -> EditId {
-        self.gating.last_edit += 1;
-        let id = EditId(self.gating.last_edit);
-        let sending = attempt.map(super::recalling::sending_of);
-        let refusal = sending.and_then(|it| self.earlier_refusal(it)).or_else(|| {
-            let problem = self.refusal_without_base()?;
-            sending.into_iter().for_each(|it| self.gating.gate.memory.refuse(it, Ground::NoBase));
-            Some(Verdict::refused(None, None, problem))
-        });
-        match refusal {
-            Some(it) => self.gating.untold.push(Reply::Verdicts(Asker::Edit(id), vec![it])),
-            None => self.with_gate(|gate, view| begin(gate, id, view)),
-        }
-        id
-    }
-
-    pub fn take_edit_outcome(&mut self, id: EditId) -> Option<EditOutcome> {
-        self.gating.edits.remove(&id)
-    }
-
     /// Answers [`Output::ReadForGate`].
     pub fn handle_read_for_gate(&mut self, looked_up: LookedUp) {
         self.with_gate(|gate, view| gate.handle_looked_up(looked_up, view));
@@ -267,7 +213,7 @@ impl Leader {
         }
     }
 
-    fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {
+    pub(super) fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {
         let (now_us, can_place, committed) = (self.now_us, self.can_place(), self.committed());
         let Gating { gate, blind, trials, .. } = &mut self.gating;
         let (sequencer, network, targets) = (&self.sequencer, &self.network, &self.targets);
@@ -318,7 +264,7 @@ impl Leader {
                     self.unannounced.push_back((position, self.network.clone()));
                 }
                 if let Asker::Edit(id) = asker {
-                    self.end_edit(id, EditOutcome::Placed(position));
+                    self.gating.edits.end(id, EditOutcome::Placed(position));
                 }
                 let stamp = stamp.map(|it| match judgement {
                     Some(_) => Stamp { timing: Timing::Gated, ..it },
@@ -385,7 +331,9 @@ impl Leader {
             Action::LookUp(lookup) => self.gating.untold.push(Reply::LookUp(lookup)),
             Action::Tell(tag, answer) => self.outbox.answer(tag, answer),
             Action::Repeat(tags, step) => self.repeat_gated(&tags, &step),
-            Action::EditRepeats(id, position) => self.end_edit(id, EditOutcome::Placed(position)),
+            Action::EditRepeats(id, position) => {
+                self.gating.edits.end(id, EditOutcome::Placed(position))
+            }
         }
     }
 
@@ -411,15 +359,8 @@ impl Leader {
             Asker::Edit(id) => {
                 let is_blind = |it: &Verdict| it.unknown_reason() == Some(Reason::BlindSpot);
                 let verdict = verdicts.swap_remove(verdicts.iter().position(is_blind).unwrap_or(0));
-                self.end_edit(id, EditOutcome::NotRecorded(verdict.into()));
+                self.gating.edits.end(id, EditOutcome::NotRecorded(verdict.into()));
             }
-        }
-    }
-
-    fn end_edit(&mut self, id: EditId, outcome: EditOutcome) {
-        self.gating.edits.insert(id, outcome);
-        if self.gating.edits.len() > KEPT_EDITS {
-            self.gating.edits.pop_first();
         }
     }
 }

@@ -64,6 +64,11 @@ impl Leader {
             ToLeader::WhichAreHeld(ticket, lines) => {
                 self.take_barrier(Barrier(Tag { link, ticket }, lines));
             }
+            // Another leader may have recorded an edit, unless this one can still commit an entry.
+            ToLeader::ConfirmNetwork(ticket) => {
+                let barrier = Barrier(Tag { link, ticket }, Vec::new());
+                self.gating.untold.push(super::gating::Reply::Barrier(barrier));
+            }
             ToLeader::Abandon(lines) => {
                 for (ticket, switch, seq) in lines {
                     self.sequencer.abandon(switch, seq, &Tag { link, ticket });

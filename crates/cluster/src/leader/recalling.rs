@@ -42,10 +42,14 @@ impl Leader {
         }
     }
 
-    /// Whether an edit, an undo or an order under this attempt may be made now. If not, ask again
+    /// Whether an edit under this attempt may be made now. If not, ask again
     /// after each round of events.
     pub fn recalls(&mut self, attempt: u64) -> bool {
-        self.recall(once(sending_of(attempt)), once(attempt))
+        self.recalls_with(attempt, None)
+    }
+
+    pub(super) fn recalls_with(&mut self, attempt: u64, order: Option<u64>) -> bool {
+        self.recall(once(sending_of(attempt)), once(attempt).chain(order))
     }
 
     pub(super) fn take_recalled(&mut self) {

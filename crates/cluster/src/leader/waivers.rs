@@ -47,7 +47,7 @@ impl Leader {
         &self.waivers
     }
 
-    /// Does nothing if the id is known.
+    /// The id must be new.
     pub fn grant_waiver(
         &mut self,
         id: Name,
@@ -57,9 +57,6 @@ impl Leader {
         sender: Option<Name>,
     ) -> Result<(), String> {
         let now_us = self.now_us;
-        if self.waivers.iter().any(|waiver| waiver.id == id) {
-            return Ok(());
-        }
         if self.waivers.iter().filter(|waiver| now_us < waiver.expires_us).count() >= MOST_ACTIVE {
             return Err(format!("{MOST_ACTIVE} waivers are in force; withdraw one"));
         }

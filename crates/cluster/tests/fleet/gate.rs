@@ -246,7 +246,7 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
         let is_turned_down = if let Some(edit) = edit {
             let outcome = (0..10_000).find_map(|_| {
                 world.tick();
-                world.leader.take_edit_outcome(edit)
+                edit.outcome()
             });
             matches!(outcome.unwrap(), EditOutcome::NotRecorded(_))
         } else {

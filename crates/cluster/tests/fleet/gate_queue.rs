@@ -45,7 +45,7 @@ fn thousands_of_attempts_for_one_seq_hold_up_neither_others_nor_the_last_of_them
         world.tick();
     }
     assert!(!world.sent[3_000].1.is_empty(), "another switch's change is answered");
-    assert!(world.leader.take_edit_outcome(edit).is_some(), "the edit is answered");
+    assert!(edit.outcome().is_some(), "the edit is answered");
     let attempts = world.sent[..3_100].iter().filter(|(change, _)| *change == looping);
     assert!(attempts.into_iter().all(|(_, answers)| unrecorded(answers).is_some()));
 }

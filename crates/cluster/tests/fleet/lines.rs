@@ -71,7 +71,7 @@ impl World {
         let id = self.leader.edit(EditFile { mode, attempt, lines, sender: None, intents: None });
         let outcome = (0..10_000).find_map(|_| {
             self.tick();
-            self.leader.take_edit_outcome(id)
+            id.outcome()
         });
         match outcome.expect("the edit is answered") {
             EditOutcome::Placed(at) => {

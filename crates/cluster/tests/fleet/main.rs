@@ -11,6 +11,7 @@ mod gate_turns;
 mod holding;
 mod lines;
 mod lone_leader;
+mod orders;
 mod past_retention;
 mod restores;
 mod retries;

@@ -114,7 +114,8 @@ impl Core {
                 let held = self.calls[&id].held.iter().filter_map(|&it| self.entry(it).named(it));
                 barriers.push(match ask {
                     Ask::Held => ToLeader::WhichAreHeld(ticket, held.collect()),
-                    _ => ToLeader::Barrier(ticket),
+                    Ask::Network(_) => ToLeader::ConfirmNetwork(ticket),
+                    Ask::Sync | Ask::Farewell => ToLeader::Barrier(ticket),
                 });
             }
             self.schedule(id);

@@ -85,10 +85,8 @@ impl Script {
                         lines.into_iter().map(|it| (it.ticket, Answer::Judged(it.verdict.into())));
                     self.tell(ToGateway::Answers(answers.collect()));
                 }
-                ToLeader::Barrier(ticket) => {
-                    if let Some((_, Ask::Network(_))) = self.core.barriers.get(ticket) {
-                        self.tell(ToGateway::Barrier { ticket, held: Vec::new() });
-                    }
+                ToLeader::ConfirmNetwork(ticket) => {
+                    self.tell(ToGateway::Barrier { ticket, held: Vec::new() });
                 }
                 _ => {}
             }
@@ -275,7 +273,7 @@ fn a_line_for_a_switch_that_was_just_added_is_not_refused() {
         script.send(call, "a1 c1 b1");
         script.core.handle_end(call);
         let mut messages = script.messages();
-        let Some(ToLeader::Barrier(ticket)) = messages.pop() else { panic!() };
+        let Some(ToLeader::ConfirmNetwork(ticket)) = messages.pop() else { panic!() };
         messages.retain(|it| !matches!(it, ToLeader::Progress(_)));
         assert_eq!(messages.len(), sent_early);
         script.tell(ToGateway::Network(parse_network(edited).unwrap().into()));
@@ -383,7 +381,7 @@ fn a_refusal_waits_for_a_leader_and_names_its_sending_if_an_edit_could_undo_it()
     let mut script = Script::new();
     let call = script.open(|it| it.sending = Sendings::Given(0));
     script.send(call, "c1 a1!");
-    let [.., ToLeader::Barrier(ticket)] = script.messages()[..] else { panic!() };
+    let [.., ToLeader::ConfirmNetwork(ticket)] = script.messages()[..] else { panic!() };
     script.tell(ToGateway::Barrier { ticket, held: Vec::new() });
     for _leader in 0..2 {
         let [ToLeader::Refuse(lines), ..] = &script.messages()[..] else { panic!() };

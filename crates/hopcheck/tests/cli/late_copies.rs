@@ -7,10 +7,16 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 pub fn post(cluster: &Cluster, path: &str, body: &str) -> Vec<Value> {
+    call(cluster, "POST", path, body)
+}
+
+fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> Vec<Value> {
     let address = cluster.server.split(',').next().unwrap();
     let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), String::new());
-    let head =
-        format!("POST /v1/{path} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}", body.len());
+    let head = format!(
+        "{method} /v1/{path} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}",
+        body.len()
+    );
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
     socket.read_to_string(&mut answer).unwrap();
@@ -177,4 +183,75 @@ async fn alert_settings_that_were_replaced_do_not_come_back() {
         client.alerts(request).await.unwrap().into_inner().message().await.unwrap();
     }
     assert_eq!(cluster.run("alerts", &[], "").json()[0]["webhook"], url);
+}
+
+fn set_intents(cluster: &Cluster, attempt: u64, id: &str, from: &str) -> Vec<Value> {
+    let from = [json!({"switch": from})];
+    let intent =
+        json!({"id": id, "must": "not_reach", "from": from, "match": {"dst": "9.0.0.0/8"}});
+    call(cluster, "PUT", &format!("intents?attempt={attempt}"), &intent.to_string())
+}
+
+fn intent_ids(cluster: &Cluster) -> Vec<Value> {
+    call(cluster, "GET", "intents", "").iter().map(|it| it["id"].clone()).collect()
+}
+
+#[track_caller]
+fn assert_rejected(answer: &[Value], why: &str) {
+    let error = answer.first().and_then(|it| it["error"].as_str());
+    assert!(error.is_some_and(|it| it.contains(why)), "{answer:?}");
+}
+
+#[test]
+fn rejected_intents_do_not_replace_later_ones_and_recorded_ones_are_not_rejected() {
+    let mut cluster = Cluster::fabric(&[]);
+    assert_rejected(&set_intents(&cluster, 1, "rejected", "new"), "matches no switch");
+    assert!(set_intents(&cluster, 2, "wanted", "tor2").is_empty());
+    let add = edits(json!({"op": "add_switch", "switch": "new"}));
+    let remove = edits(json!({"op": "remove_switch", "switch": "tor2"}));
+    cluster.run("edit", &["-"], &(add + &remove));
+    cluster.change_leader();
+    assert_rejected(&set_intents(&cluster, 1, "rejected", "new"), "matches no switch");
+    assert_eq!(set_intents(&cluster, 2, "wanted", "tor2"), [] as [Value; 0]);
+    assert_eq!(intent_ids(&cluster), ["wanted"]);
+    assert_eq!(cluster.status()["position"], 2);
+    assert!(set_intents(&cluster, 3, "anew", "new").is_empty());
+    assert_eq!(intent_ids(&cluster), ["anew"]);
+}
+
+#[test]
+fn a_rejected_waiver_stays_rejected_and_a_granted_one_granted() {
+    let mut cluster = Cluster::fabric(&[]);
+    let expect = json!({"kind": "intent", "intent": "web"});
+    let body = json!({"expect": expect, "reason": "a test", "seconds": 3600}).to_string();
+    let grant = |cluster: &Cluster, n: u64| post(cluster, &format!("waivers?attempt={n}"), &body);
+    assert_rejected(&grant(&cluster, 1), "there is no intent");
+    // Calls of different kinds may have the same number.
+    assert!(set_intents(&cluster, 1, "web", "tor2").is_empty());
+    cluster.change_leader();
+    assert_rejected(&grant(&cluster, 1), "there is no intent");
+    let granted = grant(&cluster, 2);
+    assert!(set_intents(&cluster, 2, "other", "tor2").is_empty());
+    assert_eq!(grant(&cluster, 2), granted);
+    assert_eq!(call(&cluster, "GET", "waivers", ""), granted);
+}
+
+#[tokio::test]
+async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
+    let cluster = Cluster::fabric(&[]);
+    let address = cluster.server.split(',').next().unwrap();
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
+    let mut undo = async |attempt| {
+        let request = hopcheck_api::UndoRequest { switch: "new".into(), seq: 1, attempt };
+        client.undo(request).await?.into_inner().message().await
+    };
+    assert!(undo(1).await.is_err());
+    let add = edits(json!({"op": "add_switch", "switch": "new", "transit": true}));
+    cluster.run("edit", &["-"], &add).exits(0);
+    cluster.submit(&change("new", 1, &[route("9.0.0.0/8", &["x"])]));
+    assert!(undo(1).await.is_err());
+    assert_eq!(cluster.status()["position"], 2);
+    undo(2).await.unwrap();
+    assert_eq!(cluster.status()["position"], 3);
 }

@@ -1,7 +1,7 @@
 //! Requests to edit the network, and about one switch's recorded changes.
 
 use hopcheck_cluster::message::{EditFile, Reply, Undo};
-use hopcheck_cluster::{EditId, EditOutcome, changes_of, claim_at, reads};
+use hopcheck_cluster::{EditOutcome, Leader, Order, Taken, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Seq, SwitchId};
 
@@ -12,8 +12,9 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
     // It has every acknowledged step, since a quorum has just confirmed that this node leads.
     let came_at = serving.node.ledger.progress().borrow().position;
     let is_gated = file.mode.is_some();
-    let id = serving.office.attempt(file.attempt, move |leader| leader.edit(file)).await?;
-    let outcome = outcome_of(serving, id).await?;
+    let (office, attempt) = (serving.office, file.attempt);
+    let pending = office.call_when(move |it| it.recalls(attempt), |it| it.edit(file)).await?;
+    let outcome = office.outcome_of(pending).await?;
     if is_gated
         && let EditOutcome::Placed(position) = outcome
         && let Some(detail) = serving.read(move |it| reads::undoing(it, position, came_at)).await?
@@ -24,16 +25,13 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
 }
 
 pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
-    // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
-    let switch = serving.network()?.past_switch_id(&undo.switch);
-    let switch = switch.ok_or_else(|| no_switch(&undo.switch))?;
-    let id = serving.office.attempt(undo.attempt, move |leader| leader.undo(switch, undo)).await?;
-    let outcome = outcome_of(serving, id).await?;
+    let attempt = undo.attempt;
+    let begin = |leader: &mut Leader| leader.undo(undo).map(Taken::AsStep);
+    let Taken::AsStep(pending) = serving.obey(Order::Undo, attempt, begin).await? else {
+        unreachable!("an undo is a step")
+    };
+    let outcome = serving.office.outcome_of(pending).await?;
     send_outcome(serving, outcome).await
-}
-
-async fn outcome_of(serving: &Serving<'_>, id: EditId) -> Result<EditOutcome, Stop> {
-    Ok(serving.office.until(move |leader| leader.take_edit_outcome(id)).await?)
 }
 
 async fn send_outcome(serving: &mut Serving<'_>, outcome: EditOutcome) -> Result<(), Stop> {
@@ -74,9 +72,5 @@ pub async fn changes(
 }
 
 fn find_switch(serving: &Serving<'_>, name: &str) -> Result<SwitchId, Stop> {
-    Ok(serving.network()?.switch_id(name).ok_or_else(|| no_switch(name))?)
-}
-
-fn no_switch(name: &str) -> String {
-    format!("there is no switch {name:?}")
+    Ok(serving.network()?.switch_id(name).ok_or_else(|| format!("there is no switch {name:?}"))?)
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_cluster::EditOutcome;
-use hopcheck_cluster::message::{EditFile, Inquiry, Question, Reply};
+use hopcheck_cluster::message::{Inquiry, Question, Reply};
 use hopcheck_cluster::reads::STACK_BYTES;
+use hopcheck_cluster::{EditOutcome, Leader, Order, Taken};
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Intent, Name, Position, Scope};
+use hopcheck_model::{Intent, Name, Network, Position, Scope};
 use serde::Serialize;
 
 use super::requests::{Serving, Stop};
@@ -107,11 +107,11 @@ async fn trust(
 ) -> Result<Vec<String>, Stop> {
     let (office, named) = (serving.office, order.switches.clone());
     let is_agentless = order.term == hopcheck_cluster::message::TrustTerm::Agentless;
-    let outcome = office.attempt(order.attempt, move |leader| leader.set_trust(order)).await?;
+    let attempt = order.attempt;
+    serving.obey(Order::Trust, attempt, |it| it.set_trust(order).map(|()| Taken::Done)).await?;
     let status = office.call(|leader| leader.status()).await?;
     let trusted = if is_agentless { status.agentless } else { status.trusted };
     serving.flush().await?;
-    outcome?;
     Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
 }
 
@@ -133,46 +133,48 @@ async fn declare(
     sender: Option<Name>,
 ) -> Result<Vec<String>, Stop> {
     let network = serving.network()?;
-    let (intents, empty_base) = work(serving, move |ledger| {
-        let input =
-            Input::new("the intents", std::io::Cursor::new(file)).map_err(|it| it.to_string())?;
-        let intents: Arc<[Intent]> =
-            json::read_intents(&network, input).map_err(|it| it.to_string())?.into();
-        if intents.is_empty() && !allow_empty {
-            return Err(NO_INTENTS.to_owned().into());
-        }
+    let read = work(serving, move |ledger| {
         let head = ledger.head();
         let is_empty = head.position == Position(0)
             && ledger.tables(&Scope::everything(), head.position)?.next().is_none();
-        Ok((intents, is_empty.then_some(head.base)))
+        let intents = read_intents(&network, file, allow_empty);
+        Ok(intents.map(|it| (it, is_empty.then_some(head.base))))
     })
     .await?;
-    let own = intents.clone();
-    let early = move |it: &mut hopcheck_cluster::Leader| {
-        (it.declare_before_base(own, empty_base, attempt), it.has_base())
-    };
-    if let (true, has_base) = serving.office.call(early).await? {
-        serving.office.until(|leader| leader.base_within(0)).await?;
-        if !has_base {
-            return Ok(Vec::new());
+    let office = serving.office;
+    match serving.obey(Order::Intents, attempt, move |it| it.declare(attempt, read, sender)).await?
+    {
+        Taken::Done => {
+            if !office.until(|it| it.base_within(0).map(|_| it.has_base())).await? {
+                return Ok(Vec::new());
+            }
+            let is_over =
+                move |it: &mut Leader| (it.has_loaded(attempt) != Ok(false)).then_some(());
+            office.until(is_over).await?;
         }
-        let is_over = move |it: &mut hopcheck_cluster::Leader| {
-            (it.has_loaded(attempt) != Ok(false)).then_some(())
-        };
-        serving.office.until(is_over).await?;
-    } else {
-        let file =
-            EditFile { mode: None, attempt, lines: Vec::new(), sender, intents: Some(intents) };
-        let id = serving.office.attempt(file.attempt, move |leader| leader.edit(file)).await?;
-        match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
+        Taken::AsStep(pending) => match office.outcome_of(pending).await? {
             EditOutcome::Placed(at) => {
-                serving.office.until(move |it| (it.committed() >= at).then_some(())).await?
+                office.until(move |it| (it.committed() >= at).then_some(())).await?
             }
             EditOutcome::NotRecorded(verdict) => {
                 return Err(verdict.reason.unwrap_or_default().into());
             }
-        }
+        },
     }
     let (_, audit) = serving.audit_by(Question::AuditIntents).await?;
     Ok(audit.faults.iter().map(line).chain(too_complex(&audit.too_complex)).collect())
+}
+
+fn read_intents(
+    network: &Network,
+    file: Bytes,
+    allow_empty: bool,
+) -> Result<Arc<[Intent]>, String> {
+    let input =
+        Input::new("the intents", std::io::Cursor::new(file)).map_err(|it| it.to_string())?;
+    let intents = json::read_intents(network, input).map_err(|it| it.to_string())?;
+    if intents.is_empty() && !allow_empty {
+        return Err(NO_INTENTS.into());
+    }
+    Ok(intents.into())
 }

@@ -1,7 +1,7 @@
 //! How other tasks reach the leader, which one task owns.
 
 use hopcheck_cluster::message::{FromVerifier, Report, ToGateway, ToVerifier};
-use hopcheck_cluster::{Leader, LinkId};
+use hopcheck_cluster::{EditOutcome, Leader, LinkId, PendingEdit};
 use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Name;
 use hopcheck_net::Frame;
@@ -75,14 +75,18 @@ impl Office {
         self.until(move |leader| function.take().map(|function| function(leader))).await
     }
 
-    /// The same, once the leader knows whether the attempt is a copy.
-    pub async fn attempt<T: Send + 'static>(
+    /// The same, once `is_ready` says so.
+    pub async fn call_when<T: Send + 'static>(
         &self,
-        attempt: u64,
+        is_ready: impl Fn(&mut Leader) -> bool + Send + 'static,
         function: impl FnOnce(&mut Leader) -> T + Send + 'static,
     ) -> Result<T, Deposed> {
         let mut function = Some(function);
-        self.until(move |leader| Some(function.take_if(|_| leader.recalls(attempt))?(leader))).await
+        self.until(move |leader| Some(function.take_if(|_| is_ready(leader))?(leader))).await
+    }
+
+    pub async fn outcome_of(&self, edit: PendingEdit) -> Result<EditOutcome, Deposed> {
+        self.until(move |_| edit.outcome()).await
     }
 
     /// Runs a function on the leader after each round of events until it gives something, so keep

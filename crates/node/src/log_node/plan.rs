@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc as sync};
 
 use bytes::Bytes;
 use hopcheck_cluster::message::{EditFile, GateMode, Question, Response};
-use hopcheck_cluster::{EditId, EditOutcome, Leader};
+use hopcheck_cluster::{EditOutcome, Leader, PendingEdit};
 use hopcheck_engine::Blind;
 use hopcheck_model::{Judgement, Outcome, Step, SwitchId, Targets, json};
 use hopcheck_plan::{Move, Report, Results, Script, Tables, Wanted};
@@ -109,10 +109,10 @@ pub async fn serve(
 /// A dry run waits for the stalled switches that matter.
 async fn blind_spot(
     serving: &Serving<'_>,
-    dry_run: impl FnOnce(&mut Leader) -> EditId + Send + 'static,
+    dry_run: impl FnOnce(&mut Leader) -> PendingEdit + Send + 'static,
 ) -> Result<Option<Report>, Stop> {
-    let id = serving.office.call(dry_run).await?;
-    match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
+    let pending = serving.office.call(dry_run).await?;
+    match serving.office.outcome_of(pending).await? {
         EditOutcome::NotRecorded(it) if it.result == Outcome::Refused => {
             Err(it.reason.unwrap_or_default().into())
         }

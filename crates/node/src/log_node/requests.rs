@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hopcheck_cluster::message::{Question, Reply, Request, Response};
-use hopcheck_cluster::{QuestionId, Responses};
+use hopcheck_cluster::{Leader, Order, QuestionId, Responses, Taken};
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_log::Deposed;
@@ -112,6 +112,23 @@ impl<S> Serving<'_, S> {
         Ok(())
     }
 
+    /// Carries out an order unless its attempt has an outcome, and returns once that is durable.
+    /// `obey` must make every check, so that a rejection holds for copies that come later.
+    pub async fn obey(
+        &self,
+        order: Order,
+        attempt: u64,
+        obey: impl FnOnce(&mut Leader) -> Result<Taken, String> + Send + 'static,
+    ) -> Result<Taken, Stop> {
+        let is_ready = move |it: &mut Leader| it.can_obey(order, attempt);
+        let taken =
+            self.office.call_when(is_ready, move |it| it.obey_once(order, attempt, obey)).await?;
+        if !matches!(taken, Ok(Taken::AsStep(_))) {
+            self.flush().await?;
+        }
+        Ok(taken?)
+    }
+
     /// Has one replica of every shard answer, all at one position.
     pub async fn ask(&self, question: Question) -> Result<Responses, Stop> {
         if self.node.ledger.head().is_loading() {
@@ -171,9 +188,10 @@ impl Serving<'_> {
                 super::past::tables(self, switch, at.unwrap_or(latest), within).await
             }
             Request::Inquire(inquiry) => inquiries::serve(self, inquiry).await,
-            Request::Retire { verifier } => {
+            Request::Retire { verifier, attempt } => {
                 let name = verifier.clone();
-                self.office.call(move |leader| leader.retire(&name)).await??;
+                let retire = move |it: &mut Leader| it.retire(&name).map(|()| Taken::Done);
+                self.obey(Order::Retirement, attempt, retire).await?;
                 Ok(self.office.until(move |it| it.has_retired(&verifier).then_some(())).await?)
             }
             Request::Load { .. } => unreachable!("a load reads its link, so it is served apart"),
@@ -204,7 +222,7 @@ struct Asked<'a>(&'a Office, QuestionId);
 impl Drop for Asked<'_> {
     fn drop(&mut self) {
         let (office, id) = (self.0.clone(), self.1);
-        let forget = move |leader: &mut hopcheck_cluster::Leader| {
+        let forget = move |leader: &mut Leader| {
             leader.forget_question(id);
             true
         };

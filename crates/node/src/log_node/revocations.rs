@@ -8,12 +8,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopcheck_cluster::{Leader, Order, Taken};
 use hopcheck_ledger::Entry;
-use hopcheck_log::{Leadership, Proposal, Term};
+use hopcheck_log::Leadership;
 use hopcheck_model::Name;
 use hopcheck_net::{Link, Revoked, unix_s};
 
 use super::LogNode;
+use super::requests::{Serving, Stop};
 use crate::process::blocking;
 
 /// Each name has a value of its own, so that two revocations at once don't overwrite each other.
@@ -37,9 +39,8 @@ pub fn refresh(node: &LogNode) {
     node.transport.revocations().extend(logged(node));
 }
 
-fn propose(node: &LogNode, term: Term, name: &str, through_s: u64) -> Proposal {
-    let entry = Entry::value(&format!("{BLOB_PREFIX}{name}"), FORMAT_VERSION, &through_s);
-    node.log.propose(term, entry.encode())
+fn entry(name: &str, through_s: u64) -> Entry {
+    Entry::value(&format!("{BLOB_PREFIX}{name}"), FORMAT_VERSION, &through_s)
 }
 
 /// A failure stops nothing, as the log has them too.
@@ -66,8 +67,8 @@ pub async fn follow(node: &LogNode) -> Infallible {
         let leadership = node.log.leadership().borrow().clone();
         if let Leadership::Leading(term) = leadership {
             let lacking = known.iter().filter(|(name, at)| logged.get(*name) < Some(at));
-            let last = lacking.fold(None, |_, (name, at)| Some(propose(node, term, name, *at)));
-            if let Some(last) = last {
+            let entries = lacking.map(|(name, at)| entry(name, *at).encode());
+            if let Some(last) = entries.fold(None, |_, it| Some(node.log.propose(term, it))) {
                 _ = last.await;
             }
         }
@@ -78,18 +79,27 @@ pub async fn follow(node: &LogNode) -> Infallible {
 
 pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     let (name, through_s): (Name, u64) = link.receiver.recv().await?;
-    let Leadership::Leading(term) = node.log.leadership().borrow().clone() else { return Ok(()) };
+    let Some(office) = node.office.borrow().clone() else { return Ok(()) };
     let known = logged(&node);
-    let answer = if through_s > unix_s() + MOST_AHEAD_S {
+    let checked = if through_s > unix_s() + MOST_AHEAD_S {
         Err("this machine's clock is over five minutes ahead of the cluster's".to_owned())
     } else if known.len() >= MOST_NAMES && !known.contains_key(&name) {
         Err(format!("{MOST_NAMES} names are revoked already; make a new authority"))
     } else {
-        let through_s = known.get(&name).map_or(through_s, |known| through_s.max(*known));
-        propose(&node, term, &name, through_s).await?;
-        tracing::info!(%name, by = link.peer, "revoked a credential");
-        Ok(())
+        Ok(entry(&name, known.get(&name).map_or(through_s, |known| through_s.max(*known))))
     };
+    let revoke = |leader: &mut Leader| checked.map(|it| leader.log(&it)).map(|()| Taken::Done);
+    // Every copy has the time at which its command began.
+    let attempt = xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), through_s);
+    let serving = Serving { node: &node, office: &office, sender: () };
+    let answer = match serving.obey(Order::Revocation, attempt, revoke).await {
+        Ok(_) => Ok(()),
+        Err(Stop::Failed(why)) => Err(why),
+        Err(Stop::Retry) => return Ok(()),
+    };
+    if answer.is_ok() {
+        tracing::info!(%name, by = link.peer, "revoked a credential");
+    }
     // First, since an administrator who revokes its own name then loses this link.
     let sent = link.sender.send(&answer).await;
     node.transport.revocations().extend(answer.map(|()| (name, through_s)).into_iter().collect());

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use hopcheck_cluster::Leader;
 use hopcheck_cluster::message::WaiverOrder;
+use hopcheck_cluster::{Leader, Order, Taken};
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Expect, Kind, Name, Network, Waiver};
+use hopcheck_model::{Expect, Intent, Kind, Name, Network, Waiver};
 use serde_json::{Value, json};
 
 use super::inquiries::line;
@@ -21,38 +21,23 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     let concerned = match order {
         None => None,
         Some(WaiverOrder::Grant { attempt, expect, reason, seconds, sender }) => {
-            let (expect, is_for_unmodelled) = parse(&network, &expect)?;
-            if let Some(id) = &expect.intent {
-                let setup = serving.node.ledger.head().setup;
-                if !setup.is_some_and(|it| it.intents.iter().any(|it| it.id == *id)) {
-                    let problem =
-                        format!("there is no intent {id:?}; `hopcheck intents` lists them");
-                    return Err(problem.into());
-                }
-            }
-            if reason.trim().is_empty() || reason.len() > MOST_REASON_BYTES {
-                return Err(
-                    format!("a waiver needs a reason, of up to {MOST_REASON_BYTES} bytes").into()
-                );
-            }
-            if !(1..=MOST_SECONDS).contains(&seconds) {
-                return Err("a waiver lasts from a second to a year".to_owned().into());
-            }
+            let setup = serving.node.ledger.head().setup;
+            let intents = setup.as_ref().map_or(&[][..], |it| &it.intents);
+            let checked = parse(&network, &expect)
+                .and_then(|it| check(&it.0, intents, &reason, seconds).map(|()| it));
             let id = Name::from(format!("{:012x}", attempt & 0xffff_ffff_ffff));
             let own = id.clone();
-            office
-                .call(move |it| {
-                    it.grant_waiver(
-                        own,
-                        (expect, is_for_unmodelled),
-                        reason,
-                        seconds * 1_000_000,
-                        sender,
-                    )
-                })
-                .await??;
+            let grant = move |it: &mut Leader| {
+                // Earlier releases knew a copy only by its id.
+                if it.waivers().iter().all(|waiver| waiver.id != own) {
+                    it.grant_waiver(own, checked?, reason, seconds * 1_000_000, sender)?;
+                }
+                Ok(Taken::Done)
+            };
+            serving.obey(Order::Waiver, attempt, grant).await?;
             Some(id)
         }
+        // It needs no attempt: an id is granted once, and nothing takes its end back.
         Some(WaiverOrder::Withdraw(id, sender)) => {
             let own = id.clone();
             office.call(move |leader| leader.withdraw_waiver(&own, sender)).await??;
@@ -67,6 +52,19 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     let shown =
         waivers.iter().filter(|waiver| concerned.as_ref().is_none_or(|id| *id == waiver.id));
     Ok(shown.map(|waiver| describe(waiver, &network, now_us)).collect())
+}
+
+fn check(expect: &Expect, intents: &[Intent], reason: &str, seconds: u64) -> Result<(), String> {
+    if let Some(id) = expect.intent.as_ref().filter(|id| intents.iter().all(|it| it.id != **id)) {
+        return Err(format!("there is no intent {id:?}; `hopcheck intents` lists them"));
+    }
+    if reason.trim().is_empty() || reason.len() > MOST_REASON_BYTES {
+        return Err(format!("a waiver needs a reason, of up to {MOST_REASON_BYTES} bytes"));
+    }
+    if !(1..=MOST_SECONDS).contains(&seconds) {
+        return Err("a waiver lasts from a second to a year".into());
+    }
+    Ok(())
 }
 
 /// Also says whether its kind is `unmodelled`, which has a match like a black hole's.

@@ -9,17 +9,19 @@ use hopcheck_uplink::{Event, Uplink};
 use tokio::time::timeout;
 
 /// Returns once `verifier` runs no replicas. `holder` names the caller's credential, and
-/// `patience` is how long the cluster may be without a leader.
+/// `patience` is how long the cluster may be without a leader. `attempt` is random.
 pub async fn retire(
     config: &Config,
     holder: &str,
     verifier: &str,
+    attempt: u64,
     patience: Duration,
 ) -> anyhow::Result<()> {
     // It never reports, so the leader doesn't take it for a verifier.
     let mut uplink =
         Uplink::<(), ToVerifier>::open(Transport::new(config, holder)?, config, VERIFIER_SERVICE);
-    let (directory, request) = (uplink.directory(), Request::Retire { verifier: verifier.into() });
+    let (directory, request) =
+        (uplink.directory(), Request::Retire { verifier: verifier.into(), attempt });
     let ask = async {
         loop {
             let asked = timeout(patience, directory.ask(REQUEST_SERVICE, &request)).await;

@@ -84,9 +84,11 @@ async fn watch(run: &Run, directory: &Directory) -> Result<()> {
 
 /// The leader may well refuse, or lose office halfway.
 async fn retire(run: &Run, directory: &Directory, dice: &Dice) -> Result<()> {
+    let mut attempt = 0;
     loop {
+        attempt += 1;
         dice.sleep_ms(500, 8000).await;
-        let request = Request::Retire { verifier: dice.pick(&VERIFIERS).into() };
+        let request = Request::Retire { verifier: dice.pick(&VERIFIERS).into(), attempt };
         let mut exchange = directory.ask(REQUEST_SERVICE, &request).await;
         while let Ok(reply) = exchange.recv().await {
             run.record.lock().retirements += u64::from(matches!(reply, Reply::Done));

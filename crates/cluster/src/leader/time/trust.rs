@@ -10,26 +10,8 @@ const MOST_REASON_BYTES: usize = 1024;
 const MOST_SECONDS: u64 = 366 * 86_400;
 
 impl Leader {
-    /// It is all or nothing, and is durable once any later entry is. So is a refusal. A copy of an
-    /// attempt does nothing, since a later order may have taken it back.
+    /// It is all or nothing, and is durable once any later entry is.
     pub fn set_trust(&mut self, order: TrustOrder) -> Result<(), String> {
-        let attempt = order.attempt;
-        match self.gating.gate.memory.was_obeyed(attempt) {
-            Some(true) => return Ok(()),
-            Some(false) => {
-                return Err("this attempt has been refused; send it again under another".into());
-            }
-            None => {}
-        }
-        let outcome = self.obey_trust(order);
-        // Behind what it has done. A leader that dies between the two has told nobody.
-        for (name, value) in self.gating.gate.memory.note_order(attempt, outcome.is_ok()) {
-            self.log(&hopcheck_ledger::Entry::Blob { name, value });
-        }
-        outcome
-    }
-
-    fn obey_trust(&mut self, order: TrustOrder) -> Result<(), String> {
         let TrustOrder { switches, term, reason, sender, .. } = order;
         let id = |name: &Name| {
             self.network.switch_id(name).ok_or_else(|| format!("there is no switch {name:?}"))

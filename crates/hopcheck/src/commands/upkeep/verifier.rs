@@ -74,7 +74,13 @@ impl Args {
             Action::Retire { config, name, holder } => {
                 let config = Config::load(&config)?;
                 let spinner = progress::spinner(&format!("moving replicas off {name}"));
-                let retired = block_on(hopcheck_node::retire(&config, &holder, &name, PATIENCE));
+                let retired = block_on(hopcheck_node::retire(
+                    &config,
+                    &holder,
+                    &name,
+                    rand::random(),
+                    PATIENCE,
+                ));
                 spinner.finish_and_clear();
                 retired.with_context(|| format!("can't retire `{name}`"))?;
                 let plain = format!("{name} runs no replicas now, and can be stopped.");

@@ -8,6 +8,7 @@ mod web;
 use std::time::Duration;
 
 use hopcheck_cluster::message::{AlertSettings, WebhookStatus};
+use hopcheck_cluster::{Leader, Order, Taken};
 use hopcheck_ledger::{Entry, Ledger};
 use serde_json::json;
 use tokio::sync::watch;
@@ -79,8 +80,11 @@ pub async fn serve(
         value[GENERATION] = serving.node.log.status().generation().into();
         let value = Some(hopcheck_faults::stored::encode(&value).into());
         let entry = Entry::Blob { name: BLOB.into(), value };
-        serving.office.attempt(attempt, move |leader| leader.log_once(attempt, entry)).await?;
-        serving.flush().await?;
+        let set = move |leader: &mut Leader| {
+            leader.log(&entry);
+            Ok(Taken::Done)
+        };
+        serving.obey(Order::Alerts, attempt, set).await?;
         let urls = settings(&serving.node.ledger).urls();
         // Whoever turns alerts off may stop the cluster next.
         let mut webhooks = delivery.webhooks.subscribe();
