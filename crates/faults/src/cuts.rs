@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Change, Header, Key, KeyRange, LocalPrefixes, Op, Position, Scope, Seq, Step, SwitchId, Tables,
-    Written,
+    Change, Expect, Header, Key, KeyRange, LocalPrefixes, Op, Position, Scope, Seq, Step, SwitchId,
+    Tables, Written,
 };
 use hopcheck_oracle::Oracle;
 
@@ -27,6 +27,8 @@ pub(crate) struct Cuts {
     pub at: BTreeMap<Position, Cut>,
     /// At the last position.
     pub local: LocalPrefixes,
+    /// The declarations of links' subnets that have ended since the first, each with the last position that may have had it.
+    ended: Vec<(Position, Expect)>,
     pub has_rewrites: bool,
 }
 
@@ -54,6 +56,7 @@ impl Cuts {
             sieve: Sieve::new(targets.is_empty().then_some(headers)),
             writers,
             local: LocalPrefixes::default(),
+            ended: Vec::new(),
         };
         let mut at = BTreeMap::<Position, Cut>::new();
         for &position in positions {
@@ -61,11 +64,21 @@ impl Cuts {
                 Some((&last, cut)) if position.0 - last.0 <= MOST_REPLAYED => {
                     reader.replay(ledger, cut.clone(), (last, position))?
                 }
-                _ => reader.load(ledger, position)?,
+                earlier => {
+                    let links = reader.local.iter().filter_map(|(_, it)| it.expectation());
+                    let last = earlier.map(|it| *it.0);
+                    reader.ended.extend(links.filter_map(|it| Some((last?, it))));
+                    reader.load(ledger, position)?
+                }
             };
             at.insert(position, cut);
         }
-        Ok(Self { at, local: reader.local, has_rewrites: !targets.is_empty() })
+        Ok(Self { at, local: reader.local, ended: reader.ended, has_rewrites: !targets.is_empty() })
+    }
+
+    /// What was excused by the links that were declared at this position or later, and no longer are.
+    pub fn ended_links(&self, since: Position) -> impl Iterator<Item = &Expect> {
+        self.ended.iter().filter(move |it| it.0 >= since).map(|it| &it.1)
     }
 }
 
@@ -76,6 +89,7 @@ struct Reader {
     sieve: Sieve,
     writers: BTreeSet<SwitchId>,
     local: LocalPrefixes,
+    ended: Vec<(Position, Expect)>,
 }
 
 impl Reader {
@@ -98,12 +112,19 @@ impl Reader {
         mut cut: Cut,
         (from, to): (Position, Position),
     ) -> Result<Cut, Error> {
-        for placed in ledger.steps(from).take((to.0 - from.0) as usize) {
+        for (before, placed) in (from.0..to.0).zip(ledger.steps(from)) {
             let step = placed?.step;
             if !step.edits.is_empty() || step.intents.is_some() {
                 cut.oracle.apply(&Step { changes: Default::default(), ..Step::clone(&step) });
             }
-            step.ops().for_each(|(switch, op)| self.apply(&mut cut, switch, op));
+            for (switch, op) in step.ops() {
+                if let Op::DeleteLocal { id } = op
+                    && let Op::SetLocal(local) = self.local.restoring(switch, id)
+                {
+                    self.ended.extend(local.expectation().map(|it| (Position(before), it)));
+                }
+                self.apply(&mut cut, switch, op);
+            }
         }
         Ok(cut)
     }

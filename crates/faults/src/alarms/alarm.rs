@@ -237,8 +237,11 @@ impl Alarm {
         if !is_left && standing.is_empty() {
             return self.end(Phase::Over);
         }
+        // A link's declaration ends with its addresses, which may be before its loss falls due.
+        let ended = evidence.cuts.ended_links(self.before()).filter(|_| !is_dropped);
+        let own = Vec::from_iter(given.own.iter().chain(ended).cloned());
         if !is_dropped && !self.is_late {
-            self.kept = Some(Kept::new(step, [before, now], &given.own).into());
+            self.kept = Some(Kept::new(step, [before, now], &own).into());
         }
         let is_known = is_dropped && have_one_of(&standing, &self.findings);
         let findings = if is_known { self.findings.clone() } else { self.brought(before, after) };
@@ -255,7 +258,7 @@ impl Alarm {
         let header = self.header().resolve(now.oracle.network());
         let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
         let mut excuses = Vec::from_iter(links.filter_map(|it| it.expectation()));
-        excuses.extend(given.own.iter().chain(&self.retired).cloned());
+        excuses.extend(own.iter().chain(&self.retired).cloned());
         self.is_meant = self.is_excused_by(excuses.iter(), now);
         excuses.extend(evidence.waivers.iter().map(|it| it.expect.clone()));
         excuses.retain(|it| is_about(it, &self.witness));

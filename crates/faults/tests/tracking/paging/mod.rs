@@ -6,6 +6,7 @@ mod cases;
 mod excuses;
 mod flaps;
 mod leader;
+mod links;
 mod truth;
 mod world;
 
