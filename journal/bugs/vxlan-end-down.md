@@ -11,5 +11,3 @@
 **Test.** `both_ends_must_be_up_and_have_their_addresses` in `crates/feeds/tests/feeds/tunnels.rs`.
 
 **Cost.** The far end's shutting is seen by other agents at their next look at the interfaces.
-
-**Still open.** A far device that has left its bridge still ends the tunnel. It is right for one that is routed directly, and no dump has the MAC address that the sender uses. `crates/feeds/tests/feeds/open_bugs.rs` shows it.

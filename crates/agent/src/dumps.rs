@@ -66,15 +66,13 @@ impl Dumps {
                 dumps.texts.extend(text.ok().flatten().map(|text| (name, text)));
             }
         }
-        // Each change of it adds or deletes an address, unless the port has none either way.
-        dumps.texts.push(("sysctl6.txt", settings("ipv6", &["disable_ipv6", "disable_policy"])));
+        // Each change of `disable_ipv6` adds or deletes an address, unless the port has none either way.
+        let keys = ["disable_ipv6", "disable_policy", "force_forwarding"];
+        dumps.texts.push(("sysctl6.txt", settings("ipv6", &keys)));
+        let keys = ["arp_ignore", "arp_filter", "disable_policy", "disable_xfrm"];
+        dumps.texts.push(("sysctl4.txt", settings("ipv4", &keys)));
         if netlink::has_ipsec() {
             dumps.texts.push(("xfrm.txt", output("ip xfrm policy")?));
-            if !dumps.text("xfrm.txt").is_empty() {
-                dumps
-                    .texts
-                    .push(("sysctl4.txt", settings("ipv4", &["disable_policy", "disable_xfrm"])));
-            }
             // Before Linux 5.15 there is no default but to accept.
             let default = output_if(
                 "ip xfrm policy getdefault",

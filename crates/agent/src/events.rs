@@ -1,7 +1,9 @@
 //! What the kernel's messages say.
 
 use hopcheck_model::Prefix;
-use netlink_packet_core::{NLM_F_APPEND, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, NetlinkBuffer};
+use netlink_packet_core::{
+    NLM_F_APPEND, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, NetlinkBuffer, NlasIterator,
+};
 
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
 use crate::next_hops::NextHop;
@@ -22,6 +24,12 @@ const IPV4: u8 = 2;
 const UP: u32 = 1;
 /// `IFF_RUNNING`. Without it `ip` says `NO-CARRIER`.
 const CARRIER: u32 = 1 << 6;
+const LOWER_UP: u32 = 1 << 16;
+const LINK_HEADER_BYTES: usize = 16;
+/// `IFLA_OPERSTATE`, and two of its values.
+const STATE: u16 = 16;
+const TESTING: u8 = 4;
+const DORMANT: u8 = 5;
 
 #[derive(Clone)]
 pub enum KernelEvent {
@@ -94,6 +102,13 @@ impl RouteEvent {
     }
 }
 
+/// Such a link isn't running, but the kernel routes by it if it has a carrier.
+fn is_dormant(link: &[u8]) -> bool {
+    let all = NlasIterator::new(link.get(LINK_HEADER_BYTES..).unwrap_or_default());
+    all.map_while(Result::ok)
+        .any(|it| it.kind() == STATE && matches!(it.value(), [TESTING | DORMANT]))
+}
+
 impl KernelEvent {
     pub fn parse(message: &NetlinkBuffer<&[u8]>) -> anyhow::Result<Option<Self>> {
         let payload = message.payload();
@@ -112,7 +127,7 @@ impl KernelEvent {
             NEW_LINK if payload.first() == Some(&0) => {
                 let link = word(8).map(|flags| match (flags & UP, flags & CARRIER) {
                     (0, _) => Link::Shut,
-                    (_, 0) => Link::NoCarrier,
+                    (_, 0) if flags & LOWER_UP == 0 || !is_dormant(payload) => Link::NoCarrier,
                     _ => Link::Up,
                 });
                 (word(4), link, None)

@@ -6,17 +6,18 @@ use std::collections::BTreeSet;
 use hopcheck_feeds::linux::{Configuration, IpRoute};
 use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_forwarded};
 use hopcheck_model::{Family, Name, Op, Prefix, Switch, Tables};
+use netlink_packet_route::route::RouteType;
 
 use crate::dumps::Dumps;
 use crate::events::RouteEvent;
 use crate::gateways::Gateways;
 use crate::route::{Names, Route};
-use crate::routes::Routes;
+use crate::routes::{NextHopUse, Routes, uses_of};
 
 #[derive(Default)]
 pub struct Router {
     pub routes: Routes,
-    /// The kernel's [own](Route::is_own), if the others come from zebra.
+    /// Those that [only the kernel tells](Self::is_the_kernels_to_tell), if the others come from zebra.
     own_routes: Vec<(Prefix, Route)>,
     /// Zebra doesn't tell of the routes that close the kernel's VRFs.
     has_kernel_routes: bool,
@@ -47,9 +48,32 @@ impl Router {
                     known.push(route);
                 }
             });
-        } else if route.is_own() {
+        } else if self.is_the_kernels_to_tell(dst, &route) {
             self.own_routes.push((dst, route));
         }
+    }
+
+    /// Zebra doesn't send the routes for the router's addresses, and on connecting sends only the VRFs' own tables.
+    fn is_the_kernels_to_tell(&self, dst: Prefix, route: &Route) -> bool {
+        let is_for_rules =
+            || self.configuration.is_for_rules(&route.describe(dst, &self.names).table);
+        route.is_own() || self.may_be_for_rules(dst, route) && is_for_rules()
+    }
+
+    /// Whether it is in a table that only an `ip rule` can bring into use.
+    pub fn may_be_for_rules(&self, dst: Prefix, route: &Route) -> bool {
+        let table = route.describe(dst, &self.names).table;
+        route.kind != RouteType::Broadcast
+            && is_forwarded(dst)
+            && !self.configuration.is_a_vrfs(&table)
+    }
+
+    /// Whether one of the routes that were read beside zebra's rests on this next hop.
+    pub fn own_routes_use(&self, next_hop: &NextHopUse) -> bool {
+        self.own_routes
+            .iter()
+            .flat_map(|it| uses_of(std::slice::from_ref(&it.1)))
+            .any(|it| it == *next_hop)
     }
 
     /// Says whether the difference is for the next hop of any route.
@@ -82,9 +106,9 @@ impl Router {
             })
     }
 
-    /// The router with nothing but its interfaces.
+    /// The router without its routes.
     pub fn interfaces(&self) -> &Device {
-        self.configuration.interfaces()
+        self.configuration.routeless()
     }
 
     fn port(&self, index: u32) -> Option<&Name> {
@@ -126,6 +150,9 @@ impl Router {
         let named = prefixes
             .into_iter()
             .flat_map(move |&dst| self.routes.get(dst).iter().map(move |route| (dst, route)));
+        let named = named.filter(|&(dst, route)| {
+            self.has_kernel_routes || !self.is_the_kernels_to_tell(dst, route)
+        });
         own.chain(named).map(|(dst, route)| route.describe(dst, &self.names))
     }
 

@@ -23,7 +23,7 @@ pub struct Routes {
     uses: HashMap<NextHopUse, usize>,
 }
 
-fn uses_of(routes: &[Route]) -> impl Iterator<Item = NextHopUse> {
+pub fn uses_of(routes: &[Route]) -> impl Iterator<Item = NextHopUse> {
     let by_id = routes.iter().filter_map(|route| Some((route.next_hop_id?, &route.hops)));
     by_id.flat_map(|(id, hops)| {
         let known = hops.iter().filter(|it| it.interface != 0);

@@ -70,6 +70,19 @@ pub struct Interface {
     /// The families in which its packets may be exempt from IPsec's policies.
     pub may_skip_ipsec: BTreeSet<Family>,
     pub reverse_path: Option<ReversePath>,
+    pub arp: Arp,
+}
+
+/// The requests that an interface is sure to answer. Each is fewer than the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Arp {
+    /// For any of the device's addresses.
+    #[default]
+    ForAny,
+    ForItsOwn,
+    /// For its own, from a neighbour in the same subnet.
+    InItsSubnets,
+    Never,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -349,13 +362,34 @@ impl Device {
         own.into_iter().chain(master).any(|it| it.is_down)
     }
 
+    /// Whether its interface seems to have left its bridge, to whose link-layer address its frames are
+    /// then still sent: it is bare, and so is a bridge.
+    pub fn may_be_adrift(&self, tunnel: &Tunnel) -> bool {
+        let has_no_subnet = |it: &Interface| it.addresses.iter().all(|it| is_link_local(it.ip));
+        let is_empty = |(name, it): (&Name, &Interface)| {
+            it.is_bridge == Some(true) && has_no_subnet(it) && self.members(name).next().is_none()
+        };
+        let own = self.interfaces.get(&tunnel.interface);
+        own.is_some_and(|it| it.master.is_none() && it.vrf.is_none() && has_no_subnet(it))
+            && self.interfaces.iter().any(is_empty)
+    }
+
     /// For dumps whose routes may leave out the device's own addresses.
     pub fn add_own_addresses(&mut self) {
-        for interface in self.interfaces.values().filter(|interface| !interface.is_down) {
+        self.route_own_addresses(|_, _, _| Some(Target::Deliver));
+    }
+
+    /// `target` is asked for each address that is up, with its interface and the table of its route.
+    pub fn route_own_addresses(
+        &mut self,
+        target: impl Fn(&Name, &Table, &Address) -> Option<Target>,
+    ) {
+        for (name, interface) in self.interfaces.iter().filter(|(_, it)| !it.is_down) {
             let vrf = interface.vrf.clone().filter(|it| *it != DEFAULT_VRF);
             for address in &interface.addresses {
                 let (table, dst) = (vrf.clone().map_or(LOCAL_TABLE, Table::Vrf), host(address.ip));
-                self.routes.push(Route { table, dst, metric: i64::MIN, target: Target::Deliver });
+                let Some(target) = target(name, &table, address) else { continue };
+                self.routes.push(Route { table, dst, metric: i64::MIN, target });
             }
         }
     }

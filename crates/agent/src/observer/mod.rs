@@ -151,11 +151,18 @@ impl Observer {
                 Input::Kernel(datagram) => {
                     for message in netlink::split(&datagram) {
                         let event = match (KernelEvent::parse(&message)?, &self.zebra) {
-                            (Some(KernelEvent::Route(RouteEvent { route, .. })), Some(_)) => {
-                                let interface = route.hops.first().map(|it| it.interface);
-                                route.is_own().then(|| reconfigured(interface))
+                            (Some(KernelEvent::Route(RouteEvent { dst, route, .. })), Some(_)) => {
+                                // Only an address's route is a part of what happened to its interface.
+                                let hop = route.hops.first().filter(|_| route.is_own());
+                                // A rule that names its table may be among the events that are yet to be read.
+                                let counts =
+                                    route.is_own() || self.router.may_be_for_rules(dst, &route);
+                                counts.then(|| reconfigured(hop.map(|it| it.interface)))
                             }
-                            (Some(KernelEvent::NextHopDeleted(_)), Some(_)) => None,
+                            (Some(KernelEvent::NextHopDeleted(all)), Some(_)) => {
+                                let is_used = all.iter().any(|it| self.router.own_routes_use(it));
+                                is_used.then(|| reconfigured(None))
+                            }
                             (event, _) => event,
                         };
                         batch.extend(event.map(|it| (at, Event::Kernel(it))));

@@ -11,7 +11,7 @@ use hopcheck_model::{Family, Prefix};
 use super::bystanders::Bystanders;
 use super::reading::Reading;
 use super::{Batch, Event, Observer};
-use crate::events::{How, Link};
+use crate::events::{How, Link, RouteEvent};
 use crate::inputs::Input;
 use crate::route::{DEAD, Key, LINK_DOWN, Route};
 use crate::routes::Routes;
@@ -136,7 +136,10 @@ fn take_back(
     link: Option<(u32, Link)>,
 ) -> BTreeMap<Prefix, Vec<Route>> {
     let mut firsts: BTreeMap<Prefix, HashMap<Key, How>> = BTreeMap::new();
-    for event in events.iter().filter_map(|it| it.1.route()) {
+    // The route for a new address is announced after it, and is part of the same change.
+    let is_an_addresses =
+        |it: &RouteEvent| it.how != How::Deleted && it.route.is_own() && it.route.is_the_kernels();
+    for event in events.iter().filter_map(|it| it.1.route()).filter(|it| !is_an_addresses(it)) {
         firsts.entry(event.dst).or_default().entry(event.route.key()).or_insert(event.how);
     }
     // Whether a next hop with no carrier is dead is a setting, which the other routes show.

@@ -3,14 +3,14 @@
 use hopcheck_model::{Match, Name};
 
 use super::{IpRoute, Links, add_route, finish, read_interfaces};
-use crate::device::Device;
+use crate::device::{Device, RouteRule, RuleAction, Table};
 use crate::files::Dumps;
 
 #[derive(Default)]
 pub struct Configuration {
     dumps: Dumps,
     links: Links,
-    /// Just the interfaces.
+    /// Just the interfaces, without their settings.
     bare: Device,
     /// All that the dumps say of a router with no routes.
     routeless: Device,
@@ -32,6 +32,8 @@ impl Configuration {
         unread.iter().for_each(|(part, why)| bare.add_unmodelled(*part, Match::ANY, None, why));
         let mut routeless = bare.clone();
         finish_or_doubt(&mut routeless, &links, &dumps);
+        // The kernel's own routes for its addresses come with the others.
+        routeless.routes.clear();
         Ok(Self { dumps, links, bare, routeless })
     }
 
@@ -40,13 +42,24 @@ impl Configuration {
         self.links.0.values().map(|it| (it.ifindex, it.ifname.clone()))
     }
 
-    pub fn interfaces(&self) -> &Device {
-        &self.bare
+    pub fn routeless(&self) -> &Device {
+        &self.routeless
     }
 
     /// Whether the route is in a VRF's own table, takes every packet of its prefix, and isn't the router's own.
     pub fn is_plain(&self, route: &IpRoute) -> bool {
         route.is_plain(&self.links)
+    }
+
+    pub fn is_a_vrfs(&self, table: &str) -> bool {
+        matches!(self.links.table(table), Table::Vrf(_))
+    }
+
+    /// Whether an `ip rule` names this table.
+    pub fn is_for_rules(&self, table: &str) -> bool {
+        let table = self.links.table(table);
+        let names_it = |it: &RouteRule| matches!(&it.action, RuleAction::Lookup { table: own, .. } if *own == table);
+        self.routeless.route_rules.values().flatten().any(names_it)
     }
 
     /// The router with these routes, as `import` reads it.

@@ -122,6 +122,7 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
         ["flags:", list] | [list, ..] if list.starts_with('<') => {
             link.flags =
                 Some(list.trim_matches(['<', '>']).split(',').map(str::to_owned).collect());
+            link.operstate = after("state").unwrap_or(&link.operstate).to_owned();
             link.master = after("master").map(Name::new).or(link.master.take());
             link.xdp = words.iter().any(|it| it.starts_with("xdp")).then_some(true.into());
         }
@@ -150,6 +151,7 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
                 address: peer.map(bare),
                 prefixlen,
                 dadfailed,
+                tentative: words.contains(&"tentative"),
             });
         }
         _ => {}

@@ -3,6 +3,7 @@
 //! The fields that aren't read here are counters, sizes and the settings of the link layer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use hopcheck_model::{Family, Name, Stage};
 use serde::Deserialize;
@@ -21,6 +22,7 @@ pub struct IpLink {
     pub ifname: Name,
     /// `None` if the dump doesn't show them.
     pub(super) flags: Option<Vec<String>>,
+    pub(super) operstate: String,
     /// The interface that carries it, or the other end of a veth pair.
     pub(super) link: Option<Name>,
     pub(super) master: Option<Name>,
@@ -50,6 +52,7 @@ pub(super) struct AddrInfo {
     pub address: Option<String>,
     pub prefixlen: u8,
     pub dadfailed: bool,
+    pub tentative: bool,
 }
 
 /// A device's interfaces, by name.
@@ -117,7 +120,11 @@ impl Links {
                 }
                 _ => InterfaceKind::Port,
             };
-            let has_carrier = (has("LOWER_UP") || has("RUNNING")) && !has("NO-CARRIER");
+            // In these states `ip` says `NO-CARRIER` of a port that has one, and the kernel routes by it.
+            let has_carrier = match link.operstate.as_str() {
+                "DORMANT" | "TESTING" => has("LOWER_UP"),
+                _ => (has("LOWER_UP") || has("RUNNING")) && !has("NO-CARRIER"),
+            };
             interface.is_down = link.flags.is_some() && !(has("UP") && has_carrier);
             interface.vrf = match link.is_vrf() {
                 true => Some(link.ifname.clone()),
@@ -187,6 +194,12 @@ impl Links {
                 }
             }
         }
+    }
+
+    /// IPv6 is still checking that nobody else has the address.
+    pub(super) fn is_tentative(&self, name: &str, ip: IpAddr) -> bool {
+        let mut all = self.0.get(name).into_iter().flat_map(|it| &it.addr_info);
+        all.any(|it| it.tentative && it.local.parse() == Ok(ip))
     }
 
     pub(super) fn makes_link_local_address(&self, name: &str) -> bool {

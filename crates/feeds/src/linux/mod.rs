@@ -53,8 +53,7 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 /// All that comes after the interfaces and the routes.
 fn finish(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
     device.vrfs_fall_through = device.routes.iter().map(|route| route.dst.family()).collect();
-    // A dump of the main table alone lacks them.
-    device.add_own_addresses();
+    routes::add_own_addresses(device, links);
     read_policy(device, links, dumps)
 }
 

@@ -1,12 +1,13 @@
 //! What the kernel's routes do.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use hopcheck_model::{Family, Interval, Match, Name, Prefix};
 
 use super::Links;
 use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Table, Target, Tunnel};
-use crate::device::{dead_port, host, is_host};
+use crate::device::{LOCAL_TABLE, dead_port, host, is_host};
 use crate::policy::ranges;
 
 /// That of a VRF's last resort, which only stops the lookup from going on to the main table.
@@ -101,6 +102,32 @@ pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
         }
         None => device.add_route(route),
     }
+}
+
+/// A dump of the main table alone lacks their routes. In one that has others of the `local` table, an
+/// address with none isn't the router's to take.
+pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
+    let local = device.routes.iter().filter(|it| it.target == Target::Deliver);
+    let local = BTreeSet::from_iter(local.map(|it| (it.table.clone(), it.dst)));
+    let is_listed = Family::ALL.map(|family| {
+        local
+            .iter()
+            .any(|(table, dst)| *table == LOCAL_TABLE && dst.family() == family)
+            .then_some(family)
+    });
+    device.route_own_addresses(|interface, table, address| {
+        let dst = host(address.ip);
+        let is_deleted = is_listed.contains(&Some(dst.family()))
+            && !local.contains(&(table.clone(), dst))
+            && !links.is_tentative(interface, address.ip);
+        match is_deleted {
+            false => Some(Target::Deliver),
+            true if is_host(address.subnet) => None,
+            true => {
+                Some(Target::unmodelled("the router has the address, but no `local` route for it"))
+            }
+        }
+    });
 }
 
 /// The first listed forwards, except in IPv6 and among IPv4's default routes. There the kernel

@@ -3,12 +3,13 @@
 use hopcheck_model::{Family, Match, Name, Stage};
 
 use super::Links;
-use crate::device::{Device, InterfaceKind, is_link_local};
+use crate::device::{Arp, Device, InterfaceKind, is_link_local};
 use crate::files::Dumps;
 
 /// Call it once the device has its settings for forwarding.
 pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["sysctl4.txt"], |text| add(device, text, Family::V4))?;
+    doubt_ports_without_arp(device);
     if !dumps.each(&["sysctl6.txt"], |text| add(device, text, Family::V6))? {
         doubt_ports_without_ipv6(device, links);
     }
@@ -27,18 +28,36 @@ fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
         };
         // In a name, sysctl writes a slash for a dot.
         let port = port.replace('/', ".");
-        // Setting `disable_ipv6` for all sets it for each, and is then no longer read.
-        let is_for_all = port == "all" && key != "disable_ipv6";
+        // Setting one of these for all sets it for each, and is then no longer read.
+        let is_for_all = port == "all" && !matches!(key, "disable_ipv6" | "force_forwarding");
         let named = device.interfaces.iter_mut().filter(|it| is_for_all || *it.0 == port);
         for (_, interface) in named.filter(|_| value != "0") {
             match key {
                 "disable_ipv6" => interface.takes_no_ipv6 = true,
                 "disable_policy" | "disable_xfrm" => _ = interface.may_skip_ipsec.insert(family),
+                "force_forwarding" => _ = interface.does_not_forward.remove(&family),
+                "arp_ignore" | "arp_filter" => {
+                    let answers = match (key, value) {
+                        ("arp_filter", _) | (_, "2") => Arp::InItsSubnets,
+                        (_, "1" | "3") => Arp::ForItsOwn,
+                        (_, "8") => Arp::Never,
+                        _ => Arp::ForAny,
+                    };
+                    interface.arp = interface.arp.max(answers);
+                }
                 _ => {}
             }
         }
     }
     Ok(())
+}
+
+fn doubt_ports_without_arp(device: &mut Device) {
+    let mute = device.ports().filter(|(_, it)| it.arp == Arp::Never && !it.is_down);
+    for port in Vec::from_iter(mute.map(|it| it.0.clone())) {
+        let (id, why) = (format!("arp_ignore on {port}"), "it doesn't answer for its addresses");
+        device.doubt_neighbours(&port, Family::V4, &id, why);
+    }
 }
 
 /// A port that is up has a link-local address, unless IPv6 is off there or it was told to make none.

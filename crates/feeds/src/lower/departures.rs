@@ -135,7 +135,7 @@ impl Filters<'_> {
                         Effect::Act(action) => {
                             Some(after_rewrite(own.then.as_ref().expect("it matched"), action))
                         }
-                        Effect::Unmodelled(why) => {
+                        Effect::Unmodelled(why) | Effect::Doubtful(_, why) => {
                             return Ok(unknown(&entry.id, &own.condition, why));
                         }
                         Effect::Missing | Effect::Throw => Some(Action::Discard),

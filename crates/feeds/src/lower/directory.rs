@@ -11,7 +11,7 @@ use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Por
 use hopcheck_model::{SwitchId, TunnelEnd};
 
 use crate::cabling;
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel, host, is_link_local};
+use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel, host, is_link_local};
 
 /// Each switch's interfaces, by its name.
 pub type Declarations = BTreeMap<Name, Arc<[Declared]>>;
@@ -24,7 +24,12 @@ pub(crate) struct Peer {
     pub addresses: Vec<IpAddr>,
     /// Those of all its device's interfaces.
     pub all_addresses: BTreeSet<IpAddr>,
+    pub arp: Arp,
 }
+
+/// A port that answers only some ARP requests is declared a second time, with one of these after its name.
+const ARP_LIMITS: [(Arp, &str); 2] =
+    [(Arp::ForItsOwn, " (ARP for its own)"), (Arp::InItsSubnets, " (ARP in its subnets)")];
 
 /// What a whole network says of its addresses.
 #[derive(Default)]
@@ -97,7 +102,9 @@ impl Directory {
     fn peer(&self, switch: &str, port: &str) -> Peer {
         let (all, whole) = (self.interfaces(switch), port.split_once(TO).map_or(port, |it| it.0));
         let interface = all.iter().find(|it| it.name == whole);
+        let has = |mark| all.iter().any(|it| it.name.strip_prefix(whole) == Some(mark));
         Peer {
+            arp: ARP_LIMITS.into_iter().find(|it| has(it.1)).map_or(Arp::ForAny, |it| it.0),
             vrf: interface.map(|it| it.vrf.clone()),
             addresses: addresses(interface.map_or(&[], std::slice::from_ref)).collect(),
             all_addresses: addresses(all).collect(),
@@ -122,6 +129,30 @@ impl Surroundings {
         let linked = own.iter().filter(|it| self.peers.contains_key(&it.name));
         linked.flat_map(|it| &it.addresses).any(|it| it.subnet().covers(dst))
             || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
+    }
+
+    /// The IPv4 subnets on the edge ports, in a VRF, of the other switches that end tunnels for it. This
+    /// switch's own are left out.
+    pub(super) fn subnets_behind_tunnels(&self, vrf: &Name) -> BTreeSet<Prefix> {
+        let (mut far, mut near) = (BTreeSet::new(), BTreeSet::new());
+        for (name, interfaces) in &self.directory.declarations {
+            let mut ends = interfaces.iter().flat_map(|it| &it.tunnels);
+            let switch = self.network.switch_id(name);
+            let Some(switch) =
+                switch.filter(|_| ends.any(|it| it.vrf.as_ref().is_none_or(|it| it == vrf)))
+            else {
+                continue;
+            };
+            let faces_hosts = |it: &&Declared| {
+                it.vrf == *vrf
+                    && matches!(self.directory.role(name, it), Role::Port | Role::Data)
+                    && self.network.switch(switch).ports.get(&it.name) == Some(&Port::Edge)
+            };
+            let addresses = interfaces.iter().filter(faces_hosts).flat_map(|it| &it.addresses);
+            let subnets = addresses.filter(|it| it.ip.is_ipv4()).map(|it| it.subnet());
+            if switch == self.switch { &mut near } else { &mut far }.extend(subnets);
+        }
+        &far - &near
     }
 
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
@@ -163,7 +194,7 @@ impl Device {
                 Declared { name: name.clone(), role, vrf, addresses, tunnels: Vec::new() },
             );
         }
-        let live = self.tunnels.iter().filter(|it| !self.is_down(it));
+        let live = self.tunnels.iter().filter(|it| !self.is_down(it) && !self.may_be_adrift(it));
         for Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
             let unlisted = || Declared {
                 name: if interface.is_empty() { "vxlan".into() } else { interface.clone() },
@@ -176,6 +207,18 @@ impl Device {
                 TunnelEnd { address: *address, udp_port: *udp_port, vni: *vni, vrf: vrf.clone() };
             all.entry(interface).or_insert_with(unlisted).tunnels.push(end);
         }
-        all.into_values().collect()
+        let mut all = Vec::from_iter(all.into_values());
+        for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
+            let limit = ARP_LIMITS.iter().find(|it| it.0 == port.arp);
+            all.extend(limit.map(|(_, mark)| Declared {
+                name: format!("{name}{mark}").into(),
+                role: Role::Other,
+                vrf: port.vrf(),
+                addresses: Vec::new(),
+                tunnels: Vec::new(),
+            }));
+        }
+        all.sort_by(|a, b| a.name.cmp(&b.name));
+        all
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct Entry {
 pub(super) enum Effect {
     Act(Action),
     Unmodelled(String),
+    /// It sends packets to these ports, whose next hops may not take them.
+    Doubtful(Action, String),
     /// The lookup ends with no route.
     Missing,
     /// The lookup goes on to the next table.
@@ -63,7 +65,7 @@ impl Fib {
     }
 
     /// Finds the longest route that holds a prefix.
-    fn matcher<'a>(&'a self) -> impl Fn(Prefix) -> Option<&'a Entry> {
+    pub fn matcher<'a>(&'a self) -> impl Fn(Prefix) -> Option<&'a Entry> {
         let lengths = BTreeSet::from_iter(self.routes.keys().map(|it| it.length()));
         move |dst| {
             let mut around = lengths.range(..=dst.length()).rev();

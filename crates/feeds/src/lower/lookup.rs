@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Family, Match, Name, Prefix, VrfId};
+use hopcheck_model::{Family, Hook, Match, Name, Prefix, Tables, Unmodelled, VrfId};
 
-use super::Surroundings;
 use super::fib::{Effect, Entry, Exits, Fib, Fibs, SELECTIVE};
-use crate::device::{Device, ReversePath, RouteRule, RuleAction, host};
+use super::{Surroundings, add_unmodelled};
+use crate::device::{Device, Interface, InterfaceKind, ReversePath, RouteRule, RuleAction, host};
 use crate::policy::ranges::holds;
 use crate::policy::{Case, Rule, Step, both};
 
@@ -144,7 +144,9 @@ impl Lookup {
         let classes = match &entry.exits {
             Exits::Local => BTreeSet::new(),
             // It may be the router's own, or pass the filters by, so they mustn't hide it.
-            _ if matches!(entry.effect, Effect::Unmodelled(_)) => BTreeSet::new(),
+            _ if matches!(entry.effect, Effect::Unmodelled(_) | Effect::Doubtful(..)) => {
+                BTreeSet::new()
+            }
             // Such packets are dropped either way, and this keeps the filters free of the routes.
             _ if self.all_classes.len() == 1 && !is_pinned => self.all_classes.clone(),
             Exits::None => BTreeSet::new(),
@@ -243,6 +245,54 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
         all.push(Rule { id: ID.into(), cases, steps: vec![Step::Block(rules)] });
     }
     all
+}
+
+/// No filter sees what comes out of a VXLAN device, so its check of sources can't be followed. This
+/// declares the other tunnel ends' hosts that it may drop. Returns whether any device has such a check.
+pub(super) fn doubt_tunnelled_sources(
+    device: &Device,
+    fibs: &Fibs,
+    around: &Surroundings,
+    tables: &mut Tables,
+) -> bool {
+    let is_checked = |(_, it): &(&Name, &Interface)| {
+        it.kind == InterfaceKind::Vxlan
+            && it.master.is_none()
+            && !it.is_down
+            && it.reverse_path.is_some()
+    };
+    let checked = Vec::from_iter(device.interfaces.iter().filter(is_checked));
+    let selective = fibs.rules(Family::V4).iter().filter(|it| !it.is_for_all());
+    let is_steered = selective.flat_map(marked_packets).any(|it| it.tests.is_empty());
+    for &(name, interface) in &checked {
+        let vrf = interface.vrf();
+        let (Ok(id), fib) = (around.vrf(&vrf), &fibs.merged()[&(vrf.clone(), Family::V4)]) else {
+            continue;
+        };
+        let is_loose = interface.reverse_path == Some(ReversePath::Loose);
+        let passes =
+            |it: &Entry| matches!(&it.exits, Exits::By(ports) if is_loose || ports.contains(name));
+        let longest = fib.matcher();
+        let mut failing = BTreeSet::new();
+        for subnet in around.subnets_behind_tunnels(&vrf) {
+            let inside = fib.routes.range(subnet..).take_while(|it| subnet.covers(*it.0));
+            failing.extend(inside.filter(|it| !passes(it.1)).map(|it| *it.0));
+            let is_sure =
+                !is_steered && fib.selective.is_empty() && longest(subnet).is_some_and(passes);
+            failing.extend((!is_sure).then_some(subnet));
+        }
+        for src in failing {
+            let dst = Some(Prefix::all(Family::V4).into());
+            let rule = Unmodelled {
+                id: format!("rp_filter on {name}, from {src}").into(),
+                matching: Match { vrf: Some(id), src: Some(src.into()), dst, ..Match::ANY },
+                hook: Some(Hook::Route { length: 128 }),
+                why: "it may drop them as they come out of the tunnel, since no route leads back by it".into(),
+            };
+            add_unmodelled(tables, rule);
+        }
+    }
+    !checked.is_empty()
 }
 
 /// Those that have the marks that a rule asks for, which is all of them if it may take one with none.

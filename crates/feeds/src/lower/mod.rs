@@ -45,6 +45,7 @@ impl Device {
         let mut tables = self.routes_of(&fibs, around);
         let has_unmodelled_routes = !tables.unmodelled.is_empty();
         let filters_follow_routes = filters::install(self, around, &fibs, &mut tables);
+        let checks_tunnels = lookup::doubt_tunnelled_sources(self, &fibs, around, &mut tables);
         let doubts =
             self.port_doubts.iter().filter(|it| self.kind_of(&it.0) != InterfaceKind::Management);
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
@@ -54,6 +55,7 @@ impl Device {
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
         let is_interdependent = filters_follow_routes
+            || checks_tunnels
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();
         Lowered { tables, is_interdependent, filters_follow_routes }
@@ -86,14 +88,21 @@ impl Device {
             }
             let mut routes = Vec::new();
             for (&dst, entry) in &fib.routes {
+                let mut doubt = |why| {
+                    let matching = Match { dst: Some(dst.into()), ..Match::ANY };
+                    declare(format!("route {name} {dst}"), matching, dst.length(), why);
+                };
                 let action = match (&vrf, &entry.effect) {
                     (_, Effect::Missing) if dst.length() == 0 => continue,
                     (_, Effect::Throw) => continue,
                     (Err(why), _) | (_, Effect::Unmodelled(why)) => {
-                        let matching = Match { dst: Some(dst.into()), ..Match::ANY };
-                        declare(format!("route {name} {dst}"), matching, dst.length(), why);
+                        doubt(why);
                         // It still takes its packets away from shorter routes.
                         Action::Deliver
+                    }
+                    (_, Effect::Doubtful(action, why)) => {
+                        doubt(why);
+                        action.clone()
                     }
                     (_, Effect::Missing) => Action::Discard,
                     (_, Effect::Act(action)) => action.clone(),

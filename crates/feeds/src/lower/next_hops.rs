@@ -10,9 +10,9 @@ use hopcheck_model::{
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
 use crate::device::{
-    DEFAULT_VRF, Device, InterfaceKind, NextHop, Resolution, Route, Target, Tunnel,
+    Arp, DEFAULT_VRF, Device, Interface, InterfaceKind, NextHop, Resolution, Route, Target, Tunnel,
 };
-use crate::device::{dead_port, host, is_host, is_link_local};
+use crate::device::{dead_port, host, is_dead, is_host, is_link_local};
 
 /// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
 pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
@@ -47,6 +47,22 @@ impl Peer {
 
     fn may_be(&self, dst: Prefix) -> bool {
         is_host(dst) && self.may_have(dst.family().address(dst.bits()))
+    }
+
+    /// For an address that it may have, whatever settings it has that its dumps lack.
+    fn surely_answers(&self, address: IpAddr) -> bool {
+        address.is_ipv6()
+            || self.arp < Arp::InItsSubnets
+                && (self.addresses.contains(&address) || !self.all_addresses.contains(&address))
+    }
+
+    /// Whether its settings may keep it from answering this interface for an address that it has.
+    fn may_ignore(&self, asker: &Interface, address: IpAddr) -> bool {
+        let is_near = || asker.addresses.iter().any(|it| it.subnet.covers(host(address)));
+        address.is_ipv4()
+            && address != UNNUMBERED
+            && (self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
+                || self.arp >= Arp::InItsSubnets && !is_near())
     }
 
     /// True too if its dumps may have left out the addresses of that sort.
@@ -106,7 +122,24 @@ impl<'a> NextHops<'a> {
                 _ => unreachable!("every other target has its arm above"),
             },
         };
-        Entry { effect: effect.map_or_else(Effect::Unmodelled, Effect::Act), exits }
+        let doubted = |why| match self.presumed(&route.target) {
+            Some(action) => Effect::Doubtful(action, why),
+            None => Effect::Unmodelled(why),
+        };
+        Entry { effect: effect.map_or_else(doubted, Effect::Act), exits }
+    }
+
+    /// What a route over links does once its gateways answer. If it were taken to deliver until then,
+    /// the addresses in it that lead nowhere would seem to be lost at that moment.
+    fn presumed(&self, target: &Target) -> Option<Action> {
+        let Target::Forward(hops) = target else { return None };
+        let port = |hop: &NextHop| {
+            let is_link = self.around.peers.contains_key(&hop.interface)
+                && self.device.interfaces.get(&hop.interface).is_some_and(|it| it.is_port());
+            (is_link && hop.gateway.is_some() || is_dead(&hop.interface))
+                .then(|| hop.interface.clone())
+        };
+        self.forward(hops.iter().map(port).collect::<Option<Vec<_>>>()?).ok()
     }
 
     /// The neighbours' addresses that a connected route covers, each with the way to it.
@@ -214,9 +247,10 @@ impl<'a> NextHops<'a> {
             false => peer.addresses.contains(&gateway),
         };
         let link = self.links_of(interface).find(has_it);
-        match own.filter(|it| !it.is_down).and_then(|it| it.resolutions.get(&gateway)) {
+        let live = own.filter(|it| !it.is_down);
+        match live.and_then(|it| it.resolutions.get(&gateway)) {
             // A switch's own interfaces are newer than an entry that no packet has refreshed.
-            Some(Resolution::Failed) if link.is_none() => {
+            Some(Resolution::Failed) if !link.is_some_and(|it| it.1.surely_answers(gateway)) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
             Some(Resolution::Fixed(address))
@@ -224,6 +258,11 @@ impl<'a> NextHops<'a> {
             {
                 return Err(format!(
                     "its gateway, {gateway}, has a static entry that may be wrong"
+                ));
+            }
+            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
+                return Err(format!(
+                    "the neighbour on {interface} may not answer ARP for {gateway}"
                 ));
             }
             _ => {}
@@ -281,6 +320,12 @@ impl<'a> NextHops<'a> {
         let (directory, underlay) = (&self.around.directory, self.around.vrf(&DEFAULT_VRF)?);
         let (mut outers, mut vrfs) = (BTreeSet::new(), BTreeSet::new());
         for &end in ends {
+            let entries = self.device.interfaces.get(&from.interface).map(|it| &it.resolutions);
+            if entries.and_then(|it| it.get(&end)) == Some(&Resolution::Failed) {
+                return Err(format!(
+                    "its gateway, {end}, has no neighbour entry, and doesn't answer"
+                ));
+            }
             if directory.overlay.contains(&end) {
                 return Err(format!(
                     "its next hop {end} is inside the tunnel, whose far end isn't in the dumps"

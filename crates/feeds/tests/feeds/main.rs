@@ -4,6 +4,7 @@ mod cabling;
 mod discovery;
 mod firewall;
 mod formats;
+mod gateways;
 mod kernel;
 mod nftables;
 mod odd_text;

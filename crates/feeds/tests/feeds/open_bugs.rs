@@ -5,7 +5,7 @@ use hopcheck_model::{Action, Op, VrfId};
 
 use crate::Model;
 use crate::kernel::router;
-use crate::tunnels::overlay;
+use crate::tunnels::{checked_overlay, overlay};
 
 impl Model {
     /// After a change that was written by hand, and not imported.
@@ -40,8 +40,8 @@ fn a_failover_group_follows_a_port_that_is_shut_by_hand() {
 
 #[test]
 #[should_panic(expected = "left: \"delivered b:lan\"")]
-fn a_vxlan_device_that_has_left_its_bridge_is_in_doubt() {
-    overlay(["b/interfaces.txt", " master br", ""], &[]).expect(&[("a:lan 10.9.2.7", "unknown")]);
+fn a_vxlan_device_that_checks_sources_drops_one_that_no_tunnel_end_has() {
+    checked_overlay([""; 3]).expect(&[("a:lan 10.9.2.7 src=192.0.2.1", "denied b")]);
 }
 
 #[test]

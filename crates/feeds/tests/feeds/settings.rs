@@ -181,3 +181,37 @@ fn an_acl_on_a_port_of_eos_is_unmodelled() {
             .expect(&[("r:Ethernet1 10.2.0.7", wanted)]);
     }
 }
+
+#[test]
+fn a_port_may_be_forced_to_forward_ipv6() {
+    let netconf = r#"[{"family": "inet", "interface": "all"}, {"family": "inet6", "interface": "all", "forwarding": false}]"#;
+    let forced = "net.ipv6.conf.all.force_forwarding = 1\nnet.ipv6.conf.dmz.force_forwarding = 0\nnet.ipv6.conf.lan.force_forwarding = 1";
+    router("", &[("r/netconf.json", netconf), ("r/sysctl6.txt", forced)])
+        .expect(&[("r:lan 2001:db8::1", "delivered r:wan"), ("r:dmz 2001:db8::1", "discard r")]);
+}
+
+#[test]
+fn a_dormant_port_forwards_if_it_has_a_carrier() {
+    for (state, wanted) in [
+        ("<NO-CARRIER,UP,LOWER_UP> state DORMANT", "delivered r:wan"),
+        ("<NO-CARRIER,UP> state DORMANT", "no_live_port r"),
+        ("<NO-CARRIER,UP,LOWER_UP> state DOWN", "no_live_port r"),
+    ] {
+        with_interfaces("wan: <UP,LOWER_UP>", &format!("wan: {state}"), &[])
+            .expect(&[(OUT, wanted)]);
+    }
+}
+
+#[test]
+fn an_address_whose_local_route_is_deleted_is_not_the_routers_to_take() {
+    let interfaces = INTERFACES.replace("2: lan", " inet 10.9.0.1/32\n inet 10.9.0.2/32\n2: lan");
+    let own =
+        ["10.9.0.1", "10.1.0.1"].map(|it| format!("local {it} dev lo table local\n")).concat();
+    router(&own, &[("r/interfaces.txt", &interfaces)]).expect(&[
+        ("r:lan 10.9.0.1", "delivered r"),
+        ("r:lan 10.9.0.2", "delivered r:wan"),
+        ("r:lan 10.3.0.1", "unknown"),
+        ("r:lan 10.3.0.2", "delivered r:dmz"),
+    ]);
+    router("", &[("r/interfaces.txt", &interfaces)]).expect(&[("r:lan 10.9.0.2", "delivered r")]);
+}

@@ -9,6 +9,25 @@ const ACROSS: &str = "a:lan 10.9.2.7";
 
 /// `edit` is a file, a text in it and what replaces that.
 pub fn overlay(edit: [&str; 3], more: &[(&str, &str)]) -> Model {
+    edited(&[edit], more)
+}
+
+/// With no bridges, and `rp_filter` loose on b.
+pub fn checked_overlay(edit: [&str; 3]) -> Model {
+    let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
+    let edits = [
+        ["interfaces.txt", "4: br: <UP,LOWER_UP>\n bridge\n", ""],
+        ["interfaces.txt", " master br", ""],
+        ["routes.txt", "dev br", "dev vx"],
+        ["a/interfaces.txt", "3: up", " inet 10.9.1.1/24\n3: up"],
+        ["b/interfaces.txt", "3: up", " inet 10.9.2.1/24\n3: up"],
+        ["b/routes.txt", "10.0.0.1 via", "10.2.0.0/30 dev up\n10.0.0.1 via"],
+        edit,
+    ];
+    edited(&edits, &[("b/netconf.json", netconf)])
+}
+
+fn edited(edits: &[[&str; 3]], more: &[(&str, &str)]) -> Model {
     let mut files = Vec::new();
     for (name, own, other) in [("a", 1, 2), ("b", 2, 1)] {
         let interfaces = format!(
@@ -25,9 +44,11 @@ pub fn overlay(edit: [&str; 3], more: &[(&str, &str)]) -> Model {
             (format!("{name}/routes.txt"), routes),
         ]);
     }
-    for (_, text) in files.iter_mut().filter(|it| it.0 == edit[0]) {
-        assert!(text.contains(edit[1]));
-        *text = text.replace(edit[1], edit[2]);
+    for [file, old, new] in edits {
+        for (_, text) in files.iter_mut().filter(|it| it.0.ends_with(file)) {
+            assert!(text.contains(old));
+            *text = text.replace(old, new);
+        }
     }
     Model::new(
         Format::Linux,
@@ -75,4 +96,30 @@ fn the_outer_header_has_the_devices_tos_and_one_of_its_source_ports() {
         assert!(trace.contains(&format!("\"sport\":{sport}")), "{trace}");
         assert!(trace.contains(&format!("\"dscp\":{dscp}")), "{trace}");
     }
+}
+
+#[test]
+fn a_vxlan_device_that_has_left_its_bridge_is_in_doubt() {
+    overlay(["b/interfaces.txt", " master br", ""], &[]).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+fn a_tunnel_end_with_no_neighbour_entry_is_in_doubt_once_it_has_failed_to_answer() {
+    for (state, wanted) in [("NOARP", "delivered b:lan"), ("FAILED", "unknown")] {
+        let entry = json!([{"dst": "10.0.0.2", "dev": "br", "state": [state]}]).to_string();
+        overlay([""; 3], &[("a/neigh.json", &entry)]).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn a_vxlan_device_that_checks_sources_needs_a_route_back_by_it() {
+    let (there, back) = ("a:lan 10.9.2.7 src=10.9.1.7", "b:lan 10.9.1.7 src=10.9.2.7");
+    let healthy = checked_overlay([""; 3]);
+    healthy.expect(&[(there, "delivered b:lan"), (back, "delivered a:lan")]);
+    assert!(healthy.import.base.values().all(|it| it.unmodelled.is_empty()));
+    let by_tunnel = "10.9.1.0/24 via 10.0.0.1 dev vx proto bgp onlink";
+    checked_overlay(["b/routes.txt", by_tunnel, "10.9.1.0/24 via 10.2.0.1 dev up"])
+        .expect(&[(there, "unknown"), (back, "delivered a:lan")]);
+    checked_overlay(["b/routes.txt", by_tunnel, &format!("{by_tunnel}\nblackhole 10.9.1.7")])
+        .expect(&[(there, "unknown"), ("a:lan 10.9.2.7 src=10.9.1.8", "delivered b:lan")]);
 }

@@ -114,3 +114,38 @@ fn ipv6_is_denied_on_a_port_that_has_it_turned_off() {
     pair.until_traced(H2_V6, "denied");
     pair.until_traced(H2, "delivered");
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_port_that_goes_dormant_still_forwards() {
+    let pair = started("");
+    pair.batch("link set up1 mode dormant\nlink set up1 state dormant");
+    eventually("it is dormant", || {
+        pair.sh("r1", "ip link show up1").contains("state DORMANT").then_some(())
+    });
+    pair.until_all_is_reported();
+    assert_eq!(pair.traced(H2), "delivered");
+    pair.until_traced(H2, "delivered");
+    assert_eq!(pair.verdicts().iter().find(|it| it["result"] == "unsafe"), None);
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_address_is_the_routers_own_while_it_has_its_local_route() {
+    let pair = started("ip addr add 10.9.9.9/32 dev lo");
+    pair.until_traced("10.9.9.9", "delivered");
+    pair.batch("route del local 10.9.9.9 table local");
+    pair.until_traced("10.9.9.9", "no_route");
+    pair.batch("route add blackhole 10.9.9.9");
+    pair.until_traced("10.9.9.9", "discard");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_port_that_answers_only_some_arp_requests_is_declared_so() {
+    let mut pair = Pair::imported("");
+    pair.sh("r1", "echo 1 > /proc/sys/net/ipv4/conf/up1/arp_ignore");
+    pair.start_agent(SELDOM);
+    pair.until_shown("up1 (ARP for its own)", true);
+    pair.until_traced(H2, "delivered");
+}

@@ -102,3 +102,17 @@ fn a_route_is_unmodelled_until_its_next_hops_have_come_and_then_follows_them() {
     send([next_hop(3, &[attribute(2, &members)]), to_h2(3)].concat(), "unmodelled");
     send(to_r2(&pair, 2), "delivered");
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_table_that_zebra_does_not_send_on_connecting_is_read_from_the_kernel() {
+    let pair = started();
+    pair.batch("route add prohibit 10.1.2.0/24 table 100\nrule add from 10.1.1.0/24 lookup 100");
+    let mut zebra = connect(&pair);
+    zebra.write_all(&[to_r2(&pair, 1), to_h2(1)].concat()).unwrap();
+    pair.until_traced(H2, "denied");
+    pair.batch("route replace blackhole 10.1.2.0/24 table 100");
+    pair.until_traced(H2, "discard");
+    pair.batch("route del 10.1.2.0/24 table 100");
+    pair.until_traced(H2, "delivered");
+}

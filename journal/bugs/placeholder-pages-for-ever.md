@@ -1,0 +1,17 @@
+# A route that was unmodelled for a moment paged as a lost destination
+
+**Found by** the model tester `wires`.
+
+**How it showed.** A neighbour lacked a gateway's address for two seconds. When it came back, the unused part of an aggregate paged as critical, for good.
+
+**Cause.** Under its rule, an unmodelled route was `deliver`. So the end of the rule lost addresses that nothing had ever delivered.
+
+**Fix.** A route to gateways on linked ports goes over those links, under the same rule. No path changes when the rule begins or ends.
+
+**Test.** `a_gateway_that_turns_up_loses_nothing_that_its_route_seemed_to_deliver` in `crates/feeds/tests/feeds/gateways.rs`.
+
+**Tried.** On paper: not paging for what only a stand-in had delivered. That silences a real outage when a GRE route is withdrawn, or when a stand-in has briefly hidden a lost prefix.
+
+**Cost.** An audit follows such a route, though the gateway may drop its packets sooner. It says that there are unmodelled rules, as before.
+
+**Still open.** Other unmodelled routes are still `deliver`: one by a port that the network lacks, over a shared segment, or whose next hop zebra has yet to send. If an aggregate is such a route for a while, its unused part pages afterwards. A waiver ends that.

@@ -1,0 +1,15 @@
+# A VXLAN tunnel was followed though its frames couldn't arrive
+
+**Found by** the model testers `routers` (a far device that has left its bridge) and `wires` (a missing neighbour or forwarding entry).
+
+**How it showed.** `trace` said `delivered`.
+
+**Cause.** The link layer inside a tunnel wasn't looked at.
+
+**Fix.** A VXLAN device with no bridge, VRF or address, beside a bridge with no member or address, isn't declared as a tunnel's end, so routes to it are unmodelled. So is a route whose tunnel end has a `FAILED` neighbour entry.
+
+**Test.** `a_vxlan_device_that_has_left_its_bridge_is_in_doubt` and `a_tunnel_end_with_no_neighbour_entry_is_in_doubt_once_it_has_failed_to_answer` in `crates/feeds/tests/feeds/tunnels.rs`.
+
+**Cost.** `unknown` for a device that is routed directly, on a router that also has an idle bridge.
+
+**Still open.** A device that leaves a bridge which has other members, and a missing entry in the forwarding database, which is in no dump.
