@@ -1,6 +1,6 @@
 //! What a controller has recorded, and the switch doesn't show yet.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
@@ -8,11 +8,12 @@ use hopcheck_model::{Action, Filter, Name, Op, Tables};
 
 #[derive(Default)]
 pub struct Awaited {
-    /// Each with the time since which it is known.
+    /// In the order of the record, each with the time since which it is known. A key may have several,
+    /// which the switch is to go through in turn.
     ops: Vec<(Op, Instant)>,
-    /// Digests of the keys that the switch has written, in changes that were refused or never sent.
-    /// Its own write is reported, whatever a controller has recorded.
-    unreported: HashSet<u64>,
+    /// By a digest of its key, that of the switch's last write in a change that was refused or never
+    /// sent. Unless it installs a recorded one, it is reported, whatever a controller has recorded.
+    unreported: HashMap<u64, u64>,
     hasher: RandomState,
 }
 
@@ -21,13 +22,24 @@ impl Awaited {
         self.ops.iter().map(|it| &it.0)
     }
 
-    /// The switch has done this.
-    pub fn handle_written(&mut self, ops: &[Op]) {
-        self.keep(ops, false);
+    /// The switch has done this. Returns what was its own doing, and not awaited.
+    pub fn handle_written(&mut self, mut ops: Vec<Op>) -> Vec<Op> {
+        let keys = HashSet::<_>::from_iter(self.ops().map(|it| self.key_of(it)));
+        ops.retain(|op| {
+            if keys.is_empty() || !keys.contains(&self.key_of(op)) {
+                return true;
+            }
+            let installed = self.ops().position(|it| it == op);
+            self.end(self.key_of(op), installed);
+            installed.is_none()
+        });
+        ops
     }
 
     pub fn handle_unreported(&mut self, ops: &[Op]) {
-        self.unreported.extend(ops.iter().map(|op| self.hasher.hash_one(op.written())));
+        for op in ops {
+            self.unreported.insert(self.key_of(op), self.hasher.hash_one(op));
+        }
     }
 
     /// Takes what is awaited out of a report that would bring the record to the switch's tables.
@@ -38,13 +50,27 @@ impl Awaited {
 
     /// All that the switch has done is in reports again.
     pub fn handle_caught_up(&mut self) {
-        self.unreported = HashSet::new();
+        self.unreported = HashMap::new();
     }
 
     pub fn handle_recorded(&mut self, ops: Vec<Op>, now: Instant) {
-        self.keep(&ops, false);
-        let is_written = |op: &Op| self.unreported.contains(&self.hasher.hash_one(op.written()));
-        self.ops.extend(ops.into_iter().filter(|op| !is_written(op)).map(|op| (op, now)));
+        // By key, how many of these the switch has passed.
+        let mut passed = HashMap::<u64, usize>::new();
+        for (op, count) in ops.iter().zip(1..) {
+            if self.unreported.get(&self.key_of(op)) == Some(&self.hasher.hash_one(op)) {
+                passed.insert(self.key_of(op), count);
+            }
+        }
+        passed.keys().for_each(|key| _ = self.unreported.remove(key));
+        let hasher = &self.hasher;
+        self.ops.retain(|it| !passed.contains_key(&hasher.hash_one(it.0.written())));
+        for (op, count) in ops.into_iter().zip(1..) {
+            let key = self.key_of(&op);
+            if !self.unreported.contains_key(&key) && passed.get(&key).is_none_or(|&it| it < count)
+            {
+                self.ops.push((op, now));
+            }
+        }
     }
 
     /// Forgets what the switch shows. `unlike` leads from the record to `actual`.
@@ -52,13 +78,14 @@ impl Awaited {
     /// The agent has ids of its own for filters, and none for groups. So those are known by their
     /// content, and then give way to what the agent reports.
     pub fn confirm(&mut self, unlike: &[Op], actual: &Tables, ports: &[Name]) {
-        self.keep(unlike, true);
-        self.ops.retain(|(op, _)| match op {
-            Op::SetFilter(filter) => {
-                !actual.filters.values().any(|it| stands_for(it, filter, ports))
-            }
-            _ => true,
-        });
+        if !self.ops.is_empty() {
+            let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
+            self.ops.retain(|it| keys.contains(&it.0.written()));
+        }
+        let is_shown = |op: &Op| matches!(op, Op::SetFilter(filter) if actual.filters.values().any(|it| stands_for(it, filter, ports)));
+        while let Some(place) = self.ops.iter().rposition(|it| is_shown(&it.0)) {
+            self.end(self.key_of(&self.ops[place].0), Some(place));
+        }
         let group = |op: &Op| match op {
             Op::SetRoute { action: Action::Group(id), .. } => Some(id.clone()),
             _ => None,
@@ -81,12 +108,17 @@ impl Awaited {
         overdue.inspect(log).count() > 0
     }
 
-    /// Keeps those whose keys are among these operations', or those whose keys aren't.
-    fn keep(&mut self, ops: &[Op], is_among: bool) {
-        if !self.ops.is_empty() {
-            let keys = HashSet::<_>::from_iter(ops.iter().map(Op::written));
-            self.ops.retain(|it| keys.contains(&it.0.written()) == is_among);
-        }
+    fn key_of(&self, op: &Op) -> u64 {
+        self.hasher.hash_one(op.written())
+    }
+
+    /// Ends the wait for a key's operations up to the one at `last`, or for all of them.
+    fn end(&mut self, key: u64, last: Option<usize>) {
+        let (hasher, mut places) = (&self.hasher, 0..);
+        self.ops.retain(|it| {
+            last.is_some_and(|last| places.next() > Some(last))
+                || hasher.hash_one(it.0.written()) != key
+        });
     }
 }
 

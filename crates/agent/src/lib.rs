@@ -17,6 +17,7 @@ mod netlink;
 mod next_hops;
 mod observer;
 mod owner;
+mod record;
 mod reporter;
 mod route;
 mod router;
@@ -29,10 +30,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use hopcheck_api::AgentClaim;
 use hopcheck_client::{Client, Event, Mark, SessionOptions};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Name, Network, Op, Outcome, Port, Prefix, Seq, Switch, Verdict};
+use record::Fetched;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -114,10 +115,12 @@ async fn report(
 ) -> anyhow::Result<Ended> {
     let meeting = async {
         let met = meet(client, &settings.switch).await?;
+        let span = (met.1, settings.install_within);
+        let latest = record::latest_changes(client, (&settings.switch, met.0.clone()), span).await;
         let unseen_us = unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, unseen_us))
+        anyhow::Ok((met, latest, unseen_us))
     };
-    let ((network, last_seq, interfaces, mut clock), unseen_us) = tokio::select! {
+    let ((network, last_seq, interfaces, mut clock), latest, unseen_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
@@ -151,6 +154,7 @@ async fn report(
             Box::new(move |op| Json(&network, op).to_string().len())
         },
     );
+    reporter.handle_latest_changes(latest, began);
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
     comparisons.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -201,6 +205,7 @@ async fn report(
                 Event::Answered { id, verdict } if verdict.result == Outcome::Refused => {
                     tracing::info!(reason = verdict.reason, "a report was refused; comparing tables");
                     reporter.handle_refused(id);
+                    wants_network = true;
                 }
                 Event::Answered { id, verdict } => {
                     reporter.handle_recorded(id);
@@ -219,16 +224,25 @@ async fn report(
             }
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
-                let (latest, last_seq, changes, last_claim, needs_resync): Fetched = fetched;
+                let Fetched { network: latest, last_seq, changes, is_whole, claim: last_claim, blindness } = fetched;
                 claim.must_stand(&settings.switch, last_claim)?;
-                // Tables hold ids, which an edit of the network may have renumbered.
-                if !same_surroundings(&network, &latest, &settings.switch) {
-                    tracing::info!("the network has been edited; starting afresh");
-                    return Ok(Ended::Outdated);
+                if let Some(latest) = latest {
+                    // Tables hold ids, which an edit of the network may have renumbered.
+                    if !same_surroundings(&network, &latest, &settings.switch) {
+                        tracing::info!("the network has been edited; starting afresh");
+                        return Ok(Ended::Outdated);
+                    }
+                    inputs.offer(Input::Neighbours(News::Network(latest.into())));
                 }
-                inputs.offer(Input::Neighbours(News::Network(latest.into())));
-                reporter.handle_recorded_changes(last_seq, changes, std::time::Instant::now());
-                if needs_resync {
+                let now = std::time::Instant::now();
+                if is_whole {
+                    reporter.handle_recorded_changes(last_seq, Some(changes), now);
+                } else {
+                    reporter.handle_latest_changes(changes, now);
+                    reporter.handle_recorded_changes(last_seq, None, now);
+                }
+                blindness.held.into_iter().for_each(|it| reporter.handle_held(it));
+                if blindness.needs_resync {
                     reporter.handle_resync_needed();
                 }
             }
@@ -236,18 +250,15 @@ async fn report(
         if wants_network {
             reporter.handle_comparison_due();
         }
-        if let Some((after, is_retry)) = reporter.poll_fetch() {
-            wants_network = false;
-            fetch = Some(Box::pin(fetch_changes(
-                client,
-                &settings.switch,
-                network.clone(),
-                after,
-                (is_retry, std::mem::take(&mut is_periodic)),
-            )));
-        }
         while let Some((id, change)) = reporter.poll_change() {
             session.send(id, Json(&network, change).to_string().into());
+        }
+        if let Some(mut reading) = reporter.poll_fetch() {
+            let is_periodic = std::mem::take(&mut is_periodic);
+            let wants_network = std::mem::take(&mut wants_network) || is_periodic;
+            reading.asks_if_blind |= is_periodic;
+            let own = (settings.switch.as_str(), network.clone());
+            fetch = Some(Box::pin(record::fetch(client, own, reading, wants_network)));
         }
         reporter.progress().into_iter().for_each(|progress| session.mark(mark(progress, false)));
     }
@@ -330,13 +341,7 @@ async fn interfaces(client: &Client) -> Answer {
 
 /// For a stale switch, when its tables were last known, as far back as the past is judged again.
 async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option<i64> {
-    let status = loop {
-        match status(client).await {
-            Ok(status) => break status,
-            Err(error) => tracing::warn!(%error, "can't read the cluster's status; trying again"),
-        }
-        tokio::time::sleep(5 * RETRY).await;
-    };
+    let status = record::status(client).await;
     let own = status["stale"].as_array()?.iter().find(|it| it["switch"] == switch)?;
     // The report has to arrive within the window too.
     let window_us = status["rewind_us"].as_i64()? / 20 * 19;
@@ -344,58 +349,9 @@ async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option
     Some(clock.time_us(std::time::Instant::now()) - behind_us)
 }
 
-async fn status(client: &Client) -> anyhow::Result<serde_json::Value> {
-    Ok(client.status().await?.parse()?)
-}
-
 /// The cluster's clock, and the switch's last `seq`.
 async fn look_later(client: &Client, switch: &str) -> (Option<Clock>, Option<Seq>) {
     tokio::time::sleep(MEASURE_EVERY).await;
     let last_seq = client.changes(switch, None).await.ok().map(|it| it.0);
     (Clock::measure(client).await.ok(), last_seq)
-}
-
-/// Whether the cluster has the switch as a blind spot that no further report would end.
-async fn needs_resync(client: &Client, switch: &str) -> anyhow::Result<bool> {
-    let status = status(client).await?;
-    let mut spots = status["blind_spots"].as_array().into_iter().flatten();
-    Ok(spots.any(|it| it["switch"] == switch && it["cause"] != "stale" && it["cause"] != "held"))
-}
-
-/// The network, the switch's last `seq`, its changes since if they can be had, the last claim among
-/// those in any case, and whether it must resync.
-type Fetched = (Network, Seq, Option<Vec<hopcheck_model::Change>>, Option<AgentClaim>, bool);
-
-async fn fetch_changes(
-    client: &Client,
-    switch: &str,
-    known: Arc<Network>,
-    after: Seq,
-    (is_retry, is_periodic): (bool, bool),
-) -> Fetched {
-    if is_retry {
-        tokio::time::sleep(RETRY).await;
-    }
-    let attempt = async || {
-        let recorded = client.changes_and_claim(switch, Some(after)).await?;
-        let latest = json::parse_network(client.network().await?.as_bytes())?;
-        let changes = recorded.changes.map(|all| {
-            all.lines.iter().map(|line| json::parse_change(&known, line.as_bytes()).ok()).collect()
-        });
-        let needs_resync = is_periodic && needs_resync(client, switch).await?;
-        anyhow::Ok((
-            latest,
-            Seq(recorded.last_seq),
-            changes.flatten(),
-            recorded.claim,
-            needs_resync,
-        ))
-    };
-    loop {
-        match attempt().await {
-            Ok(fetched) => return fetched,
-            Err(error) => tracing::warn!(%error, "can't read this switch's changes; trying again"),
-        }
-        tokio::time::sleep(5 * RETRY).await;
-    }
 }

@@ -34,7 +34,7 @@ pub struct Neighbours {
     management: Option<Vec<Name>>,
     /// This switch's own is as it was last declared, which the cluster may not have yet.
     declarations: Declarations,
-    /// What the cluster had of this switch when the agent began.
+    /// What the cluster had of this switch when the agent began, or when its log was restored.
     inherited: Arc<[Interface]>,
     /// What a restored log has of it, until that has been held against the router.
     restored: Arc<[Interface]>,
@@ -73,19 +73,23 @@ impl Neighbours {
     /// Says whether the router has to be lowered again.
     pub fn handle_news(&mut self, news: News) -> bool {
         let before = (self.network.switches().count(), self.declarations.clone());
+        let is_new_log = matches!(&news, News::Interfaces((heading, _)) if heading.whole);
         match news {
             News::Network(network) => self.network = network,
             News::Interfaces((heading, switches)) => {
                 self.declarations.retain(|name, _| !heading.whole || *name == self.name);
                 let own = switches.iter().find(|it| heading.whole && it.switch == self.name);
-                own.into_iter().for_each(|it| self.restored = it.interfaces.clone());
+                if heading.whole {
+                    self.restored = own.map(|it| it.interfaces.clone()).unwrap_or_default();
+                    self.inherited = self.restored.clone();
+                }
                 let others = switches.into_iter().filter(|it| it.switch != self.name);
                 self.declarations.extend(others.map(|it| (it.switch, it.interfaces)));
             }
         }
         let is_news = self.network.switches().count() != before.0 || self.declarations != before.1;
         self.surroundings.take_if(|_| is_news);
-        is_news || !self.restored.is_empty()
+        is_news || is_new_log
     }
 
     /// Takes the router's interfaces as they are now. Returns their declaration, and its surroundings.

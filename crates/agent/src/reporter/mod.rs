@@ -3,7 +3,10 @@
 //! A gating controller may record changes of the same switch, ahead of installing them. It takes
 //! the next `seq`, so the agent's next report is either the very same change, or is refused. The
 //! reporter then reads what was recorded. Whatever the switch shows confirms it, and what the switch
-//! still lacks after a while is flagged and corrected. No sockets and no clock.
+//! still lacks after a while is flagged and corrected. From then on it reads before it reports.
+//!
+//! A `seq` is never taken back, so that after a restore no progress report vouches for the backup's
+//! tables, and the resync skips what was lost. No sockets and no clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -67,13 +70,37 @@ pub struct Reporter {
     fetch: Fetch,
     /// Where it stood at the last refusal.
     refused_seq: Option<Seq>,
+    /// A refusal may have made the switch a blind spot, and the reports since may not have mended that.
+    may_be_blind: bool,
+    /// How many of the switch's changes have been observed, how many of those have left `waiting`, and
+    /// how many had been observed when the record was last read.
+    observed: u64,
+    taken: u64,
+    read: u64,
+}
+
+/// A reading of the record that is due.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub after: Seq,
+    /// The last refusal was at the same point, so it should pause first.
+    pub is_retry: bool,
+    pub asks_if_blind: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fetch {
     Idle,
-    Wanted { after_refusal: bool },
+    Wanted(Why),
     Started,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Why {
+    Refusal,
+    /// The reports after a refusal have been recorded.
+    Mended,
+    Comparison,
 }
 
 impl Reporter {
@@ -113,6 +140,10 @@ impl Reporter {
             is_flagged: false,
             fetch: Fetch::Idle,
             refused_seq: None,
+            may_be_blind: false,
+            observed: 0,
+            taken: 0,
+            read: 0,
         }
     }
 
@@ -124,6 +155,7 @@ impl Reporter {
     pub fn handle_observed(&mut self, time_us: i64, ops: Vec<Op>) {
         self.waiting.pop_back_if(|(_, ops)| ops.is_empty());
         self.waiting_ops += ops.len();
+        self.observed += u64::from(!ops.is_empty());
         self.waiting.push_back((time_us, ops));
         while self.waiting_ops > MOST_WAITING_OPS {
             self.take_waiting();
@@ -152,6 +184,7 @@ impl Reporter {
         if ops.is_empty() {
             return;
         }
+        self.taken += 1;
         let zebra = Doubt::Zebra.end();
         self.has_tables |= ops.iter().any(|op| op.written() != zebra.written());
         for op in &ops {
@@ -170,7 +203,7 @@ impl Reporter {
             }
             self.actual.apply(op);
         }
-        self.awaited.handle_written(&ops);
+        let ops = self.awaited.handle_written(ops);
         if self.flows() {
             self.send(ops, false);
         } else {
@@ -210,13 +243,14 @@ impl Reporter {
             self.under_way.clear();
             self.acknowledged.clear();
             self.unsent.clear();
-            self.fetch = Fetch::Wanted { after_refusal: true };
+            self.fetch = Fetch::Wanted(Why::Refusal);
+            self.may_be_blind = true;
         }
     }
 
     pub fn handle_comparison_due(&mut self) {
         if self.fetch == Fetch::Idle && self.recorded.is_some() {
-            self.fetch = Fetch::Wanted { after_refusal: false };
+            self.fetch = Fetch::Wanted(Why::Comparison);
         }
     }
 
@@ -231,6 +265,14 @@ impl Reporter {
         self.under_way.contains_key(&id)
     }
 
+    /// An earlier agent has left a report that is held, and that this one's numbers may never come to.
+    pub fn handle_held(&mut self, seq: Seq) {
+        if seq > self.last_sent() && self.has_tables {
+            self.handle_resync_needed();
+            self.seq = seq;
+        }
+    }
+
     /// Has the next report replace all that is recorded, and skip any that is held.
     pub fn handle_resync_needed(&mut self) {
         (self.seq, self.recorded) = (self.last_sent(), None);
@@ -240,13 +282,29 @@ impl Reporter {
         self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
     }
 
-    /// The `seq` after which to read the switch's recorded changes, and whether to pause first.
-    pub fn poll_fetch(&mut self) -> Option<(Seq, bool)> {
-        let Fetch::Wanted { after_refusal } = self.fetch else { return None };
+    pub fn poll_fetch(&mut self) -> Option<Reading> {
+        let Fetch::Wanted(why) = self.fetch else { return None };
         self.under_way.is_empty().then(|| {
-            self.fetch = Fetch::Started;
-            (self.seq, after_refusal && self.refused_seq.replace(self.seq) == Some(self.seq))
+            (self.fetch, self.read) = (Fetch::Started, self.observed);
+            let is_retry =
+                why == Why::Refusal && self.refused_seq.replace(self.seq) == Some(self.seq);
+            Reading { after: self.seq, is_retry, asks_if_blind: why == Why::Mended }
         })
+    }
+
+    /// Some of the switch's last changes, on top of tables that aren't known here. A resync must keep
+    /// what a controller has recorded in them.
+    pub fn handle_latest_changes(&mut self, changes: Vec<Change>, now: Instant) {
+        for Change { ops, time_us, resync, .. } in changes {
+            if time_us.is_none() {
+                let ops =
+                    Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
+                self.is_shared |= !ops.is_empty();
+                self.awaited.handle_recorded(ops, now);
+            } else if !resync {
+                self.awaited.handle_written(ops);
+            }
+        }
     }
 
     /// `changes` is `None` if they can't all be had.
@@ -256,25 +314,21 @@ impl Reporter {
         changes: Option<Vec<Change>>,
         now: Instant,
     ) {
-        (self.fetch, self.seq) = (Fetch::Idle, last_seq);
-        let (Some(recorded), Some(changes)) = (&mut self.recorded, changes) else {
-            self.recorded = None;
+        let has_lost_some = last_seq < self.seq && self.has_tables;
+        (self.fetch, self.seq) = (Fetch::Idle, if has_lost_some { self.seq } else { last_seq });
+        self.recorded.take_if(|_| has_lost_some || changes.is_none());
+        let Some(recorded) = &mut self.recorded else {
+            self.handle_latest_changes(changes.unwrap_or_default(), now);
             self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
             return;
         };
         let mut foreign = Vec::new();
-        for change in changes {
-            let before = recorded.clone();
-            change.ops.iter().for_each(|op| recorded.apply(op));
+        for change in changes.into_iter().flatten() {
             // The agent's own reports are the timed ones.
-            foreign.extend(
-                change
-                    .time_us
-                    .is_none()
-                    .then(|| before.ops_to_reach(recorded))
-                    .into_iter()
-                    .flatten(),
-            );
+            let before = change.time_us.is_none().then(|| recorded.clone());
+            let ops = change.ops.iter().filter(|op| before.is_none() || can_show(op));
+            ops.for_each(|op| recorded.apply(op));
+            foreign.extend(before.into_iter().flat_map(|it| it.ops_to_reach(recorded)));
         }
         self.is_shared |= !foreign.is_empty();
         self.awaited.handle_recorded(foreign, now);
@@ -290,8 +344,13 @@ impl Reporter {
     pub fn poll_change(&mut self) -> Option<(u64, &Change)> {
         while self.unsent.is_empty() {
             let is_idle = self.under_way.is_empty() && self.fetch == Fetch::Idle;
-            if let Some(since_us) = self.behind_us.take_if(|_| is_idle) {
+            if is_idle && self.behind_us.is_some() && self.is_shared && self.read < self.taken {
+                // It may be an installation, and a report under the controller's `seq` would be refused.
+                self.fetch = Fetch::Wanted(Why::Comparison);
+            } else if let Some(since_us) = self.behind_us.take_if(|_| is_idle) {
                 self.catch_up(since_us);
+            } else if is_idle && self.recorded.is_some() && std::mem::take(&mut self.may_be_blind) {
+                self.fetch = Fetch::Wanted(Why::Mended);
             } else if (is_idle || self.flows()) && !self.waiting.is_empty() {
                 self.take_waiting();
             } else {
@@ -414,6 +473,11 @@ impl Reporter {
     fn last_sent(&self) -> Seq {
         self.under_way.values().next_back().map_or(self.seq, |change| change.seq)
     }
+}
+
+/// Whether a router can show it. A local prefix is only ever declared, and another's stays as it is.
+fn can_show(op: &Op) -> bool {
+    !matches!(op, Op::SetLocal(_) | Op::DeleteLocal { .. })
 }
 
 #[cfg(test)]

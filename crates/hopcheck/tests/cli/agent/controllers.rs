@@ -52,3 +52,91 @@ fn a_gated_filter_gives_way_to_the_agents_copy_and_only_a_missing_one_is_flagged
     until_gone(&pair, "missing");
     eventually("it is flagged", || is_flagged(&pair).then_some(()));
 }
+
+const GATED: &str = "10.7.0.0/24";
+const PATIENT: &[&str] = &["--compare-every-s", "3600", "--install-within-s", "3600"];
+
+fn null(dst: &str) -> Value {
+    json!({"op": "set_route", "dst": dst, "action": "discard"})
+}
+
+/// What the cluster has for the gated prefix.
+fn recorded(pair: &Pair) -> Value {
+    let shown = pair.cluster.run("show", &["r1", "--dst", GATED], "").exits(0).json();
+    let ops = shown.iter().flat_map(|it| it["ops"].as_array().cloned().unwrap_or(vec![it.clone()]));
+    ops.into_iter().find(|it| it["dst"] == GATED).map_or(Value::Null, |it| it["action"].clone())
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_gated_change_that_is_yet_to_be_installed_outlasts_the_agents_restarts() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    gate(&pair, null(GATED));
+    for _ in 0..2 {
+        pair.stop("r1", "agent");
+        pair.start_agent(PATIENT);
+        pair.until_all_is_reported();
+        assert_eq!(recorded(&pair), "discard");
+    }
+    pair.stop("r1", "agent");
+    pair.start_agent(&["--compare-every-s", "1", "--install-within-s", "1"]);
+    eventually("it is given up", || recorded(&pair).is_null().then_some(()));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn installing_a_gated_step_leaves_the_next_one_for_its_prefix() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    // The first round's report collides with the controller's. By the second the agent reads first.
+    for _ in 0..2 {
+        gate(&pair, null("10.8.0.0/24"));
+        gate(&pair, null(GATED));
+        gate(&pair, json!({"op": "delete_route", "dst": GATED}));
+        gate(&pair, json!({"op": "set_route", "dst": GATED, "action": "deny"}));
+        pair.batch(&format!("route add blackhole {GATED}"));
+        pair.until_all_is_reported();
+        assert_eq!(recorded(&pair), "deny");
+        pair.batch(&format!("route del {GATED}"));
+        pair.until_all_is_reported();
+        assert_eq!(recorded(&pair), "deny");
+        pair.batch(&format!("route add prohibit {GATED}\nroute del {GATED}"));
+        pair.until_all_is_reported();
+        assert_eq!(recorded(&pair), Value::Null);
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn installing_a_gated_change_of_several_rules_leaves_no_blind_spot() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    let resyncs = || {
+        let all = pair.cluster.run("history", &["--switch", "r1"], "").json();
+        all.iter().filter(|it| it["ops"][0]["op"] == "clear").count()
+    };
+    let mut after_first = None;
+    for round in 0..3 {
+        let dsts = [1, 2].map(|it| format!("10.7.{round}.{it}/32"));
+        eventually("the gate passes it", || {
+            let line = change("r1", pair.seq() + 1, &dsts.each_ref().map(|it| null(it)));
+            (pair.cluster.run("submit", &["--if-safe", "-"], &line).code == 0).then_some(())
+        });
+        dsts.iter().for_each(|it| pair.batch(&format!("route add blackhole {it}")));
+        pair.until_all_is_reported();
+        pair.until_known();
+        assert_eq!(*after_first.get_or_insert_with(resyncs), resyncs(), "only the first collides");
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_operators_local_prefix_is_not_awaited() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(&["--compare-every-s", "1", "--install-within-s", "1"]);
+    gate(&pair, json!({"op": "set_local", "id": "ours", "dst": "10.9.0.0/24"}));
+    gate(&pair, null(GATED));
+    eventually("the route is given up", || recorded(&pair).is_null().then_some(()));
+    assert!(pair.shown().contains("ours"));
+}

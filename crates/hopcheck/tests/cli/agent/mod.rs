@@ -13,6 +13,7 @@ mod ports;
 mod random;
 mod readings;
 mod restarts;
+mod restores;
 mod zebra;
 
 use crate::harness::{Cluster, change, eventually, route};

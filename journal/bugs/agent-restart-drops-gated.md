@@ -1,0 +1,8 @@
+# An agent's restart erased a gated change
+
+- **Found by** a model tester (`wires`: `agent-restart-drops-gated`).
+- **It showed** as a real loop of two gated changes. The agent's resync had taken the first out of the cut before it was installed.
+- **Cause.** What is awaited lived only in the agent's memory, and was ignored whenever a resync was due.
+- **Fix.** An agent reads its switch's changes of the last `--install-within-s` before it starts, and every reading feeds the wait, even if only the later changes can be had.
+- **Test.** `a_gated_change_that_is_yet_to_be_installed_outlasts_the_agents_restarts`.
+- **Cost.** A restart begins the wait afresh. If the router installed a gated route and replaced it while no agent ran, the gated one stays recorded for that long.

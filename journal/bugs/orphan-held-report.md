@@ -1,0 +1,8 @@
+# An earlier agent's held report kept its switch blind
+
+- **Found by** a model tester (`operator2`: `restore-held-report-blinds-for-good`).
+- **It showed** after a restore and an agent's restart, as a blind spot that no resync ended.
+- **Cause.** The new agent numbered on from the last recorded `seq`, below the held one, and took every held report for its own.
+- **Fix.** At a comparison, it resyncs past a held report whose `seq` is above its own.
+- **Test.** `a_report_that_an_earlier_agent_left_held_is_skipped`.
+- **Left.** It goes by `status`, which lists a thousand held changes.
