@@ -4,7 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Action, Filter, Name, Op, Tables};
+use hopcheck_model::{Name, Op, Tables};
+
+use crate::names::stands_for;
 
 #[derive(Default)]
 pub struct Awaited {
@@ -73,30 +75,32 @@ impl Awaited {
         }
     }
 
-    /// Forgets what the switch shows. `unlike` leads from the record to `actual`.
-    ///
-    /// The agent has ids of its own for filters, and none for groups. So those are known by their
-    /// content, and then give way to what the agent reports.
-    pub fn confirm(&mut self, unlike: &[Op], actual: &Tables, ports: &[Name]) {
-        if !self.ops.is_empty() {
-            let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
-            self.ops.retain(|it| keys.contains(&it.0.written()));
+    /// Forgets what the switch shows. `unlike` leads from the record to its tables, which `named` has
+    /// in the controller's names. A filter counts as shown whatever its priority there.
+    pub fn confirm(
+        &mut self,
+        unlike: &[Op],
+        named: &Tables,
+        ports: &[Name],
+        is_behind: impl Fn(&Name) -> bool,
+    ) {
+        if self.ops.is_empty() {
+            return;
         }
-        let is_shown = |op: &Op| matches!(op, Op::SetFilter(filter) if actual.filters.values().any(|it| stands_for(it, filter, ports)));
+        let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
+        self.ops.retain(|(op, _)| match op {
+            Op::SetGroup { id, .. } => is_behind(id),
+            _ => keys.contains(&op.written()),
+        });
+        let is_shown = |op: &Op| match op {
+            Op::SetFilter(it) => {
+                named.filters.get(&it.id).is_some_and(|own| stands_for(own, it, ports))
+            }
+            _ => false,
+        };
         while let Some(place) = self.ops.iter().rposition(|it| is_shown(&it.0)) {
             self.end(self.key_of(&self.ops[place].0), Some(place));
         }
-        let group = |op: &Op| match op {
-            Op::SetRoute { action: Action::Group(id), .. } => Some(id.clone()),
-            _ => None,
-        };
-        let needed = HashSet::<_>::from_iter(self.ops().filter_map(group));
-        self.ops.retain(|(op, _)| match op {
-            Op::SetGroup { id, ports } if !needed.contains(id) => {
-                !actual.routes.values().any(|it| matches!(it, Action::Ports(own) if own == ports))
-            }
-            _ => true,
-        });
     }
 
     /// Gives up on what has been awaited for this long. Says whether there was any.
@@ -120,13 +124,4 @@ impl Awaited {
                 || hasher.hash_one(it.0.written()) != key
         });
     }
-}
-
-/// The agent names the VRF, and may list the ports, where a controller leaves them out.
-fn stands_for(own: &Filter, recorded: &Filter, ports: &[Name]) -> bool {
-    let mut matching = own.matching;
-    matching.vrf = recorded.matching.vrf.and(matching.vrf.or(recorded.matching.vrf));
-    let has = |it: &Filter, port: &Name| it.ports.as_ref().is_none_or(|all| all.contains(port));
-    (matching, &own.action) == (recorded.matching, &recorded.action)
-        && ports.iter().all(|port| has(own, port) == has(recorded, port))
 }

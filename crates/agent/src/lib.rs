@@ -12,6 +12,7 @@ mod events;
 mod fpm;
 mod gateways;
 mod inputs;
+mod names;
 mod neighbours;
 mod netlink;
 mod next_hops;
@@ -73,7 +74,8 @@ pub struct Settings {
 
 enum Ended {
     Stopped,
-    Outdated,
+    /// Its reports had covered the time up to this.
+    Outdated(Option<i64>),
 }
 
 /// Runs until `stop` ends. `tell` gets the verdict of each change.
@@ -94,9 +96,12 @@ pub async fn run(
             alone = be_alone(client, &settings, &addresses) => alone?,
             () = &mut stop => return Ok(()),
         }
-        while let Ended::Outdated =
-            report(client, &settings, &claim, &inputs, stop.as_mut(), &mut tell).await?
-        {}
+        let mut seen_us = None;
+        while let Ended::Outdated(until_us) =
+            report(client, (&settings, &claim), &inputs, seen_us, stop.as_mut(), &mut tell).await?
+        {
+            seen_us = until_us;
+        }
         Ok(())
     };
     tokio::select! {
@@ -107,9 +112,9 @@ pub async fn run(
 
 async fn report(
     client: &Client,
-    settings: &Settings,
-    claim: &Claim,
+    (settings, claim): (&Settings, &Claim),
     inputs: &Inputs,
+    seen_us: Option<i64>,
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
@@ -117,10 +122,11 @@ async fn report(
         let met = meet(client, &settings.switch).await?;
         let span = (met.1, settings.install_within);
         let latest = record::latest_changes(client, (&settings.switch, met.0.clone()), span).await;
+        let groups = record::groups(client, &settings.switch, &met.0).await;
         let unseen_us = unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, latest, unseen_us))
+        anyhow::Ok((met, (groups, latest), unseen_us.or(seen_us.map(|it| it + 1))))
     };
-    let ((network, last_seq, interfaces, mut clock), latest, unseen_us) = tokio::select! {
+    let ((network, last_seq, interfaces, mut clock), (groups, latest), unseen_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
@@ -154,6 +160,7 @@ async fn report(
             Box::new(move |op| Json(&network, op).to_string().len())
         },
     );
+    reporter.handle_groups(&groups);
     reporter.handle_latest_changes(latest, began);
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
@@ -167,7 +174,8 @@ async fn report(
     // From here on it is a source, and so a blind spot until its tables have been read.
     unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));
     session.mark(mark(reporter.progress().unwrap_or((clock.time_us(began), last_seq)), false));
-    let (mut fetch, mut measurement) = (None, Box::pin(look_later(client, &settings.switch)));
+    let look = |pause, had| Box::pin(look_later(client, &settings.switch, pause, had));
+    let (mut fetch, mut measurement) = (None, look(MEASURE_EVERY, last_seq));
     let (mut is_periodic, mut held) = (false, None);
     let mut first_comparison = Some(Box::pin(tokio::time::sleep(FIRST_COMPARISON)));
     loop {
@@ -191,10 +199,13 @@ async fn report(
                 }
                 reporter.handle_observed(clock.time_us(at), ops);
             }
-            (measured, last_seq) = &mut measurement => {
+            (measured, last_seq, had) = &mut measurement => {
                 measured.into_iter().for_each(|it| clock.correct(it));
                 last_seq.into_iter().for_each(|it| reporter.handle_last_seq(it));
-                measurement = Box::pin(look_later(client, &settings.switch));
+                if last_seq.is_some_and(|it| it < had) {
+                    reporter.handle_log_lost();
+                }
+                measurement = look(MEASURE_EVERY, reporter.acknowledged_seq());
             }
             () = async { first_comparison.as_mut().expect("it is set").await }, if first_comparison.is_some() => {
                 (first_comparison, is_periodic) = (None, true);
@@ -211,7 +222,12 @@ async fn report(
                     reporter.handle_recorded(id);
                     tell(&verdict)?;
                 }
-                Event::Held { id, .. } => held = Some(id),
+                Event::Held { id, .. } => {
+                    // The log may have lost the reports before it.
+                    if !held.replace(id).is_some_and(|it| reporter.is_under_way(it)) {
+                        measurement = look(Duration::ZERO, reporter.acknowledged_seq());
+                    }
+                }
             },
             _ = comparisons.tick() => {
                 // A refusal's gap is filled at once. One that lasts is of a log that was restored.
@@ -230,7 +246,7 @@ async fn report(
                     // Tables hold ids, which an edit of the network may have renumbered.
                     if !same_surroundings(&network, &latest, &settings.switch) {
                         tracing::info!("the network has been edited; starting afresh");
-                        return Ok(Ended::Outdated);
+                        return Ok(Ended::Outdated(reporter.progress().map(|it| it.0)));
                     }
                     inputs.offer(Input::Neighbours(News::Network(latest.into())));
                 }
@@ -349,9 +365,14 @@ async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option
     Some(clock.time_us(std::time::Instant::now()) - behind_us)
 }
 
-/// The cluster's clock, and the switch's last `seq`.
-async fn look_later(client: &Client, switch: &str) -> (Option<Clock>, Option<Seq>) {
-    tokio::time::sleep(MEASURE_EVERY).await;
+/// The cluster's clock, and the switch's last `seq`, and the one that it `had` before that was read.
+async fn look_later(
+    client: &Client,
+    switch: &str,
+    pause: Duration,
+    had: Seq,
+) -> (Option<Clock>, Option<Seq>, Seq) {
+    tokio::time::sleep(pause).await;
     let last_seq = client.changes(switch, None).await.ok().map(|it| it.0);
-    (Clock::measure(client).await.ok(), last_seq)
+    (Clock::measure(client).await.ok(), last_seq, had)
 }

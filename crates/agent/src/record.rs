@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_api::{AgentClaim, HistoryRequest};
+use hopcheck_api::{AgentClaim, Destination, HistoryRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Client, Error, Stub};
-use hopcheck_model::{Change, Network, Seq, json};
+use hopcheck_model::{Action, Change, Network, Op, Seq, json};
 use serde_json::Value;
 
 use crate::RETRY;
@@ -114,4 +114,28 @@ pub async fn latest_changes(
     let mut changes = fetch(client, (switch, known), reading, false).await.changes;
     changes.retain(|it| it.seq <= last_seq);
     changes
+}
+
+/// The switch's groups, and its routes by them.
+pub async fn groups(client: &Client, switch: &str, known: &Network) -> Vec<Op> {
+    let read = async |within: Vec<Destination>| {
+        let (request, mut ops) =
+            (TablesRequest { position: None, switch: switch.into(), within }, Vec::new());
+        let take = |response: TablesResponse| {
+            let lines = response.base.iter().map(|it| json::parse_base_line(known, it.as_bytes()));
+            ops.extend(lines.flatten().flat_map(|it| it.ops).filter(|op| {
+                matches!(op, Op::SetGroup { .. } | Op::SetRoute { action: Action::Group(_), .. })
+            }));
+            Ok(())
+        };
+        client.tables(request, take).await?;
+        Ok(ops)
+    };
+    // Most switches have no group, and the routes are many.
+    let one_address = Destination { vrf: "default".into(), prefix: "0.0.0.0/32".into() };
+    let attempt = async || match read(vec![one_address.clone()]).await {
+        Ok(ops) if !ops.is_empty() => read(Vec::new()).await,
+        other => other,
+    };
+    persist("this switch's groups", attempt).await
 }

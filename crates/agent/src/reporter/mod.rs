@@ -16,6 +16,7 @@ use hopcheck_model::{Change, Local, Meta, Name, Op, Seq, SwitchId, Tables, limit
 
 use crate::awaited::Awaited;
 use crate::doubts::Doubt;
+use crate::names::Names;
 
 /// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
@@ -64,6 +65,7 @@ pub struct Reporter {
     /// The time before a rule ended, until the tables that lay under it have been taken too.
     before_end_us: Option<i64>,
     awaited: Awaited,
+    names: Names,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
     is_shared: bool,
     is_flagged: bool,
@@ -136,6 +138,7 @@ impl Reporter {
             unseen_us: None,
             before_end_us: None,
             awaited: Awaited::default(),
+            names: Names::default(),
             is_shared: false,
             is_flagged: false,
             fetch: Fetch::Idle,
@@ -261,8 +264,20 @@ impl Reporter {
         }
     }
 
+    /// The cluster had recorded up to this `seq`.
+    pub fn acknowledged_seq(&self) -> Seq {
+        self.seq
+    }
+
     pub fn is_under_way(&self, id: u64) -> bool {
         self.under_way.contains_key(&id)
+    }
+
+    /// The log lacks reports that it had acknowledged.
+    pub fn handle_log_lost(&mut self) {
+        if self.recorded.is_some() {
+            self.handle_resync_needed();
+        }
     }
 
     /// An earlier agent has left a report that is held, and that this one's numbers may never come to.
@@ -292,6 +307,17 @@ impl Reporter {
         })
     }
 
+    /// The groups that the record has at the start, and the routes by them.
+    pub fn handle_groups(&mut self, ops: &[Op]) {
+        ops.iter().for_each(|op| self.names.handle_recorded(op));
+    }
+
+    fn handle_foreign(&mut self, ops: Vec<Op>, now: Instant) {
+        self.is_shared |= !ops.is_empty();
+        ops.iter().for_each(|op| self.names.handle_recorded(op));
+        self.awaited.handle_recorded(ops, now);
+    }
+
     /// Some of the switch's last changes, on top of tables that aren't known here. A resync must keep
     /// what a controller has recorded in them.
     pub fn handle_latest_changes(&mut self, changes: Vec<Change>, now: Instant) {
@@ -299,8 +325,7 @@ impl Reporter {
             if time_us.is_none() {
                 let ops =
                     Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
-                self.is_shared |= !ops.is_empty();
-                self.awaited.handle_recorded(ops, now);
+                self.handle_foreign(ops, now);
             } else if !resync {
                 self.awaited.handle_written(ops);
             }
@@ -330,12 +355,15 @@ impl Reporter {
             ops.for_each(|op| recorded.apply(op));
             foreign.extend(before.into_iter().flat_map(|it| it.ops_to_reach(recorded)));
         }
-        self.is_shared |= !foreign.is_empty();
-        self.awaited.handle_recorded(foreign, now);
-        let unlike = recorded.ops_to_reach(&self.actual);
-        self.awaited.confirm(&unlike, &self.actual, &self.ports);
-        self.is_flagged |= self.awaited.give_up(self.install_within, now);
-        if !unlike.is_empty() {
+        self.handle_foreign(foreign, now);
+        let (actual, names) = (&self.actual, &mut self.names);
+        let named = names.applied_to(actual, &self.ports);
+        let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
+        self.awaited.confirm(&unlike, &named, &self.ports, |it| names.is_behind(it, actual));
+        let has_given_up = self.awaited.give_up(self.install_within, now);
+        names.keep_for(self.awaited.ops());
+        self.is_flagged |= has_given_up;
+        if has_given_up || !unlike.is_empty() {
             self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
         }
     }
@@ -402,12 +430,13 @@ impl Reporter {
             let up = self.ports.iter().filter(|port| !self.actual.down.contains(*port));
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.ops().cloned();
-            let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).chain(awaited);
+            let named = self.names.applied_to(&self.actual, &self.ports).to_ops();
+            let ops = [Op::Clear].into_iter().chain(up).chain(named).chain(awaited);
             let ops =
                 ops.chain(self.ended_local.iter().map(end)).chain([self.claim.clone()]).collect();
             return self.send(ops, true);
         };
-        let mut ops = recorded.ops_to_reach(&self.actual);
+        let mut ops = recorded.ops_to_reach(&self.names.applied_to(&self.actual, &self.ports));
         ops.extend(Vec::from_iter(
             self.ending_local.keys().map(end).filter(|op| !ops.contains(op)),
         ));

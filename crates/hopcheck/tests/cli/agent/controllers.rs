@@ -29,7 +29,7 @@ fn what_the_router_does_to_a_gated_prefix_is_reported_at_once() {
 
 #[needs("root", "nft", "ping")]
 #[test]
-fn a_gated_filter_gives_way_to_the_agents_copy_and_only_a_missing_one_is_flagged() {
+fn a_gated_filter_keeps_its_id_and_only_a_missing_one_is_flagged() {
     let mut pair = Pair::imported(
         "nft 'add table inet t; add chain inet t c { type filter hook prerouting priority 0; }'",
     );
@@ -40,10 +40,28 @@ fn a_gated_filter_gives_way_to_the_agents_copy_and_only_a_missing_one_is_flagged
     let is_flagged = |pair: &Pair| pair.verdicts().iter().any(|it| it["meta"]["agent"].is_string());
 
     pair.start_agent(&["--compare-every-s", "1", "--install-within-s", "3600"]);
+    let by_source = json!({"op": "set_filter", "id": "by source", "priority": 7, "match": {"src": "10.7.0.0/16"}, "action": "deny"});
+    gate(&pair, by_source);
     gate(&pair, ban("installed", H2));
-    pair.sh("r1", &format!("nft add rule inet t c ip daddr {H2} drop"));
-    until_gone(&pair, "installed");
+    pair.sh("r1", &format!("nft 'add rule inet t c ip saddr 10.7.0.0/16 drop; add rule inet t c ip daddr {H2} drop'"));
+    let denials = || {
+        let ops = pair.shown().parse::<Value>().unwrap()["ops"].as_array().unwrap().clone();
+        Vec::from_iter(ops.into_iter().filter(|it| it["action"] == "deny"))
+    };
+    eventually("the agent's copies stand in their place", || {
+        let all = denials();
+        let is_own = |it: &Value| it["priority"] != 7 && it["id"] == "by source";
+        (all.len() == 2 && all.iter().any(is_own) && all.iter().any(|it| it["id"] == "installed"))
+            .then_some(())
+    });
     pair.until_traced(H2, "denied");
+    pair.until_known();
+    // The gate judges what the router will do, and the agent doesn't put the rule back meanwhile.
+    gate(&pair, json!({"op": "delete_filter", "id": "installed"}));
+    pair.until_all_is_reported();
+    assert_eq!(denials().len(), 1);
+    pair.sh("r1", "nft flush chain inet t c");
+    until_gone(&pair, "by source");
     assert!(!is_flagged(&pair));
 
     pair.stop("r1", "agent");
@@ -139,4 +157,73 @@ fn an_operators_local_prefix_is_not_awaited() {
     gate(&pair, null(GATED));
     eventually("the route is given up", || recorded(&pair).is_null().then_some(()));
     assert!(pair.shown().contains("ours"));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_route_goes_on_by_a_controllers_group() {
+    let mut pair = Pair::imported(
+        "ip nexthop add id 1 via 10.2.1.2 dev up1; ip nexthop add id 2 via 10.2.2.2 dev up2; ip nexthop add id 9 group 1",
+    );
+    let (dst, group) =
+        ("10.1.2.0/25", |port| json!({"op": "set_group", "id": "g", "ports": [port]}));
+    let is_by = |pair: &Pair, port: &str| {
+        pair.until_all_is_reported();
+        pair.until_known();
+        let ops = pair.shown().parse::<Value>().unwrap()["ops"].as_array().unwrap().clone();
+        ops.contains(&group(port.to_owned()))
+            && ops.iter().any(|it| it["dst"] == dst && it["action"]["group"] == "g")
+    };
+    pair.start_agent(PATIENT);
+    gate(&pair, group("up1".into()));
+    gate(&pair, json!({"op": "set_route", "dst": dst, "action": {"group": "g"}}));
+    pair.batch(&format!("route add {dst} nhid 9"));
+    assert!(is_by(&pair, "up1"));
+    gate(&pair, group("up2".into()));
+    assert!(is_by(&pair, "up2"));
+    pair.batch("nexthop replace id 9 group 2");
+    assert!(is_by(&pair, "up2"));
+    pair.stop("r1", "agent");
+    pair.start_agent(&["--install-within-s", "0"]);
+    assert!(is_by(&pair, "up2"));
+    pair.batch("nexthop replace id 9 group 1");
+    pair.until_all_is_reported();
+    assert!(pair.shown().contains(&format!(r#""dst":"{dst}","action":{{"ports":["up1"]}}"#)));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+#[should_panic(expected = "the controller's id is gone")]
+fn a_gated_filter_keeps_its_id_through_a_restart() {
+    let mut pair = Pair::imported(
+        "nft 'add table inet t; add chain inet t c { type filter hook prerouting priority 0; }'",
+    );
+    pair.start_agent(PATIENT);
+    gate(
+        &pair,
+        json!({"op": "set_filter", "id": "installed", "priority": 0, "match": {"dst": H2}, "action": "deny"}),
+    );
+    pair.sh("r1", &format!("nft add rule inet t c ip daddr {H2} drop"));
+    pair.stop("r1", "agent");
+    pair.start_agent(&["--install-within-s", "0"]);
+    assert!(pair.shown().contains("installed"), "the controller's id is gone");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_agent_that_starts_afresh_after_an_edit_marks_the_time_between() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(&["--compare-every-s", "1"]);
+    let count = |is_wanted: &dyn Fn(&Value) -> bool| {
+        let all = pair.cluster.run("history", &["--switch", "r1"], "").json();
+        all.iter().filter(|it| is_wanted(&it["ops"][0])).count()
+    };
+    for round in 1..=4 {
+        let marks = || count(&|op| op["op"] == "set_unmodelled" && op["id"] == "unchecked");
+        let before = marks();
+        let edit = json!({"edits": [{"op": "add_vrf", "vrf": format!("vrf{round}")}]});
+        pair.cluster.run("edit", &["-"], &edit.to_string()).exits(0);
+        eventually("it has resynced", || (count(&|op| op["op"] == "clear") > round).then_some(()));
+        assert_eq!(marks(), before + 1);
+    }
 }

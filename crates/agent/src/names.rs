@@ -1,0 +1,115 @@
+//! The names that a controller has given to groups and filters.
+//!
+//! A router knows neither: its routes list their ports, and its filters get ids from the agent. The
+//! record keeps the controller's names, or its next change under one would alter nothing, and pass.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Filter, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
+
+/// For each name, what the switch may have under it: the recorded value, last, and those before it
+/// while that is awaited. `None` stands for a deletion.
+type Values<T> = BTreeMap<Name, Vec<Option<T>>>;
+
+#[derive(Default)]
+pub struct Names {
+    groups: Values<PortSet>,
+    filters: Values<Arc<Filter>>,
+    /// The routes that are recorded as going by a group.
+    routes: BTreeMap<(VrfId, Prefix), Name>,
+}
+
+impl Names {
+    /// A controller has recorded this.
+    pub fn handle_recorded(&mut self, op: &Op) {
+        match op.clone() {
+            Op::SetGroup { id, ports } => self.groups.entry(id).or_default().push(Some(ports)),
+            Op::DeleteGroup { id } => self.groups.entry(id).or_default().push(None),
+            Op::SetFilter(it) => self.filters.entry(it.id.clone()).or_default().push(Some(it)),
+            Op::DeleteFilter { id } => self.filters.entry(id).or_default().push(None),
+            Op::SetRoute { vrf, dst, action: Action::Group(id) } => {
+                self.routes.insert((vrf, dst), id);
+            }
+            _ => _ = op.route().map(|key| self.routes.remove(&key)),
+        }
+    }
+
+    /// The switch's tables in the controller's names.
+    pub fn applied_to<'a>(&self, actual: &'a Tables, ports: &[Name]) -> Cow<'a, Tables> {
+        let mut named = Cow::Borrowed(actual);
+        for (id, values) in &self.groups {
+            let last = values.last().cloned().flatten();
+            last.into_iter().for_each(|it| _ = named.to_mut().groups.insert(id.clone(), it));
+        }
+        for (key, id) in &self.routes {
+            if self.value_shown(key, id, actual).is_some() {
+                named.to_mut().routes.insert(*key, Action::Group(id.clone()));
+            }
+        }
+        for (id, values) in self.filters.iter().filter(|it| !actual.filters.contains_key(it.0)) {
+            let is_given = |own: &&Arc<Filter>| {
+                actual.filters.contains_key(&own.id)
+                    && values.iter().flatten().any(|it| stands_for(own, it, ports))
+            };
+            if let Some(own) = named.filters.values().find(is_given).cloned() {
+                let filters = &mut named.to_mut().filters;
+                filters.remove(&own.id);
+                filters.insert(id.clone(), Filter { id: id.clone(), ..Filter::clone(&own) }.into());
+            }
+        }
+        named
+    }
+
+    /// Which of the group's values the route has, the latest if several.
+    fn value_shown(&self, key: &(VrfId, Prefix), id: &Name, actual: &Tables) -> Option<usize> {
+        let Some(Action::Ports(own)) = actual.routes.get(key) else { return None };
+        self.groups.get(id)?.iter().rposition(|it| it.as_ref() == Some(own))
+    }
+
+    /// Whether some route still has earlier ports of this group.
+    pub fn is_behind(&self, group: &Name, actual: &Tables) -> bool {
+        let mut users = self.routes.iter().filter(|it| it.1 == group);
+        users.any(|(key, id)| {
+            self.value_shown(key, id, actual).is_some_and(|it| it + 1 < self.groups[id].len())
+        })
+    }
+
+    /// Forgets the earlier values, and the deleted names, that none of these operations is about.
+    pub fn keep_for<'a>(&mut self, awaited: impl Iterator<Item = &'a Op>) {
+        let (mut groups, mut filters) = (Vec::new(), Vec::new());
+        for op in awaited {
+            match op {
+                Op::SetGroup { id, .. } | Op::DeleteGroup { id } => groups.push(id),
+                Op::SetFilter(filter) => filters.push(&filter.id),
+                Op::DeleteFilter { id } => filters.push(id),
+                _ => {}
+            }
+        }
+        settle(&mut self.groups, &groups);
+        settle(&mut self.filters, &filters);
+    }
+}
+
+fn settle<T>(all: &mut Values<T>, awaited: &[&Name]) {
+    all.retain(|id, values| {
+        awaited.contains(&id) || {
+            values.drain(..values.len() - 1);
+            values[0].is_some()
+        }
+    });
+}
+
+/// The agent names the VRF and the family, and may list the ports, where a controller leaves them out.
+pub fn stands_for(own: &Filter, recorded: &Filter, ports: &[Name]) -> bool {
+    let own_match = Match {
+        vrf: recorded.matching.vrf.and(own.matching.vrf.or(recorded.matching.vrf)),
+        ..own.matching
+    };
+    let has = |it: &Filter, port: &Name| it.ports.as_ref().is_none_or(|all| all.contains(port));
+    own_match.covers(&recorded.matching)
+        && recorded.matching.covers(&own_match)
+        && own.action == recorded.action
+        && ports.iter().all(|port| has(own, port) == has(recorded, port))
+}
