@@ -88,9 +88,13 @@ impl Awaited {
             return;
         }
         let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
+        // Steps that end where the switch stands may all be yet to come.
+        let (mut seen, hasher) = (HashSet::new(), &self.hasher);
+        let routes = self.ops().filter(|it| it.route().is_some()).map(|it| self.key_of(it));
+        let repeated = HashSet::<_>::from_iter(routes.filter(|&it| !seen.insert(it)));
         self.ops.retain(|(op, _)| match op {
             Op::SetGroup { id, .. } => is_behind(id),
-            _ => keys.contains(&op.written()),
+            _ => keys.contains(&op.written()) || repeated.contains(&hasher.hash_one(op.written())),
         });
         let is_shown = |op: &Op| match op {
             Op::SetFilter(it) => {
@@ -103,13 +107,18 @@ impl Awaited {
         }
     }
 
-    /// Gives up on what has been awaited for this long. Says whether there was any.
-    pub fn give_up(&mut self, patience: Duration, now: Instant) -> bool {
-        let overdue = self.ops.extract_if(.., |(_, since)| now - *since >= patience);
-        let log = |(op, _): &(Op, _)| {
+    /// Gives up on what has been awaited for this long. Says whether the switch lacks any of that.
+    pub fn give_up(&mut self, unlike: &[Op], patience: Duration, now: Instant) -> bool {
+        let overdue =
+            Vec::from_iter(self.ops.extract_if(.., |(_, since)| now - *since >= patience));
+        let keys = HashSet::<_>::from_iter(
+            unlike.iter().take_while(|_| !overdue.is_empty()).map(Op::written),
+        );
+        let is_lacking = |(op, _): &&(Op, _)| op.route().is_none() || keys.contains(&op.written());
+        let log = |(op, _): &&(Op, _)| {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         };
-        overdue.inspect(log).count() > 0
+        overdue.iter().filter(is_lacking).inspect(log).count() > 0
     }
 
     fn key_of(&self, op: &Op) -> u64 {

@@ -360,7 +360,7 @@ impl Reporter {
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, &self.ports, |it| names.is_behind(it, actual));
-        let has_given_up = self.awaited.give_up(self.install_within, now);
+        let has_given_up = self.awaited.give_up(&unlike, self.install_within, now);
         names.keep_for(self.awaited.ops());
         self.is_flagged |= has_given_up;
         if has_given_up || !unlike.is_empty() {

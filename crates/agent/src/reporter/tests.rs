@@ -152,3 +152,15 @@ fn progress_does_not_pass_the_end_of_a_rule_until_the_tables_under_it_are_sent()
     assert!(sent(&mut reporter)[0].resync);
     assert!(matches!(reporter.progress(), Some((5000.., Seq(3)))));
 }
+
+#[test]
+fn steps_that_end_where_the_switch_stands_are_awaited_all_the_same() {
+    let (mut reporter, now) = (comparing(), Instant::now());
+    reporter.install_within = Duration::MAX;
+    let gated = |seq, is_there| Change::new(SwitchId(0), Seq(seq), route(1, is_there));
+    reporter.handle_recorded_changes(Seq(3), Some(vec![gated(2, true), gated(3, false)]), now);
+    reporter.handle_observed(100, route(1, true));
+    assert!(sent(&mut reporter).is_empty() && reporter.poll_fetch().is_some());
+    reporter.handle_recorded_changes(Seq(3), Some(Vec::new()), now);
+    assert_eq!(sent(&mut reporter), []);
+}

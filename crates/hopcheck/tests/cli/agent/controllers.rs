@@ -214,6 +214,8 @@ fn a_gated_filter_keeps_its_id_through_a_restart() {
 fn an_agent_that_starts_afresh_after_an_edit_marks_the_time_between() {
     let mut pair = Pair::imported("");
     pair.start_agent(&["--compare-every-s", "1"]);
+    // So it isn't stale, however long the start takes.
+    pair.cluster.run("switch vouch", &["--for", "1h", "--reason", "a test", "r1"], "").exits(0);
     let count = |is_wanted: &dyn Fn(&Value) -> bool| {
         let all = pair.cluster.run("history", &["--switch", "r1"], "").json();
         all.iter().filter(|it| is_wanted(&it["ops"][0])).count()
