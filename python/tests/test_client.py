@@ -93,6 +93,18 @@ def test_bad_input_is_a_verdict_and_a_bad_call_is_an_error(client: Client) -> No
         client.cut(99)
 
 
+def test_a_report_that_json_cannot_express_makes_its_switch_blind(client: Client) -> None:
+    meta = {"load": float("nan"), "switch": "spine1"}
+    verdicts = client.submit(
+        [
+            {"switch": "tor1", "seq": 1, "ops": [], "meta": meta},
+            {"meta": meta, "ops": [], "seq": 1, "switch": "tor2"},
+        ]
+    )
+    assert [verdict.result for verdict in verdicts] == ["refused"] * 2
+    assert [spot["switch"] for spot in client.status()["blind_spots"]] == ["tor1", "tor2"]
+
+
 def test_calls_ride_out_a_paused_and_a_killed_gateway(cluster: Cluster, client: Client) -> None:
     def send(seq: int) -> Verdict:
         return client.submit([route("tor1", seq, 2, "up1")], if_safe=True)[0]

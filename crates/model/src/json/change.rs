@@ -34,7 +34,9 @@ impl Refusal {
 
     /// A line's `switch` and `seq`, as far as they can be read.
     pub fn identity_of(line: &[u8]) -> (Option<Name>, Option<Seq>) {
-        let ends = (line.len() > limits::LINE_BYTES).then(|| without_middle(line));
+        let is_whole = line.len() <= limits::LINE_BYTES
+            && serde_json::from_slice::<de::IgnoredAny>(line).is_ok();
+        let ends = (!is_whole).then(|| without_middle(line));
         let line = ends.as_deref().unwrap_or(line);
         let fields: BTreeMap<Text, &RawValue> = serde_json::from_slice(line).unwrap_or_default();
         let field = |name: &'static str| fields.get(&Text(name.into())).map_or("", |raw| raw.get());
@@ -44,10 +46,11 @@ impl Refusal {
     }
 }
 
-/// An object of the fields that lie wholly at either end of a long line, whose middle may be missing.
+/// An object of the fields that lie wholly at either end of a line, whose middle may be missing or not
+/// be JSON.
 fn without_middle(line: &[u8]) -> Vec<u8> {
-    let (start, end) =
-        (&line[..limits::LINE_END_BYTES], &line[line.len() - limits::LINE_END_BYTES..]);
+    let bytes = line.len().min(limits::LINE_END_BYTES);
+    let (start, end) = (&line[..bytes], &line[line.len() - bytes..]);
     let mut values = serde_json::Deserializer::from_slice(start);
     let mut fields = BTreeMap::new();
     _ = values.deserialize_map(FirstFields(&mut fields));
@@ -55,7 +58,8 @@ fn without_middle(line: &[u8]) -> Vec<u8> {
     let commas = (0..end.len()).rev().filter(|&at| end[at] == b',').take(MOST_COMMAS_TRIED);
     for at in commas {
         let last = serde_json::from_slice::<BTreeMap<_, _>>(&[b"{", &end[at + 1..]].concat());
-        fields.extend(last.unwrap_or_default());
+        // A line that was cut short may end with an inner object.
+        last.into_iter().flatten().for_each(|(name, it)| _ = fields.entry(name).or_insert(it));
     }
     serde_json::to_vec(&fields).expect("they were JSON")
 }
