@@ -1,6 +1,6 @@
 //! What can be read of a change without the network.
 
-use hopcheck_model::{Meta, Name, Position, Reason, Seq, Verdict, json};
+use hopcheck_model::{Meta, Name, Position, Reason, Seq, Verdict};
 use serde::Deserialize;
 
 #[derive(Default, Deserialize)]
@@ -18,22 +18,33 @@ impl Heading {
         serde_json::from_slice(line).unwrap_or_default()
     }
 
+    /// Its switch, if it leaves its `seq` to the gate.
+    pub fn unnumbered_switch(&self) -> Option<&Name> {
+        self.switch.as_ref().filter(|_| self.seq.unwrap_or_default() == Seq(0))
+    }
+
     /// The answer once a deadline has passed, with the position if the change is acknowledged, or
-    /// else with what it waits for if it is held. A line that no network admits needs no cluster.
+    /// else with what it waits for if it is held. A malformed line gets it too: a refusal is final,
+    /// so the log must first have the blind spot that it makes.
     pub fn past_deadline(
         line: &[u8],
         position: Option<Position>,
         waits_for: Option<&str>,
-        needs_seq: bool,
     ) -> Verdict {
-        if position.is_none()
-            && let Some(refusal) = json::refusal_anywhere(line, needs_seq)
-        {
-            return Verdict::refused(refusal.switch, refusal.seq, refusal.error);
-        }
         let detail = waits_for.filter(|_| position.is_none()).map(str::to_owned);
-        let Self { switch, seq, meta, .. } = Self::of(line);
-        let reason = Some(Reason::Deadline.to_string());
-        Verdict { switch, seq, position, reason, detail, meta, ..Verdict::default() }
+        Verdict { position, ..Self::of(line).left_open(Reason::Deadline, detail) }
+    }
+
+    /// An answer that isn't final.
+    pub fn left_open(self, reason: Reason, detail: Option<String>) -> Verdict {
+        let Self { switch, seq, meta, .. } = self;
+        Verdict {
+            switch,
+            seq,
+            reason: Some(reason.to_string()),
+            detail,
+            meta,
+            ..Verdict::default()
+        }
     }
 }

@@ -85,8 +85,7 @@ impl Client {
         };
         let grace = GRACE_A_LINE.mul_f64(lines.len() as f64);
         let answered = self.gateways.persist_with(grace, None, attempt);
-        let overdue =
-            |(id, line): &(u64, Bytes)| (*id, Heading::past_deadline(line, None, None, false));
+        let overdue = |(id, line): &(u64, Bytes)| (*id, Heading::past_deadline(line, None, None));
         let answered = tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await;
         let (verdicts, (violations, suspected)) = answered
             .unwrap_or_else(|_| Ok((lines.iter().map(overdue).collect(), Witnesses::default())))?;

@@ -49,7 +49,8 @@ pub struct Refused {
     pub ticket: Ticket,
     /// It was this switch's report, so the switch's tables are no longer known.
     pub reporter: Option<hopcheck_model::Name>,
-    /// Set if a copy of it could pass after an edit of the network, or with more rights.
+    /// Set if a copy of it could pass after an edit of the network or with more rights, or could make
+    /// its switch blind again.
     pub sending: Option<Sending>,
     pub verdict: Box<Verdict>,
 }

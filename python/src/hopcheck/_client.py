@@ -147,6 +147,7 @@ class Client:
         )
         size = _GATED_LINES if is_sliced else max(len(changes), 1)
         verdicts: list[Verdict] = []
+        reason = "deadline"
         try:
             for offset in range(0, max(len(changes), 1), size):
                 query = {**flags, **once, "sending": _attempt(), "offset": offset or None}
@@ -156,10 +157,11 @@ class Client:
                     "POST", path, body, until, lambda it: _verdicts(it, atomic)
                 )
                 # Later changes mustn't overtake one that is still open.
-                if not all(verdict.final for verdict in verdicts[offset:]):
-                    raise Unreachable("the deadline has passed")
+                if reasons := {it.reason for it in verdicts[offset:] if not it.final}:
+                    reason = "deadline" if "deadline" in reasons else "held"
+                    raise Unreachable("a change is still open")
         except Unreachable:
-            verdicts += [Verdict.from_json(_overdue(it)) for it in changes[len(verdicts) :]]
+            verdicts += [Verdict.from_json(_open(it, reason)) for it in changes[len(verdicts) :]]
         if len(verdicts) != len(changes):
             raise Error(f"the gateway gave {len(verdicts)} verdicts for {len(changes)} changes")
         return verdicts
@@ -381,6 +383,6 @@ class Client:
         return self._gateways.fetch(method, path, body, until, lambda it: list(map(_parse, it)))
 
 
-def _overdue(change: Mapping[str, Any]) -> Json:
+def _open(change: Mapping[str, Any], reason: str) -> Json:
     known = {key: change[key] for key in ("switch", "seq", "meta") if key in change}
-    return {**known, "result": "unknown", "reason": "deadline", "violations": []}
+    return {**known, "result": "unknown", "reason": reason, "violations": []}

@@ -68,6 +68,9 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         };
         let mut slow_moves = 0;
         loop {
+            let mut events = Vec::new();
+            self.shared.state.lock().outbox.give_up_followers(&mut events);
+            self.deliver(&mut events);
             let (route, bare) = match own.take() {
                 Some((route, bare)) => (route, Some(bare)),
                 None => {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use bytes::Bytes;
 use hopcheck_api::{Change, Heading, Numbered, Progress};
 use hopcheck_api::{SubmitRequest, SubmitResponse};
-use hopcheck_model::{Name, Position, Seq};
+use hopcheck_model::{Name, Position, Reason, Seq, Verdict};
 use tokio::time::Instant;
 
 use super::reorder::Reorder;
@@ -60,6 +60,8 @@ pub(super) struct Outbox {
     last_at_restart: u64,
     /// Each switch's highest `seq` that was recorded and has its verdict.
     recorded: HashMap<Name, Seq>,
+    /// For each switch, the first line with no `seq` that has been answered `held`, and its `detail`.
+    given_up: HashMap<Name, (u64, Option<String>)>,
     reorder: Reorder,
     marks: BTreeMap<Name, (Mark, bool)>,
     has_unsent_marks: bool,
@@ -261,17 +263,14 @@ impl Outbox {
                 let last = self.recorded.entry(switch.clone()).or_insert(*seq);
                 *last = (*seq).max(*last);
             }
-            self.leave_window(message.id);
-            match self.pending.remove(message.id) {
-                Some(Pending { is_overdue: true, .. }) => self.overdue -= 1,
-                Some(Pending { id, .. }) => self.reorder.answer(
-                    message.id,
-                    recorded_as,
-                    Event::Answered { id, verdict },
-                    events,
-                ),
-                None => {}
+            if self.is_gated
+                && verdict.unknown_reason() == Some(Reason::Held)
+                && let Some(pending) = self.pending.get(message.id)
+                && let Some(switch) = Heading::of(&pending.line).unnumbered_switch()
+            {
+                self.given_up.entry(switch.clone()).or_insert((message.id, verdict.detail.clone()));
             }
+            self.settle(message.id, recorded_as, verdict, events);
         }
         if response.synced && self.sync == Some(true) {
             self.sync = None;
@@ -279,9 +278,41 @@ impl Outbox {
         Ok(())
     }
 
+    /// Call this between calls. The next gateway won't know of the lines that have been given up, and
+    /// would record their switches' later lines with no `seq` ahead of them. So those get `held` too.
+    pub fn give_up_followers(&mut self, events: &mut Vec<Event>) {
+        if self.given_up.is_empty() {
+            return;
+        }
+        let held = |(number, pending): (u64, &Pending)| {
+            let heading = Heading::of(&pending.line);
+            let (first, detail) = self.given_up.get(heading.unnumbered_switch()?)?;
+            (*first < number).then(|| (number, heading.left_open(Reason::Held, detail.clone())))
+        };
+        for (number, verdict) in Vec::from_iter(self.pending.iter().filter_map(held)) {
+            self.settle(number, None, verdict, events);
+        }
+    }
+
+    fn settle(
+        &mut self,
+        number: u64,
+        recorded_as: Option<(Name, Seq)>,
+        verdict: Verdict,
+        events: &mut Vec<Event>,
+    ) {
+        self.leave_window(number);
+        match self.pending.remove(number) {
+            Some(Pending { is_overdue: true, .. }) => self.overdue -= 1,
+            Some(Pending { id, .. }) => {
+                self.reorder.answer(number, recorded_as, Event::Answered { id, verdict }, events);
+            }
+            None => {}
+        }
+    }
+
     /// Reports the deadlines that have passed, and returns the next.
     pub fn handle_time(&mut self, now: Instant, events: &mut Vec<Event>) -> Option<Instant> {
-        let needs_seq = !self.is_gated;
         while let Some(&(deadline, number)) = self.deadlines.front() {
             if deadline > now && self.pending.get(number).is_some() {
                 return Some(deadline);
@@ -291,7 +322,7 @@ impl Outbox {
                 pending.is_overdue = true;
                 let (position, waits_for) =
                     (pending.position, pending.hold.as_ref().map(|it| &*it.0));
-                let verdict = Heading::past_deadline(&pending.line, position, waits_for, needs_seq);
+                let verdict = Heading::past_deadline(&pending.line, position, waits_for);
                 let answer = Event::Answered { id: pending.id, verdict };
                 self.reorder.answer(number, None, answer, events);
                 self.overdue += 1;

@@ -79,7 +79,6 @@ impl Core {
                 &entry.line.json,
                 entry.position,
                 entry.waits_for.as_deref(),
-                self.calls[&entry.call].settings.needs_seq(),
             );
             let (id, verdict) = (entry.call, api::Verdict::encode_verdict(entry.line.id, &verdict));
             self.stats.count(verdict.result(), now_us - entry.received_us);
@@ -294,10 +293,13 @@ impl Core {
     fn give_up(&mut self, id: CallId, tickets: Vec<Ticket>, now_us: u64) {
         let lines = tickets.iter().filter_map(|&it| self.entry(it).named(it)).collect();
         for ticket in tickets {
-            let detail = self.entry(ticket).waits_for.clone();
-            let verdict =
-                Verdict { reason: Some(Reason::Held.to_string()), detail, ..Verdict::default() };
-            self.settle(ticket, Final::Other(verdict.into()), now_us);
+            let entry = self.entry(ticket);
+            let held = Heading::default().left_open(Reason::Held, entry.waits_for.clone());
+            let answer = Final::Other(held.into());
+            if let Some((switch, Seq(0))) = entry.change {
+                self.call(id).given_up.entry(switch).or_insert_with(|| answer.clone());
+            }
+            self.settle(ticket, answer, now_us);
         }
         self.let_go(self.calls[&id].settings.mode, lines);
     }

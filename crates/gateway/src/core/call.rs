@@ -251,6 +251,11 @@ pub(super) struct Call {
     pub asks_to_give_up: bool,
     /// Its held lines are given up without waiting for the end of its input.
     pub is_stuck: bool,
+    /// The switches that have had a line with no `seq` given up, and its answer. Their later ones get
+    /// the same, since the gate no longer has the line that they must follow.
+    pub given_up: HashMap<SwitchId, Final>,
+    /// When its first line came.
+    pub began_us: Option<u64>,
     pub has_ended: bool,
     pub has_said_farewell: bool,
     pub has_turn: bool,
@@ -290,6 +295,8 @@ impl Call {
             asked: None,
             asks_to_give_up: false,
             is_stuck: false,
+            given_up: HashMap::default(),
+            began_us: None,
             has_ended: false,
             has_said_farewell: false,
             has_turn: false,
@@ -301,8 +308,10 @@ impl Call {
         }
     }
 
+    /// Lines that are judged as a whole share one, so that they get the same kind of answer.
     pub fn deadline_of(&self, entry: &Entry) -> Option<u64> {
-        self.settings.deadline_us.map(|wait| entry.received_us.saturating_add(wait))
+        let shared_us = self.began_us.filter(|_| self.settings.mode.takes_whole_input());
+        Some(shared_us.unwrap_or(entry.received_us).saturating_add(self.settings.deadline_us?))
     }
 
     /// The tickets of all its open lines, in no order, and some twice.

@@ -203,6 +203,11 @@ impl Core {
                 }
                 (Err(refusal), _) => bad.push(self.refused(ticket, refusal)),
                 (Ok(change), Mode::Record) => records.push((line, change)),
+                (Ok(Change { switch, seq: Seq(0), .. }), Mode::IfSafe)
+                    if let Some(held) = self.call(id).given_up.get(&switch).cloned() =>
+                {
+                    self.settle(ticket, held, now_us);
+                }
                 (Ok(change), Mode::IfSafe) => {
                     let attempt = Attempt { line: self.entry(ticket).line.id, ..attempt };
                     match self.to_leader.back_mut() {

@@ -153,6 +153,7 @@ impl Core {
             self.load += entry.load();
             call.open += 1;
             call.has_moved = true;
+            call.began_us.get_or_insert(now_us);
             let due_us = call.deadline_of(&entry);
             let ticket = self.entries.push(entry);
             call.unsent.push_back(ticket);

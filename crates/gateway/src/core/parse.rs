@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use hopcheck_api::Key;
 use hopcheck_messages::{Refused, Ticket};
 use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere};
 use hopcheck_model::{Change, Edit, Network, SwitchId, Verdict, VrfId, limits};
@@ -51,9 +52,12 @@ impl Core {
             // line of that switch, so a retry with more rights keeps them in order.
             _ => !settings.has_users_key() || self.reporter(entry.call, &verdict).is_some(),
         };
-        let sending = could_pass.then(|| settings.sending_of(ticket, &entry.line));
         let reporter =
             self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
+        let own = || settings.sending_of(ticket, &entry.line);
+        // A number apart, by which only its copies are known, and not the report once it is mended.
+        let malformed = || Key::new(&format!("{} {:?}", own(), verdict.seq)).attempt();
+        let sending = could_pass.then(own).or_else(|| reporter.is_some().then(malformed));
         Refused { ticket, reporter, sending, verdict }
     }
 

@@ -377,16 +377,49 @@ fn a_call_that_is_stuck_is_ended_with_nothing_refused_and_one_that_moves_is_not(
 }
 
 #[test]
-fn a_refusal_waits_for_a_leader_and_names_its_sending_if_an_edit_could_undo_it() {
+fn a_refusal_waits_for_a_leader_and_names_its_sending_alike_each_time() {
     let mut script = Script::new();
     let call = script.open(|it| it.sending = Sendings::Given(0));
     script.send(call, "c1 a1!");
     let [.., ToLeader::ConfirmNetwork(ticket)] = script.messages()[..] else { panic!() };
     script.tell(ToGateway::Barrier { ticket, held: Vec::new() });
+    let mut first = None;
     for _leader in 0..2 {
         let [ToLeader::Refuse(lines), ..] = &script.messages()[..] else { panic!() };
         let told: Vec<_> = lines.iter().map(|it| (it.sending, it.reporter.is_some())).collect();
-        assert_eq!((told, script.read(call).as_str()), (vec![(Some(0), true), (None, true)], ""));
+        // The malformed line's isn't the one that it would have once mended.
+        assert!(matches!(told[..], [(Some(0), true), (Some(1..), true)]), "{told:?}");
+        assert_eq!((&told, script.read(call).as_str()), (&*first.get_or_insert(told.clone()), ""));
         script.new_leader();
     }
+}
+
+#[test]
+fn a_malformed_report_is_not_refused_until_a_leader_has_logged_that() {
+    let mut script = Script { core: Core::new(HELD_CHANGES), now_us: 0 };
+    let call = script.open(|settings| settings.deadline_us = Some(50));
+    script.send(call, "a1!");
+    script.core.handle_time(50);
+    assert_eq!(script.read(call), "a1 deadline");
+}
+
+#[test]
+fn lines_with_no_seq_do_not_pass_those_of_their_switch_that_were_given_up() {
+    let mut script = Script::new();
+    let call = script.open(|it| it.mode = Mode::IfSafe);
+    script.core.handle_give_up(call);
+    let mut held = Vec::new();
+    while script.core.has_room(call) {
+        script.send(call, "a");
+        held.extend(script.forwarded());
+        script.held(*held.last().unwrap());
+        script.core.handle_time(0);
+        script.read(call);
+    }
+    (0..2).for_each(|_| script.search_for_stuck_calls());
+    let ticket = script.barrier().unwrap();
+    script.tell(ToGateway::Barrier { ticket, held });
+    script.read(call);
+    script.send(call, "a b a1");
+    assert_eq!((script.forwarded().len(), script.read(call).as_str()), (2, "a0 held"));
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use hopcheck_api::Verdict;
-use hopcheck_model::Reason;
 
 use super::*;
 
@@ -111,4 +110,24 @@ fn a_resync_that_was_resent_ahead_of_held_lines_is_reported_after_them() {
     outbox.handle_response(SubmitResponse { verdicts, ..Default::default() }, &mut events).unwrap();
     let answered = |event| if let Event::Answered { id, .. } = event { Some(id) } else { None };
     assert_eq!(Vec::from_iter(events.into_iter().filter_map(answered)), [0, 1, 2]);
+}
+
+#[test]
+fn a_line_with_no_seq_is_not_resent_without_an_earlier_one_of_its_switch_that_was_given_up() {
+    let mut outbox = Outbox { is_gated: true, ..Outbox::default() };
+    for (id, switch) in (0..).zip(["a", "a", "b", "a"]) {
+        outbox.push(id, format!(r#"{{"switch": "{switch}", "ops": []}}"#).into(), None);
+    }
+    outbox.push(4, r#"{"switch": "a", "seq": 9, "ops": []}"#.into(), None);
+    outbox.finish(false);
+    assert_eq!(sent(&mut outbox), [1, 2, 3, 4, 5]);
+    let held = Heading::of(br#"{"switch": "a"}"#).left_open(Reason::Held, Some("waits".into()));
+    let verdicts = vec![Verdict::encode_verdict(2, &held)];
+    let mut events = Vec::new();
+    outbox.handle_response(SubmitResponse { verdicts, ..Default::default() }, &mut events).unwrap();
+    outbox.give_up_followers(&mut events);
+    outbox.restart();
+    assert_eq!(sent(&mut outbox), [1, 3, 5]);
+    let [_, Event::Answered { id: 3, verdict }] = &events[..] else { panic!("{events:?}") };
+    assert_eq!(*verdict, held);
 }

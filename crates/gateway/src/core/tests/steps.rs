@@ -43,6 +43,19 @@ fn an_atomic_step_is_a_repeat_only_if_all_its_lines_repeat_one_step() {
     }
 }
 
+#[test]
+fn the_lines_of_a_step_pass_their_deadline_together() {
+    let mut script = Script::new();
+    let call = script.open(|it| (it.mode, it.deadline_us) = (Mode::Atomic, Some(50)));
+    script.send(call, "a1!");
+    script.now_us = 30;
+    script.send(call, "b1");
+    script.core.handle_end(call);
+    script.core.handle_time(50);
+    script.forwarded();
+    assert_eq!(script.read(call), "a1 deadline, b1 deadline");
+}
+
 impl Script {
     /// Turns these lines down, in one message.
     pub(super) fn unsafe_at(&mut self, tickets: &[Ticket], position: u64) {
