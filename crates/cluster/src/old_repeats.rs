@@ -4,13 +4,12 @@
 //! afresh. But if the tables already are as it leaves them, the log lacks nothing either way.
 
 use foldhash::{HashMap, HashSet};
+use hopcheck_gate::FORGOTTEN;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Change, KeyRange, Op, Reason, SwitchId, Tables, Verdict};
 
 use crate::message::Answer;
 
-pub const FORGOTTEN: &str =
-    "this seq was used up so long ago that its verdict is no longer retained; send a later one";
 const AGREES: &str = "this seq was used up so long ago that its verdict is no longer retained, but \
                       the tables already are as this change leaves them";
 

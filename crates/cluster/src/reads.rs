@@ -2,6 +2,7 @@
 //! thread of their own and hands the results in.
 
 use bytes::Bytes;
+use hopcheck_gate::FORGOTTEN;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement, Query};
 use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Target, Targets};
 use hopcheck_order::Refusal;
@@ -14,7 +15,7 @@ use crate::leader::{
 };
 pub use crate::lookups::for_gate;
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
-use crate::old_repeats::{self, FORGOTTEN};
+use crate::old_repeats;
 pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
 pub use crate::undone_edits::undoing;

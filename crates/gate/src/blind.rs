@@ -2,11 +2,14 @@
 //!
 //! A refusal is to be answered, and a sender to give up on a held report, only once the blind spot is
 //! committed. Nobody sends those reports again, so a new leader would have no other way to know.
+//!
+//! A cure is logged after its step, but ahead of that step's verdict. So a new leader finds any that
+//! the log lacks among the steps that it inherits.
 
 use std::collections::BTreeMap;
 
 use hopcheck_messages::BlindCause;
-use hopcheck_model::{Change, Edit, Name, Network, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Edit, Name, Network, Position, Seq, Step, SwitchId};
 use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
@@ -39,6 +42,8 @@ pub struct BlindSpots {
     unadded: BTreeMap<Name, Missing>,
     aftermath: Option<Aftermath>,
     last_resync: BTreeMap<SwitchId, Seq>,
+    /// The log's last position when this leader began.
+    inherited: Position,
     has_news: bool,
     next_log_us: u64,
 }
@@ -56,25 +61,31 @@ impl BlindSpots {
         missing::read(blobs, 0).0
     }
 
-    /// `generation` rises with each restore or recovery of the log.
-    pub fn new<T>(
+    /// `unstored` are the steps whose verdicts the log lacks. `generation` rises with each restore or
+    /// recovery of the log.
+    pub fn new<'a, T>(
         blobs: &Blobs,
+        unstored: impl Iterator<Item = (Position, &'a Step)>,
         generation: u64,
         sequencer: &Sequencer<T>,
         network: &Network,
         now_us: u64,
     ) -> Self {
-        let (stored, missing, unadded, aftermath) = missing::read(blobs, now_us);
+        let (stored, missing, unadded, aftermath, through) = missing::read(blobs, now_us);
         let mut blind = Self {
             agents: Agents::new(blobs),
             generation,
             missing,
             unadded,
             aftermath,
+            inherited: sequencer.position(),
             ..Self::default()
         };
         blind.has_news = !blobs.contains_key(missing::BLOB) && !blind.missing.is_empty();
-        // The last leader may have died before it logged that a switch was added, or a gap was filled.
+        for (_, step) in unstored.filter(|(at, _)| through.is_some_and(|it| it < *at)) {
+            blind.handle_placed(step, now_us);
+        }
+        // The end of a hold isn't logged at once, and earlier releases logged no position.
         for name in Vec::from_iter(blind.unadded.keys().cloned()) {
             network.past_switch_id(&name).into_iter().for_each(|it| blind.note_added(it, &name));
         }
@@ -95,6 +106,7 @@ impl BlindSpots {
     /// blind until its next change.
     pub fn handle_refused(&mut self, switch: SwitchId, seq: Seq, received: Seq, now_us: u64) {
         self.note(switch, now_us).note_refused(seq, received);
+        self.next_log_us = 0;
     }
 
     /// The same for a switch that the network has never had. It is blind if it is added.
@@ -103,6 +115,7 @@ impl BlindSpots {
         let before = missing.gap();
         missing.note_refused(seq, Seq(0));
         self.has_news |= missing.gap() != before;
+        self.next_log_us = 0;
         if self.unadded.len() > MOST_UNADDED {
             let oldest = self.unadded.iter().min_by_key(|it| it.1.since_us).map(|it| it.0.clone());
             self.unadded.remove(&oldest.expect("there are some"));
@@ -132,6 +145,7 @@ impl BlindSpots {
             return;
         }
         self.note(switch, now_us).note_clash(seq, digest, received);
+        self.next_log_us = 0;
     }
 
     pub fn handle_placed(&mut self, step: &Step, now_us: u64) {
@@ -183,15 +197,15 @@ impl BlindSpots {
         (self.has_news, self.next_log_us) = (true, 0);
     }
 
-    /// What to log, after every step placed so far. An answer that waits makes it due.
-    pub fn poll_blob(&mut self, is_awaited: bool, now_us: u64) -> Option<Blob> {
+    /// What to log after every step `placed` so far. An answer that waits makes it due, and so does
+    /// a refusal or a cure.
+    pub fn poll_blob(&mut self, is_awaited: bool, placed: Position, now_us: u64) -> Option<Blob> {
         self.has_news |= self.aftermath.take_if(|it| it.until_us <= now_us).is_some();
         (self.has_news && (is_awaited || now_us >= self.next_log_us)).then(|| {
             (self.has_news, self.next_log_us) = (false, now_us + LOG_US);
-            blobs::write(
-                missing::BLOB,
-                &(self.generation, &self.missing, &self.unadded, self.aftermath),
-            )
+            let Self { generation, missing, unadded, aftermath, .. } = &*self;
+            let through = Some(placed.max(self.inherited));
+            blobs::write(missing::BLOB, &(generation, missing, unadded, aftermath, through))
         })
     }
 
@@ -285,7 +299,7 @@ impl BlindSpots {
 
 #[cfg(test)]
 mod tests {
-    use hopcheck_model::{Position, json};
+    use hopcheck_model::json;
 
     use super::*;
 
@@ -299,7 +313,8 @@ mod tests {
         let mut blobs: Blobs = old.map(|(name, bytes)| (name.into(), bytes.into())).into();
         let sequencer = Sequencer::<()>::without_clock([], Position(0));
         for now_us in [7, 8] {
-            let mut blind = BlindSpots::new(&blobs, 0, &sequencer, &network, now_us);
+            let mut blind =
+                BlindSpots::new(&blobs, [].into_iter(), 0, &sequencer, &network, now_us);
             let spots = blind.spots(&sequencer, &network).0.into_iter();
             assert_eq!(
                 Vec::from_iter(spots.map(|(it, spot)| (it.0, spot.cause, spot.seq, spot.since_us))),
@@ -308,7 +323,9 @@ mod tests {
                     (2, BlindCause::Clash, Some(Seq(4)), 7)
                 ]
             );
-            blobs.extend(blind.poll_blob(true, now_us).map(|(name, it)| (name, it.unwrap())));
+            blobs.extend(
+                blind.poll_blob(true, Position(0), now_us).map(|(name, it)| (name, it.unwrap())),
+            );
         }
     }
 }

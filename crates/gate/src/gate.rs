@@ -119,16 +119,6 @@ impl<T: Clone> Gate<T> {
         }
     }
 
-    /// Whether these changes have no `seq`s, and this attempt has recorded them.
-    pub fn has_recorded<'a>(
-        &self,
-        changes: impl Iterator<Item = &'a Change> + Clone,
-        attempt: Attempt,
-    ) -> bool {
-        changes.clone().all(|it| it.seq == Seq(0))
-            && self.memory.recorded(attempt_id(attempt, changes)).is_some()
-    }
-
     /// A dry run of a plan's changes, in its order.
     pub fn handle_plan(&mut self, id: EditId, changes: Vec<Change>, view: &View<T>) {
         let (asker, step) = (Asker::Edit(id), Step { changes: changes.into(), ..Step::default() });

@@ -57,7 +57,7 @@ pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
 pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
 pub use memory::Memory;
 pub use names::stray;
-pub use refused::Ground;
+pub use refused::{FORGOTTEN, Ground};
 pub use shelves::{Shelving, decode as decode_shelved};
 pub use spots::{Moment, Spots};
 pub use trial::{Packed, Role, Trial, Tried, entangle};

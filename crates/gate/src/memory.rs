@@ -118,6 +118,18 @@ impl Memory {
         self.refused.insert(sending, ground, 1);
     }
 
+    /// Has the copies of an attempt that are already in the gate share a refusal.
+    pub fn refuse_undecided(&mut self, attempt: u64, refusal: &Verdict) {
+        if self.is_in_gate(attempt) {
+            self.turn_down(attempt, None, Verdict { recorded: Some(false), ..refusal.clone() });
+        }
+    }
+
+    /// Whether the attempt has been turned down, or has been recorded under `seq`s that the gate chose.
+    pub fn is_decided(&self, attempt: u64) -> bool {
+        self.turned_down(attempt).is_some() || self.recorded(attempt).is_some()
+    }
+
     /// For an administrator's call. `None` for a new attempt.
     pub fn outcome_of_order(&self, key: u64) -> Option<Result<(), String>> {
         self.orders.get(key, &self.shelves)

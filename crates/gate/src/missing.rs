@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::BlindCause;
-use hopcheck_model::{Change, Name, Seq, SwitchId};
+use hopcheck_model::{Change, Name, Position, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::{self, Blobs};
@@ -21,8 +21,15 @@ const MOST_CLASHES: usize = 64;
 const MOST_OVERTAKEN: u64 = 1024;
 
 /// The last generation of the log that has been noted, what is missing of each switch, the same for
-/// names that no switch has had, and what is left of that generation's restore.
-pub type Stored = (u64, BTreeMap<SwitchId, Missing>, BTreeMap<Name, Missing>, Option<Aftermath>);
+/// names that no switch has had, what is left of that generation's restore, and the last position that
+/// all this takes account of.
+pub type Stored = (
+    u64,
+    BTreeMap<SwitchId, Missing>,
+    BTreeMap<Name, Missing>,
+    Option<Aftermath>,
+    Option<Position>,
+);
 
 /// The time after a restore in which a new switch may be one that the lost history had.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -188,7 +195,7 @@ pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
         let convert = |(switch, (since_us, gap, clashes, is_restored)): (_, OneGap)| {
             (switch, Missing { clashes, is_restored, ..Missing::new(since_us) }.with_gap(gap))
         };
-        return (generation, all.into_iter().map(convert).collect(), BTreeMap::new(), None);
+        return (generation, all.into_iter().map(convert).collect(), BTreeMap::new(), None, None);
     }
     let gaps: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[0]).unwrap_or_default();
     let clashes: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[1]).unwrap_or_default();
@@ -197,7 +204,7 @@ pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
     for (switch, clashes) in clashes {
         all.entry(switch).or_insert_with(|| Missing::new(now_us)).clashes = clashes;
     }
-    (0, all, BTreeMap::new(), None)
+    (0, all, BTreeMap::new(), None, None)
 }
 
 #[cfg(test)]

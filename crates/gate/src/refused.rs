@@ -6,17 +6,21 @@
 use hopcheck_order::Refusal;
 use serde::{Deserialize, Serialize};
 
+pub const FORGOTTEN: &str =
+    "this seq was used up so long ago that its verdict is no longer retained; send a later one";
 const AGAIN: &str = "send it again, under a new key if it has one";
 
-/// A ground for a refusal that may pass. This is a stored format.
+/// A ground for a refusal that may pass, or whose blind spot may end. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ground {
     NoBase,
     /// It names what the network lacks, or its sender lacked a right.
     Names,
-    /// A held change, which a failover may lose, has its `seq`.
+    /// Another change has its `seq`. A failover may lose one that is held.
     OtherOps,
     Cycle,
+    /// Its `seq` was used up before the retained history.
+    TooOld,
 }
 
 impl Ground {
@@ -40,6 +44,7 @@ impl Ground {
             }
             Self::OtherOps => Refusal::OtherOps.to_string(),
             Self::Cycle => Refusal::Cycle.to_string(),
+            Self::TooOld => FORGOTTEN.into(),
         }
     }
 }

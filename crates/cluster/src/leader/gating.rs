@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_gate::{
-    Action, Answered, Asker, BlindSpots, Blob, Gate, Ground, LookedUp, Lookup, Moment, Pace,
-    Repeat, Shelving, Spots, TrialId, View,
+    Action, Answered, Asker, BlindSpots, Blob, Gate, LookedUp, Lookup, Moment, Pace, Repeat,
+    Shelving, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Position, Reason, Seq, Step, SwitchId, Verdict};
@@ -16,7 +16,9 @@ use super::edits::{EditOutcome, Edits};
 use super::fleet::Lane;
 use super::holding::Barrier;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
-use crate::message::{self, Answer, GateMode, Question, Response, Status, Ticket, ToGateway};
+use crate::message::{
+    self, Answer, GateMode, Question, Response, Sending, Status, Ticket, ToGateway,
+};
 
 const TURNED_DOWN_AN_ENTRY: usize = 64;
 const MOST_LISTED: usize = 1000;
@@ -42,6 +44,8 @@ pub struct Gating {
     /// Reports with used `seq`s that the ledger is being asked about, and whether it has all their
     /// switches' changes.
     pub repeats: BTreeMap<(LinkId, Ticket), (Repeat, bool)>,
+    /// Those of the reports that got no position, until it is known whether they are refused.
+    pub sendings: BTreeMap<(LinkId, Ticket), Sending>,
     pub edits: Edits,
 }
 
@@ -54,9 +58,9 @@ struct Asked {
 
 impl Gating {
     pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
-        let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
+        let (trials, untold, unlogged, barriers, repeats, sendings, edits) = Default::default();
         let gate = Gate::new(&head.blobs, head.position, turned_down);
-        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits }
+        Self { gate, blind, trials, untold, unlogged, barriers, repeats, sendings, edits }
     }
 
     /// Whether any reply waits for the log.
@@ -92,22 +96,8 @@ impl Leader {
 
     pub(super) fn handle_gate(&mut self, link: LinkId, gate: message::Gate) {
         let message::Gate { mode, atomic, attempt, changes } = gate;
-        let records = mode == GateMode::IfSafe;
-        let earlier = changes.iter().find_map(|((_, sending), _)| self.earlier_refusal(*sending));
-        let refusal = earlier.or_else(|| {
-            // It gets its first verdict, whatever an edit has removed since.
-            if records && self.gating.gate.has_recorded(changes.iter().map(|it| &it.1), attempt) {
-                return None;
-            }
-            let problem = |((_, sending), it): &(_, Change)| {
-                // The gate refuses such a line of a dry run alone.
-                let is_common = |it: &(Ground, _)| records || atomic || it.0 != Ground::Names;
-                self.problem_with(it, records).filter(is_common).map(|it| (*sending, it))
-            };
-            let (sending, (ground, why)) = changes.iter().find_map(problem)?;
-            records.then(|| self.gating.gate.memory.refuse(sending, ground));
-            Some(Verdict::refused(None, None, why))
-        });
+        let to_record = (mode == GateMode::IfSafe).then_some(attempt);
+        let refusal = self.refuse_step(&changes, to_record, atomic);
         let changes =
             changes.into_iter().map(|((ticket, _), change)| (Tag { link, ticket }, change));
         match refusal {
@@ -147,10 +137,10 @@ impl Leader {
             actions.into_iter().for_each(|action| self.obey(action));
         }
         let untold = std::mem::take(&mut self.gating.untold);
-        let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
-        if blob.is_some() || !untold.is_empty() {
+        let spots = self.poll_blind_spots(!untold.is_empty());
+        if spots.is_some() || !untold.is_empty() {
             self.propose_batch();
-            let entry = entry_of(blob.unwrap_or(("gate".into(), None)));
+            let entry = spots.unwrap_or_else(|| entry_of(("gate".into(), None)));
             self.propose(entry.encode(), Proposed::Gate);
             self.gating.unlogged.push_back(untold);
         }
@@ -208,9 +198,14 @@ impl Leader {
     }
 
     pub(super) fn log_blind_spots(&mut self) {
-        if let Some(blob) = self.gating.blind.poll_blob(true, self.now_us) {
-            self.log(&entry_of(blob));
+        if let Some(entry) = self.poll_blind_spots(true) {
+            self.log(&entry);
         }
+    }
+
+    /// To be logged after every step placed so far.
+    pub(super) fn poll_blind_spots(&mut self, is_awaited: bool) -> Option<Entry> {
+        self.gating.blind.poll_blob(is_awaited, self.window.last(), self.now_us).map(entry_of)
     }
 
     pub(super) fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {
@@ -294,7 +289,11 @@ impl Leader {
                 let asked = self.gating.trials.remove(&id);
                 asked.into_iter().for_each(|it| self.fleet.forget_question(it.question));
             }
-            Action::Log(blobs) => blobs.into_iter().for_each(|blob| self.log(&entry_of(blob))),
+            // A new leader that had only a refusal would repeat it, and go on trusting the switch.
+            Action::Log(blobs) => {
+                let spots = self.poll_blind_spots(false).into_iter();
+                self.log(&Entry::Together(spots.chain(blobs.into_iter().map(entry_of)).collect()));
+            }
             Action::Shelve(Shelving { shelf, values, page }) => {
                 let shelve = Entry::Shelve { unix_us: self.now_us, shelf, values };
                 let entry = Entry::Together(vec![shelve, entry_of((page, None))]);

@@ -150,11 +150,11 @@ impl Leader {
             self.gating.blind.handle_held(switch, seq, self.now_us);
             self.holding.has_unlogged = true;
             self.outbox.answer(tag, Answer::Held(wait.describe(&self.network)));
-        } else if let Some(Event::Refused { refusal, tag: refused, .. }) =
+        } else if let Some(Event::Refused { tag: last, .. } | Event::Repeat { tag: last, .. }) =
             self.sequencer.last_decided()
-            && let Some(ground) = Ground::of(*refusal).filter(|_| *refused == tag)
+            && *last == tag
         {
-            self.gating.gate.memory.refuse(sending, ground);
+            self.gating.sendings.insert((tag.link, tag.ticket), sending);
         }
     }
 
@@ -205,7 +205,10 @@ impl Leader {
                     let step = step.into();
                     self.place(Placed { position, step, stamp }, smallvec![(tag, 0)], None);
                 }
-                Event::Repeat { change, tag } => look_ups.extend(self.repeat(tag, change, true)),
+                Event::Repeat { change, tag } => match self.repeat(tag, change, true) {
+                    Some(look_up) => look_ups.push(look_up),
+                    None => _ = self.take_sending(tag),
+                },
                 Event::Refused { change, refusal, tag } => {
                     self.refuse_unordered(tag, &change, refusal)
                 }

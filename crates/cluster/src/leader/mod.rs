@@ -147,7 +147,9 @@ impl Leader {
         let memory = memory_in(&head);
         let waivers = waivers::waivers_in(&head);
         let sequencer = Sequencer::new(settings.time, seqs.clone(), head.position);
-        let blind = BlindSpots::new(&head.blobs, settings.generation, &sequencer, &network, now_us);
+        let steps = unstored.iter().map(|it| (it.position, &*it.step));
+        let blind =
+            BlindSpots::new(&head.blobs, steps, settings.generation, &sequencer, &network, now_us);
         let mut leader = Self {
             term: settings.term,
             now_us,

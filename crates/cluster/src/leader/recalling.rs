@@ -75,6 +75,9 @@ impl Leader {
                     step.map(|it| attempt_of_step(it.attempt, it.changes.iter().map(|it| &it.1))),
                 )
             }
+            ToLeader::Refuse(lines) => {
+                self.recall(lines.iter().filter_map(|it| it.sending), empty())
+            }
             _ => true,
         }
     }

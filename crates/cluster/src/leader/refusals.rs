@@ -1,15 +1,15 @@
 //! Changes that get no position. A refusal may leave its switch blind, and must hold for copies that
-//! are still on their way, so it is answered only once both are committed.
+//! are still on their way, so it is answered only once both are committed. They are logged in one entry,
+//! so a copy that finds the refusal leaves the blind spots as they are.
 
-use hopcheck_gate::{Asker, Ground, Repeat};
+use hopcheck_gate::{Asker, FORGOTTEN, Ground, Repeat, attempt_of_step};
 use hopcheck_model::{Change, Reason, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
 use super::gating::Reply;
 use super::{Leader, LinkId, Tag};
-use crate::message::{Answer, Refused, Sending};
-use crate::old_repeats::FORGOTTEN;
+use crate::message::{Answer, Attempt, Refused, Sending, Ticket};
 
 impl Leader {
     /// The answer to a copy of a line that has been refused.
@@ -19,10 +19,40 @@ impl Leader {
         Some(Verdict::refused(None, None, reason))
     }
 
+    /// The refusal, if a gated step or a dry run is not to reach the gate. A dry run has no `attempt`.
+    pub(super) fn refuse_step(
+        &mut self,
+        lines: &[((Ticket, Sending), Change)],
+        attempt: Option<Attempt>,
+        atomic: bool,
+    ) -> Option<Verdict> {
+        let attempt = attempt.map(|it| attempt_of_step(it, lines.iter().map(|it| &it.1)));
+        // It gets its first verdict, whatever an edit has removed since.
+        if attempt.is_some_and(|it| self.gating.gate.memory.is_decided(it)) {
+            return None;
+        }
+        if let Some(earlier) = lines.iter().find_map(|((_, it), _)| self.earlier_refusal(*it)) {
+            return Some(earlier);
+        }
+        let records = attempt.is_some();
+        let problem = |((_, sending), it): &(_, Change)| {
+            // The gate refuses such a line of a dry run alone.
+            let is_common = |it: &(Ground, _)| records || atomic || it.0 != Ground::Names;
+            self.problem_with(it, records).filter(is_common).map(|it| (*sending, it))
+        };
+        let (sending, (ground, why)) = lines.iter().find_map(problem)?;
+        let refusal = Verdict::refused(None, None, why);
+        if let Some(attempt) = attempt {
+            self.gating.gate.memory.refuse(sending, ground);
+            self.gating.gate.memory.refuse_undecided(attempt, &refusal);
+        }
+        Some(refusal)
+    }
+
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
         let Refused { ticket, reporter, sending, verdict } = line;
-        sending.into_iter().for_each(|it| self.gating.gate.memory.refuse(it, Ground::Names));
-        if let Some(name) = reporter {
+        let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
+        if let Some(name) = reporter.filter(|_| !is_copy) {
             if let Some(switch) = self.network.past_switch_id(&name) {
                 return self.refuse_report(Tag { link, ticket }, switch, *verdict);
             }
@@ -30,6 +60,15 @@ impl Leader {
             self.gating.blind.handle_refused_unadded(name, seq, self.now_us);
         }
         self.answer_once_logged(Tag { link, ticket }, *verdict);
+    }
+
+    /// Says whether the line hadn't been refused before.
+    fn keep_refusal(&mut self, sending: Sending, ground: Ground) -> bool {
+        let is_new = self.gating.gate.memory.refusal(sending).is_none();
+        if is_new {
+            self.gating.gate.memory.refuse(sending, ground);
+        }
+        is_new
     }
 
     /// Refuses a report that leaves a gap.
@@ -46,6 +85,9 @@ impl Leader {
     /// Refuses a report that the order has no place for.
     pub(super) fn refuse_unordered(&mut self, tag: Tag, change: &Change, why: Refusal) {
         let refusal = Verdict::refused(None, Some(change.seq), why);
+        if let Some((sending, ground)) = self.take_sending(tag).zip(Ground::of(why)) {
+            self.gating.gate.memory.refuse(sending, ground);
+        }
         match why {
             // The resync that skipped it has all that the switch has.
             Refusal::Skipped => self.refuse_once_logged(tag, why),
@@ -82,12 +124,19 @@ impl Leader {
             }
             answer => answer,
         };
+        let sending = self.take_sending(tag);
         match (report, answer) {
             (Some((repeat, _)), Answer::Refused(why)) if why != Refusal::Skipped.to_string() => {
+                let ground = if why == FORGOTTEN { Ground::TooOld } else { Ground::OtherOps };
+                sending.into_iter().for_each(|it| self.gating.gate.memory.refuse(it, ground));
                 self.refuse_clash(tag, repeat, Verdict::refused(None, None, why));
             }
             (_, answer) => self.outbox.answer(tag, answer),
         }
+    }
+
+    pub(super) fn take_sending(&mut self, tag: Tag) -> Option<Sending> {
+        self.gating.sendings.remove(&(tag.link, tag.ticket))
     }
 
     fn refuse_clash(&mut self, tag: Tag, repeat: Repeat, why: Verdict) {

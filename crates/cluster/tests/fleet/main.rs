@@ -13,6 +13,7 @@ mod lines;
 mod lone_leader;
 mod orders;
 mod past_retention;
+mod refusals;
 mod restores;
 mod retries;
 mod ring;

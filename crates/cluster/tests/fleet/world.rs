@@ -188,6 +188,10 @@ impl World {
     /// Some of the old leader's last entries are committed, and the rest lost.
     pub fn replace_leader(&mut self) {
         let kept = self.rng.random_range(0..=self.uncommitted.len());
+        self.replace_leader_after(kept);
+    }
+
+    pub fn replace_leader_after(&mut self, kept: usize) {
         for entry in std::mem::take(&mut self.uncommitted).into_iter().take(kept) {
             self.machine.apply(0, entry).unwrap();
         }

@@ -1,0 +1,181 @@
+//! A refusal and its blind spot begin together and end for good, wherever a leader fails and however
+//! late a copy comes.
+
+use hopcheck_cluster::message::{Answer, Refused, Submission, ToLeader};
+use hopcheck_model::{Change, Op, Outcome, Seq, SwitchId, Verdict, VrfId};
+
+use crate::gate_queue::{empty, ring_world, route, run_with_stall};
+use crate::lines::forked;
+use crate::world::{GATEWAY, World};
+
+/// More than a leader logs for one report.
+const ENTRIES: usize = 5;
+
+fn edit(world: &mut World, fields: &str) {
+    assert_eq!(world.edit(None, &[&format!(r#"{{"edits": [{{{fields}}}]}}"#)]), None);
+}
+
+fn is_blind(world: &World) -> bool {
+    world.leader.status().blind_spots.iter().any(|it| &*it.switch == "s1")
+}
+
+fn resync(seq: u64) -> Change {
+    Change { resync: true, ..Change::new(SwitchId(1), Seq(seq), vec![Op::Clear]) }
+}
+
+/// Sends a report, and replaces the leader when only so many of its entries are committed.
+fn across_failover(world: &mut World, report: Change, kept: usize) -> Verdict {
+    world.ticks(50);
+    world.log_is_stalled = true;
+    world.submit(report);
+    world.ticks(20);
+    world.replace_leader_after(kept);
+    world.log_is_stalled = false;
+    world.verdict(world.sent.len() - 1)
+}
+
+#[test]
+fn a_refused_report_leaves_its_switch_blind_wherever_the_leader_fails() {
+    let removed_vrf = |world: &mut World| {
+        edit(world, r#""op": "add_vrf", "vrf": "old""#);
+        edit(world, r#""op": "remove_vrf", "vrf": "old""#);
+        let (vrf, dst) = (VrfId(1), "10.0.8.0/24".parse().unwrap());
+        Change::new(SwitchId(1), Seq(1), vec![Op::DeleteRoute { vrf, dst }])
+    };
+    let cycle = |world: &mut World| {
+        world.submit(empty(0, 1, &[(1, 1)]));
+        empty(1, 1, &[(0, 1)])
+    };
+    let clash_with_held = |world: &mut World| {
+        world.submit(empty(1, 1, &[(0, 1)]));
+        route(1, 1, "10.0.8.1", "host")
+    };
+    let cases: [&dyn Fn(&mut World) -> Change; 3] = [&removed_vrf, &cycle, &clash_with_held];
+    for (case, prepare) in cases.iter().enumerate() {
+        for kept in 0..ENTRIES {
+            let mut world = ring_world();
+            let report = prepare(&mut world);
+            assert_eq!(across_failover(&mut world, report, kept).result, Outcome::Refused);
+            if case == 2 {
+                world.report("s0", 1, &[]);
+                world.verdict(0);
+            }
+            assert!(is_blind(&world), "case {case}, with {kept} entries");
+        }
+    }
+}
+
+#[test]
+fn a_resync_ends_a_blind_spot_wherever_the_leader_fails() {
+    for is_restored in [false, true] {
+        for kept in 0..ENTRIES {
+            let mut world = ring_world();
+            world.report("s1", 1, &[]);
+            if is_restored {
+                world.restore();
+            } else {
+                world.report("s1", 1, &[&forked("10.0.3.0/25")]);
+            }
+            assert!(is_blind(&world));
+            assert!(across_failover(&mut world, resync(2), kept).position.is_some());
+            assert!(!is_blind(&world), "{is_restored}, with {kept} entries");
+            world.replace_leader();
+            assert!(!is_blind(&world));
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_takes_no_earlier_step_for_a_cure() {
+    for is_restored in [false, true] {
+        // With no verdicts, the next leaders inherit the steps.
+        let mut world = ring_world();
+        world.pause_verifiers(true);
+        let host = |seq| route(1, seq, "10.0.8.1", "host");
+        [resync(1), host(2), empty(1, 3, &[])].into_iter().for_each(|it| world.submit(it));
+        world.run_until("they are committed", |it| it.leader.committed().0 == 3);
+        if is_restored {
+            world.restore();
+        } else {
+            world.submit(host(3));
+            assert_eq!(world.verdict(3).result, Outcome::Refused);
+        }
+        for _ in 0..2 {
+            world.ticks(20);
+            world.replace_leader();
+            assert!(is_blind(&world), "{is_restored}");
+        }
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_refused_report_leaves_a_resynced_switch_known() {
+    let clash = |ticket| {
+        let line = ((ticket, 77), route(1, 1, "10.0.8.1", "host"));
+        ToLeader::Submit(Submission::from_iter([line]))
+    };
+    let malformed = |ticket| {
+        let verdict = Verdict::refused(Some("s1".into()), Some(Seq(2)), "malformed").into();
+        let (reporter, sending) = (Some("s1".into()), Some(77));
+        ToLeader::Refuse(vec![Refused { ticket, reporter, sending, verdict }])
+    };
+    let copies: [&dyn Fn(u64) -> ToLeader; 2] = [&clash, &malformed];
+    // After a failover only the ledger has the report that it clashes with.
+    for (copy, fails_over) in copies.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let send = |world: &mut World| {
+            let ticket = world.sent.len();
+            world.sent.push((empty(1, 1, &[]), Vec::new()));
+            world.leader.handle_gateway(GATEWAY, copy(ticket as u64));
+            assert_eq!(world.verdict(ticket).result, Outcome::Refused);
+        };
+        let mut world = ring_world();
+        world.report("s1", 1, &[]);
+        if fails_over {
+            world.ticks(100);
+            world.replace_leader();
+            world.ticks(100);
+        }
+        send(&mut world);
+        assert!(is_blind(&world));
+        world.submit(resync(2));
+        world.run_until("it is answered", World::is_answered);
+        send(&mut world);
+        assert!(!is_blind(&world));
+    }
+}
+
+#[test]
+fn a_line_whose_retry_was_refused_is_not_recorded() {
+    let mut world = ring_world();
+    let stalled = (2, world.leader.now_us());
+    run_with_stall(&mut world, 100, stalled);
+    let line = world.change("s1", "", &[&forked("10.0.3.0/25")]);
+    let first = world.submit_under(1, 1, line.clone());
+    run_with_stall(&mut world, 100, stalled);
+    edit(&mut world, r#""op": "remove_switch", "switch": "s1""#);
+    let retry = world.submit_under(1, 1, line.clone());
+    assert_eq!(world.fate(retry), Err(Outcome::Refused));
+    assert_eq!(world.sent[first].1, Vec::<Answer>::new());
+    edit(&mut world, r#""op": "add_switch", "switch": "s1", "edge_ports": ["host", "right"]"#);
+    run_with_stall(&mut world, 200, (9, 0));
+    let last = world.submit_under(1, 1, line);
+    assert_eq!([first, last].map(|it| world.fate(it)), [Err(Outcome::Refused); 2]);
+    assert_eq!(world.leader.last_placed().0, 2);
+}
+
+#[test]
+fn a_turned_down_line_keeps_its_verdict_while_its_switch_is_out_and_afterwards() {
+    for seq in [0, 1] {
+        let mut world = ring_world();
+        let ask = |world: &mut World| {
+            let ticket = world.submit_under(1, 1, route(2, seq, "10.0.3.0/24", "left"));
+            world.verdict(ticket)
+        };
+        let first = ask(&mut world);
+        assert_eq!(first.result, Outcome::Unsafe);
+        for op in ["remove", "add"] {
+            edit(&mut world, &format!(r#""op": "{op}_switch", "switch": "s2""#));
+            assert_eq!(ask(&mut world), first);
+        }
+    }
+}
