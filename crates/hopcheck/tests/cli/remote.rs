@@ -131,10 +131,10 @@ fn with_no_cluster_a_deadline_is_kept_and_a_question_fails() {
     let run = Run::new(dir.path(), &submit, &change("tor1", 1, &[])).exits(3);
     assert_eq!(run.verdicts(), ["tor1 1 unknown deadline"]);
     let lines = change("tor1", 1, &[route("10.0.0.0/33", &[])]) + &change("tor2", 1, &[]);
-    for flags in [&[][..], &["--dry-run"]] {
-        let run = Run::new(dir.path(), &[&submit, flags].concat(), &lines).exits(2);
-        let results = Vec::from_iter(run.json().into_iter().map(|it| it["result"].clone()));
-        assert_eq!(results, ["refused", "unknown"]);
+    // A refusal would be final, although no log has its blind spot.
+    for flags in [&[][..], &["--dry-run"], &["--if-safe"], &["--if-safe", "--atomic"]] {
+        let run = Run::new(dir.path(), &[&submit, flags].concat(), &lines).exits(3);
+        assert_eq!(run.verdicts(), ["tor1 1 unknown deadline", "tor2 1 unknown deadline"]);
     }
     let run = Run::new(dir.path(), &["status", "--server", &server], "").exits(2);
     assert!(run.stderr.contains(&format!("{server}: Connection refused")), "{}", run.stderr);
