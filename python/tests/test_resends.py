@@ -1,10 +1,14 @@
 """Gated changes that are sent again."""
 
+import json
+import signal
+import subprocess
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
-from conftest import eventually, route
+from conftest import HOPCHECK, Cluster, eventually, route
 
 from hopcheck import Change, Client
 from hopcheck._gateways import Gateways
@@ -50,3 +54,23 @@ def test_the_rest_of_a_long_gated_call_is_held_behind_a_line_that_is(
         client.submit([{"switch": "tor1", "seq": 1, "ops": []}])
         assert other.result()[0].passed
     assert [verdict.reason for verdict in verdicts[::2]] == ["held", "held"]
+
+
+def test_the_command_records_no_line_ahead_of_a_held_one_when_its_gateway_dies(
+    cluster: Cluster, client: Client
+) -> None:
+    """The answers are too many for the buffers, so the command has read only the first by then."""
+    line = {"switch": "spine1", "ops": [], "meta": "x" * 1000}
+    lines = [{"switch": "nowhere", "ops": []}, {**line, "after": {"tor1": 1}}, *[line] * 20_000]
+    file = cluster.folder / "changes.jsonl"
+    file.write_text("".join(json.dumps(it) + "\n" for it in lines))
+    command = [HOPCHECK, "submit", "--server", cluster.server, "--json", "--if-safe", str(file)]
+    cluster.signal("gateway2", signal.SIGSTOP)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as submit:
+        assert submit.stdout is not None
+        verdicts = [json.loads(submit.stdout.readline()) for _ in range(2)]
+        cluster.signal("gateway2", signal.SIGCONT)
+        cluster.signal("gateway1", signal.SIGKILL)
+        verdicts += map(json.loads, submit.stdout)
+    assert Counter(it.get("reason") for it in verdicts[1:]) == {"held": 20_001}
+    assert client.cut().position == 0
