@@ -17,7 +17,7 @@ The budget was set by counts, which are in [the engine's page](../../docs/engine
 that stick, and each step's processor time was read. That showed the search for cycles and the reading of ACLs. Every step then ended in under 6 s.
 
 **Tests.** `compare/tests/budget.rs` runs out at random points of random networks: each verdict, audit, diff and header's answer is the checker's or says so. `cli/too_complex.rs`,
-the last two of `compare/tests/bounds.rs`, and `a_probe_that_becomes_too_complex_clears_no_fault`.
+the last two of `compare/tests/bounds.rs`, and `a_probe_that_becomes_too_complex_clears_no_fault` with the test after it.
 
 **Cost.** A step may still take minutes in a shard of millions of rules, and an audit up to 16 times that, since ordinary incidents need the room. Slow networks are as slow as they were. Where every rack of 1,280
 leaks its tenants' default routes, the broadest changes may be `too_complex`, as is the audit of 2,000 public NAT addresses there. `--from-scratch` gives up past about 2 GB. No format changed.

@@ -58,20 +58,10 @@ impl Cuts {
             local: LocalPrefixes::default(),
             ended: Vec::new(),
         };
-        let mut at = BTreeMap::<Position, Cut>::new();
-        for &position in positions {
-            let cut = match at.last_key_value() {
-                Some((&last, cut)) if position.0 - last.0 <= MOST_REPLAYED => {
-                    reader.replay(ledger, cut.clone(), (last, position))?
-                }
-                earlier => {
-                    let links = reader.local.iter().filter_map(|(_, it)| it.expectation());
-                    let last = earlier.map(|it| *it.0);
-                    reader.ended.extend(links.filter_map(|it| Some((last?, it))));
-                    reader.load(ledger, position)?
-                }
-            };
-            at.insert(position, cut);
+        let mut at = reader.cuts(ledger, positions)?;
+        if reader.sieve.has_met_a_rewrite {
+            (reader.sieve, reader.ended) = (Sieve::new(None), Vec::new());
+            at = reader.cuts(ledger, positions)?;
         }
         Ok(Self { at, local: reader.local, ended: reader.ended, has_rewrites: !targets.is_empty() })
     }
@@ -93,6 +83,29 @@ struct Reader {
 }
 
 impl Reader {
+    fn cuts(
+        &mut self,
+        ledger: &Ledger,
+        positions: &BTreeSet<Position>,
+    ) -> Result<BTreeMap<Position, Cut>, Error> {
+        let mut at = BTreeMap::<Position, Cut>::new();
+        for &position in positions {
+            let cut = match at.last_key_value() {
+                Some((&last, cut)) if position.0 - last.0 <= MOST_REPLAYED => {
+                    self.replay(ledger, cut.clone(), (last, position))?
+                }
+                earlier => {
+                    let links = self.local.iter().filter_map(|(_, it)| it.expectation());
+                    let last = earlier.map(|it| *it.0);
+                    self.ended.extend(links.filter_map(|it| Some((last?, it))));
+                    self.load(ledger, position)?
+                }
+            };
+            at.insert(position, cut);
+        }
+        Ok(at)
+    }
+
     fn load(&mut self, ledger: &Ledger, position: Position) -> Result<Cut, Error> {
         let tables = ledger.tables(&self.read, position)?;
         let mut oracle = Oracle::new(tables.setup.network.clone());

@@ -1,12 +1,39 @@
 //! Keeps a replay's tables short, by dropping the rules that match none of its headers.
+//!
+//! That is right only while no rule rewrites them. The ledger's targets tell of most rewrites, but not
+//! of those that leave the destination alone. So whoever meets one reads the tables again, whole.
 
 use std::borrow::Cow;
 
 use foldhash::HashMap;
-use hopcheck_model::{Header, Key, KeyRange, Match, Op, Scope, Step};
+use hopcheck_cluster::reads;
+use hopcheck_engine::Engine;
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Header, Key, KeyRange, Match, Op, Position, Scope, Step};
 
 pub(crate) fn scope_of(headers: &[Header]) -> Scope {
     headers.iter().map(Key::of).map(|key| KeyRange { first: key, last: key }).collect()
+}
+
+/// An engine that is right for the headers at a position, and the sieve for its later steps.
+pub(crate) fn engine_for(
+    ledger: &Ledger,
+    position: Position,
+    headers: Vec<Header>,
+) -> Result<(Engine, Sieve), Error> {
+    let (scope, targets) = (scope_of(&headers), ledger.head().targets);
+    let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
+    let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
+    if sieve.has_met_a_rewrite { unsifted(ledger, position, &scope) } else { Ok((engine, sieve)) }
+}
+
+pub(crate) fn unsifted(
+    ledger: &Ledger,
+    position: Position,
+    scope: &Scope,
+) -> Result<(Engine, Sieve), Error> {
+    let engine = reads::engine_at(ledger, position, scope, &ledger.head().targets, |_| true)?;
+    Ok((engine, Sieve::new(None)))
 }
 
 pub(crate) struct Sieve {
@@ -14,18 +41,31 @@ pub(crate) struct Sieve {
     headers: Option<Vec<Header>>,
     /// Whether a match holds any of them.
     known: HashMap<Match, bool>,
+    /// Then what it has dropped may matter.
+    pub has_met_a_rewrite: bool,
 }
 
 impl Sieve {
     pub fn new(headers: Option<Vec<Header>>) -> Self {
-        Self { headers, known: HashMap::default() }
+        Self { headers, known: HashMap::default(), has_met_a_rewrite: false }
     }
 
     /// False for a filter that matches none of them.
     pub fn keeps(&mut self, op: &Op) -> bool {
-        let (Op::SetFilter(filter), Some(headers)) = (op, &self.headers) else { return true };
+        let Some(headers) = &self.headers else { return true };
         let holds_any = |matching: &Match| headers.iter().any(|header| matching.holds(header));
-        *self.known.entry(filter.matching).or_insert_with_key(holds_any)
+        let keeps = match op {
+            Op::SetFilter(it) => *self.known.entry(it.matching).or_insert_with_key(holds_any),
+            _ => true,
+        };
+        self.has_met_a_rewrite |= keeps && op.rewrite().is_some();
+        keeps
+    }
+
+    /// Whether the step may bring the first rewrite of one of them.
+    pub fn is_spoilt_by(&mut self, step: &Step) -> bool {
+        step.ops().filter(|(_, op)| op.rewrite().is_some()).for_each(|(_, op)| _ = self.keeps(op));
+        self.has_met_a_rewrite
     }
 
     /// A filter that is dropped still replaces the one that had its id.

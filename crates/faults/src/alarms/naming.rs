@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Fault, Header, Kind, Name, Position, TrackedFault, Waiver};
@@ -11,7 +10,7 @@ use hopcheck_model::{Fault, Header, Kind, Name, Position, TrackedFault, Waiver};
 use super::alarm::{Alarm, Gravity, Phase};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
-use crate::sieve::{Sieve, scope_of};
+use crate::sieve::engine_for;
 
 /// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
 /// Those that are `unseen` may no longer stand, and those that it has no time for join them.
@@ -37,10 +36,7 @@ pub(super) fn name(
     if headers.is_empty() {
         return Ok(());
     }
-    let (all, targets) = (Vec::from_iter(headers.values().copied()), ledger.head().targets);
-    let scope = scope_of(&all);
-    let mut sieve = Sieve::new(targets.is_empty().then_some(all));
-    let mut engine = reads::engine_at(ledger, now, &scope, &targets, |op| sieve.keeps(op))?;
+    let (mut engine, _) = engine_for(ledger, now, headers.values().copied().collect())?;
     let mut new = BTreeMap::<Name, (TrackedFault, BTreeSet<u64>)>::new();
     let mut left = Vec::from_iter(headers);
     left.sort_by_key(|it| alarms[&it.0].turn());

@@ -8,8 +8,6 @@ mod heirs;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_cluster::reads;
-use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Fault, Header, Kind, Moment, Name, Position, Violation};
 use hopcheck_oracle::Finding;
@@ -20,7 +18,7 @@ use crate::cuts::{Cut, Cuts};
 use crate::moments::{before, moment_of};
 use crate::probes::listed_headers;
 use crate::register::{Record, Register, id_of};
-use crate::sieve::{Sieve, scope_of};
+use crate::sieve::engine_for;
 use crate::{network_of, step_at};
 
 /// Destinations that one review looks at, times the network's switches.
@@ -106,7 +104,7 @@ impl Listing {
         if headers.is_empty() {
             return Ok(());
         }
-        let mut engine = engine_for(ledger, now, headers)?;
+        let mut engine = engine_for(ledger, now, headers)?.0;
         // `None` if the header is too complex to tell.
         let mut fault_of = |id: &Name, header: &Header| {
             Some(engine.faults_of(header)?.into_iter().find(|it| id_of(it) == *id))
@@ -144,7 +142,7 @@ fn add(
     if gains.is_empty() {
         return Ok(());
     }
-    let mut earlier = engine_for(ledger, since, headers)?;
+    let mut earlier = engine_for(ledger, since, headers)?.0;
     let opened = match since.next() == now {
         true => moment_of(&step_at(ledger, now)?, &*network_of(ledger)?, register.through_ms),
         false => before(now, register.through_ms),
@@ -164,12 +162,6 @@ fn add(
         last.into_iter().for_each(|it| it.destinations.push((header, listed.clone())));
     }
     Ok(())
-}
-
-fn engine_for(ledger: &Ledger, position: Position, headers: Vec<Header>) -> Result<Engine, Error> {
-    let (scope, targets) = (scope_of(&headers), ledger.head().targets);
-    let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
-    reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))
 }
 
 impl Gain {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
-use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Fault, Header, Judgement, Moment, Name, Op, Port, Position, Step};
@@ -11,7 +10,7 @@ use hopcheck_model::{Fault, Header, Judgement, Moment, Name, Op, Port, Position,
 use super::{PROBES_PER_FAULT, causes_behind, meets};
 use crate::moments::{before, moment_of};
 use crate::register::{Register, id_of};
-use crate::sieve::{Sieve, scope_of};
+use crate::sieve::{Sieve, engine_for, unsifted};
 use crate::waivers::{Given, Occasion};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
@@ -56,10 +55,7 @@ impl<'a> Replay<'a> {
         later: impl Iterator<Item = Header>,
     ) -> Result<Self, Error> {
         let headers: Vec<Header> = seen.keys().copied().chain(later).collect();
-        let scope = scope_of(&headers);
-        let targets = ledger.head().targets;
-        let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
-        let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
+        let (engine, sieve) = engine_for(ledger, position, headers)?;
         let dated = register.open.values().filter(|it| it.tracked.opened.switch.is_some());
         let young =
             dated.flat_map(|it| it.probes.iter().map(|&own| (own, it.tracked.opened.position)));
@@ -100,6 +96,10 @@ impl<'a> Replay<'a> {
         self.look_at_new(&before(from, now_ms));
         for verdict in ledger.verdicts(from).take((to.0 - from.0) as usize) {
             let (placed, judgement) = verdict?;
+            if self.sieve.is_spoilt_by(&placed.step) {
+                let earlier = Position(placed.position.0 - 1);
+                (self.engine, self.sieve) = unsifted(ledger, earlier, self.engine.scope())?;
+            }
             let joining = joining.get(&placed.position).map_or(&[][..], Vec::as_slice);
             self.follow(&placed, (&judgement, Given::to(ledger, &placed)?), joining, now_ms);
         }

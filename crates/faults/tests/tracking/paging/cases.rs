@@ -206,14 +206,10 @@ fn a_second_outage_that_a_safe_change_gives_a_firing_root_cause_pages_too() {
     }
 }
 
-#[test]
-fn a_probe_that_becomes_too_complex_clears_no_fault() {
+/// Has spine2 send the first host's packets back, each time with three fields counted up by one.
+fn count_without_end(scene: &mut Scene) {
     const DIGITS: [&str; 3] = ["sport", "dport", "proto"];
     const LAST: usize = 69;
-    let [_, mut scene] = Scene::of_both_sizes();
-    scene.lead("spine1", HOSTS[0], &[]);
-    assert_eq!(scene.settle(), 1);
-    // spine2 sends each packet back with its three fields counted up by one.
     let count = |(place, value): (usize, usize)| {
         let (mut matching, mut set) = (json!({"dst": HOSTS[0]}), json!({}));
         for lower in &DIGITS[..place] {
@@ -225,6 +221,14 @@ fn a_probe_that_becomes_too_complex_clears_no_fault() {
     };
     let digits = (0..DIGITS.len()).flat_map(|place| (0..LAST).map(move |value| (place, value)));
     assert_eq!(scene.world.submit("spine2", digits.map(count).collect()), Judgement::too_complex());
+}
+
+#[test]
+fn a_probe_that_becomes_too_complex_clears_no_fault() {
+    let [_, mut scene] = Scene::of_both_sizes();
+    scene.lead("spine1", HOSTS[0], &[]);
+    assert_eq!(scene.settle(), 1);
+    count_without_end(&mut scene);
     let ledger = scene.world.ledger();
     scene.leader.tracker.advance(&ledger, ledger.head().stored, scene.now_ms, &|| false).unwrap();
     assert_eq!(scene.leader.tracker.register.open_faults(&[]).len(), 1);
@@ -253,4 +257,36 @@ fn a_second_outage_that_a_broad_root_cause_does_not_list_pages_too() {
     assert_eq!(scene.settle(), 1);
     scene.lead("tor2", "10.99.0.0/24", &["h"]);
     assert_eq!(scene.settle(), 2, "known issue: only the first alert covers it");
+}
+
+#[test]
+fn nor_does_it_end_the_alert_of_a_second_outage() {
+    let [_, mut scene] = Scene::of_both_sizes();
+    for (host, alerts) in [("10.0.0.5", 1), (HOSTS[0], 2)] {
+        scene.lead("spine1", host, &[]);
+        assert_eq!(scene.settle(), alerts);
+    }
+    count_without_end(&mut scene);
+    assert_eq!(scene.settle(), 2);
+}
+
+#[test]
+fn a_loss_that_only_translated_sources_meet_pages_and_is_tracked() {
+    let translate = route(HOSTS[0], json!({"set": {"src": "192.0.2.1"}, "ports": ["up1"]}));
+    let discard = json!({"op": "set_filter", "id": "f", "priority": 1, "action": "discard",
+        "match": {"dst": HOSTS[0], "src": "192.0.2.1"}});
+    let steps = [("tor1", translate), ("spine1", discard)];
+    for order in [[0, 1], [1, 0]] {
+        for mut scene in Scene::of_both_sizes() {
+            scene.lead("tor1", HOSTS[0], &["up2"]);
+            scene.settle();
+            for (switch, op) in order.map(|it| steps[it].clone()) {
+                scene.world.submit(switch, vec![op]);
+            }
+            assert_eq!(scene.settle(), 1);
+            assert_eq!(scene.leader.tracker.register.open_faults(&[]).len(), 1);
+            scene.lead("tor1", HOSTS[0], &["up2"]);
+            assert_eq!(scene.settle(), 0);
+        }
+    }
 }
