@@ -14,13 +14,13 @@ An audit gives each VRF and family half of what is left, and goes over to single
 and a trace ends after 500,000 rewritten hops. A question about one header may now say that it can't tell, which clears no fault and ends no alert.
 
 The budget was set by counts, which are in [the engine's page](../../docs/engine.md#the-budget). To find work that wasn't counted, it was cut to 10 million on the draws and incidents
-that stick, and each step's processor time was read. That showed the search for cycles and the reading of ACLs. Every step then ended in under 6 s.
+that stick, and each step's processor time was read. Every step ended in under 6 s. Full-size incidents and `sdn_flows` showed two more: the search for cycles, and the reading of ACLs.
 
 **Tests.** `compare/tests/budget.rs` runs out at random points of random networks: each verdict, audit, diff and header's answer is the checker's or says so. `cli/too_complex.rs`,
 the last two of `compare/tests/bounds.rs`, and `a_probe_that_becomes_too_complex_clears_no_fault` with the test after it.
 
 **Cost.** A step may still take minutes in a shard of millions of rules, and an audit up to 16 times that, since ordinary incidents need the room. Slow networks are as slow as they were. Where every rack of 1,280
-leaks its tenants' default routes, the broadest changes may be `too_complex`, as is the audit of 2,000 public NAT addresses there. `--from-scratch` gives up past about 2 GB. No format changed.
+leaks its tenants' default routes, the broadest changes may be `too_complex`, and so may the audit of 2,000 public NAT addresses there. `--from-scratch` gives up past about 2 GB. No format changed.
 
 **Not done.** Two replicas' counts differ a little, with their caches. The same count on both would mean emptying the caches at every step, so `too_complex` is still stored before it is given.
-Loading, and the upkeep of charts, aren't counted: no step was seen to spend half a second on upkeep. Row 3.9's pause of 16 s is many steps that are each within the budget.
+Loading, and the upkeep of charts, aren't counted: no step was seen to spend half a second on upkeep. Row 3.9's pause of 16 s in a full-size timed wave wasn't run again, and is shorter than the budget allows.
