@@ -1,5 +1,7 @@
 //! Runs the commands whose output `import` takes, for all of a router but its routes.
 
+mod nics;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
 use std::process::{Command, Stdio};
@@ -109,6 +111,11 @@ impl Dumps {
         match netlink::xdp_programs() {
             Ok(programs) => dumps.xdp = programs,
             Err(error) => dumps.unread.push(("XDP", format!("{error:#}"))),
+        }
+        match nics::listing() {
+            Ok(text) if text.is_empty() => {}
+            Ok(text) => dumps.texts.push(("ethtool.txt", text)),
+            Err(error) => dumps.unread.push(("NIC filters", format!("{error:#}"))),
         }
         dumps.texts.extend(file("/proc/net/ip_vs").map(|text| ("ipvs.txt", text)));
         let mode = file("/proc/sys/net/ipv4/nexthop_compat_mode");

@@ -94,8 +94,11 @@ impl Dump {
         Self::ask(GET_ROUTE, &header).context("the kernel couldn't list its routes")
     }
 
-    pub fn of_neighbours() -> anyhow::Result<Dump> {
-        Self::ask(GET_NEIGHBOUR, &[0; 12]).context("the kernel couldn't list its neighbours")
+    /// With a family of 0, those of IPv4 and IPv6.
+    pub fn of_neighbours(family: u8) -> anyhow::Result<Dump> {
+        let mut header = [0; 12];
+        header[0] = family;
+        Self::ask(GET_NEIGHBOUR, &header).context("the kernel couldn't list its neighbours")
     }
 
     fn ask(kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {

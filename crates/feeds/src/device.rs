@@ -91,6 +91,8 @@ pub enum Resolution {
     Failed,
     /// An administrator has set it.
     Fixed(Vec<u8>),
+    /// A routing daemon has set it, and no forwarding entry takes its frames through a tunnel to this address.
+    NoTunnelEnd,
 }
 
 /// An IPv4 packet is dropped unless its source has a route.

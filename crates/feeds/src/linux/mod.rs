@@ -19,11 +19,13 @@ use hopcheck_model::Family;
 
 pub use self::configuration::Configuration;
 pub(crate) use self::interfaces::{IpLink, Links};
+pub use self::neighbours::ForwardingEntries;
 use self::netconf::add_netconf;
 use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;
 pub use self::routes::{IpNextHop, IpRoute};
 use self::rules::add_rules;
+pub use self::unread::filtering_nics;
 use crate::device::Device;
 use crate::files::{self, Dumps};
 
@@ -71,7 +73,7 @@ pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Res
 pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["rule4.json", "rules.txt"], |text| add_rules(device, links, text, Family::V4))?;
     dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
-    dumps.each(&["neigh.json"], |text| neighbours::add_neighbours(device, text))?;
+    neighbours::read(device, dumps)?;
     unread::read(device, links, dumps)?;
     dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
     sysctl::read(device, links, dumps)?;

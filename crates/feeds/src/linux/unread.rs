@@ -166,7 +166,7 @@ fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
 }
 
 /// Each listing of `ethtool -n` follows a line such as `dev eth1`.
-fn filtering_nics(text: &str) -> anyhow::Result<BTreeSet<Name>> {
+pub fn filtering_nics(text: &str) -> anyhow::Result<BTreeSet<Name>> {
     anyhow::ensure!(text.starts_with("dev "), "it must begin with a line like `dev eth1`");
     let (mut filtering, mut name) = (BTreeSet::new(), "");
     for line in text.lines().map(str::trim) {

@@ -33,6 +33,11 @@ pub(super) fn has_spare_addresses(subnet: Prefix) -> bool {
     subnet.length() + 1 < subnet.family().width()
 }
 
+/// How an IPv6 route names an IPv4 tunnel end.
+fn mapped(end: IpAddr) -> Option<IpAddr> {
+    if let IpAddr::V4(it) = end { Some(it.to_ipv6_mapped().into()) } else { None }
+}
+
 fn lacks_gateway(port: &str) -> String {
     format!("it has no gateway, and the neighbour on {port} may not answer for it")
 }
@@ -260,7 +265,9 @@ impl<'a> NextHops<'a> {
                     "its gateway, {gateway}, has a static entry that may be wrong"
                 ));
             }
-            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
+            None | Some(Resolution::NoTunnelEnd)
+                if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) =>
+            {
                 return Err(format!(
                     "the neighbour on {interface} may not answer ARP for {gateway}"
                 ));
@@ -321,10 +328,14 @@ impl<'a> NextHops<'a> {
         let (mut outers, mut vrfs) = (BTreeSet::new(), BTreeSet::new());
         for &end in ends {
             let entries = self.device.interfaces.get(&from.interface).map(|it| &it.resolutions);
-            if entries.and_then(|it| it.get(&end)) == Some(&Resolution::Failed) {
-                return Err(format!(
-                    "its gateway, {end}, has no neighbour entry, and doesn't answer"
-                ));
+            let mut spellings = [end].into_iter().chain(mapped(end));
+            let lacks = match spellings.find_map(|it| entries?.get(&it)) {
+                Some(Resolution::Failed) => Some("neighbour"),
+                Some(Resolution::NoTunnelEnd) => Some("forwarding"),
+                _ => None,
+            };
+            if let Some(what) = lacks {
+                return Err(format!("its tunnel's end, {end}, has no {what} entry"));
             }
             if directory.overlay.contains(&end) {
                 return Err(format!(

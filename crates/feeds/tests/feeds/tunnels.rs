@@ -123,3 +123,19 @@ fn a_vxlan_device_that_checks_sources_needs_a_route_back_by_it() {
     checked_overlay(["b/routes.txt", by_tunnel, &format!("{by_tunnel}\nblackhole 10.9.1.7")])
         .expect(&[(there, "unknown"), ("a:lan 10.9.2.7 src=10.9.1.8", "delivered b:lan")]);
 }
+
+#[test]
+fn a_tunnel_end_needs_a_forwarding_entry() {
+    let (mac, any) = ("02:00:00:00:00:02", "00:00:00:00:00:00");
+    let neighbours = json!([{"dst": "10.0.0.2", "dev": "br", "lladdr": mac, "state": ["NOARP"]}]);
+    for (entries, wanted) in [
+        (json!([{"mac": mac, "master": "br"}, {"mac": mac, "dst": "10.0.0.2"}]), "delivered b:lan"),
+        (json!([{"mac": any, "dst": "10.0.0.2"}]), "delivered b:lan"),
+        (json!([{"mac": any, "dst": "10.0.0.2"}, {"mac": mac, "dst": "10.0.0.3"}]), "unknown"),
+        (json!([{"mac": mac, "master": "br"}]), "unknown"),
+    ] {
+        let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
+        overlay([""; 3], &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)])
+            .expect(&[(ACROSS, wanted)]);
+    }
+}

@@ -6,6 +6,7 @@ mod imported;
 mod lab;
 mod main_job;
 mod messages;
+mod nics;
 mod nodes;
 mod owners;
 mod pair;

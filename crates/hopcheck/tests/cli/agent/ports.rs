@@ -149,3 +149,20 @@ fn a_port_that_answers_only_some_arp_requests_is_declared_so() {
     pair.until_shown("up1 (ARP for its own)", true);
     pair.until_traced(H2, "delivered");
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_route_into_a_tunnel_is_unmodelled_while_its_end_has_no_forwarding_entry() {
+    let entry = "02:00:00:00:00:02 dev vx dst 10.7.0.1";
+    let pair = started(&format!(
+        "ip link add vx up type vxlan id 7 local 10.1.1.1 dstport 4789 nolearning; bridge fdb add {entry}
+        ip neigh add 10.7.0.1 lladdr 02:00:00:00:00:02 dev vx nud noarp extern_learn
+        ip route add 10.7.0.0/24 dev host; ip route add 10.8.0.0/24 via 10.7.0.1 dev vx onlink proto bgp"
+    ));
+    let until = |end: &str| eventually(end, || (pair.traced("10.8.0.1") == end).then_some(()));
+    until("delivered");
+    pair.sh("r1", "bridge fdb del 02:00:00:00:00:02 dev vx");
+    until("unmodelled");
+    pair.sh("r1", &format!("bridge fdb add {entry}"));
+    until("delivered");
+}
