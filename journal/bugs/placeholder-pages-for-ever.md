@@ -14,4 +14,4 @@
 
 **Cost.** An audit follows such a route, though the gateway may drop its packets sooner. It says that there are unmodelled rules, as before.
 
-**Still open.** Other unmodelled routes are still `deliver`: one by a port that the network lacks, over a shared segment, or whose next hop zebra has yet to send. If an aggregate is such a route for a while, its unused part pages afterwards. A waiver ends that.
+**Still open.** Other unmodelled routes are still `deliver`: one by a port that the network lacks, over a shared segment, or whose next hop zebra has yet to send. If an aggregate is such a route for a while, its unused part pages afterwards. A waiver ends that. `a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing` in `crates/feeds/tests/feeds/open_bugs.rs` shows the stand-in.

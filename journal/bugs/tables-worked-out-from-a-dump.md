@@ -8,7 +8,12 @@
 
 **Fix.** None. Changes from an agent, or from a second dump, are right.
 
-**Tried.** On paper only: an unmodelled rule on each port, behind permits for the destinations that are routed to it. But any unmodelled rule makes every audit and each of that switch's port changes `unknown`, and all routers with `rp_filter` would have one. A fix needs a mark in the tables that the engine reads, and that imported changes renew.
+**Tried.** A base, written by hand, with an unmodelled `out` rule on the port that the real rule names, which no route leads to. The change that spreads a route over that port became `unknown`, and
+changes of ports kept their firm verdicts. But the healthy network's audit then exits with 3, and by the manual an unmodelled rule also warns for as long as it stands. It does nothing for `rp_filter`, policy routing, a route that is moved
+off the port, or a group that fails over.
+
+An exact answer needs an `out` filter that knows the arrival port, and groups with an order, in the stored formats, the engine and the oracle. A sound `unknown` needs a mark in the tables that the engine reads, and that imported changes renew.
+Neither was built.
 
 **Test.** The first two in `crates/feeds/tests/feeds/open_bugs.rs`, which are expected to fail.
 
