@@ -6,12 +6,12 @@
 
 **Cause.** Under its rule, an unmodelled route was `deliver`. So the end of the rule lost addresses that nothing had ever delivered.
 
-**Fix.** A route to gateways on linked ports goes over those links, under the same rule. No path changes when the rule begins or ends.
+**Fix.** A route to gateways on linked ports goes over those links, under the same rule, also when it has a further port that the network lacks. No path changes when the rule begins or ends.
 
-**Test.** `a_gateway_that_turns_up_loses_nothing_that_its_route_seemed_to_deliver` in `crates/feeds/tests/feeds/gateways.rs`.
+**Test.** `a_gateway_that_turns_up_loses_nothing_that_its_route_seemed_to_deliver` and `a_route_keeps_its_links_when_it_gains_a_port_that_the_network_lacks` in `crates/feeds/tests/feeds/gateways.rs`.
 
 **Tried.** On paper: not paging for what only a stand-in had delivered. That silences a real outage when a GRE route is withdrawn, or when a stand-in has briefly hidden a lost prefix.
 
 **Cost.** An audit follows such a route, though the gateway may drop its packets sooner. It says that there are unmodelled rules, as before.
 
-**Still open.** Other unmodelled routes are still `deliver`: one by a port that the network lacks, over a shared segment, or whose next hop zebra has yet to send. If an aggregate is such a route for a while, its unused part pages afterwards. A waiver ends that. `a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing` in `crates/feeds/tests/feeds/open_bugs.rs` shows the stand-in.
+**Still open.** Other unmodelled routes are still `deliver`: one that has only ports which the network lacks, one over a shared segment, or whose next hop zebra has yet to send. If an aggregate is such a route for a while, its unused part pages afterwards. A waiver ends that. `a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing` in `crates/feeds/tests/feeds/open_bugs.rs` shows the stand-in.

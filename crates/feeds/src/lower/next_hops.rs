@@ -135,7 +135,8 @@ impl<'a> NextHops<'a> {
     }
 
     /// What a route over links does once its gateways answer. If it were taken to deliver until then,
-    /// the addresses in it that lead nowhere would seem to be lost at that moment.
+    /// the addresses in it that lead nowhere would seem to be lost at that moment. Ports that the network
+    /// has yet to get are left out.
     fn presumed(&self, target: &Target) -> Option<Action> {
         let Target::Forward(hops) = target else { return None };
         let port = |hop: &NextHop| {
@@ -144,7 +145,12 @@ impl<'a> NextHops<'a> {
             (is_link && hop.gateway.is_some() || is_dead(&hop.interface))
                 .then(|| hop.interface.clone())
         };
-        self.forward(hops.iter().map(port).collect::<Option<Vec<_>>>()?).ok()
+        let is_new = |hop: &&NextHop| {
+            self.device.interfaces.get(&hop.interface).is_some_and(|it| it.is_port())
+                && !self.around.has_port(&hop.interface)
+        };
+        let ports = hops.iter().filter(|it| !is_new(it)).map(port).collect::<Option<Vec<_>>>()?;
+        ports.iter().any(|it| !is_dead(it)).then(|| self.forward(ports).ok())?
     }
 
     /// The neighbours' addresses that a connected route covers, each with the way to it.

@@ -1,7 +1,8 @@
 //! Whether a neighbour answers for a route's gateway.
 
 use hopcheck_feeds::Format;
-use hopcheck_model::Op;
+use hopcheck_feeds::linux::{IpNextHop, IpRoute};
+use hopcheck_model::{Action, Op, VrfId};
 
 use crate::Model;
 
@@ -65,4 +66,21 @@ fn a_gateway_that_turns_up_loses_nothing_that_its_route_seemed_to_deliver() {
     let ops = Vec::from_iter(import.changes.iter().flat_map(|it| &it.ops));
     assert!(matches!(ops[..], [Op::DeleteUnmodelled { .. }]), "{ops:?}");
     Model::of(import).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+fn a_route_keeps_its_links_when_it_gains_a_port_that_the_network_lacks() {
+    let model = pair(LINK, &[]);
+    let hop = |port: &str| IpNextHop {
+        dev: Some(port.into()),
+        gateway: LINK.parse().ok(),
+        ..IpNextHop::default()
+    };
+    let dst = "10.9.0.0/16".parse().unwrap();
+    let route = IpRoute { hops: vec![hop("up"), hop("new")], ..IpRoute::to(dst) };
+    let interfaces = [("interfaces.txt", "2: up: <UP,LOWER_UP>\n3: new: <UP,LOWER_UP>")];
+    let model = model.with_agents_routes("a", &interfaces, [route].into_iter());
+    model.expect(&[(ACROSS, "unknown")]);
+    let tables = &model.import.base[&model.import.network.switch_id("a").unwrap()];
+    assert_eq!(tables.routes[&(VrfId(0), dst)], Action::Ports(["up"].into_iter().collect()));
 }

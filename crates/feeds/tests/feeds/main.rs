@@ -97,19 +97,23 @@ impl Model {
     }
 
     /// What an agent on a switch makes of these dumps, in place of what was imported. It has no routes but `routes`.
-    fn under_agent(
-        mut self,
-        switch: &str,
-        dumps: &[(&str, &str)],
-        routes: &[(&str, &str)],
-    ) -> Model {
-        let texts = dumps.iter().map(|it| (it.0, it.1.to_owned())).collect();
+    fn under_agent(self, switch: &str, dumps: &[(&str, &str)], routes: &[(&str, &str)]) -> Model {
         let route = |&(dst, port): &(&str, &str)| IpRoute {
             hops: vec![IpNextHop { dev: Some(port.into()), ..IpNextHop::default() }],
             ..IpRoute::to(dst.parse().unwrap())
         };
+        self.with_agents_routes(switch, dumps, routes.iter().map(route))
+    }
+
+    fn with_agents_routes(
+        mut self,
+        switch: &str,
+        dumps: &[(&str, &str)],
+        routes: impl Iterator<Item = IpRoute>,
+    ) -> Model {
+        let texts = dumps.iter().map(|it| (it.0, it.1.to_owned())).collect();
         let configuration = Configuration::read(texts, &[]).unwrap();
-        let mut device = configuration.device(routes.iter().map(route)).unwrap();
+        let mut device = configuration.device(routes).unwrap();
         let Import { network, base, .. } = &mut self.import;
         let all =
             base.iter().map(|it| (network.switch_name(*it.0).clone(), it.1.interfaces.clone()));
