@@ -182,6 +182,9 @@ impl Leader {
             leader.outbox.push(Output::Weigh(load));
         }
         let is_restored = settings.generation > BlindSpots::generation(&head.blobs);
+        if is_restored {
+            leader.fleet.handle_restored();
+        }
         leader.resume_time(&head, memory, is_restored);
         leader.advance_gate();
         leader.route_inherited();
@@ -294,7 +297,8 @@ impl Leader {
 
     /// Starts to move every replica off a verifier.
     pub fn retire(&mut self, verifier: &str) -> Result<(), String> {
-        self.fleet.retire(verifier)
+        self.fleet.retire(verifier)?.into_iter().for_each(|map| self.propose_map(map));
+        Ok(())
     }
 
     pub fn has_retired(&self, verifier: &str) -> bool {

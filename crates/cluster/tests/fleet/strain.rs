@@ -145,3 +145,41 @@ fn a_retired_verifier_that_was_stopped_while_there_was_no_leader_may_join_again(
     world.tick();
     assert!(world.leader.status().nodes.iter().all(|it| it.note.is_none()), "it stays retired");
 }
+
+#[test]
+fn a_retirement_is_logged_before_it_is_done_though_the_verifier_has_no_replicas() {
+    for is_loading in [false, true] {
+        let (mut world, _) = start(4, &THREE, Some(1));
+        world.run_until("it is redundant", |it| it.leader.status().redundant);
+        if is_loading {
+            world.leader.begin_load(99).unwrap();
+        }
+        world.ticks(400);
+        let status = world.leader.status();
+        let idle = ["a", "b", "c"].into_iter().find(|it| !crate::hosts(&status).contains(*it));
+        world.leader.retire(idle.unwrap()).unwrap();
+        world.run_until("it is retired", |it| it.leader.has_retired(idle.unwrap()));
+        world.replace_leader();
+        assert!(world.leader.status().nodes.iter().any(|it| it.note.is_some()), "{is_loading}");
+    }
+}
+
+#[test]
+fn a_backup_from_while_a_verifier_was_being_emptied_does_not_retire_its_successor() {
+    let (mut world, _) = start(4, &THREE, Some(3));
+    world.run_until("it is redundant", |it| it.leader.status().redundant);
+    let name = world.leader.status().shards[0].replicas[0].verifier.clone();
+    let map = |world: &World| world.ledger.head().blobs.get("shard-map").cloned();
+    world.ticks(400);
+    let before = map(&world);
+    world.leader.retire(&name).unwrap();
+    world.run_until("it is logged", |it| map(it) != before);
+    assert!(!world.leader.has_retired(&name));
+    world.restore();
+    assert!(world.leader.status().nodes.iter().any(|it| it.note.is_some()), "it still runs");
+    world.kill_verifier(&name);
+    world.stop_for(std::time::Duration::from_secs(3600));
+    world.start_verifier(&name, &name);
+    world.tick();
+    assert!(world.leader.status().nodes.iter().all(|it| it.note.is_none()), "it is retired again");
+}

@@ -371,7 +371,8 @@ impl Fleet {
             left: self.left.iter().cloned().collect(),
             running_at_us: self.running_at_us.clone(),
         };
-        if map.shards.is_empty() || self.logged.as_ref() == Some(&map) {
+        let retiring = self.logged.as_ref().map_or(&[][..], |it| &it.retiring);
+        if map.shards.is_empty() && map.retiring == retiring || self.logged.as_ref() == Some(&map) {
             return None;
         }
         self.maps_under_way.push_back(

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use hopcheck_model::Name;
 
 use super::shard::{Duty, Replica, Shard};
@@ -22,8 +23,9 @@ const WORTHWHILE: f32 = 0.25;
 const PAIRING_COST: f32 = 0.5;
 
 impl Fleet {
-    /// Starts to empty a verifier. Refused if the others couldn't keep every replica.
-    pub fn retire(&mut self, verifier: &str) -> Result<(), String> {
+    /// Starts to empty a verifier, and returns the map to log. Refused if the others couldn't keep
+    /// every replica.
+    pub fn retire(&mut self, verifier: &str) -> Result<Option<Bytes>, String> {
         if !self.verifiers.contains_key(verifier) {
             let known: Vec<_> = self.verifiers.keys().map(Name::as_str).collect();
             return Err(format!(
@@ -39,7 +41,14 @@ impl Fleet {
             ));
         }
         self.retiring.insert(verifier.into());
-        Ok(())
+        self.note_running();
+        Ok(self.changed_map())
+    }
+
+    /// Releases up to 0.5.0 didn't note when a retired verifier last ran. By the time that such a
+    /// map is restored, the verifier may have joined again.
+    pub fn handle_restored(&mut self) {
+        self.retiring.retain(|name| self.running_at_us.contains_key(name));
     }
 
     /// Whether the verifier runs nothing, by a map that is committed.
@@ -54,8 +63,7 @@ impl Fleet {
         for name in &self.retiring {
             let Some(verifier) = self.verifiers.get(name) else { continue };
             let (sent_us, noted_us) = (verifier.report.sent_us, self.running_at_us.get(name));
-            let is_due =
-                noted_us.map_or(self.is_empty(name), |it| it.abs_diff(sent_us) >= QUIET_US);
+            let is_due = noted_us.is_none_or(|it| it.abs_diff(sent_us) >= QUIET_US);
             if is_due && self.is_up(name) {
                 self.running_at_us.insert(name.clone(), sent_us);
             }
