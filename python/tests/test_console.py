@@ -467,6 +467,86 @@ def test_a_link_to_a_position_that_a_restore_lost_opens_nothing_else(
         page.shows("#witness-title", "position 2, which a restore has since lost")
 
 
+def test_a_link_to_a_turned_down_change_follows_what_restores_have_kept(
+    blank_page: Page, tmp_path: Path
+) -> None:
+    page, cluster, config = blank_page, Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+
+    def turn_down(client: Client, seq: int, port: str) -> str:
+        client.submit([route("spine1", seq, 2, port)], if_safe=True)
+        page.follow(f"http://{cluster.gateways[0]}/")
+        page.shows("#health", "Healthy")
+        page.run("document.querySelector('#history [name=result]').value = 'turned_down'")
+        page.click("#history button")
+        page.shows("#found", "turned down")
+        page.click("#found button")
+        page.shows("#facts", port)
+        return page.browser.current_url
+
+    def restore(backup: str) -> None:
+        page.browser.get("about:blank")
+        shutil.rmtree(tmp_path / "cluster/log1")
+        cluster.run("log", "restore", *config, "--name", "log1", backup)
+
+    def resync(client: Client) -> None:
+        ops: dict[str, list[Op]] = {}
+        for change in healthy_base():
+            ops.setdefault(change["switch"], [{"op": "clear"}]).extend(change["ops"])
+        client.submit([{"switch": it, "seq": 5, "resync": True, "ops": ops[it]} for it in ops])
+
+    with cluster.running(), Client(cluster.server) as client:
+        cluster.load()
+        kept = turn_down(client, 1, "first")
+        cluster.run("log", "backup", *config, "early")
+        client.submit(idle("tor1", 1, 3))
+        cluster.run("log", "backup", *config, "late")
+        lost = turn_down(client, 1, "second")
+    restore("early")
+    with cluster.running(), Client(cluster.server) as client:
+        resync(client)
+        page.follow(kept)
+        page.shows("#facts", "first")
+        page.follow(f"http://{cluster.gateways[0]}/")
+        page.shows("#health", "Healthy")
+        page.type(switch="tor1", dst="10.1.2.9")
+        page.type(position="2\n")
+        page.shows("#witness-title", "at position 2:")
+        of_a_sibling = page.browser.current_url
+    restore("late")
+    with cluster.running(), Client(cluster.server) as client:
+        resync(client)
+        turn_down(client, 6, "third")
+        page.follow(lost)
+        page.shows("#witness-title", "turned-down change, which a restore has since lost")
+        page.follow(of_a_sibling)
+        page.shows("#witness-title", "position 2, which a restore has since lost")
+
+
+def test_the_rules_are_not_known_while_the_verifiers_are_down(page: Page, cluster: Cluster) -> None:
+    page.shows("#health", "Healthy")
+    for node in cluster.nodes():
+        if node["name"].startswith("verifier"):
+            cluster.signal(node["name"], signal.SIGKILL)
+    page.shows("#health", "Not ready")
+    page.shows("header", "Rulesnot known")
+    assert " rules," not in cluster.run("status", "--server", cluster.server)
+
+
+def test_the_overview_follows_an_edit(page: Page, cluster: Cluster) -> None:
+    def switches_at(position: int) -> str:
+        page.type(switch="tor1", dst="10.1.2.9\n")
+        page.shows("#witness-title", f"at position {position}:")
+        page.shows("#drawing", "tor1")
+        return page.texts("#overview-note")[0].split()[1]
+
+    before = int(switches_at(0))
+    edit = {"edits": [{"op": "add_switch", "switch": "new", "transit": True}]}
+    cluster.run("edit", "--server", cluster.server, "-", stdin=json.dumps(edit))
+    assert switches_at(1) == str(before + 1)
+    page.type(switch="ne")
+    eventually(lambda: page.run("return !!document.querySelector('#switches [value=new]')"))
+
+
 def seconds_ago(change: Change, seconds: float) -> Change:
     return {**change, "time_us": int(time.time_ns() // 1000 - seconds * 1e6)}
 

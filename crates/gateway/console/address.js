@@ -6,8 +6,10 @@ const openers = new Map();
 let [openings, log, onKnown] = [0, null, null];
 const logIsKnown = new Promise((resolve) => (onKnown = resolve));
 
+const namesOf = (restores) => restores.map((it) => `${it.unix_s}-${it.kept_through}`);
+
 /** A restore gives positions out again, so an address also says which log it is of. */
-export const nameOfLog = ({ founded_us, restores }) => `${founded_us}.${restores.at(-1)?.unix_s ?? 0}`;
+export const nameOfLog = ({ founded_us, restores }) => [founded_us, ...namesOf(restores)].join(".");
 
 /** `status` is the cluster's. */
 export function setLog(status) {
@@ -15,12 +17,27 @@ export function setLog(status) {
   onKnown();
 }
 
-async function mustBeKept(name, { position, turned_down, pinned, at }) {
+/** The restores of a link's log. Links of release 0.5.0 have only the time of the last, or 0. */
+function restoresOf(names) {
+  const [last] = names;
+  if (!last || last.includes("-")) return names;
+  const count = log.restores.findIndex((it) => `${it.unix_s}` === last) + 1;
+  return count || last === "0" ? namesOf(log.restores.slice(0, count)) : [`${last}-0`];
+}
+
+/** Neither log need descend from the other: a second restore may be of a backup from before the first. */
+async function mustBeKept(name, { position, turned_down, time, pinned, at }) {
   await logIsKnown;
-  const [founded, restored] = name.split(".");
+  const [founded, ...names] = name.split(".");
   if (founded !== `${log.founded_us}`) throw new Error("This link is of another cluster, or of an earlier one here.");
-  const named = Number(pinned ?? at ?? turned_down ?? position);
-  if (log.restores.some((it) => it.unix_s > Number(restored) && it.kept_through < named)) {
+  const [theirs, ours] = [restoresOf(names), namesOf(log.restores)];
+  const apart = [...theirs.filter((it) => !ours.includes(it)), ...ours.filter((it) => !theirs.includes(it))];
+  // Turned-down changes are numbered by themselves, and known by their times.
+  if (turned_down && !time && apart.length) {
+    throw new Error("This link names a turned-down change, which a restore may since have lost.");
+  }
+  const named = Number(pinned ?? at ?? position);
+  if (apart.some((it) => Number(it.split("-")[1]) < named)) {
     throw new Error(`This link names position ${named}, which a restore has since lost.`);
   }
 }

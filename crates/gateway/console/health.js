@@ -35,7 +35,8 @@ function shardRow(shard) {
   const replica = (it) =>
     `${it.verifier} (${it.lag === null ? "not serving" : `${Math.round(it.load * 100)}%`})`;
   const replicas = shard.replicas.map(replica).join(", ");
-  return [`${shard.first} to ${shard.last}`, shard.state, count(shard.rules), replicas];
+  const rules = shard.replicas.some((it) => it.caught_up) ? count(shard.rules) : "not known";
+  return [`${shard.first} to ${shard.last}`, shard.state, rules, replicas];
 }
 
 function doubts(status) {
@@ -98,7 +99,7 @@ export function startHealth() {
     showHealth(...summarise(status));
     showFigure("Changes a second", count(Math.round(rate)));
     showFigure("Position", count(status.position));
-    showFigure("Rules", count(status.rules));
+    showFigure("Rules", status.ready ? count(status.rules) : "not known");
     showFigure("Open faults", openFaults(status));
     showFigure("Stale", count(status.stale.length));
     showFigure("Held", count(status.held_count));

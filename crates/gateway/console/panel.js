@@ -55,7 +55,7 @@ async function showWitness(witness, position) {
   byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, position, ends: paths.at(-1).end });
   const columns = ["Hop", "Switch", "Seq", "In", "Rewritten to", "Rule", "Out", "End"];
   fillTable(byId("hops"), columns, hopRows(paths));
-  const network = await topology(paths.flatMap((it) => it.hops.map((hop) => hop.switch)));
+  const network = await topology();
   if (showing !== showings) return;
   drawPaths(byId("drawing"), paths, network);
   byId("overview-note").textContent = drawOverview(byId("overview"), paths, network);

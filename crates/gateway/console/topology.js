@@ -32,12 +32,5 @@ function build(network) {
   return { switches, tiers, isTiered, links: network.links.length };
 }
 
-let loading = null;
-
-/** It is fetched again if it lacks one of `names`, which an edit may have added. */
-export async function topology(names = []) {
-  const known = await loading?.catch(() => null);
-  if (known && names.every((name) => known.switches.has(name))) return known;
-  loading = get("network").then(([network]) => build(network));
-  return loading;
-}
+/** It is fetched each time, since an edit may have altered it. */
+export const topology = async () => build((await get("network"))[0]);

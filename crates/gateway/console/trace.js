@@ -42,8 +42,7 @@ export function startTrace() {
     const names = [...(await topology()).switches.keys()];
     byId("switches").replaceChildren(...names.map((value) => html("option", { value })));
   };
-  byId("trace").addEventListener("focusin", offerSwitches, { once: true });
-  byId("history").addEventListener("focusin", offerSwitches, { once: true });
+  for (const field of document.querySelectorAll("[list=switches]")) field.onfocus = () => offerSwitches().catch(() => {});
   form.onsubmit = (event) => {
     event.preventDefault();
     const fields = fieldsOf(form);

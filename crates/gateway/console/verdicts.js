@@ -29,8 +29,8 @@ export function verdictRow(entry, note = count(entry.position)) {
   const kinds = [...new Set(witnessesOf(entry).map((it) => words(it.kind)))].join(", ");
   const what = [nameOf(entry), entry.reason && words(entry.reason), kinds].filter(Boolean).join(": ");
   const [word, tone] = label(entry);
-  const { position, turned_down, seq } = entry;
-  const at = turned_down ? { turned_down } : { position };
+  const { position, turned_down, time, seq } = entry;
+  const at = turned_down ? { turned_down, time } : { position };
   const choose = () => show(entry.result ? "verdict" : "notice", { ...at, switch: entry.switch, seq, sort: sortOf(entry) });
   const item = listRow(badge(word, tone), what, note, choose);
   item.classList.toggle("safe", word === "safe");
@@ -69,6 +69,9 @@ const isOf = (fields) => (entry) => !fields.seq || (entry.switch === fields.swit
 onShow("verdict", async (fields, isWanted) => {
   const [at, turned_down] = [fields.turned_down ?? fields.position, "turned_down" in fields];
   const { found } = await search({ from: at, until: at, switch: fields.switch, turned_down, limit: 10_000 });
+  if (fields.time && found.some((it) => it.time !== fields.time)) {
+    throw new Error("This link names a turned-down change, which a restore has since lost.");
+  }
   if (isWanted()) showEntry(found.find(isOf(fields)));
 });
 

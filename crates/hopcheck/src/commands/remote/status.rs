@@ -60,17 +60,23 @@ impl Display for Overview<'_> {
             };
             writeln!(f, "The log was restored or recovered at {time}, and lost {lost}.")?;
         }
-        writeln!(f, "{} rules, {} classes.", HumanCount(self.0.rules), HumanCount(self.0.classes))?;
+        // Only the replicas count them.
+        if self.0.ready {
+            let (rules, classes) = (HumanCount(self.0.rules), HumanCount(self.0.classes));
+            writeln!(f, "{rules} rules, {classes} classes.")?;
+        }
         let nodes = self.0.nodes.iter().map(node_row);
         writeln!(f, "\n{}", table(["node", "role", "address", "state", "memory", ""], nodes))?;
         let shards = self.0.shards.iter().map(|shard| {
             let replicas: Vec<String> = shard.replicas.iter().map(replica).collect();
+            let is_known = shard.replicas.iter().any(|it| it.caught_up);
+            let count = |it| if is_known { HumanCount(it).to_string() } else { "?".into() };
             [
                 shard.id.to_string(),
                 format!("{} to {}", Escaped(&shard.first), Escaped(&shard.last)),
                 shard.state.clone(),
-                HumanCount(shard.rules).to_string(),
-                HumanCount(shard.classes).to_string(),
+                count(shard.rules),
+                count(shard.classes),
                 replicas.join(", "),
             ]
         });
