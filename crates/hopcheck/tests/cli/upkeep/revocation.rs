@@ -1,6 +1,6 @@
 //! A revocation holds through restarts, old disks and restores, and against a gateway.
 
-use super::access::{certs, credential, get, secured};
+use super::access::{certs, credential, get, run_as, secured};
 use super::{replace_log, upkeep, wipe};
 use crate::harness::{Cluster, Run, change, eventually};
 use hopcheck_net::Credential;
@@ -138,6 +138,20 @@ fn a_revocation_outlasts_a_restore_if_only_the_administrator_has_it() {
         });
         fs::remove_file(list).unwrap();
     });
+}
+
+/// Expected to fail: the only copy of the revocation is on a machine that the cluster never hears from.
+#[test]
+#[should_panic = "a revoked credential is served"]
+fn a_revocation_outlasts_the_loss_of_every_disk() {
+    let mut cluster = secured();
+    upkeep(&cluster, "log backup saved").exits(0);
+    revoke(&cluster, "spines");
+    cluster.stop();
+    restore_on_empty_disks(&cluster, &LOGS);
+    cluster.resume();
+    let run = run_as(&cluster, "spines", "submit -", &change("spine1", 1, &[]));
+    assert!(run.stderr.contains("revoked"), "a revoked credential is served: {run:?}");
 }
 
 /// A server with a node's credential, which answers nothing. Gives the first byte that each
