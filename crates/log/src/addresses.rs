@@ -13,35 +13,52 @@ use crate::raft::{Members, NodeId};
 
 /// Where one node takes each log node to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Addresses(pub BTreeMap<NodeId, String>);
+pub(crate) struct Addresses(pub BTreeMap<NodeId, Place>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub dialled: String,
+    /// As its own file has it. `None` until it has answered.
+    pub own: Option<String>,
+}
 
 /// The address that was dialled, and the one that the node which answered gave as its own.
 pub(crate) type Answered = BTreeMap<NodeId, (String, String)>;
 
+impl Place {
+    pub fn address(&self) -> &String {
+        self.own.as_ref().unwrap_or(&self.dialled)
+    }
+
+    /// One who has had no answer yet may be dialling the same proxy, or the same host by another name.
+    fn may_be(&self, other: &Self) -> bool {
+        self.address() == other.address()
+            || self.dialled == other.dialled && (self.own.is_none() || other.own.is_none())
+    }
+}
+
 impl Addresses {
     /// A node that hasn't answered is where it is dialled, unless those that have show that this
     /// node dials other addresses than theirs.
-    pub fn of(me: NodeId, mut dialled: BTreeMap<NodeId, String>, answered: &Answered) -> Self {
+    pub fn of(me: NodeId, dialled: BTreeMap<NodeId, String>, answered: &Answered) -> Self {
         let is_direct = answered.values().all(|(at, own)| at == own);
-        dialled.retain(|id, address| match answered.get(id).filter(|(at, _)| at == address) {
-            Some((_, own)) => {
-                address.clone_from(own);
-                true
-            }
-            None => is_direct || *id == me,
-        });
-        Self(dialled)
+        let place = |(id, dialled): (NodeId, String)| {
+            let answer = answered.get(&id).filter(|(at, _)| *at == dialled).map(|(_, own)| own);
+            let own = answer.or((id == me).then_some(&dialled)).cloned();
+            (own.is_some() || is_direct).then_some((id, Place { dialled, own }))
+        };
+        Self(dialled.into_iter().filter_map(place).collect())
     }
 
     /// The first of `members` that `peer` has elsewhere.
     pub fn dispute(&self, peer: &str, theirs: &Self, members: &Members) -> Option<Dispute> {
         members.nodes.iter().find_map(|(id, member)| {
             let (ours, theirs) = (self.0.get(id)?, theirs.0.get(id)?);
-            (ours != theirs).then(|| Dispute {
+            (!ours.may_be(theirs)).then(|| Dispute {
                 member: member.name.clone(),
-                ours: ours.clone(),
+                ours: ours.address().clone(),
                 peer: peer.into(),
-                theirs: theirs.clone(),
+                theirs: theirs.address().clone(),
             })
         })
     }
@@ -72,10 +89,24 @@ fn a_node_behind_proxies_goes_by_what_its_peers_call_themselves() {
     let dialled = || [(1, "a"), (2, "b"), (3, "c")].map(|(id, at)| (id, at.to_owned())).into();
     let of = |at: &str, own: &str| {
         let Addresses(all) = Addresses::of(1, dialled(), &[(2, (at.into(), own.into()))].into());
-        all.into_values().collect::<String>()
+        all.values().map(|it| it.address().as_str()).collect::<String>()
     };
     assert_eq!(of("b", "b"), "abc");
     assert_eq!(of("b", "x"), "ax");
     // This answer is from before the name was used again.
     assert_eq!(of("y", "y"), "abc");
+}
+
+#[test]
+fn a_silent_node_is_the_one_that_others_have_heard_at_the_same_proxy() {
+    let place = |dialled: &str, own: Option<&str>| Place {
+        dialled: dialled.into(),
+        own: own.map(Into::into),
+    };
+    let heard = place("proxy", Some("a"));
+    assert!(heard.may_be(&place("proxy", None)) && place("proxy", None).may_be(&heard));
+    assert!(heard.may_be(&place("a", None)));
+    for other in [place("proxy", Some("b")), place("proxy", Some("proxy")), place("b", None)] {
+        assert!(!heard.may_be(&other), "{other:?}");
+    }
 }

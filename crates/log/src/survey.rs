@@ -71,7 +71,7 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infal
         match peer.ask::<Report>(request).await.inspect_err(|_| replica.spares.forget(&name)) {
             Ok(report) => {
                 was_reachable = true;
-                if let Some(own) = report.addresses.0.get(&id) {
+                if let Some(own) = report.addresses.0.get(&id).map(|it| it.address()) {
                     replica.answered.lock().insert(id, (address.clone(), own.clone()));
                 }
                 replica

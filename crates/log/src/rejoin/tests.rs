@@ -1,7 +1,7 @@
 use openraft::alias::LeaderIdOf;
 
 use super::*;
-use crate::addresses::Addresses;
+use crate::addresses::{Addresses, Place};
 use crate::raft::{GENERATION_SHIFT, Member, Types};
 
 const REAL: History = History { generation: 0, began_us: 10, is_recovery: false, author: 1 };
@@ -272,7 +272,7 @@ fn every_holder_of_a_restore_may_have_taken_the_place_of_a_later_change() {
 #[test]
 fn a_peer_that_has_a_member_at_another_address_counts_as_silent() {
     let with = |id, address: &str| Report {
-        addresses: Addresses([(id, address.into())].into()),
+        addresses: Addresses([(id, Place { dialled: address.into(), own: None })].into()),
         ..whole(3, 5)
     };
     let is_disputed = |step| matches!(step, Step::Wait(Obstacle::Disputed(_)));
