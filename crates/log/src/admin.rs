@@ -59,10 +59,10 @@ impl Admin {
     pub async fn leaders(&self, statuses: &[(Node, Result<LogStatus, String>)]) -> Vec<Node> {
         let mut known: Vec<_> = statuses.iter().filter_map(|it| it.1.as_ref().ok()).collect();
         known.sort_by_key(|status| status.term);
-        let named = known.iter().filter_map(|it| Some((it.history, self.leader_in(it)?)));
+        let named = known.iter().filter_map(|it| Some((it.history, self.leader_in(it, statuses)?)));
         let mut leaders = Vec::new();
         for node in named.collect::<BTreeMap<_, _>>().into_values() {
-            let own = match statuses.iter().find(|(asked, _)| asked.name == node.name) {
+            let own = match statuses.iter().find(|(asked, _)| *asked == node) {
                 Some((_, status)) => status.clone(),
                 None => self.status_of(&node).await,
             };
@@ -179,10 +179,18 @@ impl Admin {
         }
     }
 
-    fn leader_in(&self, status: &LogStatus) -> Option<Node> {
+    /// Where the cluster file has it, unless the node of its name there takes no part in the log.
+    fn leader_in(
+        &self,
+        status: &LogStatus,
+        all: &[(Node, Result<LogStatus, String>)],
+    ) -> Option<Node> {
         let name = status.leader.as_ref()?;
         let member = status.members.iter().find(|member| member.name == *name);
         let logged = member.map(|member| Node::new(name, Role::Log, &member.address));
-        self.config.node(name).ok().cloned().or(logged)
+        let (listed, own) =
+            all.iter().find(|it| it.0.name == *name).map(|it| (&it.0, &it.1)).unzip();
+        let is_left_out = own.is_some_and(|it| it.as_ref().is_ok_and(|it| !it.caught_up));
+        listed.filter(|_| !is_left_out).cloned().or(logged)
     }
 }

@@ -3,6 +3,7 @@
 use super::{CONFIG, await_log_status, changes, history, upkeep, wipe};
 use crate::harness::{Background, Cluster, Run, eventually, free_ports, hopcheck};
 use hopcheck_net::{Config, Node, Role};
+use nix::sys::signal::Signal;
 use std::process::Stdio;
 use std::{fs, thread, time};
 
@@ -95,6 +96,16 @@ fn a_name_can_be_used_again_at_another_address() {
         run(&cluster, "log members", "next.toml").exits(0);
         drop(node.replace(started));
     }
+    // The old file doesn't have the leader's address then.
+    eventually("the new node leads", || {
+        let leader = cluster.leader();
+        (leader == "log3").then_some(()).or_else(|| {
+            cluster.signal(&leader, Signal::SIGSTOP);
+            eventually("another leads", || (cluster.leader() != leader).then_some(()));
+            cluster.signal(&leader, Signal::SIGCONT);
+            None
+        })
+    });
     // It is not moved to another address, even one at which a node of its name answers.
     let _second = start(&cluster, "log3", CONFIG);
     let refusal = upkeep(&cluster, "log members").exits(2).stderr;
