@@ -27,6 +27,9 @@ struct Harm {
     /// That is a fault only if they are delivered on another path.
     denied: Set,
     delivered: Set,
+    /// That is a fault only if they are denied on another path, which needn't be new.
+    newly_delivered: Set,
+    still_denied: Set,
 }
 
 impl Fates {
@@ -144,9 +147,9 @@ impl<'a> BlindSenders<'a> {
         visits: &mut usize,
     ) -> Option<SwitchId> {
         let fates = Sided::from_fn(|side| Fates::of(&mut walker.bdd, &graphs[side]));
-        let Harm { faulty, denied, .. } =
+        let Harm { faulty, denied, newly_delivered, .. } =
             self.harm(&mut walker.bdd, class, changed, graphs, &fates);
-        let worse = walker.bdd.or(faulty, denied);
+        let worse = walker.bdd.union(&[faulty, denied, newly_delivered]);
         class.pick(&mut walker.bdd, worse)?;
         let graphs = Sided::from_fn(|side: Side| {
             let roots = self.arrivals.all().map(|pair| pair[side]);
@@ -155,10 +158,14 @@ impl<'a> BlindSenders<'a> {
         *visits += graphs.before.len() + graphs.after.len();
         let bdd = &mut walker.bdd;
         let fates = Sided::from_fn(|side| Fates::of(bdd, &graphs[side]));
-        self.arrivals.by_switch().find_map(|(switch, roots)| {
-            let Harm { faulty, denied, delivered } = self.harm(bdd, class, &roots, &graphs, &fates);
-            let inconsistent = bdd.and(denied, delivered);
-            let harmed = bdd.or(faulty, inconsistent);
+        self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
+            let harm = self.harm(bdd, class, &roots, &graphs, &fates);
+            let closed = bdd.and(harm.denied, harm.delivered);
+            // From all tunnels' ends, any new route would meet some ACL that is far away.
+            let by_links = place < self.arrivals.by_link.len();
+            let opened =
+                if by_links { bdd.and(harm.newly_delivered, harm.still_denied) } else { Set::NONE };
+            let harmed = bdd.union(&[harm.faulty, closed, opened]);
             class.pick(bdd, harmed).map(|_| switch)
         })
     }
@@ -172,6 +179,7 @@ impl<'a> BlindSenders<'a> {
         Sided { before, after }: &Sided<Fates>,
     ) -> Harm {
         let [mut lost, mut looping, mut denied, mut delivered] = [Set::NONE; 4];
+        let [mut newly_delivered, mut still_denied] = [Set::NONE; 2];
         for root in roots {
             let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));
             bdd.grow_by_excess(&mut lost, after.lost[new], before.lost[old]);
@@ -183,15 +191,22 @@ impl<'a> BlindSenders<'a> {
                 bdd.grow_by(total, own);
             }
             bdd.grow_by(&mut delivered, after.delivered[new]);
+            bdd.grow_by_excess(&mut newly_delivered, after.delivered[new], before.delivered[old]);
+            bdd.grow_by(&mut still_denied, after.denied[new]);
         }
-        let kinds = [(lost, Kind::BlackHole), (looping, Kind::Loop), (denied, Kind::Inconsistent)];
-        let [lost, looping, denied] = kinds.map(|(set, kind)| {
+        let kinds = [
+            (lost, Kind::BlackHole),
+            (looping, Kind::Loop),
+            (denied, Kind::Inconsistent),
+            (newly_delivered, Kind::Inconsistent),
+        ];
+        let [lost, looping, denied, newly_delivered] = kinds.map(|(set, kind)| {
             if set.is_empty() {
                 return set;
             }
             let unexpected = self.expectations.unexpected(bdd, class, kind, None);
             bdd.and(set, unexpected)
         });
-        Harm { faulty: bdd.or(lost, looping), denied, delivered }
+        Harm { faulty: bdd.or(lost, looping), denied, delivered, newly_delivered, still_denied }
     }
 }

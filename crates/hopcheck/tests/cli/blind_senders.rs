@@ -111,3 +111,31 @@ fn a_plans_round_spares_a_blind_switchs_packets_in_every_order() {
         assert_eq!([&of("far")["meta"]["round"], &of("mid")["meta"]["round"]], [1, 2]);
     }
 }
+
+fn ban(switch: &str, op: &str) -> String {
+    let mut op = json!({"op": op, "id": "ban"});
+    if op["op"] == "set_filter" {
+        (op["priority"], op["match"], op["action"]) =
+            (json!(1), json!({"dst": "10.1.9.0/24"}), json!("deny"));
+    }
+    line(switch, json!({}), &[op])
+}
+
+#[test]
+fn opening_one_of_a_blind_switchs_denied_paths_is_harm() {
+    let to = |switch, action| proposal(switch, "10.1.9.0/24", action);
+    let ends = [to("mid", json!("deliver")), to("leaf2", json!("deny")), ban("mid", "set_filter")];
+    both_exit(&chain(&ends.concat()), &ban("mid", "delete_filter"), 3);
+}
+
+#[test]
+#[should_panic = "it passed"]
+fn known_issue_so_is_closing_a_path_beside_its_own_edge_port() {
+    let own = [("leaf1", json!({"ports": ["h"]})), ("mid", json!("deliver"))];
+    let cluster =
+        chain(&own.map(|(switch, action)| proposal(switch, "10.1.9.0/24", action)).concat());
+    assert!(
+        cluster.run("submit", &["--dry-run", "-"], &ban("mid", "set_filter")).code != 0,
+        "it passed"
+    );
+}
