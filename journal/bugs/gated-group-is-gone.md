@@ -8,3 +8,4 @@
 - **Cost.** An agent reads its switch's groups when it starts.
 - **Left.** A restart loses a filter's id, if it was gated longer ago than `--install-within-s`: the record doesn't say whose an id is, and to keep every recorded id would keep stale ones of the agent's own.
   `a_gated_filter_keeps_its_id_through_a_restart` is expected to fail. A restart while a `set_group` is awaited reports that group's routes by their present ports.
+- **A tester's finds in the fix** (`pilot`), both mended and in the reporter's tests. After a restart a flap took a route from its group (`flap-takes-route-from-group`). A filter of the other stage confirmed a gated one (`filter-confirmed-by-other-stage`).

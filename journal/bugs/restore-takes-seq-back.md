@@ -7,3 +7,4 @@
 - **Fix.** It keeps its `seq`, so the resync skips the lost changes and what is held. A held report makes it look at once whether the log has lost some.
 - **Test.** `the_resync_skips_the_lost_changes_and_has_their_local_prefixes`.
 - **Cost.** A fault that a resync brings after a restore may only be suspected, until the other switches have resynced.
+- **A tester's find in the fix** (`pilot`: `lost-edit-old-report`, `lost-edit-deposes-agent`). If the restore lost an edit, the agent started afresh and forgot its `seq`. It now carries that over (`the_resync_skips_the_lost_changes_also_if_an_edit_was_lost`).

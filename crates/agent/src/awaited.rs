@@ -38,6 +38,18 @@ impl Awaited {
         ops
     }
 
+    /// The switch has been read for the first time. That is no write: a key stands at the last step that
+    /// it shows, or before them all.
+    pub fn handle_first_reading(&mut self, actual: &Tables) {
+        let is_shown = |op: &Op| match op {
+            Op::SetRoute { vrf, dst, action } => actual.routes.get(&(*vrf, *dst)) == Some(action),
+            Op::DeleteRoute { vrf, dst } => !actual.routes.contains_key(&(*vrf, *dst)),
+            Op::SetPort { port, up } => actual.down.contains(port) != *up,
+            _ => false,
+        };
+        self.end_up_to_each(is_shown);
+    }
+
     pub fn handle_unreported(&mut self, ops: &[Op]) {
         for op in ops {
             self.unreported.insert(self.key_of(op), self.hasher.hash_one(op));
@@ -88,13 +100,9 @@ impl Awaited {
             return;
         }
         let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
-        // Steps that end where the switch stands may all be yet to come.
-        let (mut seen, hasher) = (HashSet::new(), &self.hasher);
-        let routes = self.ops().filter(|it| it.route().is_some()).map(|it| self.key_of(it));
-        let repeated = HashSet::<_>::from_iter(routes.filter(|&it| !seen.insert(it)));
         self.ops.retain(|(op, _)| match op {
             Op::SetGroup { id, .. } => is_behind(id),
-            _ => keys.contains(&op.written()) || repeated.contains(&hasher.hash_one(op.written())),
+            _ => keys.contains(&op.written()),
         });
         let is_shown = |op: &Op| match op {
             Op::SetFilter(it) => {
@@ -102,23 +110,27 @@ impl Awaited {
             }
             _ => false,
         };
-        while let Some(place) = self.ops.iter().rposition(|it| is_shown(&it.0)) {
-            self.end(self.key_of(&self.ops[place].0), Some(place));
-        }
+        self.end_up_to_each(is_shown);
     }
 
-    /// Gives up on what has been awaited for this long. Says whether the switch lacks any of that.
-    pub fn give_up(&mut self, unlike: &[Op], patience: Duration, now: Instant) -> bool {
-        let overdue =
-            Vec::from_iter(self.ops.extract_if(.., |(_, since)| now - *since >= patience));
-        let keys = HashSet::<_>::from_iter(
-            unlike.iter().take_while(|_| !overdue.is_empty()).map(Op::written),
-        );
-        let is_lacking = |(op, _): &&(Op, _)| op.route().is_none() || keys.contains(&op.written());
-        let log = |(op, _): &&(Op, _)| {
+    fn end_up_to_each(&mut self, is_shown: impl Fn(&Op) -> bool) {
+        let (mut ended, hasher) = (HashSet::new(), &self.hasher);
+        self.ops.reverse();
+        self.ops.retain(|(op, _)| {
+            let key = hasher.hash_one(op.written());
+            ended.extend(is_shown(op).then_some(key));
+            !ended.contains(&key)
+        });
+        self.ops.reverse();
+    }
+
+    /// Gives up on what has been awaited for this long. Says whether there was any.
+    pub fn give_up(&mut self, patience: Duration, now: Instant) -> bool {
+        let overdue = self.ops.extract_if(.., |(_, since)| now - *since >= patience);
+        let log = |(op, _): &(Op, _)| {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         };
-        overdue.iter().filter(is_lacking).inspect(log).count() > 0
+        overdue.inspect(log).count() > 0
     }
 
     fn key_of(&self, op: &Op) -> u64 {

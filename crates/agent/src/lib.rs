@@ -74,8 +74,8 @@ pub struct Settings {
 
 enum Ended {
     Stopped,
-    /// Its reports had covered the time up to this.
-    Outdated(Option<i64>),
+    /// Its reports had covered the time up to this, and had come to this `seq`.
+    Outdated(Option<(i64, Seq)>),
 }
 
 /// Runs until `stop` ends. `tell` gets the verdict of each change.
@@ -96,11 +96,11 @@ pub async fn run(
             alone = be_alone(client, &settings, &addresses) => alone?,
             () = &mut stop => return Ok(()),
         }
-        let mut seen_us = None;
-        while let Ended::Outdated(until_us) =
-            report(client, (&settings, &claim), &inputs, seen_us, stop.as_mut(), &mut tell).await?
+        let mut reported = None;
+        while let Ended::Outdated(so_far) =
+            report(client, (&settings, &claim), &inputs, reported, stop.as_mut(), &mut tell).await?
         {
-            seen_us = until_us;
+            reported = so_far;
         }
         Ok(())
     };
@@ -114,7 +114,7 @@ async fn report(
     client: &Client,
     (settings, claim): (&Settings, &Claim),
     inputs: &Inputs,
-    seen_us: Option<i64>,
+    reported: Option<(i64, Seq)>,
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
@@ -124,12 +124,16 @@ async fn report(
         let latest = record::latest_changes(client, (&settings.switch, met.0.clone()), span).await;
         let groups = record::groups(client, &settings.switch, &met.0).await;
         let unseen_us = unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, (groups, latest), unseen_us.or(seen_us.map(|it| it + 1))))
+        anyhow::Ok((met, (groups, latest), unseen_us.or(reported.map(|it| it.0 + 1))))
     };
     let ((network, last_seq, interfaces, mut clock), (groups, latest), unseen_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
+    // The edit may be one that a restore has lost. The resync then skips the lost changes, and their time.
+    let lost_seq = reported.map(|it| it.1).filter(|&it| it > last_seq);
+    let (last_seq, unseen_us) =
+        (lost_seq.unwrap_or(last_seq), unseen_us.filter(|_| lost_seq.is_none()));
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
     let began = std::time::Instant::now();
     let (observe, mut observations) = mpsc::channel(MOST_OBSERVATIONS);
@@ -246,7 +250,7 @@ async fn report(
                     // Tables hold ids, which an edit of the network may have renumbered.
                     if !same_surroundings(&network, &latest, &settings.switch) {
                         tracing::info!("the network has been edited; starting afresh");
-                        return Ok(Ended::Outdated(reporter.progress().map(|it| it.0)));
+                        return Ok(Ended::Outdated(reporter.progress()));
                     }
                     inputs.offer(Input::Neighbours(News::Network(latest.into())));
                 }

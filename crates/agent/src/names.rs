@@ -110,6 +110,6 @@ pub fn stands_for(own: &Filter, recorded: &Filter, ports: &[Name]) -> bool {
     let has = |it: &Filter, port: &Name| it.ports.as_ref().is_none_or(|all| all.contains(port));
     own_match.covers(&recorded.matching)
         && recorded.matching.covers(&own_match)
-        && own.action == recorded.action
+        && (own.stage, &own.action) == (recorded.stage, &recorded.action)
         && ports.iter().all(|port| has(own, port) == has(recorded, port))
 }

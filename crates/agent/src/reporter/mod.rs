@@ -26,6 +26,8 @@ const MOST_WAITING_OPS: usize = 100_000;
 const PIECE_BYTES: usize = 8 << 20;
 /// A change with no more operations than this isn't weighed.
 const FEW_OPS: usize = 100;
+/// No restore loses so many of one switch's changes, so a `seq` that is further ahead is a typo.
+const MOST_LOST: u64 = 100_000_000;
 const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state of this switch"}"#;
 const NEVER_INSTALLED: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
 
@@ -189,6 +191,7 @@ impl Reporter {
         }
         self.taken += 1;
         let zebra = Doubt::Zebra.end();
+        let had_tables = self.has_tables;
         self.has_tables |= ops.iter().any(|op| op.written() != zebra.written());
         for op in &ops {
             match op {
@@ -206,7 +209,10 @@ impl Reporter {
             }
             self.actual.apply(op);
         }
-        let ops = self.awaited.handle_written(ops);
+        let ops = if had_tables { self.awaited.handle_written(ops) } else { Vec::new() };
+        if self.has_tables && !had_tables {
+            self.awaited.handle_first_reading(&self.actual);
+        }
         if self.flows() {
             self.send(ops, false);
         } else {
@@ -242,7 +248,8 @@ impl Reporter {
             // Later reports may have been recorded all the same. The fetch will tell.
             self.behind_us = self.under_way.values().next().and_then(|change| change.time_us);
             self.merged += self.under_way.len();
-            self.under_way.values().for_each(|it| self.awaited.handle_unreported(&it.ops));
+            let written = self.under_way.values().filter(|it| !it.resync);
+            written.for_each(|it| self.awaited.handle_unreported(&it.ops));
             self.under_way.clear();
             self.acknowledged.clear();
             self.unsent.clear();
@@ -282,7 +289,7 @@ impl Reporter {
 
     /// An earlier agent has left a report that is held, and that this one's numbers may never come to.
     pub fn handle_held(&mut self, seq: Seq) {
-        if seq > self.last_sent() && self.has_tables {
+        if (1..MOST_LOST).contains(&seq.0.saturating_sub(self.last_sent().0)) && self.has_tables {
             self.handle_resync_needed();
             self.seq = seq;
         }
@@ -309,6 +316,7 @@ impl Reporter {
 
     /// The groups that the record has at the start, and the routes by them.
     pub fn handle_groups(&mut self, ops: &[Op]) {
+        self.is_shared |= !ops.is_empty();
         ops.iter().for_each(|op| self.names.handle_recorded(op));
     }
 
@@ -360,7 +368,7 @@ impl Reporter {
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, &self.ports, |it| names.is_behind(it, actual));
-        let has_given_up = self.awaited.give_up(&unlike, self.install_within, now);
+        let has_given_up = self.awaited.give_up(self.install_within, now);
         names.keep_for(self.awaited.ops());
         self.is_flagged |= has_given_up;
         if has_given_up || !unlike.is_empty() {

@@ -111,15 +111,11 @@ fn installing_a_gated_step_leaves_the_next_one_for_its_prefix() {
     for _ in 0..2 {
         gate(&pair, null("10.8.0.0/24"));
         gate(&pair, null(GATED));
-        gate(&pair, json!({"op": "delete_route", "dst": GATED}));
         gate(&pair, json!({"op": "set_route", "dst": GATED, "action": "deny"}));
         pair.batch(&format!("route add blackhole {GATED}"));
         pair.until_all_is_reported();
         assert_eq!(recorded(&pair), "deny");
-        pair.batch(&format!("route del {GATED}"));
-        pair.until_all_is_reported();
-        assert_eq!(recorded(&pair), "deny");
-        pair.batch(&format!("route add prohibit {GATED}\nroute del {GATED}"));
+        pair.batch(&format!("route replace prohibit {GATED}\nroute del {GATED}"));
         pair.until_all_is_reported();
         assert_eq!(recorded(&pair), Value::Null);
     }

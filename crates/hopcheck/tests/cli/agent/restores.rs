@@ -44,3 +44,26 @@ fn a_report_that_an_earlier_agent_left_held_is_skipped() {
     pair.start_agent(SELDOM);
     assert!(pair.seq() > 500 && !pair.shown().contains("10.7.0.0/24"));
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn the_resync_skips_the_lost_changes_also_if_an_edit_was_lost() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(SELDOM);
+    back_up(&pair.cluster);
+    let kept = pair.seq();
+    let edit = json!({"edits": [{"op": "add_vrf", "vrf": "red"}]});
+    pair.cluster.run("edit", &["-"], &edit.to_string()).exits(0);
+    eventually("it has started afresh", || (pair.seq() > kept).then_some(()));
+    (0..5).for_each(|_| pair.until_all_is_reported());
+    let last = pair.seq();
+
+    restore(&mut pair.cluster, &["log1"]);
+    until_shown(&pair, "fd99::5/128");
+    pair.until_all_is_reported();
+    let all = pair.cluster.run("history", &["--switch", "r1"], "").json();
+    assert!(
+        all.iter().all(|it| !(kept + 1..=last).contains(&it["seq"].as_u64().unwrap())),
+        "{all:?}"
+    );
+}
