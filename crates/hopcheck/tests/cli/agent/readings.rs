@@ -99,6 +99,11 @@ fn a_container_that_joins_a_bridge_leaves_no_gap_and_two_ports_that_change_do() 
     };
     for commands in [join(2), join(1), "link del v1".into()] {
         pair.unseen(&commands);
+        // The kernel tells of the bridge's lost carrier up to a second late. A route that came between
+        // two of its messages would rightly make a gap.
+        eventually("the bridge has no carrier", || {
+            pair.sh("r1", "ip link show br0").contains("state DOWN").then_some(())
+        });
         pair.until_all_is_reported();
         assert_eq!(gaps(), 0, "{commands}");
     }
