@@ -1,13 +1,14 @@
 //! Tells whether later changes have undone the gated steps that are sent again.
 //!
 //! A step may be as old as the history, so its switch's later changes are read one at a time, the
-//! latest first, and none is kept.
+//! latest first. None is kept but those of the submission that is being sent again: they excuse the lines
+//! before them, unless they have been undone themselves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use hopcheck_gate::{KeyedLine, Retried, Undoing, decode_shelved};
+use foldhash::{HashMap, HashSet};
+use hopcheck_gate::{KeyedLine, Retried, Sequel, Undoing, decode_shelved};
 use hopcheck_ledger::{Error, Ledger, Placement, Query};
 use hopcheck_model::{Change, Op, Position, Seq, Shelf, Step, SwitchId, Tables, Written};
 
@@ -36,11 +37,18 @@ pub fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing
     }
     let mut undoings: Vec<Option<Undoing>> = vec![None; retried.recorded.len()];
     for (switch, mut originals) in by_switch {
-        hold_against_later(ledger, (switch, retried.through), &mut originals, &mut lines)?;
-        for Original { index, seq, undone_by, .. } in originals {
-            if let Some((by, is_own)) = undone_by {
-                let is_own = is_own && undoings[index].is_none();
-                undoings[index] = Some(Undoing { switch, undone: seq, by, is_own });
+        let span = (switch, retried.through);
+        hold_against_later(ledger, span, &mut originals, &mut lines)?;
+        hold_against_fallen(ledger, span, &mut originals, &mut lines)?;
+        for Original { index, seq, undone_by, mut sequels, .. } in originals {
+            let Some(by) = undone_by.or(sequels.first().map(|it| it.seq)) else { continue };
+            match &mut undoings[index] {
+                Some(other) if undone_by.is_none() && other.sequels.is_empty() => {}
+                Some(other) if undone_by.is_none() => other.sequels.extend(sequels),
+                undoing => {
+                    sequels.retain(|_| undone_by.is_none());
+                    *undoing = Some(Undoing { switch, undone: seq, by, sequels });
+                }
             }
         }
     }
@@ -56,8 +64,13 @@ struct Original<'a> {
     position: Position,
     seq: Seq,
     ops: Vec<&'a Op>,
-    /// The last change of another submission that undoes it, or else, with `true`, the last of its own.
-    undone_by: Option<(Seq, bool)>,
+    /// A change that undoes it, and that nothing can excuse.
+    undone_by: Option<Seq>,
+    /// For each of its keys, the last line that undoes it: of its first submission, and of its copy's.
+    sequels: Vec<Sequel>,
+    followers: Vec<Seq>,
+    /// The keys that those write.
+    rewritten: HashSet<Option<Written<'a>>>,
 }
 
 impl Original<'_> {
@@ -66,16 +79,37 @@ impl Original<'_> {
         if at <= self.position {
             return false;
         }
-        if line.is_some_and(|it| it.follows(self.copy)) {
+        let follows = |earlier| line.is_some_and(|it| it.follows(earlier));
+        if !follows(self.copy) && !self.first.is_some_and(follows) {
+            self.undone_by = undoes(&later.ops, &self.ops).then_some(later.seq);
+            return self.undone_by.is_none();
+        }
+        let keys = self.ops.iter().map(|&op| op.written());
+        let mut keys = keys.filter(|it| !self.rewritten.contains(it)).peekable();
+        if keys.peek().is_none() {
             return true;
         }
-        let is_own = line.zip(self.first).is_some_and(|(line, first)| line.follows(first));
-        if !(is_own && self.undone_by.is_some()) && undoes(&later.ops, &self.ops) {
-            self.undone_by = Some((later.seq, is_own));
-            return is_own;
+        let written: HashSet<_> = later.ops.iter().map(Op::written).collect();
+        let is_hit = |key: &Option<Written>| {
+            written.contains(key) || written.contains(&None) && key.is_some_and(is_cleared)
+        };
+        let hit = Vec::from_iter(keys.filter(is_hit));
+        // Any change may undo a `clear`, until another has been met.
+        let is_open_clear = !self.rewritten.contains(&None) && self.ops.contains(&&Op::Clear);
+        if (is_open_clear || !hit.is_empty()) && undoes(&later.ops, &self.ops) {
+            self.rewritten.extend(hit);
+            let (switch, seq) = (later.switch, later.seq);
+            match follows(self.copy) {
+                true => self.followers.push(seq),
+                false => self.sequels.push(Sequel { switch, seq, digest: later.ops_digest() }),
+            }
         }
         true
     }
+}
+
+fn is_cleared(key: Written) -> bool {
+    !matches!(key, Written::Port(_) | Written::Local(_) | Written::Interfaces)
 }
 
 /// There are none if the step isn't what has its `seq`s, and it is then refused as any repeat is.
@@ -97,6 +131,9 @@ fn originals<'a>(
                     seq,
                     ops: Vec::new(),
                     undone_by: None,
+                    sequels: Vec::new(),
+                    followers: Vec::new(),
+                    rewritten: HashSet::default(),
                 };
                 let part = parts.entry(change.switch).or_insert(new);
                 (part.position, part.first) = (position, first);
@@ -114,42 +151,146 @@ fn hold_against_later(
     originals: &mut [Original],
     lines: &mut Lines,
 ) -> Result<(), Error> {
-    // Those that write each key. `None` stands for `clear`, which any change may undo.
-    let mut lists: HashMap<Option<Written>, usize> = HashMap::default();
-    let mut writers: Vec<Vec<usize>> = Vec::new();
-    for (index, original) in originals.iter().enumerate() {
-        for &op in &original.ops {
-            let list = *lists.entry(op.written()).or_insert(writers.len());
-            writers.resize_with(lists.len(), Vec::new);
-            writers[list].push(index);
+    let mut open = Open::new(originals.iter().map(|it| it.ops.iter().copied()));
+    let first = originals.iter().map(|it| it.position).min().expect("it has one");
+    read_later(ledger, (switch, through), first, |at, later| {
+        let suspects = open.suspects(later);
+        let line = if suspects.is_empty() { None } else { lines.at(at)? };
+        for index in suspects {
+            if !originals[index].hold_against(at, later, line) {
+                open.close(index);
+            }
+        }
+        Ok(open.count > 0)
+    })
+}
+
+/// Takes the excuse from those whose followers have been undone.
+fn hold_against_fallen(
+    ledger: &Ledger,
+    span: (SwitchId, Position),
+    originals: &mut [Original],
+    lines: &mut Lines,
+) -> Result<(), Error> {
+    let mut by_submission: BTreeMap<u64, Vec<&mut Original>> = BTreeMap::new();
+    for it in originals.iter_mut().filter(|it| it.undone_by.is_none() && !it.followers.is_empty()) {
+        by_submission.entry(it.copy.key).or_default().push(it);
+    }
+    for (submission, excused) in by_submission {
+        let first = excused.iter().map(|it| it.position).min().expect("it has one");
+        let fallen = fallen_lines(ledger, span, (submission, first), lines)?;
+        for it in excused {
+            it.undone_by = it.followers.iter().copied().find(|seq| fallen.contains(seq));
         }
     }
-    let (mut is_open, mut open) = (vec![true; originals.len()], originals.len());
-    let first = originals.iter().map(|it| it.position).min().expect("it has one");
+    Ok(())
+}
+
+/// A submission's changes after a position that anything has undone but a later line of it that stands.
+fn fallen_lines(
+    ledger: &Ledger,
+    span: (SwitchId, Position),
+    (submission, first): (u64, Position),
+    lines: &mut Lines,
+) -> Result<HashSet<Seq>, Error> {
+    let mut own: Vec<(u64, Change)> = Vec::new();
+    read_later(ledger, span, first, |at, later| {
+        let line = lines.at(at)?.filter(|it| it.key == submission);
+        own.extend(line.map(|it| (it.line, later.clone())));
+        Ok(true)
+    })?;
+    // Whether each comes further on in the submission than all that were recorded before it.
+    let (mut is_in_order, mut highest) = (vec![false; own.len()], None);
+    for (index, (line, _)) in own.iter().enumerate().rev() {
+        is_in_order[index] = Some(line) > highest;
+        highest = highest.max(Some(line));
+    }
+    let mut open = Open::new(own.iter().map(|it| it.1.ops.iter()));
+    let (mut fallen, mut passed) = (HashSet::default(), 0);
+    read_later(ledger, span, first, |_, later| {
+        let mut excuses_below = 0;
+        if let Some((line, _)) = own.get(passed).filter(|it| it.1.seq == later.seq) {
+            open.close(passed);
+            passed += 1;
+            if !fallen.contains(&later.seq) {
+                if is_in_order[passed - 1] {
+                    return Ok(open.count > 0);
+                }
+                excuses_below = *line;
+            }
+        }
+        for index in open.suspects(later) {
+            let (line, change) = &own[index];
+            if *line >= excuses_below && undoes(&later.ops, &Vec::from_iter(&change.ops)) {
+                fallen.insert(change.seq);
+                open.close(index);
+            }
+        }
+        Ok(open.count > 0)
+    })?;
+    Ok(fallen)
+}
+
+/// Shows a switch's changes after a position, the latest first, while `visit` asks for more.
+fn read_later(
+    ledger: &Ledger,
+    (switch, through): (SwitchId, Position),
+    first: Position,
+    mut visit: impl FnMut(Position, &Change) -> Result<bool, Error>,
+) -> Result<(), Error> {
     let query =
         Query { switch: Some(switch), positions: first.next()..=through, ..Query::default() };
     search_while(ledger, query, |at, record| {
         for later in record.step.changes.iter().rev().filter(|it| it.switch == switch) {
-            let mut suspects = Vec::new();
-            if later.ops.contains(&Op::Clear) {
-                suspects.extend((0..originals.len()).filter(|&it| is_open[it]));
-            } else {
-                for key in later.ops.iter().map(Op::written).chain([None]) {
-                    let Some(&list) = lists.get(&key) else { continue };
-                    writers[list].retain(|&it| is_open[it]);
-                    suspects.extend(&writers[list]);
-                }
-                suspects.sort_unstable();
-                suspects.dedup();
-            }
-            let line = if suspects.is_empty() { None } else { lines.at(at)? };
-            for index in suspects {
-                is_open[index] = originals[index].hold_against(at, later, line);
-                open -= usize::from(!is_open[index]);
+            if !visit(at, later)? {
+                return Ok(false);
             }
         }
-        Ok(open > 0)
+        Ok(true)
     })
+}
+
+/// The changes that are still held against later ones, by their indices.
+struct Open<'a> {
+    /// Those that write each key. `None` stands for `clear`, which any change may undo.
+    lists: HashMap<Option<Written<'a>>, usize>,
+    writers: Vec<Vec<usize>>,
+    is_open: Vec<bool>,
+    count: usize,
+}
+
+impl<'a> Open<'a> {
+    fn new(changes: impl ExactSizeIterator<Item = impl Iterator<Item = &'a Op>>) -> Self {
+        let (mut lists, mut writers, count) = (HashMap::default(), Vec::new(), changes.len());
+        for (index, ops) in changes.enumerate() {
+            for op in ops {
+                let list = *lists.entry(op.written()).or_insert(writers.len());
+                writers.resize_with(lists.len(), Vec::new);
+                writers[list].push(index);
+            }
+        }
+        Self { lists, writers, is_open: vec![true; count], count }
+    }
+
+    /// Those that this change may undo.
+    fn suspects(&mut self, later: &Change) -> Vec<usize> {
+        if later.ops.contains(&Op::Clear) {
+            return (0..self.is_open.len()).filter(|&it| self.is_open[it]).collect();
+        }
+        let mut suspects = Vec::new();
+        for key in later.ops.iter().map(Op::written).chain([None]) {
+            let Some(&list) = self.lists.get(&key) else { continue };
+            self.writers[list].retain(|&it| self.is_open[it]);
+            suspects.extend(&self.writers[list]);
+        }
+        suspects.sort_unstable();
+        suspects.dedup();
+        suspects
+    }
+
+    fn close(&mut self, index: usize) {
+        self.count -= usize::from(std::mem::take(&mut self.is_open[index]));
+    }
 }
 
 /// Tells which line of which submission a step was.

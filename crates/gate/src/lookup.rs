@@ -64,17 +64,26 @@ pub enum LookedUp {
 }
 
 /// A change of a switch has altered something that an earlier one wrote.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Undoing {
     pub switch: SwitchId,
     pub undone: Seq,
     pub by: Seq,
-    /// Both were lines of one submission, and no other has altered anything.
-    pub is_own: bool,
+    /// It doesn't count if all of these pass again behind the copy. With none, nothing excuses it.
+    pub sequels: Vec<Sequel>,
+}
+
+/// A later line of a step's first submission, which has undone it.
+#[derive(Clone, Copy, Debug)]
+pub struct Sequel {
+    pub switch: SwitchId,
+    pub seq: Seq,
+    /// Of its operations.
+    pub digest: u64,
 }
 
 impl Undoing {
-    pub fn describe(self, network: &Network) -> String {
+    pub fn describe(&self, network: &Network) -> String {
         let (name, Seq(undone), Seq(by)) = (network.switch_name(self.switch), self.undone, self.by);
         format!(
             "it was recorded as {name} seq {undone}, which seq {by} has since undone or replaced"
@@ -89,8 +98,7 @@ impl From<Attempt> for KeyedLine {
 }
 
 impl KeyedLine {
-    /// Whether it comes further on in the same submission. A retry installs it again too, so it
-    /// undoes nothing.
+    /// Whether it comes further on in the same submission.
     pub fn follows(self, earlier: Self) -> bool {
         self.key == earlier.key && self.line > earlier.line
     }

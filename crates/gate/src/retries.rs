@@ -6,40 +6,33 @@
 //! With no key it keeps its verdict, which says so. Each waits for the log, or a deposed leader could
 //! miss the change that has undone it.
 //!
-//! A later line of its first submission excuses it only if that is sent again too. A key says so. With
-//! none, the copy waits a moment to see.
+//! A later line of its first submission excuses it only if that passes again too. Under the same key the
+//! ledger tells. Otherwise the copy waits among the [`Doubts`].
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_messages::{Answer, Attempt};
-use hopcheck_model::{Seq, Step, SwitchId, Verdict};
+use hopcheck_model::{Step, Verdict};
 
 use crate::candidate::Candidate;
-use crate::{Action, Asker, Gate, KeyedLine, Lookup, Retried, Undoing, View};
+use crate::doubts::Doubts;
+use crate::{Action, Asker, Gate, Lookup, Retried, Undoing, View};
 
 const FORGOTTEN: &str = "the gate has turned this attempt down, and no longer retains its verdict; \
                          submit it under a new key";
-/// How long a copy waits for the line that has undone it. Its sender may be waiting for the answer.
-const SEQUEL_US: u64 = 2_000_000;
 
 /// One look-up is under way at a time, and serves all that waited for it.
 pub struct Retries<T> {
     waiting: Copies<T>,
     asked: Option<Copies<T>>,
-    /// By their submission and the change that it has yet to send again.
-    doubted: BTreeMap<(u64, SwitchId, Seq), Vec<Doubted<T>>>,
-    next_expiry_us: u64,
+    doubts: Doubts<T>,
 }
 
-/// With the time until which it waits.
-type Doubted<T> = (Resent<T>, Undoing, u64);
-
 /// A copy of a recorded step.
-struct Resent<T> {
+pub(crate) struct Resent<T> {
     asker: Asker<T>,
-    step: Arc<Step>,
-    origin: Attempt,
+    pub step: Arc<Step>,
+    pub origin: Attempt,
 }
 
 struct Copies<T> {
@@ -62,7 +55,7 @@ impl<T> Copies<T> {
 
 impl<T> Retries<T> {
     pub fn new() -> Self {
-        Self { waiting: Copies::new(), asked: None, doubted: BTreeMap::new(), next_expiry_us: 0 }
+        Self { waiting: Copies::new(), asked: None, doubts: Doubts::new() }
     }
 }
 
@@ -118,48 +111,19 @@ impl<T: Clone> Gate<T> {
         }
         let recorded = copies.recorded.into_iter().zip(undoings);
         for (copy, undoing) in recorded.chain(copies.latest.into_iter().map(|it| (it, None))) {
-            self.excuse_those_before(&copy, view);
-            match undoing {
-                Some(it) if it.is_own && !copy.origin.has_key => {
-                    let doubted =
-                        self.retries.doubted.entry((copy.origin.submission, it.switch, it.by));
-                    doubted.or_default().push((copy, it, view.now_us + SEQUEL_US));
-                }
-                _ => self.answer_resent(copy, undoing, view),
+            for (copy, undoing) in self.retries.doubts.handle_copy(copy, undoing, view.now_us) {
+                self.answer_resent(copy, undoing, view);
             }
         }
     }
 
-    /// Answers the copies that waited for this one.
-    fn excuse_those_before(&mut self, copy: &Resent<T>, view: &View<T>) {
-        let line = KeyedLine::from(copy.origin);
-        for change in &copy.step.changes {
-            let waiting = self.retries.doubted.remove(&(line.key, change.switch, change.seq));
-            for (earlier, undoing, _) in waiting.into_iter().flatten() {
-                let is_excused = line.follows(earlier.origin.into());
-                self.answer_resent(earlier, Some(undoing).filter(|_| !is_excused), view);
-            }
-        }
-    }
-
-    /// Answers the copies that have waited long enough, unless the line has come and has yet to be looked up.
     fn give_up_on_sequels(&mut self, view: &View<T>) {
-        let Retries { waiting, doubted, next_expiry_us, .. } = &mut self.retries;
-        if doubted.is_empty() || view.now_us < *next_expiry_us {
-            return;
-        }
-        *next_expiry_us = view.now_us + SEQUEL_US / 20;
-        let copies = waiting.recorded.iter().chain(&waiting.latest).map(|it| (it.origin, &it.step));
-        let all = copies.chain(self.queue.ready.iter().map(|it| (it.origin, &it.step)));
-        let come: foldhash::HashSet<_> = all
-            .flat_map(|(origin, step)| {
-                step.changes.iter().map(move |it| (origin.submission, it.switch, it.seq))
-            })
-            .collect();
-        let over = doubted
-            .extract_if(.., |awaited, all| all[0].2 <= view.now_us && !come.contains(awaited));
-        for (copy, undoing, _) in Vec::from_iter(over.flat_map(|(_, all)| all)) {
-            self.answer_resent(copy, Some(undoing), view);
+        let Retries { waiting, doubts, .. } = &mut self.retries;
+        let copies =
+            waiting.recorded.iter().chain(&waiting.latest).map(|it| (it.origin, &*it.step));
+        let come = copies.chain(self.queue.ready.iter().map(|it| (it.origin, &*it.step)));
+        for (copy, undoing) in doubts.handle_time(view.now_us, come) {
+            self.answer_resent(copy, undoing, view);
         }
     }
 

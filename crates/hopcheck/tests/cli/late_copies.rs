@@ -170,6 +170,40 @@ fn a_gated_line_that_its_own_submission_has_undone_passes_again_only_ahead_of_th
     assert_eq!(undone(&[&first, &second, &first]), [false, false, true]);
 }
 
+#[test]
+fn a_later_line_excuses_a_resent_one_only_if_it_passes_again_itself() {
+    let cluster = Cluster::fabric(&[]);
+    let seq = std::cell::Cell::new(0);
+    let line = |routes: &[(u8, &str)]| {
+        let ops = routes.iter().map(|(net, port)| route(&format!("10.1.2.{net}/32"), &[port]));
+        seq.set(seq.get() + 1);
+        change("tor1", seq.get(), &Vec::from_iter(ops))
+    };
+    let passed = |more: &str, lines: &[String]| {
+        let answers = post(&cluster, &format!("changes?if_safe=true{more}"), &lines.concat());
+        Vec::from_iter(answers.iter().map(|it| it["recorded"] == true && it["undone"] != true))
+    };
+    for more in ["", "&key=k"] {
+        let file = [
+            line(&[(1, "up1")]),
+            line(&[(1, "up2"), (2, "up1")]),
+            line(&[(2, "up2"), (3, "up1")]),
+            line(&[(4, "up1")]),
+            line(&[(4, "up2")]),
+        ];
+        assert_eq!(passed(more, &file), [true; 5]);
+        assert_eq!(passed(more, &file), [true; 5], "{more}");
+        cluster.submit(&line(&[(3, "up2")])).exits(0);
+        assert_eq!(passed(more, &file), [false, false, false, true, true], "{more}");
+    }
+    let file = [line(&[(5, "up1"), (6, "up1")]), line(&[(5, "up2")]), line(&[(6, "up2")])];
+    assert_eq!(passed("", &file), [true; 3]);
+    assert_eq!(passed("", &file), [true; 3]);
+    let [first, second, third] = file;
+    assert_eq!(passed("", &[first.clone(), third.clone()]), [false, true]);
+    assert_eq!(passed("", &[first, second, third.replace("2.6/", "2.7/")]), [false, true, false]);
+}
+
 #[tokio::test]
 async fn alert_settings_that_were_replaced_do_not_come_back() {
     let cluster = Cluster::fabric(&[]);
