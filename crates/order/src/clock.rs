@@ -29,6 +29,10 @@ pub(crate) struct Clock {
     prompt_offset_us: Option<i64>,
     /// The wall clock isn't doubted until then, for the first votes may come out of a backlog.
     wall_stands_until_us: u64,
+    /// A new leader has no best votes, so until then it may have taken over in a backlog.
+    inherited_backlog_until_us: u64,
+    /// The cluster's other clocks, which no backlog delays, show that the wall clock isn't fast.
+    pub is_seconded: bool,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -84,6 +88,12 @@ impl Clock {
             self.counted_us = self.steady_us;
             self.count_votes();
         }
+    }
+
+    /// The sources have reported to another leader until now.
+    pub fn handle_takeover(&mut self) {
+        let longest_us = u64::from(LONGEST_BACKLOG_EPOCHS) * EPOCH_US;
+        self.inherited_backlog_until_us = self.steady_us + longest_us;
     }
 
     /// Notes a progress report that has just arrived, and the time in the switch's last, or 0.
@@ -148,8 +158,9 @@ impl Clock {
         if self.agreed_offset_us.is_none_or(|it| it + JITTER_US >= own) {
             self.wall_stands_until_us = self.steady_us + 2 * EPOCH_US;
         }
-        let is_denied =
-            |&it: &i64| it + JITTER_US < own && self.wall_stands_until_us <= self.steady_us;
+        let stands = self.steady_us < self.wall_stands_until_us
+            || self.is_seconded && self.steady_us < self.inherited_backlog_until_us;
+        let is_denied = |&it: &i64| it + JITTER_US < own && !stands;
         self.prompt_offset_us = ahead.or(most.or(self.agreed_offset_us).filter(is_denied));
     }
 }

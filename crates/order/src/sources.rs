@@ -109,9 +109,16 @@ impl Sources {
     pub fn resume(&mut self, roster: Roster, now_us: u64) {
         self.clock.sources = roster.sources().count();
         self.clock.handle_wall_time(now_us);
+        if self.clock.sources > 0 {
+            self.clock.handle_takeover();
+        }
         roster.sources().for_each(|switch| self.add(switch));
         self.roster = roster;
         self.grace_until_us = self.clock.steady_us() + TAKEOVER_GRACE_US;
+    }
+
+    pub fn set_clock_is_seconded(&mut self, is_seconded: bool) {
+        self.clock.is_seconded = is_seconded;
     }
 
     /// Keeps steps stamped for a rewind window from now.

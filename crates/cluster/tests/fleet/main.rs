@@ -1,6 +1,7 @@
 //! Shards are repaired, moved, split and merged under a stream of changes, while verifiers and
 //! leaders die. Every verdict is compared with one engine that holds everything.
 
+mod backlogs;
 mod early_intents;
 mod filters;
 mod gate;

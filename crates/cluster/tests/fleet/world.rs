@@ -32,6 +32,8 @@ pub struct Verifier {
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
+    /// How far its clock is behind the leader's.
+    pub behind_us: u64,
     started_us: u64,
     settings: hopcheck_engine::Settings,
     link: LinkId,
@@ -163,6 +165,7 @@ impl World {
             gone_back: 0,
             busy: 0.0,
             is_slow: false,
+            behind_us: 0,
             settings: hopcheck_engine::Settings {
                 quick_visits: self.quick_visits,
                 work_limit: self.work_limit,
@@ -386,7 +389,8 @@ impl World {
 }
 
 impl Verifier {
-    fn report(&self, sent_us: u64) -> Report {
+    fn report(&self, now_us: u64) -> Report {
+        let sent_us = now_us - self.behind_us;
         let (machine, started_us) = (self.machine.clone(), self.started_us);
         Report { machine, threads: 2, busy: self.busy, started_us, sent_us, ..Report::default() }
     }

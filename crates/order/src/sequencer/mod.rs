@@ -130,6 +130,12 @@ impl<T> Sequencer<T> {
         }
     }
 
+    /// Whether the cluster's other clocks show that the caller's isn't fast. Sources that a new leader
+    /// finds behind are then taken to be in a backlog.
+    pub fn set_clock_is_seconded(&mut self, is_seconded: bool) {
+        self.sources.set_clock_is_seconded(is_seconded);
+    }
+
     /// The log's last step has no stamp, so it may be as late as this. [`Self::handle_recall`] will tell.
     pub fn resume_unstamped(&mut self, now_us: u64) {
         self.stamper.resume_unstamped(now_us);

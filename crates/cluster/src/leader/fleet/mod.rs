@@ -56,6 +56,8 @@ const IDLE_FEED_US: u64 = 15_000;
 const UPKEEP_US: u64 = 200_000;
 /// A verifier that has been silent this long is given no new work.
 const QUIET_US: u64 = 1_000_000;
+/// The quickest of a verifier's reports takes no longer than this.
+const ABREAST_US: u64 = 20_000;
 /// One that has been silent this long is replaced. A restart takes less, and then nothing moves.
 const LOST_US: u64 = 4_000_000;
 
@@ -63,6 +65,8 @@ struct Verifier {
     link: Option<LinkId>,
     report: Report,
     heard_us: u64,
+    /// A report has shown that its clock isn't behind the leader's.
+    is_abreast: bool,
     /// Against that of the average verifier.
     speed: f32,
     /// What it was last told to run.
@@ -162,6 +166,7 @@ impl Fleet {
                 link: None,
                 report: Report::default(),
                 heard_us: now_us,
+                is_abreast: false,
                 speed: 1.0,
                 assigned: None,
             };
@@ -172,6 +177,11 @@ impl Fleet {
     }
 
     /// Whether steps can be routed.
+    /// Whether most verifiers' clocks show that the leader's isn't fast.
+    pub fn seconds_the_clock(&self) -> bool {
+        2 * self.verifiers.values().filter(|it| it.is_abreast).count() > self.verifiers.len()
+    }
+
     pub fn has_shards(&self) -> bool {
         !self.shards.is_empty()
     }
@@ -217,7 +227,10 @@ impl Fleet {
         let verifier = self.verifiers.get_mut(name).expect("a link has its verifier");
         verifier.heard_us = self.now_us;
         let (id, message) = match message {
-            FromVerifier::Report(report) => return verifier.report = report,
+            FromVerifier::Report(report) => {
+                verifier.is_abreast |= self.now_us <= report.sent_us + ABREAST_US;
+                return verifier.report = report;
+            }
             FromVerifier::Replica(id, message) => (id, message),
         };
         let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) else { return };
@@ -269,6 +282,7 @@ impl Fleet {
             link: Some(link),
             report,
             heard_us: self.now_us,
+            is_abreast: false,
             speed: 1.0,
             assigned: None,
         };
