@@ -73,14 +73,14 @@ pub fn spawn_thread(
     thread.spawn(move || runtime.block_on(task)).map(drop)
 }
 
-/// Starts a runtime of one thread, whose tasks wake each other for next to nothing. It ends when the
-/// second value is dropped.
+/// Starts a runtime of one thread, whose tasks wake each other for next to nothing. It stops when the
+/// second value is dropped, but isn't shut down: a thread that still uses its timers would panic.
 pub fn start_runtime(name: &str) -> std::io::Result<(Handle, oneshot::Sender<()>)> {
     let (keep, dropped) = oneshot::channel();
     if simulation::is_active() {
         return Ok((Handle::current(), keep));
     }
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = std::mem::ManuallyDrop::new(Builder::new_current_thread().enable_all().build()?);
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(dropped))?;
     Ok((handle, keep))

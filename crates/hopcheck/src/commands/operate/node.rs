@@ -44,7 +44,7 @@ pub fn run(config: Config, name: &str) -> anyhow::Result<()> {
         crate::allocator::use_small_pages();
     }
     start_logging();
-    crate::commands::block_on_threads(relays, async {
+    crate::commands::block_on_node(relays, async {
         match role {
             Role::Log => hopcheck_node::run_log(config, name).await,
             Role::Verifier => hopcheck_node::run_verifier(config, name).await,
