@@ -61,6 +61,19 @@ fn a_switch_that_the_lost_history_may_have_had_is_added_blind() {
     assert!(!is_blind(&world, "new"));
 }
 
+/// Expected to fail: after a week, a lost edit is taken for a new one.
+#[test]
+#[should_panic = "the switch is trusted"]
+fn a_switch_that_the_lost_history_had_is_added_blind_however_late() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    world.restore();
+    world.ticks(100);
+    world.stop_for(std::time::Duration::from_secs(8 * 86_400));
+    let add = r#"{"edits": [{"op": "add_switch", "switch": "lost", "transit": true}]}"#;
+    assert_eq!(world.edit(None, &[add]), None);
+    assert!(is_blind(&world, "lost"), "the switch is trusted");
+}
+
 #[test]
 fn intents_on_an_empty_base_are_no_new_base() {
     let (mut world, _) = start(1, &THREE, Some(2));

@@ -17,6 +17,7 @@ mod intents;
 mod late_copies;
 mod loads;
 mod measure;
+mod open_bugs;
 mod overload;
 mod paging;
 mod plan;

@@ -1,6 +1,6 @@
 //! A cluster that is offered far more than it can hold.
 
-mod sizes;
+pub mod sizes;
 
 use std::fs::{self, File};
 use std::io::{Read, Write};

@@ -25,7 +25,7 @@ fn until_metric(cluster: &Cluster, name: &str, value: f64) {
     });
 }
 
-fn alert_to(cluster: &Cluster, urls: &[&str]) -> Run {
+pub fn alert_to(cluster: &Cluster, urls: &[&str]) -> Run {
     let flags = urls.iter().flat_map(|url| ["--webhook", url]).chain(["--after", "0s"]);
     cluster.run("alerts", &Vec::from_iter(flags), "")
 }
@@ -45,7 +45,7 @@ pub fn restore(cluster: &mut Cluster, lost: &[&str]) {
 }
 
 /// A switch sends its tables again: those of the base, and what it has among these lines.
-fn resync(cluster: &Cluster, switch: &str, more: &str) -> Run {
+pub fn resync(cluster: &Cluster, switch: &str, more: &str) -> Run {
     let lines = base() + more;
     let lines = lines.lines().map(|it| it.parse::<Value>().unwrap());
     let own = lines.filter(|it| it["switch"] == switch).map(|it| it["ops"][0].clone());
@@ -60,7 +60,7 @@ fn resync_all(cluster: &Cluster, more: &str) -> Run {
 }
 
 /// Restores the cluster's backup as a second one, at other addresses and perhaps under another name.
-fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
+pub fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
     let mut copy = Cluster::start_in(fabric(), &[]);
     let [own, file] = [cluster, &copy].map(|it| it.folder().join("cluster.toml"));
     let mut config = Config::load(&file).unwrap();
@@ -73,7 +73,7 @@ fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
     copy
 }
 
-fn until_failing(cluster: &Cluster, why: &str) {
+pub fn until_failing(cluster: &Cluster, why: &str) {
     eventually(why, || cluster.status()["webhooks"].to_string().contains(why).then_some(()));
 }
 

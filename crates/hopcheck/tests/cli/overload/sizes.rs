@@ -8,7 +8,7 @@ use super::{WINDOW, cluster_with_little_room};
 use crate::harness::*;
 
 /// With tonic's own limit of 4 MiB on a message.
-async fn stock_client(cluster: &Cluster) -> Stub {
+pub async fn stock_client(cluster: &Cluster) -> Stub {
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
     Stub::new(endpoint.connect().await.unwrap())

@@ -1,0 +1,126 @@
+//! Known issues of the API and of webhooks. Each test asks for the right answer, and is expected to fail.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+
+use hopcheck_api::{Change, SubmitOptions, SubmitRequest};
+use hopcheck_client::Stub;
+use serde_json::{Value, json};
+
+use crate::blind_causes::{bad, both_exit, line};
+use crate::faults::null;
+use crate::harness::webhook::webhook;
+use crate::harness::*;
+use crate::late_copies::via;
+use crate::overload::sizes::stock_client;
+use crate::webhooks::{alert_to, back_up, restore_elsewhere, resync, until_failing};
+
+/// Sends one line in a call of its own, and returns its verdict.
+async fn call(
+    client: &mut Stub,
+    options: SubmitOptions,
+    (id, line): (u64, &str),
+) -> tonic::Result<hopcheck_api::Verdict> {
+    let changes = vec![Change { id, json: line.trim_end().to_owned().into() }];
+    let request =
+        SubmitRequest { options: Some(options), changes, give_up_held: true, ..Default::default() };
+    let mut responses = client.submit(futures::stream::iter([request])).await?.into_inner();
+    loop {
+        if let Some(verdict) = responses.message().await?.expect("it is answered").verdicts.pop() {
+            return Ok(verdict);
+        }
+    }
+}
+
+/// A line that was answered `held` leaves no trace that another call could wait for.
+#[tokio::test]
+#[should_panic = "the lines are recorded out of order"]
+async fn a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out() {
+    let cluster = Cluster::fabric(&[]);
+    let mut client = stock_client(&cluster).await;
+    let first = via(0, "up1").replacen('{', r#"{"after": {"spine1": 1}, "#, 1);
+    let mut gate = async |line: (u64, &str)| {
+        let options = SubmitOptions { if_safe: true, attempt: 7, ..Default::default() };
+        call(&mut client, options, line).await.unwrap()
+    };
+    assert!(gate((1, &first)).await.json.contains("held"));
+    gate((2, &via(0, "up2"))).await;
+    cluster.submit(&change("spine1", 1, &[])).exits(0);
+    let seqs = [gate((1, &first)).await.seq, gate((2, &via(0, "up2"))).await.seq];
+    assert!(seqs != [2, 1], "the lines are recorded out of order");
+}
+
+/// A verdict is never split.
+#[tokio::test]
+#[should_panic = "message length too large"]
+async fn a_stock_client_gets_a_verdict_with_very_long_witnesses() {
+    const HOPS: usize = 1500;
+    let name = |it: usize| format!("{it:0>1024}");
+    let (back, on) = ("b".repeat(1024), "o".repeat(1024));
+    let switches = (0..HOPS).map(|it| json!({"name": name(it), "transit": it > 0}));
+    let links = (0..HOPS).map(|it| json!([name(it), on, name((it + 1) % HOPS), back]));
+    let network = json!({"switches": Vec::from_iter(switches), "links": Vec::from_iter(links)});
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
+    let cluster = Cluster::start_in(dir, &[]);
+    let onward = |it, seq| change(&name(it), seq, &[route("10.1.0.0/24", &[&on])]);
+    cluster.run("load", &["-"], &String::from_iter((1..HOPS).map(|it| onward(it, 0)))).exits(0);
+    let mut client = stock_client(&cluster).await;
+    let verdict = call(&mut client, SubmitOptions::default(), (1, &onward(0, 1))).await.unwrap();
+    assert_eq!(verdict.result(), hopcheck_api::Outcome::Unsafe);
+}
+
+/// Such a report looks just like one with a garbled `seq`.
+#[test]
+#[should_panic = "the switch is trusted"]
+fn a_resync_does_not_mend_a_refused_report_that_has_overtaken_very_many() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&bad("spine1", 2000)).exits(2);
+    let ops =
+        [json!({"op": "clear"}), route("10.1.1.0/24", &["t1"]), route("10.1.2.0/24", &["t2"])];
+    cluster.submit(&line("spine1", json!({"seq": 1, "resync": true}), &ops)).exits(0);
+    let blind = cluster.status()["blind_spots"].clone();
+    assert!(blind != json!([]), "the switch is trusted");
+    both_exit(&cluster, &change("spine1", 2, &[route("10.1.2.1", &["t2"])]), 3);
+}
+
+/// A healthy receiver may answer a probe in the same way.
+#[test]
+#[should_panic = "the webhook looks healthy"]
+fn a_receiver_with_a_wrong_path_shows_before_any_alert() {
+    let cluster = Cluster::fabric(&[]);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/typo", listener.local_addr().unwrap());
+    let status = Arc::new(Mutex::new("401 Unauthorized"));
+    let answer = status.clone();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let head = BufReader::new(&stream).lines().map_while(Result::ok);
+            head.take_while(|it| !it.is_empty()).for_each(drop);
+            let status = answer.lock().unwrap();
+            _ = write!(stream, "HTTP/1.1 {status}\r\nconnection: close\r\n\r\n");
+        }
+    });
+    alert_to(&cluster, &[&url]).exits(0);
+    // The end of this failure shows that the next answer has been read.
+    until_failing(&cluster, "401 Unauthorized");
+    *status.lock().unwrap() = "404 Not Found";
+    let webhooks = eventually("it is probed again", || {
+        Some(cluster.status()["webhooks"].to_string()).filter(|it| !it.contains("Unauthorized"))
+    });
+    assert!(webhooks.contains("404 Not Found"), "the webhook looks healthy");
+}
+
+/// Nothing tells the copy that the real cluster still runs.
+#[test]
+#[should_panic = "the drill pages"]
+fn a_drill_under_the_real_name_posts_nothing_to_the_real_webhook() {
+    let (cluster, (url, posts)) = (Cluster::fabric(&[]), webhook());
+    alert_to(&cluster, &[&url]).exits(0);
+    back_up(&cluster);
+    let drill = restore_elsewhere(&cluster, None);
+    resync(&drill, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
+    let mut all = std::iter::from_fn(|| posts.recv_timeout(PATIENCE).ok());
+    assert!(!all.any(|it: Value| it.to_string().contains("10.1.2.2")), "the drill pages");
+}
