@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blames::Blames;
 use crate::cover::{Age, Answer};
-use crate::growth::Addition;
+use crate::growth::{Addition, Delivered};
 use crate::moments::before;
 use crate::probes::listed_prefixes;
 use crate::waivers::Occasion;
@@ -54,6 +54,8 @@ pub(crate) struct Record {
     pub age: Option<Age>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub additions: Vec<Addition>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub delivered: Vec<Delivered>,
     /// The last audit didn't list it, but gave up on destinations where it may stand.
     #[serde(default)]
     pub is_doubted: bool,
@@ -187,6 +189,7 @@ impl Register {
                 meant: Some(Vec::new()),
                 age: None,
                 additions: Vec::new(),
+                delivered: Vec::new(),
                 is_doubted: false,
                 answer: None,
                 blames: Blames::default(),
@@ -237,6 +240,7 @@ impl Register {
         record.blames = Blames::default();
         record.probes.clear();
         record.additions.clear();
+        record.delivered.clear();
         record.answer = None;
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {

@@ -1,21 +1,21 @@
-//! The loss that a loop leaves behind.
+//! An outage goes on when its loop becomes a black hole, or its black hole a loop.
 //!
-//! A prefix that loops from everywhere is delivered nowhere, so a change that drops it instead is safe,
-//! and no audit lists that. The outage is still the doing of the step that made the loop.
+//! A prefix that is cut off everywhere is delivered nowhere, so a change that drops it is safe, and no
+//! audit lists that. The outage is still the doing of the step that cut it off.
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Kind, Moment, Position, Row, Violation};
+use hopcheck_model::{Footprint, Kind, Moment, Position, Row, Step, Violation};
+use hopcheck_oracle::{Finding, Site};
 
-use super::alarm::{Alarm, Evidence};
+use super::alarm::{Alarm, Evidence, Phase};
 use super::due::Due;
-use super::retrial::is_undone;
 use crate::cuts::{Cut, MOST_REPLAYED};
 use crate::probes::meets;
 use crate::waivers::{Given, covers};
 
 impl Alarm {
-    /// The alarm of a black hole, if an entry that its loop cut off has been so ever since, and now is
-    /// by that. It has no step of its own, like a late finding.
+    /// The alarm of the other kind, if an entry that it cut off has been so ever since, and now is by
+    /// that kind. It has no step of its own, like a late finding.
     pub(super) fn aftermath(
         &self,
         ledger: &Ledger,
@@ -23,43 +23,74 @@ impl Alarm {
         evidence: &Evidence,
     ) -> Result<Option<Alarm>, Error> {
         let (at, now) = (&evidence.cuts.at, evidence.now);
-        let is_own = self.witness.kind == Kind::Loop && !self.is_late && self.findings.is_empty();
+        let kind = match self.witness.kind {
+            Kind::Loop => Kind::BlackHole,
+            Kind::BlackHole => Kind::Loop,
+            _ => return Ok(None),
+        };
+        let is_own = (self.is_aftermath || !self.is_late) && self.findings.is_empty();
         let Some(before) = at.get(&self.before()).filter(|_| is_own) else { return Ok(None) };
         let Some(header) = self.header().resolve(now.oracle.network()) else { return Ok(None) };
-        if is_undone(&due.step, before, now) {
-            return Ok(None);
-        }
-        let cut_off = |Cut { oracle, .. }: &Cut| {
+        let findings = |Cut { oracle, .. }: &Cut| {
             let starts =
                 Vec::from_iter(self.starts.iter().filter_map(|it| oracle.network().switch_id(it)));
-            let all = oracle.findings_from(&header, &starts).into_iter().flatten();
-            Vec::from_iter(all.filter(|it| it.row == Row::CutsOff).map(|it| it.kind))
+            oracle.findings_from(&header, &starts).unwrap_or_default()
         };
-        let lulls = due.lulls.iter().chain([&self.opened.position]).map(|it| &at[it]);
-        let kinds = cut_off(now);
-        if !kinds.contains(&Kind::BlackHole)
-            || kinds.contains(&Kind::Loop)
-            || !cut_off(before).is_empty()
-            || lulls.into_iter().any(|it| cut_off(it).is_empty())
+        let cuts_off = |it: &Finding| it.row == Row::CutsOff;
+        let is_cut_off = |cut: &Cut| findings(cut).iter().any(cuts_off);
+        let mut lulls = due.lulls.iter().chain([&self.opened.position]).map(|it| &at[it]);
+        let standing = findings(now);
+        let is_by = |kind| standing.iter().any(|it| cuts_off(it) && it.kind == kind);
+        if !is_by(kind)
+            || is_by(self.witness.kind)
+            || !self.is_aftermath && is_cut_off(before)
+            || !lulls.all(is_cut_off)
         {
             return Ok(None);
         }
-        let (kind, finding) = (Kind::BlackHole, Some(Row::CutsOff));
-        let witness = Violation { kind, finding, blame: None, ..self.witness.clone() };
+        let loss = Violation {
+            kind: Kind::BlackHole,
+            finding: Some(Row::CutsOff),
+            blame: None,
+            ..self.witness.clone()
+        };
+        if covers(evidence.cuts.ended_links(self.before()), &loss, Some(header)) {
+            return Ok(None);
+        }
+        // What a port or a filter elsewhere expects says nothing of this header.
+        let sites = standing.into_iter().chain(findings(&at[&self.opened.position]));
+        let sites = Vec::from_iter(sites.filter_map(|it| match it.site {
+            Site::Switch(switch) | Site::Step(switch, _) => Some(switch),
+            _ => None,
+        }));
+        let is_near = |step: &Step| match step.footprint() {
+            Footprint::Everything if step.edits.is_empty() => {
+                step.changes.iter().any(|it| sites.contains(&it.switch))
+            }
+            footprint => meets(&footprint, &header),
+        };
         let after = self.before().max(Position(evidence.at.0.saturating_sub(MOST_REPLAYED)));
-        for verdict in ledger.verdicts(after).take((evidence.at.0 - after.0) as usize) {
-            let (placed, judgement) = verdict?;
-            let is_told = judgement.violations.iter().any(|it| it.kind == kind);
-            if meets(&placed.step.footprint(), &header)
-                && (is_told
-                    || covers(Given::to(ledger, &placed)?.own.iter(), &witness, Some(header)))
+        for placed in ledger.steps(after).take((evidence.at.0 - after.0) as usize) {
+            let placed = placed?;
+            if is_near(&placed.step)
+                && covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header))
             {
                 return Ok(None);
             }
         }
         let opened = Moment { position: evidence.at, or_before: true, ..self.opened.clone() };
-        let mut alarm = Alarm::new(opened, &witness, true);
+        let mut alarm = Alarm::new(opened, &Violation { kind, ..loss }, true);
         alarm.starts.clone_from(&self.starts);
+        alarm.retired.clone_from(&self.retired);
+        (alarm.is_aftermath, alarm.is_silent) = (true, kind == Kind::Loop);
         Ok(Some(alarm))
+    }
+
+    pub(super) fn is_same_aftermath(&self, other: &Alarm) -> bool {
+        self.is_aftermath
+            && self.phase != Phase::Over
+            && (self.opened.position == other.opened.position || self.phase != Phase::Due)
+            && (self.witness.kind, self.header(), &self.starts)
+                == (other.witness.kind, other.header(), &other.starts)
     }
 }

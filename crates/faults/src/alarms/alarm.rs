@@ -13,14 +13,16 @@ use serde::{Deserialize, Serialize};
 
 use super::due::Due;
 use super::retrial::{Kept, Retrial, is_undone, link_excuses};
-use super::sequel::Sequel;
+use super::sequel::{Reach, Sequel};
 use crate::alerts::Alert;
 use crate::cuts::{Cut, Cuts};
 use crate::probes::listed_prefixes;
 use crate::waivers::{covers, is_about, still_hold};
 
-/// An alarm is left to audits after this many retrials in a row that didn't settle it.
+/// After this many retrials in vain they take back less, and at last the alarm is left to audits.
 const MOST_RETRIALS: usize = 8;
+/// So many destinations that other changes lost may be ruled out, one retrial each.
+const MOST_MISLED: usize = 256;
 /// So many of the findings of a witness's header are followed.
 const MOST_FINDINGS: usize = 16;
 /// A finding that hasn't been shown to have had a break after this much processor time had none.
@@ -49,11 +51,21 @@ pub(crate) struct Alarm {
     /// More than waivers cover its witness.
     #[serde(default)]
     is_meant: bool,
-    /// Since it last stood or was waived: how many retrials it has had, and the witnesses that they
-    /// gave in vain.
+    /// Since it last stood or was waived: how many retrials it has had in vain, the witnesses that
+    /// weren't its own, how much of its sequel they take back, and where the last was asked for.
     #[serde(default)]
     retrials: usize,
     misled: Vec<Match>,
+    #[serde(default)]
+    reach: Reach,
+    #[serde(default)]
+    retried_at: Position,
+    /// It watches a lost header while that loops instead. The loop's own verdict pages for that.
+    #[serde(default)]
+    pub(super) is_silent: bool,
+    /// It carries on an outage that an alarm of the other kind began.
+    #[serde(default)]
+    pub(super) is_aftermath: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) kept: Option<Arc<Kept>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -68,7 +80,7 @@ pub(crate) struct Alarm {
     pub(super) spared_by: Vec<Name>,
     /// What was waived after it had paged, and is excused for good.
     #[serde(default)]
-    retired: Vec<Expect>,
+    pub(super) retired: Vec<Expect>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,6 +159,10 @@ impl Alarm {
             is_meant: false,
             retrials: 0,
             misled: Vec::new(),
+            reach: Reach::default(),
+            retried_at: Position(0),
+            is_silent: false,
+            is_aftermath: false,
             kept: None,
             sequel: None,
             is_guess: false,
@@ -182,6 +198,7 @@ impl Alarm {
     /// Whether it fires or is waived, as these waivers would have it.
     pub fn is_settled(&self, waivers: &[Waiver]) -> bool {
         match &self.phase {
+            _ if self.is_silent => true,
             Phase::Waived(ids) => ids.iter().eq(waivers.iter().map(|it| &it.id)),
             _ => self.alert.is_some() && !self.is_waived,
         }
@@ -231,7 +248,12 @@ impl Alarm {
         };
         // Nearly every alarm of a wave ends here, after one look.
         let is_undone = |cut: &Cut| self.is_late || is_undone(step, before, cut);
-        let sequel = self.sequel.as_ref().map(|it| it.left(now)).unwrap_or_default();
+        let left_of = |reach| self.sequel.as_ref().map(|it| it.left(now, reach));
+        let mut sequel = left_of(self.reach).unwrap_or_default();
+        if self.retrials >= MOST_RETRIALS && !sequel[0].is_empty() {
+            (self.reach, self.retrials) = (Reach::short_of(&sequel[0]), 1);
+            sequel = left_of(self.reach).unwrap_or_default();
+        }
         let has_sequel = !sequel[0].is_empty();
         let (is_left, standing) = (has_sequel || !is_undone(now), self.findings_at(now));
         if !is_left && standing.is_empty() {
@@ -273,6 +295,14 @@ impl Alarm {
         let may_weigh =
             is_left && !self.is_guess && self.alert.is_none() && self.retrials < MOST_RETRIALS;
         let weighs = lasts && !is_excused && self.gravity == Gravity::Unweighed && may_weigh;
+        // A retrial wasn't in vain if its witness has been mended since, or can be ruled out.
+        let is_mended = standing.is_empty() && self.retried_at < evidence.at;
+        let is_ruled_out = is_foreign
+            && self.is_whole()
+            && !sequel[0].is_empty()
+            && Reach::short_of(&sequel[0]) == Reach::Nothing
+            && self.misled.len() < MOST_MISLED;
+        let is_vain = self.retrials == 0 || !(is_mended || is_ruled_out);
         match (lasts, is_excused) {
             _ if weighs => self.misled.extend(self.own_destinations(now.oracle.network())),
             (true, false) => return self.end(Phase::Standing),
@@ -281,12 +311,13 @@ impl Alarm {
             _ if is_covered || !is_left || self.is_guess => return self.excuse(evidence.waivers),
             _ if self.retrials >= MOST_RETRIALS => return self.end(Phase::Unsettled),
             // The last retrial's witness wasn't the step's doing, and mustn't be the next one's too.
-            (false, _) if is_foreign && self.retrials > 0 => {
+            (false, _) if is_foreign && !is_mended && self.retrials > 0 => {
                 self.misled.extend(self.own_destinations(now.oracle.network()));
             }
             _ => {}
         }
-        (self.phase, self.retrials) = (Phase::Retried { is_excused: lasts }, self.retrials + 1);
+        (self.phase, self.retried_at) = (Phase::Retried { is_excused: lasts }, evidence.at);
+        self.retrials += usize::from(is_vain);
         let others = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent].into_iter();
         let others =
             others.filter(|&kind| kind != self.witness.kind).map(|kind| (kind, Match::ANY));
@@ -353,7 +384,7 @@ impl Alarm {
     }
 
     fn end(&mut self, phase: Phase) -> Option<Retrial> {
-        (self.retrials, self.misled) = Default::default();
+        (self.retrials, self.misled, self.reach) = Default::default();
         if phase == Phase::Standing && std::mem::take(&mut self.is_waived) {
             self.alert = None;
         }
@@ -418,11 +449,14 @@ impl Alarm {
         covers(excuses, &self.witness, self.header().resolve(now.oracle.network()))
     }
 
+    fn is_whole(&self) -> bool {
+        self.witness.addresses.iter().all(|it| !it.contains(' '))
+    }
+
     /// The witness's prefix, if it has no longer routes inside it, or else its address.
     fn own_destinations(&self, network: &Network) -> Option<Match> {
         let header = self.header().resolve(network)?;
-        let is_whole = self.witness.addresses.iter().all(|it| !it.contains(' '));
-        let mut listed = listed_prefixes(&self.witness).filter(|_| is_whole);
+        let mut listed = listed_prefixes(&self.witness).filter(|_| self.is_whole());
         let own = listed.find(|it| it.holds(header.family, header.dst));
         let host = hopcheck_model::Prefix::host(header.family, header.dst);
         Some(Match::route(header.vrf, own.unwrap_or(host)))

@@ -11,8 +11,8 @@ use super::lulls::Later;
 use super::sequel::{Sequel, Unread};
 use super::{Alarms, ROUND_ALARMS};
 use crate::cuts::MOST_REPLAYED;
-use crate::step_at;
 use crate::waivers::Given;
+use crate::{network_of, step_at};
 
 /// A round examines so many of the oldest beside the newest, so that those too get their turn.
 const ROUND_OLDEST: usize = 25;
@@ -43,7 +43,7 @@ impl Alarms {
             due.drain(ROUND_ALARMS..due.len() - ROUND_OLDEST);
         }
         let ends = Vec::from_iter(due.first().into_iter().chain(due.last()).map(|it| it.0.1));
-        let mut chosen = Vec::new();
+        let (mut chosen, network) = (Vec::new(), network_of(ledger)?);
         for ((_, position), number) in due {
             let alarm = self.alarm(number);
             let (given, step) = match &alarm.kept {
@@ -65,7 +65,8 @@ impl Alarms {
                 alarm.witness.kind == Kind::BlackHole && !alarm.is_late && !alarm.is_guess;
             let sequel = has_one.then(|| {
                 let sequel = alarm.sequel.clone();
-                let sequel = sequel.unwrap_or_else(|| Sequel::new(&step, position).into());
+                let sequel =
+                    sequel.unwrap_or_else(|| Sequel::new(&step, position, &network).into());
                 let unread = sequel.unread(&step, oldest);
                 (sequel, unread)
             });

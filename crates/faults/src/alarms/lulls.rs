@@ -1,12 +1,12 @@
 //! Where a finding may have been gone for a while, so that two brief lives don't count as one.
 //!
 //! One that comes back is new again, so it was gone just before some later verdict of its topic, whose
-//! step touches its header.
+//! step touches its header. A loop and a black hole may be one outage, so either's verdicts count for both.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Footprint, Judgement, Position, Reason, Violation};
+use hopcheck_model::{Footprint, Judgement, Kind, Position, Reason, Violation};
 
 use super::STRETCH;
 use super::alarm::Alarm;
@@ -62,15 +62,18 @@ impl Later {
             it.header.dst == own.header.dst || it.blame.is_some() && it.blame == own.blame
         };
         for (&position, judgement) in &self.verdicts {
-            let mut witnesses = judgement.violations.iter().chain(&judgement.suspected);
-            let witness = witnesses.find(|it| it.topic() == own.topic());
+            let witnesses = || judgement.violations.iter().chain(&judgement.suspected);
+            let witness = witnesses().find(|it| it.topic() == own.topic());
             let lull = Position(position.0 - 1);
             if alike < MOST_ALIKE && witness.is_some_and(is_alike) {
                 alike += 1;
                 lulls.push(lull);
                 continue;
             }
-            let may_have_it = witness.is_some() || judgement.doubt == Some(Reason::TooComplex);
+            let cuts_off = |it: &Violation| matches!(it.kind, Kind::Loop | Kind::BlackHole);
+            let may_have_it = witness.is_some()
+                || cuts_off(own) && witnesses().any(cuts_off)
+                || judgement.doubt == Some(Reason::TooComplex);
             if !may_have_it || self.shared.len() >= MOST_SHARED && !self.shared.contains(&lull) {
                 continue;
             }

@@ -182,8 +182,10 @@ impl Alarms {
             let mut kept: usize = self.alarms.values().map(Alarm::size).sum();
             for due in in_time(due.iter(), spent) {
                 self.unseen.retain(|&number| number != due.number);
-                if let Some(loss) = self.alarms[&due.number].aftermath(ledger, due, &evidence)? {
-                    self.add(loss);
+                if let Some(next) = self.alarms[&due.number].aftermath(ledger, due, &evidence)?
+                    && !self.alarms.values().any(|it| it.is_same_aftermath(&next))
+                {
+                    self.add(next);
                 }
                 let alarm = self.alarm(due.number);
                 kept -= alarm.size();

@@ -23,7 +23,7 @@ pub(super) fn name(
 ) -> Result<(), Error> {
     let network = crate::network_of(ledger)?;
     let needs_a_cause = |it: &Alarm| match it.phase {
-        Phase::Standing => it.alert.is_none(),
+        Phase::Standing => it.alert.is_none() && !it.is_silent,
         Phase::Waived(_) => it.alert.is_some() && !it.is_waived,
         _ => false,
     };

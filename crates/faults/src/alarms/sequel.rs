@@ -3,14 +3,15 @@
 //! While nothing delivers a header, a change that would lose it is safe, and no audit lists the loss
 //! afterwards. So if a port goes down, its route is withdrawn and the port comes back, only the first
 //! step's alarm can know of the outage. A step leaves a header with no delivery at all only on the
-//! switch that delivered it, so other switches' later changes have verdicts of their own.
+//! switch that delivered it, or on the way to a transit switch that did. Other switches' later changes
+//! have verdicts of their own.
 
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Action, Change, Edit, Footprint, Kind, Match, Network, Op, Position, Seq, Step, SwitchId,
+    Action, Change, Edit, Footprint, Kind, Match, Network, Op, Port, Position, Seq, Step, SwitchId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,20 +29,51 @@ pub(super) struct Sequel {
     undo: BTreeMap<SwitchId, Vec<Op>>,
 }
 
+/// How much of a sequel a retrial takes back. A port or a group may have lost any number of other
+/// destinations, whose witnesses then hide the step's own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Reach {
+    #[default]
+    Whole,
+    Routes,
+    Nothing,
+}
+
+impl Reach {
+    /// The widest that takes back less than these changes.
+    pub fn short_of(changes: &[Change]) -> Self {
+        let mut ops = changes.iter().flat_map(|it| &it.ops);
+        if ops.all(|it| it.route().is_some()) { Self::Nothing } else { Self::Routes }
+    }
+
+    fn has(self, op: &Op) -> bool {
+        self == Self::Whole || self == Self::Routes && op.route().is_some()
+    }
+}
+
 /// The operations that a sequel has yet to take in.
 pub(super) struct Unread {
     pub after: Position,
     footprint: Footprint,
     ops: BTreeMap<SwitchId, HashSet<Op>>,
+    /// The routes that were lost on purpose, which a resync would otherwise bring into it.
+    meant: HashSet<(SwitchId, Match)>,
 }
 
 impl Sequel {
-    pub fn new(step: &Step, position: Position) -> Self {
+    pub fn new(step: &Step, position: Position, network: &Network) -> Self {
         let edited = step.edits.iter().filter_map(|edit| match edit {
             Edit::RemoveEdgePort(switch, _) => Some(*switch),
             _ => None,
         });
-        let switches = step.changes.iter().map(|it| it.switch).chain(edited);
+        let peers = step.ops().filter_map(|(switch, op)| match op {
+            Op::SetPort { port, up: false } => match network.switch(switch).ports.get(port)? {
+                Port::Link { peer, .. } => Some(*peer).filter(|&it| network.switch(it).transit),
+                Port::Edge => None,
+            },
+            _ => None,
+        });
+        let switches = step.changes.iter().map(|it| it.switch).chain(edited).chain(peers);
         Self { through: position, undo: switches.map(|it| (it, Vec::new())).collect() }
     }
 
@@ -56,7 +88,8 @@ impl Sequel {
 
     pub fn unread(&self, step: &Step, oldest: Position) -> Unread {
         let ops = self.undo.keys().map(|&switch| (switch, HashSet::default())).collect();
-        Unread { after: self.through.max(oldest), footprint: step.footprint(), ops }
+        let (after, meant) = (self.through.max(oldest), HashSet::default());
+        Unread { after, footprint: step.footprint(), ops, meant }
     }
 
     /// It writes the same keys as the later steps.
@@ -73,17 +106,19 @@ impl Sequel {
         for Change { switch, ops, .. } in now.changes_to(&cuts.at[&unread.after], &unread.step()) {
             let is_new =
                 |op: &Op| [None, op.written()].iter().all(|&it| !taken.contains(&(switch, it)));
-            undo.entry(switch).or_default().extend(ops.into_iter().filter(is_new));
+            let ops = ops.into_iter().filter(|op| is_new(op) && !unread.is_meant(switch, op));
+            undo.entry(switch).or_default().extend(ops);
         }
         Self { through, undo }
     }
 
     /// The changes that take back what is left of it, and those that make that again.
-    pub fn left(&self, now: &Cut) -> [Vec<Change>; 2] {
-        if self.size() == 0 {
+    pub fn left(&self, now: &Cut, reach: Reach) -> [Vec<Change>; 2] {
+        let within = |ops: &[Op]| ops.iter().filter(|it| reach.has(it)).cloned().collect();
+        let undo = step_of(self.undo.iter().map(|(&switch, ops)| (switch, within(ops))));
+        if undo.changes.is_empty() {
             return Default::default();
         }
-        let undo = self.undo();
         let before = now.after(&undo);
         [now.changes_to(&before, &undo), before.changes_to(now, &undo)]
     }
@@ -119,6 +154,11 @@ impl Unread {
         Ok(())
     }
 
+    fn is_meant(&self, switch: SwitchId, op: &Op) -> bool {
+        let Some(own) = op.route().map(|(vrf, dst)| Match::route(vrf, dst)) else { return false };
+        self.meant.iter().any(|it| it.0 == switch && it.1.covers(&own))
+    }
+
     /// A loss that the change expects is no part of the outage.
     fn note(&mut self, change: &Change, network: &Network) {
         let meant = || change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
@@ -137,8 +177,16 @@ impl Unread {
                 !up && network.switch(change.switch).edge_ports().any(|it| it == port)
             }
             (Op::SetFilter(filter), ..) => !matches!(filter.action, Action::Permit | Action::Deny),
-            _ => matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::Clear),
+            _ => matches!(
+                op,
+                Op::DeleteFilter { .. } | Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::Clear
+            ),
         };
+        let routes = change.ops.iter().filter_map(Op::route).map(|it| Match::route(it.0, it.1));
+        let routes = routes.filter(|own| meant().any(|it| it.matching.covers(own)));
+        let cleared = meant().filter(|_| change.ops.contains(&Op::Clear)).map(|it| it.matching);
+        let room = MOST_OPS.saturating_sub(self.meant.len());
+        self.meant.extend(cleared.chain(routes).take(room).map(|it| (change.switch, it)));
         let ops = self.ops.entry(change.switch).or_default();
         let room = MOST_OPS.saturating_sub(ops.len());
         ops.extend(change.ops.iter().filter(may_lose).take(room).cloned());

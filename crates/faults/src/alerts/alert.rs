@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Kind, Row, TrackedFault, Unmodelled, Violation};
+use hopcheck_model::{Fault, Kind, Row, TrackedFault, Unmodelled, Violation};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -25,12 +25,16 @@ pub(crate) struct Alert {
     pub position: Option<u64>,
 }
 
+pub(crate) fn is_of_an_unlinked_port(fault: &Fault) -> bool {
+    fault.cause.ends_with(UNLINKED)
+}
+
 impl Alert {
     /// An audit's witness speaks for just one of its destinations.
     pub fn of_fault(tracked: &TrackedFault) -> Self {
         let fault = &tracked.fault;
         let is_undeclared =
-            fault.witness.finding == Some(Row::DeadEnd) && fault.cause.ends_with(UNLINKED);
+            fault.witness.finding == Some(Row::DeadEnd) && is_of_an_unlinked_port(fault);
         Self::of(tracked, is_undeclared && fault.prefix_count() == 1)
     }
 
@@ -128,9 +132,12 @@ impl Alert {
         self.annotations.get("blame") != older.annotations.get("blame")
     }
 
+    pub fn is_critical(&self) -> bool {
+        self.labels.get("severity").is_some_and(|it| it == "critical")
+    }
+
     pub fn is_graver_than(&self, other: &Self) -> bool {
-        let is_critical = |it: &Self| it.labels.get("severity").is_some_and(|it| it == "critical");
-        is_critical(self) && !is_critical(other)
+        self.is_critical() && !other.is_critical()
     }
 
     /// Whether it has the witness's topic.

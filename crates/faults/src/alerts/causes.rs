@@ -9,7 +9,7 @@ use hopcheck_model::{Fault, Position, Prefix, TrackedFault};
 
 use super::{Alert, Entry, Firing, Situation};
 use crate::cover::Cover;
-use crate::growth::Addition;
+use crate::growth::{Addition, Delivered};
 use crate::probes::listed_prefixes;
 use crate::register::{Record, Register};
 
@@ -64,6 +64,8 @@ impl Situation<'_> {
             }
         }
         let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
+        let critical = alarms.alerts().filter(|it| it.is_critical()).filter_map(Alert::fault);
+        let critical = BTreeSet::from_iter(critical);
         let (steps, is_settled) = (alarms.firing_steps(), alarms.settled(waivers));
         // Whatever is behind the log may not know yet that a fault has cleared.
         let known_ms = |at: Position, at_ms| if at >= stored { now_ms } else { at_ms };
@@ -93,9 +95,22 @@ impl Situation<'_> {
                     let seen = answer.map(|it| (it.position, it.unix_ms));
                     let (at, at_ms) = seen.unwrap_or((register.through, register.through_ms));
                     let due_ms = age.unix_ms.saturating_add(after_ms);
+                    // A warning doesn't speak for a prefix that something delivers.
+                    let is_due = |it: &Delivered| {
+                        it.unix_ms.saturating_add(after_ms)
+                            <= known_ms(register.through, register.through_ms)
+                            && is_settled(it.position)
+                            && !record.excuses(waivers).iter().any(|own| own.holds(&it.header))
+                    };
+                    let is_outgrown = record.delivered.iter().any(is_due)
+                        && !critical.contains(id)
+                        && earlier.map_or(alarmed.contains(id), |it| !it.is_critical());
                     let may_begin = !is_theirs && is_settled(age.position);
-                    if fires || may_begin && due_ms <= known_ms(at, at_ms) {
-                        causes.firing.push(alert_of(record, fault, earlier));
+                    if fires || is_outgrown || may_begin && due_ms <= known_ms(at, at_ms) {
+                        let mut alert = alert_of(record, fault, earlier.filter(|_| !is_outgrown));
+                        let apart = ("position".into(), tracked.opened.position.0.to_string());
+                        alert.labels.extend(is_outgrown.then_some(apart));
+                        causes.firing.push(alert);
                         continue;
                     }
                     causes.await_an_audit |= may_begin && answer.is_some() && due_ms <= now_ms;

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Moment, Position};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
+pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES, is_of_an_unlinked_port};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
 pub use self::restore::Home;

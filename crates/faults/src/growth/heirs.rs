@@ -1,10 +1,12 @@
 //! A finding that was expected stays so while it stands, under whichever root cause, and also through
 //! a time in which nothing delivered its header, so that it had none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Fault, Header, Judgement, Kind, Match, Name, Position, Row, Violation};
+use hopcheck_model::{
+    Fault, Footprint, Header, Judgement, Kind, Match, Name, Position, Row, Violation,
+};
 use hopcheck_oracle::{Finding, Site};
 
 use super::{Gain, Listing};
@@ -14,7 +16,8 @@ use crate::register::{Record, Register};
 use crate::waivers::{Given, Occasion};
 use crate::{network_of, step_at};
 
-/// A finding is looked for after so many of the last steps that touch its header.
+/// A finding is looked for around so many of the last steps that touch its header, around as many that
+/// are near it, and then at as many places between two looks, until they are a step apart.
 const MOST_LOOKS: usize = 16;
 
 /// A finding that no root cause has had is traced so far back, for an `expect`.
@@ -66,8 +69,12 @@ struct Claim {
     gain: Gain,
     /// The excuses of the record that had it.
     bequest: Option<Vec<Match>>,
-    /// From where that had it, the positions at which it may have fared otherwise.
-    positions: Vec<Position>,
+    /// Where that had it.
+    from: Position,
+    /// The last steps since then that touch its header: those far from its witness, and those near.
+    steps: [VecDeque<Position>; 2],
+    /// Where to look next. At last, those on either side of the step that brought it, if any did.
+    looks: BTreeSet<Position>,
 }
 
 impl Listing {
@@ -90,26 +97,45 @@ impl Listing {
                 None if donor.is_some() => since,
                 None => lately.after,
             };
-            Claim { bequest: donor.and_then(|it| it.meant.clone()), positions: vec![from], gain }
+            let (bequest, (steps, looks)) =
+                (donor.and_then(|it| it.meant.clone()), Default::default());
+            Claim { gain, bequest, from, steps, looks }
         });
         let mut claims = Vec::from_iter(claims);
-        let Some(first) = claims.iter().map(|it| it.positions[0]).min() else { return Ok(others) };
+        let Some(first) = claims.iter().map(|it| it.from).min() else { return Ok(others) };
         let first = first.max(Position(now.0.saturating_sub(MOST_REPLAYED)));
+        let network = network_of(ledger)?;
         for placed in ledger.steps(first).take((now.0 - first.0) as usize) {
             let placed = placed?;
             let footprint = placed.step.footprint();
-            for Claim { gain, positions, .. } in &mut claims {
-                if positions[0] < placed.position && meets(&footprint, &gain.header) {
-                    positions.push(placed.position);
-                    if positions.len() > MOST_LOOKS {
-                        positions.remove(1);
-                    }
+            let switches = placed.step.changes.iter().map(|it| network.switch_name(it.switch));
+            for Claim { gain, from, steps, .. } in &mut claims {
+                if *from < placed.position && meets(&footprint, &gain.header) {
+                    let is_near = footprint != Footprint::Everything
+                        || gain
+                            .witness
+                            .hops()
+                            .any(|hop| switches.clone().any(|it| *it == hop.switch));
+                    let last = &mut steps[usize::from(is_near)];
+                    last.push_back(placed.position);
+                    last.drain(..last.len().saturating_sub(MOST_LOOKS));
                 }
             }
         }
-        let positions = claims.iter().flat_map(|it| it.positions.iter().copied()).chain([now]);
-        let headers = claims.iter().map(|it| it.gain.header).collect();
-        let cuts = Cuts::read(ledger, &positions.collect(), headers, std::iter::empty())?;
+        for Claim { from, steps, looks, .. } in &mut claims {
+            let around = steps.iter().flatten().flat_map(|&it| [Position(it.0 - 1), it]);
+            looks.extend(around.chain([*from, now]));
+        }
+        let headers = Vec::from_iter(claims.iter().map(|it| it.gain.header));
+        let cuts = loop {
+            let positions = claims.iter().flat_map(|it| it.looks.iter().copied()).chain([now]);
+            let cuts =
+                Cuts::read(ledger, &positions.collect(), headers.clone(), std::iter::empty())?;
+            claims.iter_mut().for_each(|it| it.close_in(&cuts, now));
+            if claims.iter().all(|it| it.looks.len() <= 2) {
+                break cuts;
+            }
+        };
         let mut heirs = BTreeMap::<Name, (Vec<Match>, Vec<String>)>::new();
         for claim in claims {
             match claim.excuses(ledger, &cuts, now)? {
@@ -123,7 +149,6 @@ impl Listing {
                 None => others.push(claim.gain),
             }
         }
-        let network = network_of(ledger)?;
         for (id, (entries, listed)) in heirs {
             let record = register.open.get_mut(&id).expect("it has gained");
             let (whole, mut rest) = (record.tracked.fault.clone(), record.tracked.fault.clone());
@@ -160,6 +185,28 @@ impl Listing {
 }
 
 impl Claim {
+    fn findings(&self, cuts: &Cuts, now: Position) -> BTreeSet<Finding> {
+        let (witness, network) = (&self.gain.witness, cuts.at[&now].oracle.network());
+        let end = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
+        let is_own = |it: &Finding| match witness.finding.filter(|_| it.kind == Kind::BlackHole) {
+            Some(Row::DeadEnd) => it.row == Row::DeadEnd,
+            Some(_) => Some(&it.site) == end.map(Site::Switch).as_ref(),
+            None => true,
+        };
+        self.gain.findings(&cuts.at[&now]).into_iter().filter(is_own).collect()
+    }
+
+    /// Spreads its looks from the last one that lacks its findings to the next.
+    fn close_in(&mut self, cuts: &Cuts, now: Position) {
+        let (own, looks) = (self.findings(cuts, now), std::mem::take(&mut self.looks));
+        let mut pairs = looks.iter().rev().skip(1).zip(looks.iter().rev());
+        let last = pairs.find(|it| !own.is_subset(&self.gain.findings(&cuts.at[it.0])));
+        if let Some((from, &to)) = last {
+            let stride = ((to.0 - from.0) as usize).div_ceil(MOST_LOOKS);
+            self.looks = (from.0..to.0).step_by(stride).map(Position).chain([to]).collect();
+        }
+    }
+
     /// Those of the step that brought the finding, or the bequest if it has stood throughout.
     fn excuses(
         &self,
@@ -169,19 +216,8 @@ impl Claim {
     ) -> Result<Option<Vec<Match>>, Error> {
         let Gain { header, witness, .. } = &self.gain;
         let network = cuts.at[&now].oracle.network();
-        let end = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
-        let is_own = |it: &Finding| match witness.finding.filter(|_| it.kind == Kind::BlackHole) {
-            Some(Row::DeadEnd) => it.row == Row::DeadEnd,
-            Some(_) => Some(&it.site) == end.map(Site::Switch).as_ref(),
-            None => true,
-        };
-        let own =
-            BTreeSet::from_iter(self.gain.findings(&cuts.at[&now]).into_iter().filter(is_own));
-        let mut pairs = self.positions.windows(2).rev();
-        let Some(&[_, brought]) =
-            pairs.find(|it| !own.is_subset(&self.gain.findings(&cuts.at[&it[0]])))
-        else {
-            return Ok(self.bequest.clone().filter(|_| !own.is_empty()));
+        let Some(&brought) = self.looks.last() else {
+            return Ok(self.bequest.clone().filter(|_| !self.findings(cuts, now).is_empty()));
         };
         let (placed, judgement) = (step_at(ledger, brought)?, &Judgement::default());
         let given = Given::to(ledger, &placed)?;

@@ -5,6 +5,7 @@
 //! `heirs`. If it is a second outage of a cause that stood, it is an [`Addition`], and pages by itself.
 
 mod heirs;
+mod undeclared;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use hopcheck_oracle::Finding;
 use serde::{Deserialize, Serialize};
 
 use self::heirs::Lately;
+pub(crate) use self::undeclared::Delivered;
 use crate::cuts::{Cut, Cuts};
 use crate::moments::{before, moment_of};
 use crate::probes::listed_headers;
@@ -79,6 +81,7 @@ impl Listing {
         if since >= now {
             return Ok(());
         }
+        undeclared::note_delivered(ledger, register, is_audited)?;
         let mut new = Vec::new();
         for (id, record) in &register.open {
             let (witness, old) = (&record.tracked.fault.witness, self.before(record));

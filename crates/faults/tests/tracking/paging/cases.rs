@@ -54,6 +54,13 @@ impl Scene {
         self.leader.send(&ledger, waivers, self.now_ms);
     }
 
+    /// Something happens between the retrials and the next round.
+    pub fn round_with(&mut self, event: impl FnOnce(&mut Self)) {
+        self.leader.retry(&self.world.ledger());
+        event(self);
+        self.round();
+    }
+
     /// Lets time pass, and returns how many alerts fire.
     pub fn settle(&mut self) -> usize {
         for round in 0.. {

@@ -128,8 +128,13 @@ impl Leader {
 
     /// The retrials that the last round wanted, and then the next round.
     pub fn follow(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
+        self.alarms.handle_progress(&ledger.head(), now_ms);
+        self.retry(ledger);
+        self.examine(ledger, waivers, now_ms);
+    }
+
+    pub fn retry(&mut self, ledger: &Ledger) {
         let head = ledger.head();
-        self.alarms.handle_progress(&head, now_ms);
         while let Some((number, retrial)) = self.alarms.poll_retrial() {
             let (mut shard, mut targets) = (shard(ledger), head.targets.clone());
             let [undo, redo] = [&retrial.undo, &retrial.redo]
@@ -146,6 +151,10 @@ impl Leader {
             };
             self.alarms.handle_retried(number, &judgement, shard.network());
         }
+    }
+
+    fn examine(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
+        let head = ledger.head();
         self.alarms.learn_from(ledger, &self.tracker.register, now_ms - AFTER_MS).unwrap();
         if self.alarms.has_work(&head, waivers, now_ms - AFTER_MS) {
             let spent = Cell::new(Duration::ZERO);

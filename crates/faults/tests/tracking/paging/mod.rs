@@ -7,6 +7,7 @@ mod excuses;
 mod flaps;
 mod leader;
 mod links;
+mod outages;
 mod truth;
 mod world;
 

@@ -13,7 +13,8 @@ use hopcheck_oracle::Oracle;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-const NETWORK: &str = r#"{"switches": [{"name": "tor1", "edge_ports": ["h"]}, {"name": "tor2", "edge_ports": ["h"]},
+const NETWORK: &str = r#"{"switches": [{"name": "tor1", "edge_ports": ["h", "h2"]},
+    {"name": "tor2", "edge_ports": ["h", "h2"]},
     {"name": "spine1", "transit": true}, {"name": "spine2", "transit": true}],
     "links": [["tor1", "up1", "spine1", "t1"], ["tor1", "up2", "spine2", "t1"],
               ["tor2", "up1", "spine1", "t2"], ["tor2", "up2", "spine2", "t2"]]}"#;
