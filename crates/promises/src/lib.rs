@@ -3,7 +3,9 @@
 //! `clients` send and read through the public client, and write all of it into a [`Record`], while
 //! `faults` hurts the nodes. [`check`] then holds the record against each [`Promise`], with the
 //! from-scratch checker. It looks at nothing but the record, so [`tamper`] can show that it fails.
+//! `calls` adds set scenes, for what random clients and faults would seldom meet.
 
+mod calls;
 mod check;
 mod clients;
 mod faults;
@@ -54,6 +56,24 @@ pub async fn record_local(
     // What is read back has to have come from the disks.
     cluster.restart_all(&stage).await?;
     stage.read_back().await;
+    cluster.stop(&stage).await;
+    Ok(stage.into_record())
+}
+
+/// Starts a cluster as [`record_local`] does, and records the set scenes on it.
+pub async fn record_scenes(
+    hopcheck: &Path,
+    dir: &Path,
+    port: u16,
+    log_nodes: u8,
+) -> anyhow::Result<Record> {
+    let mut cluster = faults::Local::start(hopcheck, dir, port, log_nodes).await?;
+    let no_load = Load { seed: 0, length: Duration::ZERO, haste: 0, mix: Mix::Plain };
+    let stage = Stage::new(&Remote { server: cluster.server(), credential: None }, no_load)?;
+    let played = calls::play(&mut calls::Director::new(&mut cluster, &stage)?).await;
+    if let Err(error) = played {
+        stage.note(record::Event::Trouble(format!("the scenes broke off: {error:#}")));
+    }
     cluster.stop(&stage).await;
     Ok(stage.into_record())
 }

@@ -2,7 +2,8 @@
 
 use clap::{Parser, Subcommand};
 use hopcheck_promises::{
-    Load, Mix, Record, Remote, check, network_file, record_local, record_remote, tamper,
+    Load, Mix, Record, Remote, check, network_file, record_local, record_remote, record_scenes,
+    tamper,
 };
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -28,6 +29,9 @@ enum Command {
         /// 3 or 5
         #[arg(long, default_value_t = 3)]
         log_nodes: u8,
+        /// Leave out the other part
+        #[arg(long, value_enum, value_name = "PART")]
+        only: Option<Part>,
         #[command(flatten)]
         run: Settings,
     },
@@ -50,6 +54,14 @@ enum Command {
     Check { record: PathBuf },
     /// Falsify a sound record in many ways, and see that each is caught
     Tamper { record: PathBuf },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Part {
+    /// Random clients, under random faults
+    Load,
+    /// Set scenes, with late copies of their calls
+    Scenes,
 }
 
 #[derive(clap::Args)]
@@ -84,11 +96,20 @@ async fn main() -> ExitCode {
 
 async fn run(command: Command) -> anyhow::Result<bool> {
     let record = match command {
-        Command::Run { hopcheck, port, log_nodes, run } => {
+        Command::Run { hopcheck, port, log_nodes, only, run } => {
             let beside = std::env::current_exe()?.with_file_name("hopcheck");
             let hopcheck = hopcheck.unwrap_or(beside);
             let load = run.begin()?;
-            run.keep(record_local(&hopcheck, &run.dir, port, log_nodes, load).await?)?
+            let mut record = Record::default();
+            if only != Some(Part::Scenes) {
+                record = record_local(&hopcheck, &run.dir, port, log_nodes, load).await?;
+            }
+            if only != Some(Part::Load) {
+                let dir = run.dir.join("scenes");
+                std::fs::create_dir(&dir)?;
+                record.append(record_scenes(&hopcheck, &dir, port, log_nodes).await?);
+            }
+            run.keep(record)?
         }
         Command::Remote { server, credential, run } => {
             let load = run.begin()?;

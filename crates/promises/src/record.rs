@@ -53,6 +53,8 @@ pub enum Event {
     Relayed(String, usize),
     /// Something didn't end, failed for good, or stopped by itself.
     Trouble(String),
+    /// A part of the set scenes, which have a cluster of their own.
+    Scene(crate::calls::Entry),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +144,19 @@ impl Event {
 impl Record {
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (usize, &Event)> {
         self.events.iter().map(|(_, event)| event).enumerate()
+    }
+
+    /// The scenes name no event by its index, so they can follow a load.
+    pub fn append(&mut self, scenes: Record) {
+        self.events.extend(scenes.events);
+    }
+
+    pub(crate) fn has_load(&self) -> bool {
+        self.requests().next().is_some()
+    }
+
+    pub(crate) fn has_scenes(&self) -> bool {
+        self.iter().any(|(_, event)| matches!(event, Event::Scene(_)))
     }
 
     pub(crate) fn mix(&self) -> Mix {

@@ -8,10 +8,22 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 
 /// `None` if the record has nothing to tell this lie about.
-type Lie = fn(&mut Record) -> Option<()>;
+pub(crate) type Lie = fn(&mut Record) -> Option<()>;
 
 /// Each lie, the promise that it breaks, and whether the check said so. `record` must be sound.
 pub fn tamper(record: &Record) -> Vec<(&'static str, Promise, bool)> {
+    let first_scene = record.iter().position(|(_, it)| matches!(it, Event::Scene(_)));
+    let (load, scenes) = record.events.split_at(first_scene.unwrap_or(record.events.len()));
+    let parts = [(load, LIES), (scenes, crate::calls::LIES)];
+    let parts = parts.into_iter().map(|(events, lies)| (Record { events: events.to_vec() }, lies));
+    let parts = parts.filter(|(part, _)| part.has_load() || part.has_scenes());
+    parts.flat_map(|(part, lies)| tell(&part, lies)).collect()
+}
+
+fn tell(
+    record: &Record,
+    lies: &[(&'static str, Promise, Lie)],
+) -> Vec<(&'static str, Promise, bool)> {
     let try_lie = |&(text, promise, lie): &(&'static str, Promise, Lie)| {
         let mut altered = record.clone();
         let is_caught = lie(&mut altered).is_some() && {
@@ -21,7 +33,7 @@ pub fn tamper(record: &Record) -> Vec<(&'static str, Promise, bool)> {
         };
         (text, promise, is_caught)
     };
-    LIES.par_iter().map(try_lie).collect()
+    lies.par_iter().map(try_lie).collect()
 }
 
 const LIES: &[(&str, Promise, Lie)] = &[
@@ -79,6 +91,10 @@ const LIES: &[(&str, Promise, Lie)] = &[
     }),
     ("a good change is refused", Promise::Refusal, |record| {
         alter(record, is_orderly, |it| is_safe(it).then(|| it.result = Outcome::Refused))
+    }),
+    ("a gated refusal names a cut", Promise::Refusal, |record| {
+        let is_gated = |it: &Request| it.client == "early" && it.way.mode() == Some(Mode::Gated);
+        verdicts(record, is_gated).next().map(|it| it.position = Some(Position(1)))
     }),
     ("a refused change is in the history", Promise::Unrecorded, |record| {
         alter(
@@ -238,6 +254,13 @@ const LIES: &[(&str, Promise, Lie)] = &[
     ("faults clear a step after they are mended", Promise::Lives, |record| {
         alter_lives(record, "cleared", 1)
     }),
+    ("faults are unsure of an opening before which they didn't stand", Promise::Lives, |record| {
+        alter_moments(
+            record,
+            "opened",
+            |at| json!({"position": at.saturating_sub(1), "unsure": true}),
+        )
+    }),
     ("no fault is ever listed as open", Promise::Faults, |record| {
         let asked = record.requests().filter(|(_, it)| it.way == Way::Faults);
         for id in asked.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -355,12 +378,15 @@ fn reply_to(record: &mut Record, request: usize) -> Option<&mut Vec<String>> {
 
 /// Moves this moment of each cleared fault by some positions.
 fn alter_lives(record: &mut Record, moment: &str, by: i64) -> Option<()> {
+    alter_moments(record, moment, |at| json!({"position": at.saturating_add_signed(by)}))
+}
+
+fn alter_moments(record: &mut Record, moment: &str, lie: impl Fn(u64) -> Value) -> Option<()> {
     let asked = record.requests().filter(|(_, it)| it.way == Way::ClearedFaults);
     for id in asked.map(|(id, _)| id).collect::<Vec<_>>() {
         for line in reply_to(record, id).into_iter().flatten() {
             let mut fault: Value = line.parse().ok()?;
-            let position = fault[moment]["position"].as_u64()?.saturating_add_signed(by);
-            fault[moment] = json!({"position": position});
+            fault[moment] = lie(fault[moment]["position"].as_u64()?);
             *line = fault.to_string();
         }
     }

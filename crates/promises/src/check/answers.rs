@@ -153,6 +153,13 @@ impl Check<'_> {
             let position = history.entries[entry].position;
             self.fail(Promise::Unrecorded, format!("refused, yet at position {position}"));
         }
+        let is_plain = history.record.request(self.id).way.mode() == Some(Mode::Plain);
+        if verdict.position.is_some() || verdict.recorded != (!is_plain).then_some(false) {
+            self.fail(
+                Promise::Refusal,
+                format!("{} names a cut, or has a wrong `recorded`", show(verdict)),
+            );
+        }
         let is_due = match (self.change(), history.record.request(self.id).way) {
             (_, Way::Edit(_)) => false,
             _ if self.event < history.record.loaded().0 => true,

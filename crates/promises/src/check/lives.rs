@@ -53,7 +53,9 @@ pub fn check(history: &History, findings: &Findings) {
         for (verb, moment) in moments {
             let is_sure = !moment.or_before && !moment.unsure;
             findings.count(format!("faults {verb}{}", if is_sure { "" } else { ", unsure" }), 1);
-            if is_sure && let Err(problem) = turns(history, fault, moment, verb == "opened") {
+            if !moment.or_before
+                && let Err(problem) = turns(history, fault, moment, verb == "opened")
+            {
                 let (moment, fault) = (show(moment), show(fault));
                 findings.fail(
                     Promise::Lives,
@@ -65,7 +67,7 @@ pub fn check(history: &History, findings: &Findings) {
     });
 }
 
-/// The moment's step has the fault on one side of it only.
+/// The moment's step has the fault on one side of it only. One that is unsure may have it on both.
 fn turns(
     history: &History,
     fault: &Fault,
@@ -82,9 +84,9 @@ fn turns(
         return Err("that position has another step");
     }
     let (with, without) = if opens { (after, before) } else { (before, after) };
-    if is_absent(history, fault, with) {
+    if (opens || !moment.unsure) && is_absent(history, fault, with) {
         Err("it is absent on both sides of the step")
-    } else if is_there(history, fault, without) {
+    } else if !moment.unsure && is_there(history, fault, without) {
         Err("it is there on both sides of the step")
     } else {
         Ok(())

@@ -15,6 +15,8 @@ mod time;
 mod verdicts;
 mod waivers;
 
+pub(crate) use answers::gist;
+
 use crate::record::{Event, Record};
 use history::History;
 use parking_lot::Mutex;
@@ -54,6 +56,11 @@ pub enum Promise {
     NoneMissed,
     Suspicion,
     OnlyTime,
+    OneAnswer,
+    DueAnswer,
+    LateCopy,
+    Turn,
+    Undo,
 }
 
 #[derive(Debug)]
@@ -73,14 +80,14 @@ pub struct Report {
 
 /// A report that is being written, by several threads.
 #[derive(Default)]
-struct Findings(Mutex<Report>);
+pub(crate) struct Findings(Mutex<Report>);
 
 impl Findings {
-    fn fail(&self, promise: Promise, event: usize, evidence: impl ToString) {
+    pub fn fail(&self, promise: Promise, event: usize, evidence: impl ToString) {
         self.0.lock().broken.push(Broken { promise, event, evidence: evidence.to_string() });
     }
 
-    fn count(&self, what: impl ToString, more: usize) {
+    pub fn count(&self, what: impl ToString, more: usize) {
         *self.0.lock().counts.entry(what.to_string()).or_default() += more;
     }
 }
@@ -107,7 +114,10 @@ pub(crate) fn check_some(
             _ => {}
         }
     }
-    if let Some(history) = History::read(record, &findings) {
+    crate::calls::check(record, &findings);
+    if (record.has_load() || !record.has_scenes())
+        && let Some(history) = History::read(record, &findings)
+    {
         let any = |promises: &[Promise]| promises.iter().any(|&promise| wanted(promise));
         answers::check(&history, &findings);
         order::check(&history, &findings);
@@ -150,6 +160,6 @@ impl fmt::Display for Report {
     }
 }
 
-fn show(value: &impl serde::Serialize) -> String {
+pub(crate) fn show(value: &impl serde::Serialize) -> String {
     serde_json::to_string(value).expect("it was JSON before")
 }

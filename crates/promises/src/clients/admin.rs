@@ -108,7 +108,7 @@ impl Actor<'_> {
 }
 
 /// Makes a call again for as long as the cluster is out of reach.
-pub(super) async fn insist<T, F: Future<Output = Result<T, Error>>>(
+pub async fn insist<T, F: Future<Output = Result<T, Error>>>(
     call: impl Fn() -> F,
 ) -> Result<T, Error> {
     loop {

@@ -8,6 +8,8 @@ mod readers;
 mod streams;
 mod timed;
 
+pub use admin::insist;
+
 use crate::incident::UnderWay;
 use crate::record::{Event, Id, Mode, Record, Request, Way};
 use crate::world::{self, Mix, Switch::Leaf, Switch::Spine};

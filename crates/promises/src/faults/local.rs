@@ -4,17 +4,19 @@
 use super::proxy::Proxy;
 use crate::clients::{HELD_CHANGES, PATIENCE, Stage};
 use crate::record::Event;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hopcheck_net::{Config, Role};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use serde::Deserialize;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Log nodes and verifiers listen this far above the ports that `up` gave them, which the proxy takes.
 const BEHIND: u16 = 24;
@@ -24,7 +26,7 @@ pub const FIRST_SHARDS: usize = 3;
 pub struct Node {
     pub name: String,
     pub role: Role,
-    address: String,
+    pub address: String,
     data_dir: Option<PathBuf>,
     command: Vec<String>,
     log: PathBuf,
@@ -83,6 +85,10 @@ impl Local {
         gateways.map(|node| node.address.as_str()).collect::<Vec<_>>().join(",")
     }
 
+    pub fn with_role(&self, role: Role) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].role == role).collect()
+    }
+
     pub fn start_the_dead(&mut self) -> anyhow::Result<()> {
         for node in self.nodes.iter_mut().filter(|node| node.child.is_none()) {
             let log = File::options().append(true).open(&node.log)?;
@@ -95,6 +101,19 @@ impl Local {
 
     pub fn signal(&self, node: usize, signal: Signal) -> anyhow::Result<()> {
         self.nodes[node].child.iter().try_for_each(|child| send(child, signal))
+    }
+
+    /// A process runs on for a moment after the signal, so this waits until all its threads stand.
+    pub async fn pause(&self, node: usize) -> anyhow::Result<()> {
+        let child = self.nodes[node].child.as_ref().context("the node isn't running")?;
+        send(child, Signal::SIGSTOP)?;
+        loop {
+            match waitpid(pid_of(child)?, Some(WaitPidFlag::WUNTRACED | WaitPidFlag::WNOHANG))? {
+                WaitStatus::StillAlive => sleep(Duration::from_millis(1)).await,
+                WaitStatus::Stopped(..) => return Ok(()),
+                other => bail!("{} stopped by itself: {other:?}", self.nodes[node].name),
+            }
+        }
     }
 
     /// Signals these nodes all at once, and waits until they are gone.
@@ -205,6 +224,9 @@ async fn make_folder(
 }
 
 fn send(child: &Child, signal: Signal) -> anyhow::Result<()> {
-    let pid = child.id().context("the process has been waited for")?;
-    Ok(kill(Pid::from_raw(pid.cast_signed()), signal)?)
+    Ok(kill(pid_of(child)?, signal)?)
+}
+
+fn pid_of(child: &Child) -> anyhow::Result<Pid> {
+    Ok(Pid::from_raw(child.id().context("the process has been waited for")?.cast_signed()))
 }

@@ -124,7 +124,7 @@ impl Dealer<'_> {
             }
             Fault::OldDisk => self.roll_back(follower).await?,
             Fault::KillVerifiers => {
-                let verifiers = self.with_role(Role::Verifier);
+                let verifiers = self.cluster.with_role(Role::Verifier);
                 self.cluster.end(&verifiers, SIGKILL, self.stage).await?;
                 verifiers
             }
@@ -147,7 +147,7 @@ impl Dealer<'_> {
         self.cluster.keep_disk(node)?;
         self.mend()?;
         self.until_log_is_whole().await;
-        let mut others = self.with_role(Role::Log);
+        let mut others = self.cluster.with_role(Role::Log);
         others.retain(|&other| other != node);
         others.sort_by_key(|&other| other != self.leader);
         let (ahead, behind) = (others[0], &others[others.len() / 2..]);
@@ -232,7 +232,9 @@ impl Dealer<'_> {
                 let is_whole = |it: &&Value| it["up"] == true && it["caught_up"] == true;
                 let whole = nodes.filter(|it| it["role"] == "log").filter(is_whole).count();
                 let leader = self.cluster.nodes.iter().position(|it| status["leader"] == it.name);
-                if let Some(leader) = leader.filter(|_| whole == self.with_role(Role::Log).len()) {
+                if let Some(leader) =
+                    leader.filter(|_| whole == self.cluster.with_role(Role::Log).len())
+                {
                     self.leader = leader;
                     return true;
                 }
@@ -247,19 +249,17 @@ impl Dealer<'_> {
     fn pick(&mut self, whom: Whom) -> usize {
         let nodes = match whom {
             Whom::Leader => vec![self.leader],
-            Whom::Follower => {
-                self.with_role(Role::Log).into_iter().filter(|&it| it != self.leader).collect()
-            }
-            Whom::Verifier => self.with_role(Role::Verifier),
-            Whom::Gateway => self.with_role(Role::Gateway),
+            Whom::Follower => self
+                .cluster
+                .with_role(Role::Log)
+                .into_iter()
+                .filter(|&it| it != self.leader)
+                .collect(),
+            Whom::Verifier => self.cluster.with_role(Role::Verifier),
+            Whom::Gateway => self.cluster.with_role(Role::Gateway),
             Whom::Anyone => (0..self.cluster.nodes.len()).collect(),
         };
         nodes[self.rng.random_range(0..nodes.len())]
-    }
-
-    fn with_role(&self, role: Role) -> Vec<usize> {
-        let nodes = &self.cluster.nodes;
-        (0..nodes.len()).filter(|&node| nodes[node].role == role).collect()
     }
 
     fn names(&self, nodes: &[usize]) -> Vec<&str> {

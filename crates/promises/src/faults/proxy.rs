@@ -26,6 +26,18 @@ struct Weather {
     cut: BTreeSet<Direction>,
     /// Counts the times that a cut has ended by resetting its connections.
     resets: u64,
+    /// A direction that is cut after so many bytes.
+    limit: Option<(Direction, usize)>,
+    /// How many have come for it.
+    metered: AtomicUsize,
+}
+
+impl Weather {
+    /// Counts bytes that have come, and says whether they are past the limit.
+    fn meter(&self, direction: &Direction, bytes: usize) -> bool {
+        let limit = self.limit.as_ref().filter(|it| it.0 == *direction);
+        limit.is_some_and(|it| self.metered.fetch_add(bytes, Relaxed) + bytes > it.1)
+    }
 }
 
 #[derive(Default)]
@@ -105,9 +117,21 @@ impl Proxy {
         self.weather.send_modify(|weather| weather.cut.extend(directions));
     }
 
+    pub fn cut_after(&self, direction: Direction, bytes: usize) {
+        self.weather.send_modify(|weather| {
+            (weather.limit, weather.metered) = (Some((direction, bytes)), 0.into());
+        });
+    }
+
+    /// How many bytes have come for the direction of the last `cut_after`.
+    pub fn metered(&self) -> usize {
+        self.weather.borrow().metered.load(Relaxed)
+    }
+
     pub fn heal(&self, reset: bool) {
         self.weather.send_modify(|weather| {
             weather.cut.clear();
+            weather.limit = None;
             weather.resets += u64::from(reset);
         });
     }
@@ -157,7 +181,9 @@ async fn pump(
         // The other side doesn't hear of a closed connection through a cut either.
         let read = reader.read(&mut buffer).await;
         let before = weather.borrow().resets;
-        let open = weather.wait_for(|weather| !weather.cut.contains(&direction)).await;
+        let is_over = weather.borrow().meter(&direction, *read.as_ref().unwrap_or(&0));
+        let is_cut = |it: &Weather| it.cut.contains(&direction) || is_over && it.limit.is_some();
+        let open = weather.wait_for(|weather| !is_cut(weather)).await;
         if open.map_err(io::Error::other)?.resets != before {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
