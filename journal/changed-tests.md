@@ -29,3 +29,33 @@ Each was read against 09f60b3 and its own history. Only the numbers given here w
 - `fleet/world.rs`, the simulation's observer and the harness's `run`: as strict. They follow new messages. The world passes over `Undone`, as it does `Acked`, so its tests don't check that mark.
 
 - `agent::zebra::the_recorded_routes_stay_under_a_rule…`: **asked less**. After it failed it was made to wait for the resync, which hid [a real bug](bugs/rule-ends-before-tables.md). **Restored**.
+
+## Weakened before 09f60b3
+
+- Exact fault histories in large tables (e823d4d): **asks less**, as the product does. The dropped test is back as `known_issue_so_should_large_tables`, expected to fail. `tests/watch.rs` went with the code that it tested. Its three other sorts of network are **restored** for the tracker of small tables.
+- `Lives` and `unsure` dates: **asked less**. It didn't look at them at all, and they were 87% of a run's dates. **Partly restored**: each must name the step at its position, and the fault must stand after an unsure opening. A lie shows that. Whether it is the very step is still tested only by the tracker's own tests, to nine in ten.
+- A gated refusal with no cut (f663691): **asked less**. **Restored**: a refusal must name no cut, and have `"recorded": false` just if it is gated or a dry run. A lie shows that.
+- A dry run beside a new waiver (e75c120): as strict. One choice still holds for all lines, and the first line that it bears on makes it.
+- `a_prefix_that_is_lost_everywhere_pages…` (e4b0076): **asked less**, since it passed over a second page. **Restored**, and it now demands that nothing else paged. It passed 56 of 56 runs at a load near 500.
+- `more_waived_faults…`: as strict. It now makes the case of the race on purpose, and demands silence.
+- Real packets: **asks less** in two ways. It drew no `reject with tcp reset` beside any `meta` match. **Restored** for all but `meta protocol`, which nft leaves out of its listing. Packets that come back to a router are still left out, and must be under a tenth. Both are limits of the product.
+- The promise check's resyncs and fixed retry (9e564cb): as strict. No check changed, and both reach more.
+- Seeds 900 to 1000 (8df4eba): stricter. The first 600 still run.
+- `bench`: a9403e1 narrows the excuse for a wavering gate, so it is stricter. The limit on the second opinion ends a run that used to die, and the report says so. Its test demands all 40 verdicts. **Not mended**: a wavering gate passes from the first incident on, a result that should be `unknown` passes, and the published figures had no second opinion.
+- `#[needs]` (420a238): stricter. Those tests used to return early and count as passed. A run can still be green with them ignored, so read its count.
+
+## Changed in the last round
+
+- `paging/truth.rs`: **asked less**. A header could page as a black hole after a loop even if every step had expected that. **Restored**. The rest is stricter.
+- `paging/world.rs`: `submit_expecting` also accepted `unknown`. **Restored** to expected or safe. Ended waivers in the log are as on a leader.
+- `alerts/tests.rs`, `send`: as strict. Only the set-up changed.
+- The three restore tests of `webhooks.rs`: stricter. They follow the fix, and demand that nothing is resolved early.
+- `unless_it_hangs`: **asked less**. By processor time, work that is blocked would never have failed. **Restored**: it counts all but the wait for a core.
+- `steps_left_to_a_replica…`: as strict, with twice the cases.
+- `old_attempts.rs`: **asked less** than the test that it replaced, which compared whole verdicts. `seq` and `undone` are **restored**. A refusal's `seq` of 0 counts as none, since the first answer echoes it and a retry's doesn't.
+- `a_newer_format_is_refused…` and `a_sole_voter_first_hears…`: as strict. Each follows a new name or number.
+- `synced_holders`, the retired verifier's test and `histories`: stricter. The first is the same story, and must now pass.
+- `check/searches.rs`, `truth`'s `random.rs`, `bench/timed.rs` and `test_console.py`: stricter. `mixed.rs` draws the same edits. `harmful_edits.rs` is new, and what it skips is an expected failure.
+- `rewind/tests/edits.rs`: **asked less**. A change that is part of the edit was no longer checked for findings at later steps. **Restored**.
+- `a_gated_filter_keeps_its_id…`: stricter. One assertion is reversed, which is the fix. It still demands the agent's own copy, no second one, and a flag only for the missing filter.
+- `with_no_cluster_a_deadline_is_kept…` and `a_refusal_waits_for_a_leader…`: as strict. Each demands an exact answer, and the new one is the fix.

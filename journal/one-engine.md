@@ -116,7 +116,7 @@ On other draws 48ec9fb loaded 8 of 21, and needed 53 cores at best. **The proof 
 6. **`sdn_flows`** has 116,000 breaches and 155,000 marks of ends at a tenth of full size. One permit on every switch shields the lower flows, so no packet is in them
    to be taken out: keep such shields, and mark only a flow's filter that lacks one. The firewalls' default `deny` is a mark for each class, though no route leads to it.
 7. **Choose zones and the fence again** when a roll-out has left most of a zone unlike its model.
-8. Fault histories above 250,000 rules, and the two tests that e823d4d dropped. A fault inside a waiver that covers more than 32 prefixes still pages: that needs an audit that bounds a fault's destinations.
+8. Fault histories above 250,000 rules: `known_issue_so_should_large_tables` shows the gap. A fault inside a waiver that covers more than 32 prefixes still pages: that needs an audit that bounds a fault's destinations.
 9. Delete the BDD walk, which intents, `diff` and unmodelled rules still use. Then meet three more networks at first sight.
 
 The other decisions are in [load and cleared changes](load-and-cleared-changes.md), [rewrites](rewrites-in-the-proof.md), [audits](audits-by-marks.md),

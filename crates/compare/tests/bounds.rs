@@ -14,7 +14,8 @@ use serde_json::{Value, json};
 /// Only there to end a test that hangs. The work takes some seconds.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// It counts the work's own processor time where the system tells it, so other load makes no difference.
+/// Time in which the work waits for a core doesn't count, where the system tells it. Time in which it
+/// is blocked does.
 fn unless_it_hangs(work: impl FnOnce() + Send + 'static) {
     let ((tell, told), (done, ended), began) = (mpsc::channel(), mpsc::channel(), Instant::now());
     std::thread::spawn(move || {
@@ -23,10 +24,9 @@ fn unless_it_hangs(work: impl FnOnce() + Send + 'static) {
         done.send(())
     });
     let thread = told.recv().unwrap();
-    let spent = || {
-        let times = std::fs::read_to_string(thread.as_ref()?.join("stat")).ok()?;
-        let ticks = times.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        Some(Duration::from_millis(10 * ticks.flat_map(str::parse::<u64>).sum::<u64>()))
+    let waited_for_a_core = || {
+        let times = std::fs::read_to_string(thread.as_ref()?.join("schedstat")).ok()?;
+        Some(Duration::from_nanos(times.split_whitespace().nth(1)?.parse().ok()?))
     };
     let mut used = Duration::ZERO;
     loop {
@@ -34,7 +34,7 @@ fn unless_it_hangs(work: impl FnOnce() + Send + 'static) {
             Err(RecvTimeoutError::Timeout) => assert!(used < PATIENCE, "the work hangs"),
             result => return result.expect("the work ends well"),
         }
-        used = spent().unwrap_or_else(|| began.elapsed());
+        used = began.elapsed().saturating_sub(waited_for_a_core().unwrap_or_default());
     }
 }
 

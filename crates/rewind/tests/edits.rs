@@ -50,13 +50,12 @@ fn told(edit: Edit, action: &str, is_joined: bool) -> (bool, bool) {
     let review =
         Review { through, unsure, gaps: Vec::new(), near_us: 2000, blur_us: 50_000, told, task };
     let mut found = history.review(&mut engine, &review);
-    // The last step may have a fault of its own, or a close change behind the edit's.
-    found.retain(|it| {
-        it.position == Position(1) || !is_joined && [ACROSS, DELIVER].contains(&action)
-    });
+    // Any other action may give the last step a fault of its own.
+    found.retain(|it| it.position == Position(1) || [ACROSS, DELIVER].contains(&action));
     (
         found.iter().any(|it| !it.judgement.violations.is_empty()),
-        found.iter().any(|it| it.is_crowded),
+        // The last step has a close change behind it, inside the edit.
+        found.iter().any(|it| it.is_crowded && (it.position == Position(1) || !is_joined)),
     )
 }
 

@@ -30,8 +30,8 @@ fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
 
 /// The tracker takes up to three steps a round, and perhaps the shards' audit at the start.
 /// It may go to a new leader after each round.
-fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
-    let mut case = random_case(seed, Features { no_edits: true, ..Default::default() });
+fn check(seed: u64, only_narrow: bool, limits: Limits, features: Features) -> usize {
+    let mut case = random_case(seed, Features { no_edits: true, ..features });
     // Without broad steps, a part loads only a few of its routes.
     for step in case.turns.iter_mut().map(|turn| &mut turn.step).filter(|_| only_narrow) {
         let is_narrow = |op: &Op| {
@@ -64,15 +64,37 @@ fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
     lives.iter().filter(|life| life.1 > 0 && life.2.is_some()).count()
 }
 
-fn check_many(limits: Limits) {
+fn check_many(limits: Limits, features: Features) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(150, |it| it.parse().unwrap());
-    let both = |seed| check(seed, false, limits) + check(seed, true, limits);
+    let both = |seed| check(seed, false, limits, features) + check(seed, true, limits, features);
     assert!((0..seeds).map(both).sum::<usize>() > 50);
 }
 
 #[test]
 fn small_tables_have_the_history_of_an_audit_after_every_step() {
-    check_many(Limits::default());
+    check_many(Limits::default(), Features::default());
+}
+
+#[test]
+fn so_have_fabrics_that_nearly_work() {
+    check_many(Limits::default(), Features { tiers: true, ..Features::default() });
+}
+
+#[test]
+fn so_have_sound_networks_that_drift() {
+    check_many(Limits::default(), Features { probing: true, ..Features::default() });
+}
+
+#[test]
+fn so_have_networks_in_which_an_address_is_handed_over() {
+    check_many(Limits::default(), Features { handovers: true, ..Features::default() });
+}
+
+/// Expected to fail: large tables are followed by probes, so their history is partly `unsure`.
+#[test]
+#[should_panic = "seed "]
+fn known_issue_so_should_large_tables() {
+    check_many(Limits { whole: 0, ..Limits::default() }, Features::default());
 }
 
 /// What a tracker of large tables made of the true lives.

@@ -184,10 +184,9 @@ fn a_prefix_that_is_lost_everywhere_pages_until_a_waiver_retires_it() {
     cluster.run("audit", &[], "").exits(0);
     let alert = pager.until("firing", "tor2 has lost a destination that was reachable");
     assert_eq!(alert["annotations"]["destinations"], "10.1.2.0/24");
+    assert_eq!(others_that_paged(&cluster, &mut pager), [alert["annotations"]["summary"].clone()]);
     waive_black_hole(&cluster, "10.1.2.0/24");
-    // With no time to wait, spine1's brief dead end may have paged too.
-    let fault = alert["labels"]["fault"].as_str().unwrap();
-    assert_eq!(pager.until("resolved", fault)["labels"], alert["labels"]);
+    assert_eq!(pager.until("resolved", "")["labels"], alert["labels"]);
 }
 
 #[test]

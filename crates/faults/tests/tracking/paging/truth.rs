@@ -24,8 +24,8 @@ pub struct Life {
 impl Life {
     /// Since when it has been a reason to page, if it is.
     pub fn may_page(&self) -> Option<u64> {
-        let own = (!self.is_meant && !self.unmeant.is_empty()).then_some(self.since_ms);
-        self.lost_ms.into_iter().chain(own).min()
+        let own = (!self.unmeant.is_empty()).then_some(self.since_ms);
+        self.lost_ms.into_iter().chain(own).min().filter(|_| !self.is_meant)
     }
 }
 

@@ -204,7 +204,8 @@ impl World {
         let text = json!({"kind": "black_hole", "match": matching}).to_string();
         let mut own = change(self.oracle.network(), switch, ops);
         own.expect.push(json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap());
-        assert!(!self.record(own.into()).1.unexpected);
+        let judgement = self.record(own.into()).1;
+        assert!(judgement.is_expected() || judgement.is_safe(), "{judgement:?}");
     }
 
     fn record(&mut self, own: Step) -> (Step, Judgement) {

@@ -144,8 +144,7 @@ pub fn ruleset(draw: &mut Draw, is_subtle: bool) -> Vec<String> {
                 let may_contradict = action.contains("reject")
                     || format!("{conditions} {action}").replace("protocol ip", "").contains("ip")
                     || !table.starts_with("inet");
-                let is_mislisted = action.contains("reset") && conditions.contains("meta")
-                    || conditions.contains("meta protocol") && may_contradict;
+                let is_mislisted = conditions.contains("meta protocol") && may_contradict;
                 if !is_mislisted {
                     lines.push(format!("add rule {table} {chain} {conditions} {action}"));
                 }

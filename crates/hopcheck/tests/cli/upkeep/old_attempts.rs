@@ -14,7 +14,15 @@ fn keep_their_answers(calls: &[(&str, String)], meanwhile: impl FnOnce(&Cluster)
     let mut cluster = Cluster::fabric(&[]);
     let ask = |cluster: &Cluster| {
         let answers = calls.iter().flat_map(|(path, body)| post(cluster, path, body));
-        Vec::from_iter(answers.map(|it| json!([it["result"], it["recorded"], it["position"]])))
+        Vec::from_iter(answers.map(|it| {
+            json!([
+                it["result"],
+                it["recorded"],
+                it["position"],
+                it["seq"].as_u64().unwrap_or(0),
+                it["undone"]
+            ])
+        }))
     };
     let first = ask(&cluster);
     meanwhile(&cluster);
@@ -63,7 +71,7 @@ fn a_turn_down_lasts_as_long_as_its_history() {
         cluster.submit(&change("spine1", 1, &[deliver])).exits(0);
         cluster.run("submit", &["--dry-run", "-"], &back).exits(0);
     });
-    assert_eq!(first, [json!(["unsafe", false, 0])]);
+    assert_eq!(first, [json!(["unsafe", false, 0, 0, null])]);
 }
 
 #[test]
