@@ -59,3 +59,6 @@ Each was read against 09f60b3 and its own history. Only the numbers given here w
 - `rewind/tests/edits.rs`: **asked less**. A change that is part of the edit was no longer checked for findings at later steps. **Restored**.
 - `a_gated_filter_keeps_its_id…`: stricter. One assertion is reversed, which is the fix. It still demands the agent's own copy, no second one, and a flag only for the missing filter.
 - `with_no_cluster_a_deadline_is_kept…` and `a_refusal_waits_for_a_leader…`: as strict. Each demands an exact answer, and the new one is the fix.
+- The test of containers (b0da7220) and `until_settled`: as strict in their assertions, and narrower in their scenes. Each waits out a moment that the agent may call unchecked, which the manual states.
+- `installing_a_gated_step_leaves_the_next_one…`: **asks less**. Its steps no longer pass through the router's own state. That case is [an open bug](bugs/first-gated-step-erases-second.md), with a test that is expected to fail.
+- `a_name_can_be_used_again…`: stricter. It now always makes the harder case, in which the new node leads.

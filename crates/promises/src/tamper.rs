@@ -42,7 +42,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
         // Only a later change shows a gap, and a gated switch may get just one through.
         erase_from_history(record, |it| it.switch.as_deref() == Some("spine0"))
     }),
-    ("a watch saw what the history lacks", Promise::Watch, lose_a_change),
+    ("a watch saw what the history lacks", Promise::Watch, lose_a_watched_change),
     ("the history has a change that nobody sent", Promise::NothingElse, |record| {
         let is_single = |it: &&mut Verdict| it.switch.as_deref() == Some("spine0");
         history(record).find(is_single)?.meta.take().map(drop)
@@ -416,7 +416,18 @@ fn lose_a_change(record: &mut Record) -> Option<()> {
     erase_from_history(record, |it| it.switch.as_deref() == Some("leaf2"))
 }
 
-fn erase_from_history(record: &mut Record, chosen: fn(&Verdict) -> bool) -> Option<()> {
+/// On a busy machine, the watches may end before some switch's first change.
+fn lose_a_watched_change(record: &mut Record) -> Option<()> {
+    let watched = record.iter().filter_map(|(_, event)| match event {
+        Event::Saw(id, it) if matches!(record.request(*id).way, Way::Watch { .. }) => Some(it),
+        _ => None,
+    });
+    let position = watched.filter(|it| it.switch.is_some()).find_map(|it| it.position)?;
+    while erase_from_history(record, |it| it.position == Some(position)).is_some() {}
+    Some(())
+}
+
+fn erase_from_history(record: &mut Record, chosen: impl Fn(&Verdict) -> bool) -> Option<()> {
     let (watch, _) = record.requests().rfind(|(_, it)| is_history(it))?;
     let is_chosen =
         |event: &Event| matches!(event, Event::Saw(id, it) if *id == watch && chosen(it));
