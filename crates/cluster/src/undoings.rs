@@ -64,6 +64,8 @@ struct Original<'a> {
     position: Position,
     seq: Seq,
     ops: Vec<&'a Op>,
+    /// Where each key is among `ops`.
+    places: HashMap<Option<Written<'a>>, Vec<usize>>,
     /// A change that undoes it, and that nothing can excuse.
     undone_by: Option<Seq>,
     /// For each of its keys, the last line that undoes it: of its first submission, and of its copy's.
@@ -84,20 +86,23 @@ impl Original<'_> {
             self.undone_by = undoes(&later.ops, &self.ops).then_some(later.seq);
             return self.undone_by.is_none();
         }
-        let keys = self.ops.iter().map(|&op| op.written());
-        let mut keys = keys.filter(|it| !self.rewritten.contains(it)).peekable();
-        if keys.peek().is_none() {
-            return true;
-        }
+        // Each of a submission's lines may come here, so the work goes by `later`, not by a large resync.
         let written: HashSet<_> = later.ops.iter().map(Op::written).collect();
-        let is_hit = |key: &Option<Written>| {
-            written.contains(key) || written.contains(&None) && key.is_some_and(is_cleared)
-        };
-        let hit = Vec::from_iter(keys.filter(is_hit));
-        // Any change may undo a `clear`, until another has been met.
-        let is_open_clear = !self.rewritten.contains(&None) && self.ops.contains(&&Op::Clear);
-        if (is_open_clear || !hit.is_empty()) && undoes(&later.ops, &self.ops) {
-            self.rewritten.extend(hit);
+        let mut met = Vec::new();
+        if written.contains(&None) {
+            let is_met =
+                |key: &Option<Written>| key.is_none_or(is_cleared) || written.contains(key);
+            met.extend(self.places.iter().filter(|it| is_met(it.0)).flat_map(|it| it.1));
+        } else {
+            let keys = written.iter().chain([&None]);
+            met.extend(keys.filter_map(|it| self.places.get(it)).flatten());
+        }
+        met.sort_unstable();
+        let ops = Vec::from_iter(met.into_iter().map(|it: usize| self.ops[it]));
+        let keys = ops.iter().map(|&op| op.written());
+        if keys.clone().any(|it| !self.rewritten.contains(&it)) && undoes(&later.ops, &ops) {
+            // Any change may undo a `clear`, until another has been met.
+            self.rewritten.extend(keys.filter(|it| it.is_some() || written.contains(&None)));
             let (switch, seq) = (later.switch, later.seq);
             match follows(self.copy) {
                 true => self.followers.push(seq),
@@ -130,6 +135,7 @@ fn originals<'a>(
                     position,
                     seq,
                     ops: Vec::new(),
+                    places: HashMap::default(),
                     undone_by: None,
                     sequels: Vec::new(),
                     followers: Vec::new(),
@@ -137,7 +143,10 @@ fn originals<'a>(
                 };
                 let part = parts.entry(change.switch).or_insert(new);
                 (part.position, part.first) = (position, first);
-                part.ops.extend(&change.ops);
+                for op in &change.ops {
+                    part.places.entry(op.written()).or_default().push(part.ops.len());
+                    part.ops.push(op);
+                }
             }
             _ => return Ok(BTreeMap::new()),
         }

@@ -204,6 +204,23 @@ fn a_later_line_excuses_a_resent_one_only_if_it_passes_again_itself() {
     assert_eq!(passed("", &[first, second, third.replace("2.6/", "2.7/")]), [false, true, false]);
 }
 
+#[test]
+fn a_resent_resync_needs_every_later_line_of_its_file() {
+    let cluster = Cluster::fabric(&[]);
+    let [own, other] = [route("10.1.1.0/24", &["h"]), route("10.1.2.0/24", &["up1"])];
+    let resync = change("tor1", 1, &[json!({"op": "clear"}), own, other]);
+    let add = |seq: u64| change("tor1", seq, &[route(&format!("10.1.2.{seq}"), &["up2"])]);
+    let undone = |lines: &[&str]| {
+        let answers = post(&cluster, "changes?if_safe=true", &lines.concat());
+        assert!(answers.iter().all(|it| it["recorded"] == true), "{answers:?}");
+        Vec::from_iter(answers.iter().map(|it| it["undone"] == true))
+    };
+    for _ in 0..2 {
+        assert_eq!(undone(&[&resync, &add(2), &add(3)]), [false; 3]);
+    }
+    assert_eq!(undone(&[&resync, &add(3)]), [true, false]);
+}
+
 #[tokio::test]
 async fn alert_settings_that_were_replaced_do_not_come_back() {
     let cluster = Cluster::fabric(&[]);
