@@ -6,7 +6,7 @@
 //! digests never asks, so all that outlives the step is as it would have been.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::Engine;
 use crate::store::Plane;
@@ -38,7 +38,6 @@ struct Count {
     limit: AtomicU64,
     /// What had been used when the limit was set.
     start: AtomicU64,
-    is_an_audits: AtomicBool,
 }
 
 impl Budget {
@@ -50,13 +49,6 @@ impl Budget {
     /// Spends all that is left.
     fn forfeit(&self) {
         self.charge(usize::MAX);
-    }
-
-    /// A step that has given a graph up can't be decided any more. An audit goes on with its other classes.
-    pub fn give_up_a_graph(&self) {
-        if !self.0.is_an_audits.load(Relaxed) {
-            self.forfeit();
-        }
     }
 
     #[inline]
@@ -104,7 +96,6 @@ impl Job {
         let own = plane.settings.step_work;
         let more = own.saturating_mul(plane.size() as u64) / RULES_PER_ALLOWANCE;
         walker.bdd.settle_up();
-        plane.budget.0.is_an_audits.store(matches!(self, Job::Audit), Relaxed);
         plane.budget.renew(own.saturating_mul(first).saturating_add(more * others).max(1));
         let done = work(plane, walker);
         plane.budget.renew(0);

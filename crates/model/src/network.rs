@@ -275,7 +275,8 @@ impl Network {
         }
     }
 
-    fn admit(&self, edit: &Edit) -> Result<(), EditError> {
+    /// Whether [`Self::apply`] would take it.
+    pub fn admit(&self, edit: &Edit) -> Result<(), EditError> {
         match edit {
             Edit::AddSwitch { id, name, .. } => {
                 let taken = self.switch_id(name).or(Some(*id).filter(|&id| self.has_switch(id)));

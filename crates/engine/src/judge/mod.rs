@@ -90,12 +90,15 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, known: Know
     };
     let mut judgement = judge.search.finish();
     walker.tunnels.abridged = false;
+    // The search has allowed for its own. What follows it hasn't.
+    let graphs_given_up = walker.graphs_given_up;
     if !walker.sketcher.pace.has_stopped() {
         crate::doubt::note_filters(plane, walker);
         crate::intents::judge(plane, walker, step, &mut judgement);
         judgement = crate::doubt::qualify(plane, walker, step, judgement);
     }
-    if walker.nesting.omissions > 0 || walker.sketcher.pace.has_stopped() {
+    let lacks_some = walker.nesting.omissions > 0 || walker.graphs_given_up > graphs_given_up;
+    if lacks_some || walker.sketcher.pace.has_stopped() {
         walker.sketcher.stirred += 1;
         let suspected = std::mem::take(&mut judgement.violations);
         judgement.merge(Judgement { suspected, ..Judgement::too_complex() });

@@ -31,12 +31,21 @@ pub(super) struct Search<'a> {
     known: Known,
     expectations: Expectations<'a>,
     judgement: Judgement,
+    has_given_up: bool,
 }
 
 impl<'a> Search<'a> {
     pub fn new(step: &'a Step, known: Known) -> Self {
         let (expectations, judgement) = (Expectations::of(step), Judgement::default());
-        Self { step, kinds: Kinds::all(), only_from: None, known, expectations, judgement }
+        Self {
+            step,
+            kinds: Kinds::all(),
+            only_from: None,
+            known,
+            expectations,
+            judgement,
+            has_given_up: false,
+        }
     }
 
     /// Whether the kind needs no witness but an unexpected one.
@@ -71,7 +80,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.judgement.doubt.is_some() || self.has_settled(self.kinds)
+        self.has_given_up || self.has_settled(self.kinds)
     }
 
     /// The class's headers that `expect` doesn't cover for this kind.
@@ -97,6 +106,12 @@ impl<'a> Search<'a> {
     }
 
     pub fn give_up(&mut self) {
+        self.pass_over_a_class();
+        self.has_given_up = true;
+    }
+
+    /// The step can't be decided any more, but its other classes may show what to suspect.
+    pub fn pass_over_a_class(&mut self) {
         self.judgement.doubt = Judgement::too_complex().doubt;
     }
 

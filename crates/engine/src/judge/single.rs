@@ -265,6 +265,10 @@ impl<'a> Judge<'a> {
                     self.search.give_up();
                 }
             }
+            None if self.oversized < MOST_OVERSIZED && self.walker.nesting.omissions == 0 => {
+                self.oversized += 1;
+                self.search.pass_over_a_class();
+            }
             None => self.search.give_up(),
         }
         if self.search.is_over() { Break(()) } else { Continue(()) }

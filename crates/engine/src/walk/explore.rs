@@ -70,7 +70,7 @@ impl Graph {
                 builder.graph.keep_only_roots(roots);
             } else if is_too_large {
                 builder.walker.bdd.give_up();
-                class.plane.budget.give_up_a_graph();
+                builder.walker.graphs_given_up += 1;
             }
         }
         let mut graph = builder.graph;

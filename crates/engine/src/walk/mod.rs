@@ -70,6 +70,8 @@ pub(crate) struct Walker {
     pub digests: Digests,
     pub charts: Charts,
     pub hits: Hits,
+    /// How many graphs have been too large so far.
+    pub graphs_given_up: u64,
     room: Room,
 }
 
@@ -113,6 +115,7 @@ impl Walker {
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
+            graphs_given_up: 0,
             room: Room::default(),
         }
     }

@@ -115,10 +115,10 @@ fn edits_left(step: &Step, before: &Cut, now: &Cut) -> [Vec<Edit>; 2] {
 fn apply_all(network: &Network, edits: &[Edit]) -> (Vec<Edit>, Vec<Edit>) {
     let (mut network, mut admitted, mut inverses) = (network.clone(), Vec::new(), Vec::new());
     for edit in edits {
-        let earlier = network.clone();
-        if network.apply(edit).is_ok() {
+        if network.admit(edit).is_ok() {
             admitted.push(edit.clone());
-            inverses.push(earlier.inverse(edit));
+            inverses.push(network.inverse(edit));
+            network.apply(edit).expect("it is admitted");
         }
     }
     (admitted, inverses.into_iter().rev().flatten().collect())

@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod agent;
 mod alerts;
+mod alerts_after_edits;
 mod blind;
 mod blind_causes;
 mod blind_senders;

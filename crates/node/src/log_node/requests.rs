@@ -107,6 +107,8 @@ impl<S> Serving<'_, S> {
     /// Returns once what the leader logged in an earlier call is durable: it was proposed ahead of
     /// this empty entry.
     pub async fn flush(&self) -> Result<(), Stop> {
+        // A call is answered before its round's entries are proposed, but the next round comes after that.
+        self.office.call(|_| ()).await?;
         let empty = hopcheck_ledger::Entry::Notices(Vec::new());
         self.node.log.propose(self.office.term, empty.encode()).await?;
         Ok(())
