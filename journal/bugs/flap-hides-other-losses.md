@@ -6,4 +6,4 @@
 - **Fix.** It takes in deleted filters, and the transit switch behind a link that the step shut. It leaves out the routes whose loss a resync, or a change before it, expected.
 - **Tests.** `paging::outages`: `so_does_a_filter_...`, `so_does_a_route_...` and `a_prefix_that_is_retired_...`.
 - **Cost.** An uplink's alarm follows its spine's changes too, so more of them take a dry run.
-- **Left.** A transit switch that is two links away isn't followed.
+- **Left.** A transit switch that is two links away isn't followed. If the prefix that is retired in a flap is the alarm's witness, its `expect` doesn't end the alert, and it must be waived. `the_prefix_that_an_alert_shows_...` is expected to fail. No fix was tried.

@@ -70,10 +70,18 @@ impl Alarm {
             footprint => meets(&footprint, &header),
         };
         let after = self.before().max(Position(evidence.at.0.saturating_sub(MOST_REPLAYED)));
-        for placed in ledger.steps(after).take((evidence.at.0 - after.0) as usize) {
-            let placed = placed?;
-            if is_near(&placed.step)
-                && covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header))
+        for verdict in ledger.verdicts(after).take((evidence.at.0 - after.0) as usize) {
+            let (placed, judgement) = verdict?;
+            // A later verdict that shows this very loss has an alarm of its own.
+            let is_told = kind == Kind::BlackHole
+                && placed.position > self.opened.position
+                && judgement
+                    .violations
+                    .iter()
+                    .any(|it| it.kind == kind && it.header == loss.header);
+            if is_told
+                || is_near(&placed.step)
+                    && covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header))
             {
                 return Ok(None);
             }

@@ -206,3 +206,33 @@ fn a_route_out_of_an_undeclared_port_becomes_critical_once_its_prefix_is_deliver
         assert_eq!(scene.audit(), 0);
     }
 }
+
+#[test]
+fn a_loss_that_ends_a_loop_and_has_a_verdict_of_its_own_waits_its_time() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lead("tor1", HOSTS[0], &["up2"]);
+    scene.lead("spine2", HOSTS[0], &["t1"]);
+    assert_eq!(scene.settle(), 1);
+    assert!(!scene.world.submit("spine2", vec![route(HOSTS[0], "discard".into())]).is_safe());
+    let ledger = scene.world.ledger();
+    for _ in 0..5 {
+        scene.leader.track(&ledger, &[], scene.now_ms, false);
+        scene.leader.follow(&ledger, &[], scene.now_ms);
+        scene.leader.send(&ledger, &[], scene.now_ms);
+        assert!(!scene.leader.paged("kind").contains("black_hole"));
+    }
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(scene.leader.paged("kind"), ["black_hole"].into());
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn the_prefix_that_an_alert_shows_can_be_retired_with_an_expect_in_a_flap_too() {
+    let one = subnets(9, 1);
+    let mut scene = rack(&[("h2", &one)]);
+    scene.world.submit("tor2", port("h2", false));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit_expecting("tor2", vec![unroute(&one[0])], json!({"dst": one[0]}));
+    scene.world.submit("tor2", port("h2", true));
+    assert_eq!(scene.settle(), 0, "known issue: a later expect doesn't excuse a witness");
+}
