@@ -10,7 +10,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use hopcheck_gate::{KeyedLine, Retried, Sequel, Undoing, decode_shelved};
 use hopcheck_ledger::{Error, Ledger, Placement, Query};
-use hopcheck_model::{Change, Op, Position, Seq, Shelf, Step, SwitchId, Tables, Written};
+use hopcheck_model::{Change, Op, Outcome, Position, Seq, Shelf, Step, SwitchId, Tables, Written};
 
 use crate::lookups::search_while;
 use crate::message::Attempt;
@@ -55,6 +55,9 @@ pub fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing
     Ok(undoings)
 }
 
+/// A step's position, and whether it has a verdict that passes the gate.
+type Standing = (Position, bool);
+
 /// One switch's part of a retried step.
 struct Original<'a> {
     index: usize,
@@ -77,12 +80,19 @@ struct Original<'a> {
 
 impl Original<'_> {
     /// Says whether earlier changes than this one still matter.
-    fn hold_against(&mut self, at: Position, later: &Change, line: Option<KeyedLine>) -> bool {
+    fn hold_against(
+        &mut self,
+        (at, has_passed): Standing,
+        later: &Change,
+        line: Option<KeyedLine>,
+    ) -> bool {
         if at <= self.position {
             return false;
         }
         let follows = |earlier| line.is_some_and(|it| it.follows(earlier));
-        if !follows(self.copy) && !self.first.is_some_and(follows) {
+        // Release 0.5.0 kept no line for a step with no key, so any two such may be of one file.
+        let may_be_own = self.first.map_or(line.is_none() && has_passed, follows);
+        if !follows(self.copy) && !may_be_own {
             self.undone_by = undoes(&later.ops, &self.ops).then_some(later.seq);
             return self.undone_by.is_none();
         }
@@ -162,11 +172,11 @@ fn hold_against_later(
 ) -> Result<(), Error> {
     let mut open = Open::new(originals.iter().map(|it| it.ops.iter().copied()));
     let first = originals.iter().map(|it| it.position).min().expect("it has one");
-    read_later(ledger, (switch, through), first, |at, later| {
+    read_later(ledger, (switch, through), first, |standing, later| {
         let suspects = open.suspects(later);
-        let line = if suspects.is_empty() { None } else { lines.at(at)? };
+        let line = if suspects.is_empty() { None } else { lines.at(standing.0)? };
         for index in suspects {
-            if !originals[index].hold_against(at, later, line) {
+            if !originals[index].hold_against(standing, later, line) {
                 open.close(index);
             }
         }
@@ -203,7 +213,7 @@ fn fallen_lines(
     lines: &mut Lines,
 ) -> Result<HashSet<Seq>, Error> {
     let mut own: Vec<(u64, Change)> = Vec::new();
-    read_later(ledger, span, first, |at, later| {
+    read_later(ledger, span, first, |(at, _), later| {
         let line = lines.at(at)?.filter(|it| it.key == submission);
         own.extend(line.map(|it| (it.line, later.clone())));
         Ok(true)
@@ -245,13 +255,14 @@ fn read_later(
     ledger: &Ledger,
     (switch, through): (SwitchId, Position),
     first: Position,
-    mut visit: impl FnMut(Position, &Change) -> Result<bool, Error>,
+    mut visit: impl FnMut(Standing, &Change) -> Result<bool, Error>,
 ) -> Result<(), Error> {
     let query =
         Query { switch: Some(switch), positions: first.next()..=through, ..Query::default() };
     search_while(ledger, query, |at, record| {
+        let has_passed = record.verdict.is_some_and(|it| it.result == Outcome::Safe || it.expected);
         for later in record.step.changes.iter().rev().filter(|it| it.switch == switch) {
-            if !visit(at, later)? {
+            if !visit((at, has_passed), later)? {
                 return Ok(false);
             }
         }

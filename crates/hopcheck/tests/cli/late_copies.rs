@@ -204,6 +204,24 @@ fn a_later_line_excuses_a_resent_one_only_if_it_passes_again_itself() {
     assert_eq!(passed("", &[first, second, third.replace("2.6/", "2.7/")]), [false, true, false]);
 }
 
+/// Reports have no lines in the log, and neither have the keyless gated steps that 0.5.0 recorded.
+#[test]
+fn a_file_whose_lines_the_log_lacks_passes_again_only_whole() {
+    let cluster = Cluster::fabric(&[]);
+    let undone = |file: &str| {
+        let answers = post(&cluster, "changes?if_safe=true", file);
+        Vec::from_iter(answers.iter().map(|it| it["undone"] == true))
+    };
+    let file = via(1, "up1") + &via(2, "up2");
+    cluster.submit(&file).exits(0);
+    assert_eq!(undone(&file), [false, false]);
+    assert_eq!(undone(&via(1, "up1")), [true]);
+    let looping = via(3, "up1") + &change("tor1", 4, &[route("10.1.1.0/24", &["h"])]);
+    let unsafe_sequel = change("tor1", 5, &[route("10.1.1.0/24", &["up1"])]);
+    cluster.submit(&(looping.clone() + &unsafe_sequel)).exits(1);
+    assert_eq!(undone(&(looping + &unsafe_sequel)), [false, true, false]);
+}
+
 #[test]
 fn a_resent_resync_needs_every_later_line_of_its_file() {
     let cluster = Cluster::fabric(&[]);
