@@ -62,3 +62,4 @@ Each was read against 09f60b3 and its own history. Only the numbers given here w
 - The test of containers (b0da7220) and `until_settled`: as strict in their assertions, and narrower in their scenes. Each waits out a moment that the agent may call unchecked, which the manual states.
 - `installing_a_gated_step_leaves_the_next_one…`: **asks less**. Its steps no longer pass through the router's own state. That case is [an open bug](bugs/first-gated-step-erases-second.md), with a test that is expected to fail.
 - `a_name_can_be_used_again…`: stricter. It now always makes the harder case, in which the new node leads.
+- `blind::a_stale_switch_closes_the_gate_under_any_leader`: **the test was wrong**. It asked as soon as spine1 was listed as stale. A slow `replay` makes it so before the trace starts, and it then reports past the question, so `safe` is right. With `replay` starved that failed 8 runs of 9, and each had asked before spine1's last report. It now waits for a change a second into the stall, and demands all that it did.

@@ -95,18 +95,22 @@ fn a_stale_switch_closes_the_gate_under_any_leader() {
     let mut cluster = Cluster::fabric(&[]);
     let stalled =
         with(with(spine(1, "10.1.2.1"), "time_us", json!(1000)), "at_us", json!(600e6 as u64));
-    let prompt = json!({"switch": "spine2", "seq": 1, "time_us": 600e6 as u64, "at_us": 600e6 as u64, "ops": []});
+    let prompt = |seq, us: u64| json!({"switch": "spine2", "seq": seq, "time_us": us, "at_us": us, "ops": []});
+    let (early, last) = (prompt(1, 1_000_000), prompt(2, 600_000_000));
     let trace = cluster.dir.path().join("trace.jsonl");
-    std::fs::write(&trace, format!("{stalled}{prompt}\n")).unwrap();
+    std::fs::write(&trace, format!("{early}\n{stalled}{last}\n")).unwrap();
     let mut replay = hopcheck();
     replay.args(["replay", "--processes", "1", "--server", &cluster.server]).arg(trace);
     let _replay = Background::start(replay.stdout(Stdio::null()).stderr(Stdio::null()));
+    // Before the trace starts, a slow `replay` makes spine1 stale too, but then catches up.
+    eventually("the stall has begun", || (cluster.status()["position"] == 1).then_some(()));
     eventually("spine1 is stale", || is_blind(&cluster).then_some(()));
     let (before, leader) = (through_it(&cluster), cluster.leader());
     cluster.kill(&leader);
     let after = through_it(&cluster);
     for verdict in [before, after] {
         assert_eq!(verdict["reason"], "blind_spot", "{verdict}");
+        assert_eq!(verdict["recorded"], false, "{verdict}");
     }
 }
 
