@@ -154,6 +154,13 @@ impl Roster {
         }
     }
 
+    /// Whether the switch is a source, or signed off at or after this `seq` or this time.
+    pub(crate) fn was_source_since(&self, switch: SwitchId, seq: Seq, time_us: u64) -> bool {
+        self.get(switch).is_some_and(|it| {
+            it.sends != Sends::Nothing || it.sign_off.1 >= seq || it.sign_off.0 >= time_us
+        })
+    }
+
     pub(crate) fn reports_progress(&self, switch: SwitchId) -> bool {
         self.get(switch).is_some_and(|it| it.sends == Sends::Progress)
     }

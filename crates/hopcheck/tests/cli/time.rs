@@ -6,6 +6,7 @@ use crate::harness::{
 };
 use serde_json::{Value, json};
 use std::io::{Read, Write};
+use std::process::Stdio;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 const STALL_MS: i64 = 6000;
@@ -267,4 +268,36 @@ fn a_killed_agent_stays_stale_through_a_restart_until_an_administrator_speaks() 
     cluster.run("submit", &["--if-safe", "-"], &gated).exits(0);
     switch(&cluster, &["unvouch", "spine1"]).exits(0);
     assert_eq!(cluster.status()["stale"][0]["switch"], "spine1");
+}
+
+#[test]
+fn a_new_leader_doubts_nothing_for_the_resync_of_a_switch_that_was_no_source() {
+    let mut cluster = Cluster::fabric(&["--rewind-s", "600"]);
+    let tick = |seq| timed("spine2", seq, now_us(), 0, route("10.1.1.0/24", &["t1"]));
+    cluster.submit(&tick(1)).exits(0);
+    let verifiers = ["verifier1", "verifier2", "verifier3"];
+    verifiers.iter().for_each(|it| cluster.kill(it));
+    let ops =
+        [json!({"op": "clear"}), route("10.1.1.0/24", &["t1"]), route("10.1.2.0/24", &["t2"])];
+    let resync = json!({"switch": "spine1", "seq": 9, "resync": true, "ops": ops});
+    let log = |position: u64, line: String| {
+        let file = cluster.dir.path().join(format!("{position}.jsonl"));
+        std::fs::write(&file, line).unwrap();
+        let mut submit = hopcheck();
+        submit.args(["submit", "--server", &cluster.server]).arg(file);
+        let submit = Background::start(submit.stdout(Stdio::null()).stderr(Stdio::null()));
+        eventually("it is logged", || (cluster.status()["position"] == position).then_some(()));
+        submit
+    };
+    // A loop through spine1 is left for the next leader, who must weigh it since a timed change follows.
+    let _submits = [
+        log(2, change("tor2", 1, &[route("10.1.2.0/24", &["up1"])])),
+        log(3, format!("{resync}\n")),
+        log(4, tick(2)),
+    ];
+    cluster.change_leader();
+    eventually("spine2 has signed off", || (cluster.status()["sources"] == 0).then_some(()));
+    verifiers.iter().for_each(|it| cluster.restart(it));
+    let verdict = cluster.run("watch", &["--from", "2", "--until", "2"], "").json().remove(0);
+    assert_eq!(verdict["result"], "unsafe", "{verdict}");
 }

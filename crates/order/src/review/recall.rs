@@ -28,7 +28,8 @@ pub struct Recall {
     /// The last step that needs no more review, and the latest time of those.
     pub(super) reviewed: (Position, u64),
     pub(crate) recent: Recent,
-    pub(crate) gaps: Vec<Gap>,
+    /// Each resync that skipped numbers, with the gap that it left if its switch was a source.
+    pub(crate) gaps: Vec<(Seq, Gap)>,
     pub(crate) history_begins_us: u64,
     resume_from: Position,
     notices: BTreeMap<(SwitchId, Seq), Vec<Notice>>,
@@ -87,13 +88,13 @@ impl Recall {
     ) {
         stamp.inspect(|it| self.take_back(it.as_of_us()));
         let skipping = step.changes.iter().filter(|it| it.resync && self.timeline.skips(it));
-        let skipping = Vec::from_iter(skipping.map(|it| it.switch));
+        let skipping = Vec::from_iter(skipping.map(|it| (it.switch, it.seq)));
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
-        for switch in skipping {
+        for (switch, seq) in skipping {
             // How far its progress reports had got isn't stored.
             let known_us = self.recent.of(switch).back().map_or(0, |it| it.1);
-            self.gaps.push(Gap { switch, known_us, until_us: stamp.at_us });
+            self.gaps.push((seq, Gap { switch, known_us, until_us: stamp.at_us }));
         }
         for change in &step.changes {
             self.recent.of(change.switch).push_back((change.seq, stamp.at_us));

@@ -12,7 +12,7 @@ use crate::review::Gap;
 pub(super) struct Gaps {
     /// For each such resync that has no position yet, until when its switch was known as it came.
     open: BTreeMap<(SwitchId, Seq), u64>,
-    pub closed: Vec<Gap>,
+    closed: Vec<Gap>,
 }
 
 impl<T> Sequencer<T> {
@@ -39,6 +39,15 @@ impl<T> Sequencer<T> {
             let known_us = known_us.max(self.stamper.at_or_before(switch, placed).unwrap_or(0));
             self.gaps.closed.push(Gap { switch, known_us, until_us });
         }
+    }
+
+    /// Takes the resyncs that earlier leaders placed. Only a source's leaves a gap.
+    pub(super) fn recall_gaps(&mut self, resyncs: Vec<(Seq, Gap)>) {
+        let (roster, near_us) = (&self.sources.roster, self.settings.unwrap_or_default().near_us());
+        let gaps = resyncs.into_iter().filter(|&(seq, gap)| {
+            roster.was_source_since(gap.switch, seq, gap.until_us.saturating_sub(near_us))
+        });
+        self.gaps.closed.extend(gaps.map(|it| it.1));
     }
 
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Gap> {

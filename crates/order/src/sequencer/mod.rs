@@ -153,7 +153,7 @@ impl<T> Sequencer<T> {
     /// isn't placed, since it may have to follow one.
     pub fn handle_recall(&mut self, recall: &mut Recall) {
         self.stamper.recall(std::mem::take(&mut recall.recent), recall.history_begins_us);
-        self.gaps.closed.append(&mut recall.gaps);
+        self.recall_gaps(std::mem::take(&mut recall.gaps));
         self.reserved.has_timed |= self.is_reserving() && !self.parked.is_empty();
         self.timed.extend(self.parked.drain(..));
     }
