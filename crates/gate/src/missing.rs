@@ -102,8 +102,10 @@ impl Missing {
 
     /// `received` is the switch's last `seq` that had come before it.
     pub fn note_refused(&mut self, seq: Seq, received: Seq) {
-        self.refused = self.refused.max(Some(seq.max(received.next())));
-        self.refused_after = self.refused_after.max(received).max(self.held.unwrap_or_default());
+        let last = received.max(self.held.unwrap_or_default());
+        // Without a usable `seq`, it may be later than every report that has come.
+        self.refused = self.refused.max(Some(if seq > received { seq } else { last.next() }));
+        self.refused_after = self.refused_after.max(last);
         if may_follow(seq, self.refused_after.max(self.refused_in_turn)) {
             self.refused_in_turn = seq;
         }
@@ -210,6 +212,19 @@ pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_report_that_was_held_does_not_mend_a_later_one_with_no_seq() {
+        // The refused `seq` is unreadable, used up, or the one that the held report waits for.
+        for (seq, needed) in [(0, 4), (1, 4), (2, 3)] {
+            let mut missing = Missing { held: Some(Seq(3)), ..Missing::default() };
+            missing.note_refused(Seq(seq), Seq(1));
+            missing.fill_through(Seq(needed - 1));
+            assert!(!missing.is_nothing(), "{seq}");
+            missing.fill_through(Seq(needed));
+            assert!(missing.is_nothing(), "{seq}");
+        }
+    }
 
     #[test]
     fn what_0_5_0_stored_is_kept() {

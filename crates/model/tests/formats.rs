@@ -111,6 +111,44 @@ fn a_malformed_operation_is_named_by_its_field() {
     }
 }
 
+fn identity(line: &[u8]) -> (Option<String>, Option<u64>) {
+    let refusal = json::parse_change(&network(), line).unwrap_err();
+    (refusal.switch.map(Into::into), refusal.seq.map(|it| it.0))
+}
+
+#[test]
+fn a_line_is_named_whatever_its_other_fields_hold() {
+    let ops = format!(r#""ops": [{}]"#, [r#"{"op": "clear"}"#; 10_000].join(","));
+    let named: &[u8] = br#""switch": "tor1", "seq": 7"#;
+    let faults: [&[u8]; 6] = [
+        b"\"meta\": {\"site\": \"Z\xfcrich\"}",
+        br#""\ud800": 1"#,
+        br#""meta": {"load": NaN, "switch": "agg1", "note": "\\\"}],\\"}"#,
+        br#""meta": {"disk": "5" wide"}"#,
+        br#""meta": [{"a": 1]"#,
+        br#""meta": [{"a": 1}"#,
+    ];
+    for fault in faults {
+        let ops = ops.as_bytes();
+        for fields in [[named, ops, fault], [fault, named, ops], [ops, named, fault]] {
+            let line = [b"{", &fields.join(&b", "[..])[..], b"}"].concat();
+            assert_eq!(identity(&line), (Some("tor1".into()), Some(7)), "{}", fault.escape_ascii());
+        }
+    }
+    let between = br#"{"meta": NaN, "switch": "tor1", "seq": 7, "time_us": NaN}"#;
+    assert_eq!(identity(between), (Some("tor1".into()), Some(7)));
+}
+
+#[test]
+fn a_cut_line_is_not_named_by_an_inner_object() {
+    let line = r#"{"meta": {"a": 1, "switch": "agg1", "seq": 9}, "switch": "tor1", "after": {"b": 1, "seq": 8}}"#;
+    let named_from = line.find(r#", "after""#).unwrap();
+    for end in 0..line.len() {
+        let switch = (end >= named_from).then(|| "tor1".into());
+        assert_eq!(identity(&line.as_bytes()[..end]), (switch, None), "{}", &line[..end]);
+    }
+}
+
 #[test]
 fn a_malformed_change_is_named_by_its_field() {
     let deep =

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
 
-use hopcheck_model::{Name, Seq};
+use hopcheck_model::{Name, Seq, json};
 use serde::Deserialize;
 
 pub(super) struct Line<'a> {
@@ -25,6 +25,19 @@ struct Waits {
     seq: Option<Seq>,
     after: Option<BTreeMap<Name, Seq>>,
     resync: Option<bool>,
+}
+
+impl Waits {
+    /// A malformed line keeps its place too, or an earlier report would end the blind spot that it makes.
+    fn of(line: &Line) -> Self {
+        serde_json::from_slice(line.text).unwrap_or_else(|_| {
+            let (switch, seq) = json::identity_of(line.text);
+            // A `seq` that has lost digits would put it ahead.
+            let is_cut_in_number =
+                line.text.trim_ascii_end().last().is_some_and(u8::is_ascii_digit);
+            Self { switch, seq: seq.filter(|_| !is_cut_in_number), ..Self::default() }
+        })
+    }
 }
 
 pub(super) struct Order {
@@ -66,8 +79,7 @@ fn pairs(
     recorded: &HashMap<Name, Seq>,
     shuffled: &mut Vec<(u64, Name, Seq)>,
 ) -> Vec<(usize, usize)> {
-    let read = |line: &Line| serde_json::from_slice(line.text).unwrap_or_default();
-    let mut all: Vec<Waits> = lines.iter().map(read).collect();
+    let mut all: Vec<Waits> = lines.iter().map(Waits::of).collect();
     // A line with no `seq` stays behind those that came before it, or it would take one of theirs.
     let mut highest = HashMap::new();
     for Waits { switch, seq, .. } in &mut all {
@@ -168,6 +180,19 @@ mod tests {
         };
         let lines = Vec::from_iter((0..).zip(texts).map(line));
         assert_eq!(order(&lines, &HashMap::new()).numbers, [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_cut_line_stays_behind_its_switchs_held_one() {
+        let whole = r#"{"switch": "a", "ops": [], "seq": 12, "meta": 1}"#;
+        for end in whole.find(',').unwrap()..whole.len() {
+            let held = br#"{"switch": "a", "seq": 11}"#;
+            let lines = [
+                Line { number: 0, text: held, held_in: Some(1), is_old: true },
+                Line { number: 1, text: &whole.as_bytes()[..end], held_in: None, is_old: false },
+            ];
+            assert_eq!(order(&lines, &HashMap::new()).numbers, [0, 1], "{}", &whole[..end]);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, stream};
 use hopcheck_api::{Change, SubmitRequest};
-use hopcheck_model::json::Refusal;
+use hopcheck_model::json::identity_of;
 use hopcheck_model::{Name, Seq};
 use tonic::Status;
 
@@ -28,7 +28,7 @@ pub(crate) struct Reporters(BTreeMap<Name, Option<Seq>>);
 
 impl Reporters {
     pub fn note(&mut self, line: &[u8]) {
-        if let (Some(switch), seq) = Refusal::identity_of(line)
+        if let (Some(switch), seq) = identity_of(line)
             && self.0.len() < MOST_SWITCHES
         {
             let last = self.0.entry(switch).or_default();

@@ -4,6 +4,7 @@ use super::Malformed;
 use super::field::{
     AnyNames, Field, Names, Object, Text, WithRemoved, at_most, each, forbid, parse_line,
 };
+use super::identity::identity_of;
 use super::matching::{RawMatch, match_field};
 use super::op::RawOp;
 use crate::{Change, Expect, Kind, Meta, Name, Network, Seq, Verdict, limits};
@@ -28,59 +29,8 @@ impl Refusal {
     }
 
     fn of(line: &[u8], error: Malformed) -> Box<Refusal> {
-        let (switch, seq) = Self::identity_of(line);
+        let (switch, seq) = identity_of(line);
         Box::new(Refusal { switch, seq, error })
-    }
-
-    /// A line's `switch` and `seq`, as far as they can be read.
-    pub fn identity_of(line: &[u8]) -> (Option<Name>, Option<Seq>) {
-        let is_whole = line.len() <= limits::LINE_BYTES
-            && serde_json::from_slice::<de::IgnoredAny>(line).is_ok();
-        let ends = (!is_whole).then(|| without_middle(line));
-        let line = ends.as_deref().unwrap_or(line);
-        let fields: BTreeMap<Text, &RawValue> = serde_json::from_slice(line).unwrap_or_default();
-        let field = |name: &'static str| fields.get(&Text(name.into())).map_or("", |raw| raw.get());
-        let switch = serde_json::from_str::<Text>(field("switch")).ok();
-        let switch = switch.and_then(|name| name.name("switch").ok());
-        (switch, serde_json::from_str(field("seq")).ok())
-    }
-}
-
-/// An object of the fields that lie wholly at either end of a line, whose middle may be missing or not
-/// be JSON.
-fn without_middle(line: &[u8]) -> Vec<u8> {
-    let bytes = line.len().min(limits::LINE_END_BYTES);
-    let (start, end) = (&line[..bytes], &line[line.len() - bytes..]);
-    let mut values = serde_json::Deserializer::from_slice(start);
-    let mut fields = BTreeMap::new();
-    _ = values.deserialize_map(FirstFields(&mut fields));
-    // What follows a comma closes the line's object only if the comma is that object's own.
-    let commas = (0..end.len()).rev().filter(|&at| end[at] == b',').take(MOST_COMMAS_TRIED);
-    for at in commas {
-        let last = serde_json::from_slice::<BTreeMap<_, _>>(&[b"{", &end[at + 1..]].concat());
-        // A line that was cut short may end with an inner object.
-        last.into_iter().flatten().for_each(|(name, it)| _ = fields.entry(name).or_insert(it));
-    }
-    serde_json::to_vec(&fields).expect("they were JSON")
-}
-
-const MOST_COMMAS_TRIED: usize = 1024;
-
-/// Takes an object's fields for as long as they can be read.
-struct FirstFields<'a>(&'a mut BTreeMap<String, Box<RawValue>>);
-
-impl<'de> de::Visitor<'de> for FirstFields<'_> {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-        while let Some((name, value)) = map.next_entry()? {
-            self.0.insert(name, value);
-        }
-        Ok(())
     }
 }
 
