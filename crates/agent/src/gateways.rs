@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use hopcheck_feeds::Resolution;
-use hopcheck_feeds::linux::ForwardingEntries;
+use hopcheck_feeds::linux::{ForwardingEntries, OuterHeaders};
 use netlink_packet_core::NlasIterator;
 
 use crate::netlink::Dump;
@@ -14,6 +14,9 @@ use crate::netlink::Dump;
 const HEADER_BYTES: usize = 12;
 const ADDRESS: u16 = 1;
 const LINK_ADDRESS: u16 = 2;
+const UDP_PORT: u16 = 6;
+const VNI: u16 = 7;
+const SOURCE_VNI: u16 = 11;
 const BRIDGE: u8 = 7;
 const EXTERN_LEARN: u8 = 0x10;
 const INCOMPLETE: u16 = 0x01;
@@ -30,7 +33,7 @@ impl Gateways {
     pub fn read_again(&self) -> anyhow::Result<Gateways> {
         let (dump, mut forwarding) = (Dump::of_neighbours(0)?, None);
         let mut all = BTreeMap::new();
-        for Entry { index, state, is_learned, address, mac } in entries(&dump) {
+        for Entry { index, state, is_learned, address, mac, .. } in entries(&dump) {
             let resolution = match state {
                 PERMANENT => Resolution::Fixed(mac),
                 FAILED => Resolution::Failed,
@@ -41,8 +44,8 @@ impl Gateways {
                 NOARP if is_learned => {
                     if forwarding.is_none() {
                         let dump = Dump::of_neighbours(BRIDGE)?;
-                        forwarding = Some(ForwardingEntries(
-                            entries(&dump).map(|it| (it.mac, it.address)).collect(),
+                        forwarding = Some(ForwardingEntries::from_iter(
+                            entries(&dump).map(|it| (it.mac, it.address, it.outer)),
                         ));
                     }
                     if forwarding.as_ref().is_some_and(|it| it.lead_to(&mac, address)) {
@@ -71,6 +74,7 @@ struct Entry {
     is_learned: bool,
     address: IpAddr,
     mac: Vec<u8>,
+    outer: OuterHeaders,
 }
 
 fn entries(dump: &Dump) -> impl Iterator<Item = Entry> {
@@ -80,6 +84,7 @@ fn entries(dump: &Dump) -> impl Iterator<Item = Entry> {
             let mut all = NlasIterator::new(attributes).map_while(Result::ok);
             all.find(|it| it.kind() == kind).map(|it| it.value().to_vec())
         };
+        let number = |kind| Some(u32::from_ne_bytes(*value(kind)?.first_chunk()?));
         let address = value(ADDRESS)?;
         let ipv4 = <[u8; 4]>::try_from(&address[..]).map(IpAddr::from);
         Some(Entry {
@@ -88,6 +93,11 @@ fn entries(dump: &Dump) -> impl Iterator<Item = Entry> {
             is_learned: header[10] & EXTERN_LEARN != 0,
             address: ipv4.or(<[u8; 16]>::try_from(&address[..]).map(IpAddr::from)).ok()?,
             mac: value(LINK_ADDRESS).unwrap_or_default(),
+            outer: OuterHeaders {
+                has_port: value(UDP_PORT).is_some(),
+                vni: number(VNI),
+                src_vni: number(SOURCE_VNI),
+            },
         })
     })
 }

@@ -71,6 +71,8 @@ pub struct Interface {
     pub may_skip_ipsec: BTreeSet<Family>,
     pub reverse_path: Option<ReversePath>,
     pub arp: Arp,
+    /// It answers ARP only if the route back to the asker leaves by it.
+    pub has_arp_filter: bool,
 }
 
 /// The requests that an interface is sure to answer. Each is fewer than the last.
@@ -91,7 +93,8 @@ pub enum Resolution {
     Failed,
     /// An administrator has set it.
     Fixed(Vec<u8>),
-    /// A routing daemon has set it, and no forwarding entry takes its frames through a tunnel to this address.
+    /// A routing daemon has set it, and no forwarding entry takes its frames through a tunnel to this
+    /// address, with the device's VNI and UDP port.
     NoTunnelEnd,
 }
 
@@ -384,7 +387,7 @@ impl Device {
     /// `target` is asked for each address that is up, with its interface and the table of its route.
     pub fn route_own_addresses(
         &mut self,
-        target: impl Fn(&Name, &Table, &Address) -> Option<Target>,
+        mut target: impl FnMut(&Name, &Table, &Address) -> Option<Target>,
     ) {
         for (name, interface) in self.interfaces.iter().filter(|(_, it)| !it.is_down) {
             let vrf = interface.vrf.clone().filter(|it| *it != DEFAULT_VRF);

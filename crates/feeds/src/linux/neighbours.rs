@@ -23,20 +23,43 @@ struct Entry {
 struct Forwarding {
     mac: String,
     dst: Option<IpAddr>,
+    port: Option<u16>,
+    vni: Option<u32>,
+    src_vni: Option<u32>,
 }
 
-/// The link-layer addresses that VXLAN devices have entries for, each with a tunnel end.
-pub struct ForwardingEntries(pub BTreeSet<(Vec<u8>, IpAddr)>);
+/// What a forwarding entry says of its frames' outer headers. The kernel lists a port or a VNI only
+/// if it isn't the device's.
+pub struct OuterHeaders {
+    pub has_port: bool,
+    pub vni: Option<u32>,
+    /// On a device for many VNIs, the one that the entry is for.
+    pub src_vni: Option<u32>,
+}
+
+/// The link-layer addresses that VXLAN devices have entries for, each with a tunnel end, and
+/// whether the entry has a VNI or a UDP port of its own.
+pub struct ForwardingEntries(BTreeSet<(Vec<u8>, IpAddr, bool)>);
+
+impl FromIterator<(Vec<u8>, IpAddr, OuterHeaders)> for ForwardingEntries {
+    fn from_iter<T: IntoIterator<Item = (Vec<u8>, IpAddr, OuterHeaders)>>(all: T) -> Self {
+        let differ = |it: OuterHeaders| it.has_port || it.vni.is_some() && it.vni != it.src_vni;
+        Self(all.into_iter().map(|(mac, end, outer)| (mac, end, differ(outer))).collect())
+    }
+}
 
 impl ForwardingEntries {
-    /// Whether frames for this link-layer address go to this tunnel end. The one of all zeros stands for any other.
+    /// Whether frames for this link-layer address go to this tunnel end, with their device's VNI and UDP
+    /// port. The address of all zeros stands for any other.
     pub fn lead_to(&self, mac: &[u8], end: IpAddr) -> bool {
         let ends = |mac: &[u8]| {
-            let later = self.0.range((mac.to_vec(), IpAddr::from([0; 4]))..);
-            Vec::from_iter(later.take_while(|it| it.0 == mac).map(|it| it.1))
+            let later = self.0.range((mac.to_vec(), IpAddr::from([0; 4]), false)..);
+            Vec::from_iter(later.take_while(|it| it.0 == mac).map(|it| (it.1, it.2)))
         };
         let ends = Some(ends(mac)).filter(|it| !it.is_empty()).unwrap_or_else(|| ends(&[0; 6]));
-        ends.iter().any(|it| *it == end.to_canonical() || it.is_multicast())
+        let reaching =
+            || ends.iter().filter(|it| it.0 == end.to_canonical() || it.0.is_multicast());
+        reaching().next().is_some() && reaching().all(|&(_, differs)| !differs)
     }
 }
 
@@ -49,8 +72,10 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let mut forwarding = None;
     dumps.each(&["fdb.json"], |text| {
         let all = files::json::<Vec<Forwarding>>(text)?.into_iter();
-        let all = all.filter_map(|it| Some((octets(&it.mac), it.dst?)));
-        forwarding = Some(ForwardingEntries(all.collect()));
+        let all = all.filter_map(|Forwarding { mac, dst, port, vni, src_vni }| {
+            Some((octets(&mac), dst?, OuterHeaders { has_port: port.is_some(), vni, src_vni }))
+        });
+        forwarding = Some(ForwardingEntries::from_iter(all));
         Ok(())
     })?;
     dumps.each(&["neigh.json"], |text| add(device, text, forwarding.as_ref())).map(drop)

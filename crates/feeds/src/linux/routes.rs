@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use hopcheck_model::{Family, Interval, Match, Name, Prefix};
+use hopcheck_model::{Family, Interval, Match, Name, Prefix, Stage};
 
 use super::Links;
 use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Table, Target, Tunnel};
@@ -115,6 +115,7 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
             .any(|(table, dst)| *table == LOCAL_TABLE && dst.family() == family)
             .then_some(family)
     });
+    let mut mute = BTreeSet::new();
     device.route_own_addresses(|interface, table, address| {
         let dst = host(address.ip);
         let is_deleted = is_listed.contains(&Some(dst.family()))
@@ -124,10 +125,17 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
             false => Some(Target::Deliver),
             true if is_host(address.subnet) => None,
             true => {
+                mute.extend(address.ip.is_ipv4().then(|| interface.clone()));
                 Some(Target::unmodelled("the router has the address, but no `local` route for it"))
             }
         }
     });
+    mute.retain(|it| device.interfaces[it].is_port());
+    for port in mute {
+        let packets = Match { dst: Some(Prefix::all(Family::V4).into()), ..Match::ANY };
+        let why = "it answers no ARP for an address that has no `local` route";
+        device.doubt_port(&port, Stage::In, packets, format!("ARP on {port}"), why);
+    }
 }
 
 /// The first listed forwards, except in IPv6 and among IPv4's default routes. There the kernel

@@ -44,6 +44,7 @@ fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
                         _ => Arp::ForAny,
                     };
                     interface.arp = interface.arp.max(answers);
+                    interface.has_arp_filter |= key == "arp_filter";
                 }
                 _ => {}
             }

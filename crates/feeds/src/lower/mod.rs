@@ -4,6 +4,7 @@
 //! up in. Those are the model's routes. `filters` has all the rest: it follows packets through the
 //! device's policy, through `lookup`, its policy routing, and on to their `departures`. `emit` writes them down.
 
+mod arp_filter;
 mod departures;
 mod directory;
 mod emit;
@@ -50,6 +51,9 @@ impl Device {
             self.port_doubts.iter().filter(|it| self.kind_of(&it.0) != InterfaceKind::Management);
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
             add_unmodelled(&mut tables, self.with_parts(rule.clone()));
+        }
+        for rule in arp_filter::doubts(self, around) {
+            add_unmodelled(&mut tables, rule);
         }
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));

@@ -336,12 +336,12 @@ impl<'a> NextHops<'a> {
             let entries = self.device.interfaces.get(&from.interface).map(|it| &it.resolutions);
             let mut spellings = [end].into_iter().chain(mapped(end));
             let lacks = match spellings.find_map(|it| entries?.get(&it)) {
-                Some(Resolution::Failed) => Some("neighbour"),
-                Some(Resolution::NoTunnelEnd) => Some("forwarding"),
+                Some(Resolution::Failed) => Some("neighbour entry"),
+                Some(Resolution::NoTunnelEnd) => Some("forwarding entry with its VNI and UDP port"),
                 _ => None,
             };
             if let Some(what) = lacks {
-                return Err(format!("its tunnel's end, {end}, has no {what} entry"));
+                return Err(format!("its tunnel's end, {end}, has no {what}"));
             }
             if directory.overlay.contains(&end) {
                 return Err(format!(

@@ -84,3 +84,40 @@ fn a_route_keeps_its_links_when_it_gains_a_port_that_the_network_lacks() {
     let tables = &model.import.base[&model.import.network.switch_id("a").unwrap()];
     assert_eq!(tables.routes[&(VrfId(0), dst)], Action::Ports(["up"].into_iter().collect()));
 }
+
+/// b has these routes beside its own.
+fn with_routes(routes: &str, more: &[(&str, &str)]) -> Model {
+    let mut files = files(LINK, more);
+    files.iter_mut().filter(|it| it.0 == "b/routes.txt").for_each(|it| it.1 += routes);
+    Model::of_folder(Format::Linux, crate::folder(&files).path()).unwrap()
+}
+
+#[test]
+fn a_gateway_needs_its_local_route() {
+    let local = |it: &&str| format!("\nlocal {it} dev up table local proto kernel scope host");
+    for (addresses, wanted) in [
+        (&[LOOPBACK, STRAY, LINK][..], "delivered b:lan"),
+        (&[LOOPBACK, LINK], "delivered b:lan"),
+        (&[LOOPBACK, STRAY], "unknown"),
+    ] {
+        with_routes(&String::from_iter(addresses.iter().map(local)), &[])
+            .expect(&[(ACROSS, wanted), ("b:lan 10.9.2.7", "delivered b:lan")]);
+    }
+}
+
+#[test]
+fn a_gateway_with_arp_filter_needs_a_route_back_by_the_same_port() {
+    for (value, route, wanted) in [
+        (1, "", "delivered b:lan"),
+        (1, "10.2.0.1 dev up", "delivered b:lan"),
+        (1, "10.2.0.0/24 via 10.9.2.9 dev lan", "delivered b:lan"),
+        (1, "10.2.0.0/30 via 10.9.2.9 dev lan metric 20", "delivered b:lan"),
+        (0, "10.2.0.1 via 10.9.2.9 dev lan", "delivered b:lan"),
+        (1, "10.2.0.1 via 10.9.2.9 dev lan", "unknown"),
+        (1, "blackhole 10.2.0.1", "unknown"),
+    ] {
+        let setting = format!("net.ipv4.conf.all.arp_filter = {value}");
+        with_routes(&format!("\n10.2.0.0/30 dev up\n{route}"), &[("b/sysctl4.txt", &setting)])
+            .expect(&[(ACROSS, wanted)]);
+    }
+}

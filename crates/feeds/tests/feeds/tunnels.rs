@@ -139,3 +139,22 @@ fn a_tunnel_end_needs_a_forwarding_entry() {
             .expect(&[(ACROSS, wanted)]);
     }
 }
+
+#[test]
+fn a_forwarding_entry_with_its_own_vni_or_port_is_in_doubt() {
+    let (mac, dst) = ("02:00:00:00:00:02", "10.0.0.2");
+    let neighbours = json!([{"dst": dst, "dev": "br", "lladdr": mac, "state": ["NOARP"]}]);
+    let plain = json!({"mac": mac, "dst": dst});
+    for (entries, wanted) in [
+        (json!([{"mac": mac, "dst": dst, "src_vni": 7, "vni": 7}]), "delivered b:lan"),
+        (json!([plain, {"mac": "02:00:00:00:00:03", "dst": dst, "vni": 8}]), "delivered b:lan"),
+        (json!([{"mac": mac, "dst": dst, "vni": 8}]), "unknown"),
+        (json!([{"mac": mac, "dst": dst, "port": 8472}]), "unknown"),
+        // The plain one may be another device's.
+        (json!([plain, {"mac": mac, "dst": dst, "vni": 8}]), "unknown"),
+    ] {
+        let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
+        overlay([""; 3], &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)])
+            .expect(&[(ACROSS, wanted)]);
+    }
+}
