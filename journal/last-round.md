@@ -3,10 +3,16 @@
 It only fixes bugs, in four sessions. Each mended bug has a file in [bugs/](bugs), and the README lists the open ones.
 All testers are models. Scripts are named by their tester's folder.
 
-## Session 1 of 4 (2027-01-06)
+## Session 1 of 4 (2027-01-06 and 07)
 
-**Testers.** `ledger`, `routers` and `upkeep` tried 09f60b3, and reported 46 finds. Then `histories`, `steps`, `pages`, `fabric`, `spots`, `quorum` and `copies` tried the fixes,
-and reported about 35 more, of which the fixes had made about 14. [changed-tests.md](changed-tests.md) has a second reader's rulings on changed tests.
+Its first try was cut off before it handed in, and so doesn't count. The second went on from that work.
+
+**Testers of the first try.** `ledger`, `routers` and `upkeep` tried 09f60b3, and reported 46 finds. Then `histories`, `steps`, `pages`, `fabric`, `spots`, `quorum` and `copies` tried the fixes,
+and reported about 35 more, of which the fixes had made about 14.
+
+**Testers of the second.** `tally` (the record against the promises), `operator2` (restores, upgrades, TLS) and `wires` (live routers) tried c05fe27, and reported 38 finds.
+Then `pilot`, `sirens`, `vault`, `meter`, `audit2` and `cables` tried the new fixes, and reported about 40, of which those had made about 14.
+[changed-tests.md](changed-tests.md) has second readers' rulings on changed tests, and [promises-settled.md](promises-settled.md) those on the documents.
 
 **Rulings on scripts,** each by a tester who hadn't written the fix.
 
@@ -28,24 +34,32 @@ and reported about 35 more, of which the fixes had made about 14. [changed-tests
 | `gate.owners.N` | 6afdde2 |
 | Waivers 3 | 97a88fd |
 | Optional fields of the register, the alarms and the outbox | a75c0b9 to 67a97c9 |
+| Ledger 3, with `Entry::Shelve`, and ring pages by their own number | 8f5622f2 |
+| `gate.lacking`, `gate.refused` and `gate.orders`, as they are now. `gate.submissions` is gone | d7972cc0, d41df0d9 |
+| The file `log/restored`; the shard map's `running_at_us` | c0f4ea89; 78e05903 |
+| More optional fields of the register, the alarms, the outbox and notices | 0dbeeac0 to 4c5feb7c |
 
-The protocol is 7. No fix's cost in speed has been measured at full size.
+The protocol is 7.
+
+**What the fixes cost the wave.** `hopcheck bench larkspur --seconds 20 --seed 4101 --recheck 0`, in turn, on an idle machine of 32 cores. No answer was wrong.
+The gate, timed waves and blind spots weren't measured.
+
+| | 09f60b3 | abe30ec6 |
+|---|---|---|
+| p99, ms | 9.2, 7.1, 9.0 | 6.8, 8.1, 7.8 |
+| Longest wait, ms | 46, 47, 39 | 32, 40, 56 |
+| Load, s | 19.9, 18.2, 20.5 | 22.5, 18.8, 18.5 |
+| The leader's cores | 2.04, 1.85, 1.83 | 1.99, 2.04, 2.03 |
 
 ## What comes next
 
-1. **Start with testers** on what nobody has tried: cf06210 (credentials), 25d1908 (agent), 90ba781 to 5be1bc3 (undo, keyed refusals), 67a97c9 (alerts), c8df7c8 (tunnels
-   behind ECMP), the fix for a name that is used again, the console, and late findings with `expect`. Nobody has tested a restore under running gateways and agents since the fixes.
-2. **The scripts in `python/tests/open_bugs.tsv`,** in its order. a19a137 made `restore-with-one-gone` and `growth-begun-then-restart`, and one unit test in `rejoin` expects the first.
-   9a291a3 made `fast-leader-dates-untimed-ahead`, and 56cad62 `dead-source-keeps-fast-leader`. Those fixes stay, since these need a leader's clock that is seconds off,
-   and the old bugs needed only a backlog, or two switches' clocks. [open-finds.md](open-finds.md) has the testers' causes.
-3. **One budget for a step, an audit and the from-scratch checker** (rows 3.1, 3.8 to 3.10, 3.12). Only nested tunnels are bounded. It needs calibrating on a quiet machine.
-   `Pace` can already break a step off.
-4. **Keys and refusals on disk** ([design](bugs/key-forgotten.md)), and widening `hopcheck-promises` so that it fails on 09f60b3.
-5. **Rows that nobody has taken:** 1.6, 2.29, 2.30, 2.33, 2.41, 2.42, 2.46, 3.5, 4.2, the rest of 7.4, and all of section 6 but 6.1 to 6.3 and 6.12. N26 to N39 of the promises.
-   `until_settled` in the agent's lab avoids links that are settling, which a tester ruled to ask less than before.
-6. **Open bugs with no expected failure yet:** the README's lines on lost changes by design, clocks and retention, switches that are trusted wrongly (but for the resync), what the agent misses,
-   `undo` past retention, close changes, drills' webhooks, needless `unknown`s, the bound on work, speed, large verdicts, and narrow `set_local`s.
-7. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing.
-
-Two tests are fragile, though they pass: `steps_left_to_a_replica_are_judged…` fails its own precondition if a load logs one more entry, and the simulation's
-`five_log_nodes_ride_out_a_restart…` once waited 650 ms against its 500 with one more read at a takeover.
+1. **Start with testers** on what nobody has tried: 566d2357 and 4c5feb7c (alerts that stay up), b4c7eb9a and 36d9cd6a (resent lines), 409fe89c and a66b3fd2 (time across a failover), 259e76ef (garbled reports),
+   bd220ece (the budget), 9203eab6 and 4b9c0b9e (the log's addresses), and the last fixes of next hops. Also clock jumps against retention, drills, retirements with a failover, and oversize gRPC requests.
+2. **Wrong answers with a fix left to try.** Filters and groups that were worked out from routes, and management ports, need the engine. A fault in a class that is too complex should page, and a verdict near a limit should be
+   stored before it is given. An outage that a broad cause doesn't list needs a page. A gated filter should keep its id through a restart. `set_local` needs a list of addresses in each credential.
+3. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it. It stays a late finding with `unsure_cycle`.
+4. **Leads, by reading.** `Reviewer::poll` weighs before the recall is in. A kill inside `Folder::discard` may leave its disk full. `replay` may send a garbled line out of its switch's order. A keyless rerun of over 16,384 chained lines may be called undone.
+5. **Open bugs with no expected failure yet:** what the agent misses; a blind switch's moved or first tunnel; reports past the first GiB; a garbled report's blind spot that an earlier report ends; a backlog with half the verifiers down;
+   alerts that lapse, wait in a storm, or predate the history; needless `unknown`s; slowness; and the rights of credentials, but for `set_local`.
+6. **Tests that still ask less:** 6.18, and parts of 6.4, 6.5, 6.7 and 6.15. The promise check's random load has none of its scenes' calls. On a starved machine six of its lies have nothing to alter, and its test then fails.
+7. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.
