@@ -5,7 +5,8 @@ alert is resolved, though it is still lost. In the control the prefix is in the 
 import shutil
 import time
 
-from scene import Desk, main, need, route, subnet, withdraw
+from desk import Desk, subnet, withdraw
+from scene import main, need, route
 
 P, Q = "10.1.1.0/24", "10.1.2.0/24"
 
