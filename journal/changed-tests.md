@@ -63,3 +63,19 @@ Each was read against 09f60b3 and its own history. Only the numbers given here w
 - `installing_a_gated_step_leaves_the_next_one…`: **asks less**. Its steps no longer pass through the router's own state. That case is [an open bug](bugs/first-gated-step-erases-second.md), with a test that is expected to fail.
 - `a_name_can_be_used_again…`: stricter. It now always makes the harder case, in which the new node leads.
 - `blind::a_stale_switch_closes_the_gate_under_any_leader`: **the test was wrong**. It asked as soon as spine1 was listed as stale. A slow `replay` makes it so before the trace starts, and it then reports past the question, so `safe` is right. With `replay` starved that failed 8 runs of 9, and each had asked before spine1's last report. It now waits for a change a second into the stall, and demands all that it did.
+
+## The second readers' own changes, and the last fixes'
+
+By reading only, on main up to 9b7ad682. Nothing was built or run.
+
+- `blind::a_stale_switch_closes_the_gate_under_any_leader` (2408fb92): stricter, and the old one was wrong. The manual closes the gate only until the switch has reported past the question, which a slow `replay` could do. Now it can't, and `recorded: false` is demanded too. The scene differs: the question comes a second into the stall, with a timed change in the log.
+- The promise check (3ff65e48): stricter. The load, its seed, its counts and its lies stay. Refusals and unsure dates are checked, each with a lie, and the scenes are new. The proxy acts as before unless a scene sets a limit.
+- The lie about a watch (0c6886bc): as strict. It erases a step that a watch did see, and still fails the test if there is none or it isn't caught.
+- `paging/world.rs`, `submit_expecting` (bb6721d5): stricter than just before, but still **asks less** than before 65ac5c20, which demanded `is_expected()`. Seven older calls now pass on `safe` too: `cases.rs` 211, `excuses.rs` 12 and 38, and `flaps.rs` 13, 69, 80 and 100. **Restored** for them. The newer calls have a helper of their own.
+- `unless_it_hangs`, `paging/truth.rs`, `a_prefix_that_is_lost_everywhere_pages…`, `old_attempts.rs` and the nftables draws (bb6721d5): stricter.
+- `rewind/tests/edits.rs` (bb6721d5): stricter. A change that is part of the edit may still leave a later step called unchecked. The first version didn't forbid that either.
+- `tracking/history.rs` (bb6721d5): stricter. The old test is the same, with three more sorts of network. `known_issue_so_should_large_tables` takes any panic with "seed ", so it can't tell a wrong history from an unsure one.
+- `paging/leader.rs`, `cases.rs` and `world.rs` (566d2357): as strict. `follow` is split, and does the same in the same order. Each rack gains a port, which only the new tests name.
+- 4c5feb7c: no existing test changed. It adds two, of which one is expected to fail.
+- a6ec8907, bd220ece, 36d9cd6a, a66b3fd2, 259e76ef and 03cb3ed4 only add tests. The two `scene.py` that bd220ece moved or removed had no script beside them.
+- The open scripts on faults (9b7ad682): as strict. They move to one folder, with the same assertions, and all four are still listed.

@@ -54,12 +54,12 @@ The gate, timed waves and blind spots weren't measured.
 ## What comes next
 
 1. **Start with testers** on what nobody has tried: 566d2357 and 4c5feb7c (alerts that stay up), b4c7eb9a and 36d9cd6a (resent lines), 409fe89c and a66b3fd2 (time across a failover), 259e76ef (garbled reports),
-   bd220ece (the budget), 9203eab6 and 4b9c0b9e (the log's addresses), and the last fixes of next hops. Also clock jumps against retention, drills, retirements with a failover, and oversize gRPC requests.
+   bd220ece (the budget), 9203eab6 and 4b9c0b9e (the log's addresses), and 03cb3ed4 (next hops). Also clock jumps against retention, drills, retirements with a failover, and oversize gRPC requests.
 2. **Wrong answers with a fix left to try.** Filters and groups that were worked out from routes, and management ports, need the engine. A fault in a class that is too complex should page, and a verdict near a limit should be
-   stored before it is given. An outage that a broad cause doesn't list needs a page. A gated filter should keep its id through a restart. `set_local` needs a list of addresses in each credential.
+   stored before it is given. [Some random histories](bugs/random-paging-histories.md) page wrongly. An outage that a broad cause doesn't list needs a page. A gated filter should keep its id through a restart. `set_local` needs a list of addresses in each credential.
 3. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it. It stays a late finding with `unsure_cycle`.
 4. **Leads, by reading.** `Reviewer::poll` weighs before the recall is in. A kill inside `Folder::discard` may leave its disk full. `replay` may send a garbled line out of its switch's order. A keyless rerun of over 16,384 chained lines may be called undone.
 5. **Open bugs with no expected failure yet:** what the agent misses; a blind switch's moved or first tunnel; reports past the first GiB; a garbled report's blind spot that an earlier report ends; a backlog with half the verifiers down;
-   alerts that lapse, wait in a storm, or predate the history; needless `unknown`s; slowness; and the rights of credentials, but for `set_local`.
+   alerts that end for a limit, wait in a storm, or predate the history; needless `unknown`s; slowness; and the rights of credentials, but for `set_local`.
 6. **Tests that still ask less:** 6.18, and parts of 6.4, 6.5, 6.7 and 6.15. The promise check's random load has none of its scenes' calls. On a starved machine six of its lies have nothing to alter, and its test then fails.
 7. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.

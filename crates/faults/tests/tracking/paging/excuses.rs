@@ -57,7 +57,7 @@ fn mend_what_stood_before_a_blanket_expect(mut scene: Scene, steps: usize) -> us
     scene.audit();
     scene.world.submit("spine1", routes(50, json!({"ports": []})));
     assert_eq!(scene.audit(), 1);
-    scene.world.submit_expecting("spine1", port("t2", false), json!({}));
+    scene.world.submit_with_expect("spine1", port("t2", false), json!({}));
     assert_eq!(scene.audit(), 1);
     (0..steps).for_each(|_| scene.lead("tor1", "10.0.0.0/30", &["h"]));
     scene.audit();

@@ -114,7 +114,7 @@ fn a_null_route_that_is_expected_while_its_prefix_is_down_stays_so_when_that_is_
         scene.world.submit("tor2", port("h", false));
         assert_eq!(scene.audit(), 1);
         let null = vec![route(HOSTS[0], "discard".into())];
-        scene.world.submit_expecting("spine1", null, json!({"dst": HOSTS[0]}));
+        scene.world.submit_with_expect("spine1", null, json!({"dst": HOSTS[0]}));
         assert_eq!(scene.audit(), 1);
         scene.world.submit("tor2", port("h", true));
         assert_eq!(scene.audit(), 0);
@@ -129,7 +129,7 @@ fn a_prefix_that_loops_and_is_then_lost_everywhere_pages_unless_that_is_expected
         assert!(!has_paged || scene.settle() == 1);
         let null = vec![route(HOSTS[0], "discard".into())];
         match is_meant {
-            true => scene.world.submit_expecting("tor2", null, json!({"dst": HOSTS[0]})),
+            true => _ = scene.world.submit_with_expect("tor2", null, json!({"dst": HOSTS[0]})),
             false => assert!(scene.world.submit("tor2", null).is_safe()),
         }
         assert_eq!(scene.settle(), usize::from(!is_meant));

@@ -156,3 +156,23 @@ fn so_they_do_in_small_tables_when_hosts_flap() {
 fn so_they_do_in_large_tables_when_hosts_flap() {
     check_many(Limits { whole: 0, ..Limits::default() }, true);
 }
+
+fn check_in_every_way(seeds: &[u64]) {
+    for limits in [Limits::default(), Limits { whole: 0, ..Limits::default() }] {
+        for (&seed, has_flaps) in seeds.iter().flat_map(|it| [(it, false), (it, true)]) {
+            check(seed, limits, has_flaps);
+        }
+    }
+}
+
+#[test]
+#[should_panic = "seed "]
+fn known_issue_in_some_histories_an_alert_lapses() {
+    check_in_every_way(&[550, 873]);
+}
+
+#[test]
+#[should_panic = "seed "]
+fn known_issue_in_some_histories_an_excused_fault_pages() {
+    check_in_every_way(&[574, 629, 805, 1079]);
+}

@@ -49,7 +49,7 @@ fn another_port_that_is_shut_ends_no_alert_and_keeps_none_up() {
     let mut scene = rack(&[("h", &pair), ("h2", &others)]);
     scene.world.submit("tor2", pair.iter().map(|it| unroute(it)).collect());
     assert_eq!(scene.settle(), 1);
-    scene.world.submit_expecting("tor2", port("h2", false), json!({"dst": "10.2.0.0/16"}));
+    scene.world.submit_with_expect("tor2", port("h2", false), json!({"dst": "10.2.0.0/16"}));
     for (dst, left) in pair.iter().zip([1, 0]) {
         scene.lead("tor2", dst, &["h"]);
         assert_eq!(scene.settle(), left);
@@ -63,7 +63,7 @@ fn a_route_that_goes_in_a_flap_pages_behind_the_losses_of_other_changes() {
     for [harm, mend] in [[port("h2", false), port("h2", true)], [withdrawn, out_of("h2", &others)]]
     {
         let mut scene = rack(&[("h", &pair), ("h2", &others)]);
-        scene.world.submit_expecting("tor2", vec![unroute("10.0.0.4/30")], json!({}));
+        scene.world.submit_with_expect("tor2", vec![unroute("10.0.0.4/30")], json!({}));
         for ops in [port("h", false), harm, vec![unroute(&pair[1])], port("h", true), mend] {
             scene.world.submit("tor2", ops);
             assert_ne!(scene.settle(), 0);
@@ -122,9 +122,13 @@ fn a_prefix_that_is_retired_with_an_expect_in_a_flap_pages_no_one_after_a_resync
         resync.extend(out_of("h", &["10.0.0.4/30".into()]));
         resync.push(route("10.0.0.0/30", json!({"ports": ["up1", "up2"]})));
         if is_retired_by_it {
-            scene.world.submit_expecting("tor2", resync, json!({"dst": pair[1]}));
+            scene.world.submit_with_expect("tor2", resync, json!({"dst": pair[1]}));
         } else {
-            scene.world.submit_expecting("tor2", vec![unroute(&pair[1])], json!({"dst": pair[1]}));
+            scene.world.submit_with_expect(
+                "tor2",
+                vec![unroute(&pair[1])],
+                json!({"dst": pair[1]}),
+            );
             scene.world.submit("tor2", resync);
         }
         scene.world.submit("tor2", port("h2", true));
@@ -174,7 +178,7 @@ fn a_null_route_has_the_expect_of_its_own_change_however_many_ports_flap_afterwa
             scene.world.submit("tor2", port("h", false));
             assert_eq!(scene.audit(), 1);
             let mut submit = |switch, ops, expects| match expects {
-                true => scene.world.submit_expecting(switch, ops, json!({})),
+                true => _ = scene.world.submit_with_expect(switch, ops, json!({})),
                 false => _ = scene.world.submit(switch, ops),
             };
             submit(["tor1", "spine1"][usize::from(is_meant)], null(), is_meant);
@@ -232,7 +236,7 @@ fn the_prefix_that_an_alert_shows_can_be_retired_with_an_expect_in_a_flap_too() 
     let mut scene = rack(&[("h2", &one)]);
     scene.world.submit("tor2", port("h2", false));
     assert_eq!(scene.settle(), 1);
-    scene.world.submit_expecting("tor2", vec![unroute(&one[0])], json!({"dst": one[0]}));
+    scene.world.submit_with_expect("tor2", vec![unroute(&one[0])], json!({"dst": one[0]}));
     scene.world.submit("tor2", port("h2", true));
     assert_eq!(scene.settle(), 0, "known issue: a later expect doesn't excuse a witness");
 }

@@ -201,11 +201,22 @@ impl World {
 
     /// With an `expect` for the black holes of a match.
     pub fn submit_expecting(&mut self, switch: &str, ops: Vec<Value>, matching: Value) {
+        assert!(self.submit_with_expect(switch, ops, matching).is_expected());
+    }
+
+    /// The same, for a step that may be safe.
+    pub fn submit_with_expect(
+        &mut self,
+        switch: &str,
+        ops: Vec<Value>,
+        matching: Value,
+    ) -> Judgement {
         let text = json!({"kind": "black_hole", "match": matching}).to_string();
         let mut own = change(self.oracle.network(), switch, ops);
         own.expect.push(json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap());
         let judgement = self.record(own.into()).1;
         assert!(judgement.is_expected() || judgement.is_safe(), "{judgement:?}");
+        judgement
     }
 
     fn record(&mut self, own: Step) -> (Step, Judgement) {
