@@ -6,11 +6,16 @@
 
 **Cause.** A local prefix excuses its addresses at every switch, and only `expect` had a limit on breadth.
 
-**Fix.** Partial. The `set_local`s of a change have the limit that its `expect` has. Still open: many narrower changes, or one that names the victim's subnet. `a_narrow_local_prefix_hides_no_outage_of_another_switch` shows it, and is expected to fail.
+**Fix.** The `set_local`s of a change have the limit that its `expect` has. And a declaration speaks for its own switch: it excuses that switch's losses, and another's only if every switch that
+delivers the header declares it. Adding the route too gains an attacker nothing, since the owner still delivers without declaring. Audits apply that to every header. An alarm applies it to its witness,
+also on the cut before its step, which covers a prefix that is lost everywhere. No credential needs a list of addresses.
 
-Two further fixes were thought through, and neither was built. Audits could excuse only what the declaring switch delivers, but the same credential can add that route. A declaration could be refused or ignored
-where another switch delivers its addresses, but both ends of every link do so, and a subnet that its rack has lost is delivered by nobody. A whole fix needs each credential to list the addresses that it may declare, which is a new feature.
+**Not chosen.** Ignoring a declaration wherever another switch delivers: a border's route for a whole /8 would then make every dead link page.
 
-**Test.** `a_blanket_local_prefix_needs_the_right_to_expect_anything` in `crates/hopcheck/tests/cli/upkeep/rights.rs`.
+**Left.** A change that loses a falsely declared prefix everywhere, and a true link's too, pages nobody if the link is its witness. The retrial passes over all declared links, and only the shards could tell the
+false ones (`known_issue_so_it_does_if_it_is_lost_everywhere_together_with_a_true_link`). The unused `core` has the old rule.
 
-**Cost.** A router whose management or link subnets add up to a /8 needs a credential with `--expect-anything`.
+**Tests.** `a_blanket_local_prefix_needs_the_right_to_expect_anything` and `a_narrow_local_prefix_hides_no_outage_of_another_switch` in `cli/upkeep/rights.rs`,
+`an_outage_pages_although_another_switch_calls_its_prefix_a_link`, `cli/quiet.rs`, and `compare/tests/local.rs`.
+
+**Cost.** A router whose management or link subnets add up to a /8 needs a credential with `--expect-anything`. A link that both ends deliver must be declared by both, as `import` and the agent do. An audit walks a declared class once more.

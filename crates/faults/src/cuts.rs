@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Change, Expect, Header, Key, KeyRange, LocalPrefixes, Op, Position, Scope, Seq, Step, SwitchId,
-    Tables, Written,
+    Change, End, Expect, Header, Key, KeyRange, LocalPrefixes, Op, Position, Prefix, Scope, Seq,
+    Step, SwitchId, Tables, Written,
 };
 use hopcheck_oracle::Oracle;
 
@@ -28,7 +28,7 @@ pub(crate) struct Cuts {
     /// At the last position.
     pub local: LocalPrefixes,
     /// The declarations of links' subnets that have ended since the first, each with the last position that may have had it.
-    ended: Vec<(Position, Expect)>,
+    ended: Vec<(Position, SwitchId, Expect)>,
     pub has_rewrites: bool,
 }
 
@@ -68,7 +68,14 @@ impl Cuts {
 
     /// What was excused by the links that were declared at this position or later, and no longer are.
     pub fn ended_links(&self, since: Position) -> impl Iterator<Item = &Expect> {
-        self.ended.iter().filter(move |it| it.0 >= since).map(|it| &it.1)
+        self.ended.iter().filter(move |it| it.0 >= since).map(|it| &it.2)
+    }
+
+    /// The switches whose declarations excuse such a loss of the header, with those links too.
+    pub fn declaring(&self, header: &Header, end: End, since: Position) -> BTreeSet<SwitchId> {
+        let local = self.local.declarations(header.vrf, Prefix::host(header.family, header.dst));
+        let ended = self.ended.iter().filter(|it| it.0 >= since && it.2.matching.holds(header));
+        local.filter(|it| it.1.excuses(end)).map(|it| it.0).chain(ended.map(|it| it.1)).collect()
     }
 }
 
@@ -79,7 +86,7 @@ struct Reader {
     sieve: Sieve,
     writers: BTreeSet<SwitchId>,
     local: LocalPrefixes,
-    ended: Vec<(Position, Expect)>,
+    ended: Vec<(Position, SwitchId, Expect)>,
 }
 
 impl Reader {
@@ -95,9 +102,10 @@ impl Reader {
                     self.replay(ledger, cut.clone(), (last, position))?
                 }
                 earlier => {
-                    let links = self.local.iter().filter_map(|(_, it)| it.expectation());
                     let last = earlier.map(|it| *it.0);
-                    self.ended.extend(links.filter_map(|it| Some((last?, it))));
+                    let links =
+                        self.local.iter().filter_map(|it| Some((last?, it.0, it.1.expectation()?)));
+                    self.ended.extend(links);
                     self.load(ledger, position)?
                 }
             };
@@ -134,7 +142,7 @@ impl Reader {
                 if let Op::DeleteLocal { id } = op
                     && let Op::SetLocal(local) = self.local.restoring(switch, id)
                 {
-                    self.ended.extend(local.expectation().map(|it| (Position(before), it)));
+                    self.ended.extend(local.expectation().map(|it| (Position(before), switch, it)));
                 }
                 self.apply(&mut cut, switch, op);
             }

@@ -55,15 +55,17 @@ impl Tables {
 #[derive(Clone, Debug, Default)]
 pub struct LocalPrefixes {
     by_id: BTreeMap<(SwitchId, Name), Arc<Local>>,
-    by_prefix: BTreeMap<(VrfId, Prefix), Vec<Arc<Local>>>,
+    by_prefix: BTreeMap<(VrfId, Prefix), Vec<Declaration>>,
 }
+
+type Declaration = (SwitchId, Arc<Local>);
 
 impl LocalPrefixes {
     /// Passes over operations on anything else.
     pub fn apply(&mut self, switch: SwitchId, op: &Op) {
         let old = match op {
             Op::SetLocal(new) => {
-                self.by_prefix.entry((new.vrf, new.dst)).or_default().push(new.clone());
+                self.by_prefix.entry((new.vrf, new.dst)).or_default().push((switch, new.clone()));
                 self.by_id.insert((switch, new.id.clone()), new.clone())
             }
             Op::DeleteLocal { id } => self.by_id.remove(&(switch, id.clone())),
@@ -71,7 +73,8 @@ impl LocalPrefixes {
         };
         let Some(old) = old else { return };
         let alike = self.by_prefix.entry((old.vrf, old.dst)).or_default();
-        alike.swap_remove(alike.iter().position(|it| *it == old).expect("both maps have it"));
+        let place = alike.iter().position(|it| it.0 == switch && it.1 == old);
+        alike.swap_remove(place.expect("both maps have it"));
         if alike.is_empty() {
             self.by_prefix.remove(&(old.vrf, old.dst));
         }
@@ -89,13 +92,22 @@ impl LocalPrefixes {
 
     /// Those that share an address with a prefix.
     pub fn overlapping(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Local> {
+        self.declarations(vrf, dst).map(|(_, local)| local)
+    }
+
+    /// The same, each with its switch.
+    pub fn declarations(
+        &self,
+        vrf: VrfId,
+        dst: Prefix,
+    ) -> impl Iterator<Item = (SwitchId, &Local)> {
         let shorter = 0..if self.by_prefix.is_empty() { 0 } else { dst.length() };
         let around = shorter.filter_map(move |length| {
             self.by_prefix.get(&(vrf, Prefix::new(dst.family(), dst.bits(), length)))
         });
         let last = Prefix::host(dst.family(), dst.last());
         let inside = self.by_prefix.range((vrf, dst)..=(vrf, last)).map(|(_, alike)| alike);
-        around.chain(inside).flatten().map(|local| &**local)
+        around.chain(inside).flatten().map(|(switch, local)| (*switch, &**local))
     }
 
     pub fn holding(&self, header: &Header) -> impl Iterator<Item = &Local> {

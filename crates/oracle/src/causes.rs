@@ -4,12 +4,13 @@ use crate::bdd::Bdd;
 use crate::blocks::in_vrf;
 use crate::graph::{Graph, NodeId, PerNode};
 use crate::hop::{Arrival, Layer, State, outermost};
+use crate::local::excused;
 use crate::sets::Sets;
-use hopcheck_model::{End, Family, Header, Interval, Local, Match, Prefix};
+use hopcheck_model::{End, Family, Header, Interval, Match, Prefix};
 use std::collections::BTreeSet;
 
 /// Each cause of a block, with headers for which it stands. One may come several times.
-pub(crate) fn causes(graph: &Graph, sets: &mut Sets, local: &[&Local]) -> Vec<(String, Bdd)> {
+pub(crate) fn causes(graph: &Graph, sets: &mut Sets) -> Vec<(String, Bdd)> {
     let mut some_path = |sought: End| {
         let here = graph.ending(sets, |_, end, _| end == sought);
         graph.leading_to(sets, &here)
@@ -21,13 +22,13 @@ pub(crate) fn causes(graph: &Graph, sets: &mut Sets, local: &[&Local]) -> Vec<(S
     let started = graph.reached(sets, graph.starts.iter().map(|it| it.node), Bdd::TRUE);
     let entered = graph.reached(sets, graph.entries().map(|it| it.node), Bdd::TRUE);
     let crossed = past_a_link(graph, sets, &entered);
+    let [unrouted, dropped] = [End::NoRoute, End::Discard].map(|end| excused(graph, sets, end));
 
     let mut all = cycles(graph, sets, &started);
     for (id, node) in graph.nodes.iter().enumerate() {
         let name = graph.cut.network.switch_name(node.state.switch);
         for (way, end) in node.moves.iter().filter_map(|it| Some((it, it.to.err()?))) {
-            let excusing = local.iter().filter(|it| end.is_lost() && it.excuses(end));
-            let excused = sets.first_match(excusing.map(|it| (it.matching(), true)));
+            let excused = if end == End::NoRoute { unrouted[id] } else { dropped[id] };
             let missed = sets.minus(wanted, excused);
             let missed = sets.and(missed, entered[id]);
             let denies = |rule| format!("{name} has {rule} that denies what other paths deliver");

@@ -41,9 +41,8 @@ impl<'a> Question<'a> {
     fn findings(&self, sets: &mut Sets, first: Stack) -> Vec<(Finding, Bdd)> {
         // A step's own intents take effect after it has been judged.
         let intents = &self.before.unwrap_or(self.after).intents;
-        let audited = self.after.tables.iter().take_while(|_| self.before.is_none());
-        let local: Vec<_> = audited.flat_map(|it| it.local.values()).map(|it| &**it).collect();
-        let mut of = |cut| findings(&Graph::new(cut, sets, first.clone()), sets, intents, &local);
+        let is_audit = self.before.is_none();
+        let mut of = |cut| findings(&Graph::new(cut, sets, first.clone()), sets, intents, is_audit);
         let (before, after) = (self.before.map(&mut of), of(self.after));
         let wanted = sets.any(before.iter().chain([&after]).map(|it| it.wanted));
         let old: HashMap<Finding, Bdd> = before.into_iter().flat_map(|it| it.all).collect();
@@ -74,7 +73,7 @@ impl<'a> Question<'a> {
     pub fn all_for_header(&self, header: &Header) -> Vec<Finding> {
         let sets = &mut Sets::of_one(header);
         let graph = Graph::new(self.after, sets, [Layer::constant(header)].into());
-        findings(&graph, sets, &self.after.intents, &[]).all.into_iter().map(|it| it.0).collect()
+        findings(&graph, sets, &self.after.intents, false).all.into_iter().map(|it| it.0).collect()
     }
 
     /// The findings that `keep` accepts, each with one of its headers.

@@ -242,7 +242,7 @@ fn marks(
     }
     let State { switch, arrival, .. } = &altered.state;
     graph.starts = vec![Start { switch: *switch, port: None, is_entry: true, node }];
-    let found = findings(graph, sets, &[], &[]);
+    let found = findings(graph, sets, &[], false);
     let mut marks: HashMap<_, _> =
         found.all.into_iter().map(|(it, headers)| (Mark::Finding(it), headers)).collect();
     if altered.is_passed {

@@ -4,8 +4,9 @@ use crate::bdd::Bdd;
 use crate::graph::{Graph, PerNode, Start};
 use crate::hop::Arrival;
 use crate::intents;
+use crate::local::excused;
 use crate::sets::Sets;
-use hopcheck_model::{End, Intent, Kind, Local, Name, Row, SwitchId};
+use hopcheck_model::{End, Intent, Kind, Name, Row, SwitchId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A finding, less its header.
@@ -49,12 +50,12 @@ pub(crate) struct Findings {
     pub wanted: Bdd,
 }
 
-/// An audit doesn't count a loss that one of the `local` prefixes excuses, except as a dead end.
+/// An audit doesn't count a loss that a local prefix excuses, except as a dead end.
 pub(crate) fn findings(
     graph: &Graph,
     sets: &mut Sets,
     intents: &[Intent],
-    local: &[&Local],
+    is_audit: bool,
 ) -> Findings {
     let mut all = Vec::new();
     let mut add = |kind, row, site, headers: Bdd| {
@@ -70,8 +71,9 @@ pub(crate) fn findings(
     let denied = some_path(|end| end == End::Denied);
     let lost = some_path(End::is_lost);
     let looping = graph.looping(sets);
-    let lost_here = counted_losses(graph, sets, local);
-    let counted = if local.is_empty() { lost.clone() } else { graph.leading_to(sets, &lost_here) };
+    let may_excuse = is_audit && graph.cut.tables.iter().any(|it| !it.local.is_empty());
+    let lost_here = counted_losses(graph, sets, may_excuse);
+    let counted = if may_excuse { graph.leading_to(sets, &lost_here) } else { lost.clone() };
 
     for entry in graph.entries() {
         let (node, site) = (entry.node, || Site::of(entry));
@@ -131,15 +133,15 @@ fn steps_of_loops(graph: &Graph, sets: &mut Sets, looping: &[Bdd]) -> BTreeMap<S
 }
 
 /// The headers that are lost right at each node, and that no local prefix excuses.
-fn counted_losses(graph: &Graph, sets: &mut Sets, local: &[&Local]) -> PerNode {
-    if local.is_empty() {
+fn counted_losses(graph: &Graph, sets: &mut Sets, may_excuse: bool) -> PerNode {
+    if !may_excuse {
         return graph.ending(sets, |_, end, _| end.is_lost());
     }
     let mut counted = graph.nothing();
     for way in [End::NoRoute, End::Discard, End::NoLivePort, End::UnlinkedPort] {
-        let excusing = local.iter().filter(|it| it.excuses(way));
-        let excused = sets.first_match(excusing.map(|it| (it.matching(), true)));
-        for (all, lost) in counted.iter_mut().zip(graph.ending(sets, |_, end, _| end == way)) {
+        let (lost, excused) =
+            (graph.ending(sets, |_, end, _| end == way), excused(graph, sets, way));
+        for (all, (lost, excused)) in counted.iter_mut().zip(lost.into_iter().zip(excused)) {
             let lost = sets.minus(lost, excused);
             *all = sets.or(*all, lost);
         }

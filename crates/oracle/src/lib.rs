@@ -20,6 +20,7 @@ mod graph;
 mod hop;
 mod intents;
 mod limits;
+mod local;
 mod parts;
 mod routes;
 mod sets;
@@ -38,8 +39,8 @@ use downstream::Downstream;
 use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Change, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Prefix, Row, Scope, Step,
-    SwitchId, Violation, VrfId,
+    Change, End, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Prefix, Row, Scope,
+    Step, SwitchId, Violation, VrfId,
 };
 use limits::Meter;
 use parts::Effort;
@@ -234,6 +235,30 @@ impl Oracle {
     /// Likewise, as far as the starts of these switches have them. It looks only downstream of those.
     /// `None` if that is too complex.
     pub fn findings_from(&self, header: &Header, switches: &[SwitchId]) -> Option<Vec<Finding>> {
+        self.downstream(header, switches, |graph, sets| {
+            let found = findings::findings(graph, sets, &self.cut.intents, false);
+            found.all.into_iter().map(|(finding, _)| finding).collect()
+        })
+    }
+
+    /// Where and how the header's paths from the starts of these switches end. Empty if that is too complex.
+    pub fn ends_from(&self, header: &Header, switches: &[SwitchId]) -> Vec<(SwitchId, End)> {
+        let ends = self.downstream(header, switches, |graph, _| {
+            let ends = graph.nodes.iter().flat_map(|node| {
+                let taken = node.moves.iter().filter(|it| !it.when.is_empty());
+                taken.filter_map(|it| Some((node.state.switch, it.to.err()?)))
+            });
+            ends.collect()
+        });
+        ends.unwrap_or_default()
+    }
+
+    fn downstream<T>(
+        &self,
+        header: &Header,
+        switches: &[SwitchId],
+        look: impl FnOnce(&graph::Graph, &mut Sets) -> T,
+    ) -> Option<T> {
         let meter = Meter::new(Limits::ONE_HEADER);
         let sets = &mut Sets::of_one(header).on(&meter);
         let graph = graph::Graph::of_switches(
@@ -243,8 +268,8 @@ impl Oracle {
             |it| switches.contains(&it),
             hop::MOST_NESTED_MOVES,
         );
-        let found = findings::findings(&graph, sets, &self.cut.intents, &[]);
-        (!meter.has_run_out()).then(|| found.all.into_iter().map(|(finding, _)| finding).collect())
+        let found = look(&graph, sets);
+        (!meter.has_run_out()).then_some(found)
     }
 
     /// The findings in `scope` that an audit counts and `keep` accepts, each with one of its headers.
@@ -276,11 +301,9 @@ impl Oracle {
     /// The `cause` of each line of the engine's audit, apart from those of intents.
     pub fn causes(&self) -> BTreeSet<String> {
         let blocks = self.blocks(&self.cut, [&Scope::everything(); 2], Match::ANY);
-        let local = self.cut.tables.iter().flat_map(|it| it.local.values()).map(|it| &**it);
-        let local = Vec::from_iter(local);
         let list = |sets: &mut Sets, exact: &mut Exact| {
             let graph = graph::Graph::new(&self.cut, sets, hop::Layer::first(&sets.block));
-            let mut all = causes::causes(&graph, sets, &local);
+            let mut all = causes::causes(&graph, sets);
             all.retain(|it| sets.example(it.1, exact).is_some());
             all
         };

@@ -1,9 +1,11 @@
 //! The root causes of one class's findings.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Local, Network, Port, Row, Stage, SwitchId, Violation};
+use hopcheck_model::{End, Header, Kind, Network, Port, Row, Stage, SwitchId, Violation};
 
+use super::local::Excused;
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
 use crate::walk::{
@@ -37,6 +39,11 @@ impl Denier {
 }
 
 impl Cause {
+    /// How a loss ends its paths.
+    pub fn end(&self) -> End {
+        if let Cause::Loss(_, end, _) = self { *end } else { End::Discard }
+    }
+
     pub fn describe(&self, network: &Network) -> String {
         let name = |switch: &SwitchId| network.switch_name(*switch).as_str();
         match self {
@@ -80,6 +87,8 @@ pub(crate) struct Standing<'a> {
     starts: Vec<State>,
     start_vertices: Vec<VertexId>,
     entry_count: usize,
+    /// For no route, and for other losses. [`Self::causes`] works them out, if anything is lost.
+    excused: OnceCell<[Excused; 2]>,
 }
 
 impl<'a> Standing<'a> {
@@ -128,7 +137,7 @@ impl<'a> Standing<'a> {
         let roots: Vec<Vertex> = starts.iter().map(|state| state.vertex(view)).collect();
         let analysis = Analysis::new(walker, view, class, roots.iter().copied());
         let start_vertices = roots.into_iter().map(|root| analysis.graph.id(root)).collect();
-        Self { analysis, starts, start_vertices, entry_count }
+        Self { analysis, starts, start_vertices, entry_count, excused: OnceCell::new() }
     }
 
     /// Each cause with the headers for which it stands. Unwanted headers count only for dead ends.
@@ -146,10 +155,13 @@ impl<'a> Standing<'a> {
         if entries.iter().any(|&entry| !analysis.fate(entry).lost.is_empty()) {
             let reach = analysis.reach(bdd, entries);
             let wanted = !analysis.undelivered(bdd, &self.start_vertices, Set::ALL);
-            let [local, links] = [End::NoRoute, End::Discard].map(|end| self.excused(bdd, end));
+            self.excused.get_or_init(|| {
+                [End::NoRoute, End::Discard]
+                    .map(|end| Excused::new(bdd, analysis, &self.start_vertices, end))
+            });
             for ending in endings().filter(|ending| ending.end.is_lost()) {
-                let excused = if ending.end == End::NoRoute { local } else { links };
-                let wanted = bdd.minus(wanted, excused);
+                let excused = self.excused(ending.switch, ending.end);
+                let wanted = excused.into_iter().fold(wanted, |left, it| bdd.minus(left, it));
                 let mut counted = bdd.and(reach.any[ending.vertex], wanted);
                 bdd.grow_by(
                     &mut counted,
@@ -172,12 +184,10 @@ impl<'a> Standing<'a> {
         causes
     }
 
-    /// The headers whose loss in this way counts only at a dead end, since their prefix is local.
-    fn excused(&self, bdd: &mut Bdd, end: End) -> Set {
-        let class = self.analysis.class;
-        let local = class.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
-        let matches: Vec<_> = local.filter(|it| it.excuses(end)).map(Local::matching).collect();
-        class.set_of(bdd, &matches)
+    /// Two sets of headers whose loss there counts only at a dead end, since their prefix is local.
+    pub fn excused(&self, switch: SwitchId, end: End) -> [Set; 2] {
+        let excused = self.excused.get().map(|it| &it[usize::from(end != End::NoRoute)]);
+        excused.map_or([Set::NONE; 2], |it| it.at(switch))
     }
 
     /// Just the causes that are cycles.
@@ -261,11 +271,10 @@ impl<'a> Standing<'a> {
                 });
                 steps.into_iter().find_map(|step| tracer.witness(&step, entries, &self.starts))
             }
-            Cause::Loss(..) | Cause::LeakedLoss(_) => {
-                let end = if let Cause::Loss(_, end, _) = cause { *end } else { End::Discard };
-                let mut local = self.analysis.class.plane.local.holding(&header);
-                let wanted =
-                    self.start_vertices.iter().any(delivered) && !local.any(|it| it.excuses(end));
+            Cause::Loss(switch, ..) | Cause::LeakedLoss(switch) => {
+                let excused = self.excused(*switch, cause.end());
+                let wanted = self.start_vertices.iter().any(delivered)
+                    && !excused.into_iter().any(|it| bdd.holds(it, &header));
                 let path = tracer
                     .path_to(entries, |ending, crossed| is_cause(ending) && (wanted || crossed));
                 let row = if wanted { Row::At } else { Row::DeadEnd };

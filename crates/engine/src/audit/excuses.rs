@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Expect, Fault, Kind, Match, Name, Scope, Step, Violation};
+use hopcheck_model::{Expect, Fault, Kind, Local, Match, Name, Scope, Step, Violation};
 use serde::{Deserialize, Serialize};
 
-use super::{Audit, Auditor, Cause};
+use super::{Audit, Auditor, Cause, Standing};
 use crate::Engine;
 use crate::sets::Set;
 use crate::sketch::Survey;
 use crate::store::Dest;
-use crate::walk::Class;
 
 /// Each new witness may have excuses of its own, up to this many times.
 const MOST_AUDITS: usize = 4;
@@ -92,14 +91,20 @@ impl Auditor<'_> {
     }
 
     /// The part of a set of the class's headers that counts for the cause.
-    pub(super) fn unexcused(&mut self, class: &Class, cause: &Cause, set: Set) -> Set {
-        let Some(mut matches) = self.excuses_of(cause) else { return set };
-        if matches!(cause, Cause::Loss(..) | Cause::LeakedLoss(_)) {
+    pub(super) fn unexcused(&mut self, standing: &Standing, cause: &Cause, set: Set) -> Set {
+        let Some(matches) = self.excuses_of(cause) else { return set };
+        let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
+        let mut excused = class.set_of(bdd, &matches);
+        if let Cause::Loss(switch, ..) | Cause::LeakedLoss(switch) = cause {
             let local = self.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
-            matches.extend(local.filter(|it| it.excuses(End::Discard)).map(|it| it.matching()));
+            let links = Vec::from_iter(local.filter(|it| it.is_link).map(Local::matching));
+            let links = class.set_of(bdd, &links);
+            for rightful in standing.excused(*switch, cause.end()) {
+                let rightful = bdd.and(links, rightful);
+                bdd.grow_by(&mut excused, rightful);
+            }
         }
-        let excused = class.set_of(&mut self.walker.bdd, &matches);
-        self.walker.bdd.minus(set, excused)
+        bdd.minus(set, excused)
     }
 
     /// Whether one excuse of the cause holds every header of the prefix that meets the match.

@@ -8,6 +8,7 @@ mod deniers;
 mod excuses;
 mod family;
 mod header;
+mod local;
 mod single;
 mod survey;
 mod tally;
@@ -210,7 +211,7 @@ impl<'a> Auditor<'a> {
             self.walker.bdd.spend(1);
             let Some(first) = class.pick(&mut self.walker.bdd, whole) else { continue };
             self.tally.own.insert(cause.clone());
-            let set = self.unexcused(class, &cause, whole);
+            let set = self.unexcused(standing, &cause, whole);
             let bdd = &mut self.walker.bdd;
             let header = if set == whole { Some(first) } else { class.pick(bdd, set) };
             // Past the work limit a set means nothing, and the class is tried again in pieces.

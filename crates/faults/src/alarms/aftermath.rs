@@ -54,7 +54,8 @@ impl Alarm {
             blame: None,
             ..self.witness.clone()
         };
-        if covers(evidence.cuts.ended_links(self.before()), &loss, Some(header)) {
+        let ended = evidence.cuts.ended_links(self.before()).cloned();
+        if covers(self.rightful_links(ended, before, evidence).iter(), &loss, Some(header)) {
             return Ok(None);
         }
         // What a port or a filter elsewhere expects says nothing of this header.

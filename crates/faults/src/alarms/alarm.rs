@@ -261,7 +261,8 @@ impl Alarm {
         }
         // A link's declaration ends with its addresses, which may be before its loss falls due.
         let ended = evidence.cuts.ended_links(self.before()).filter(|_| !is_dropped);
-        let own = Vec::from_iter(given.own.iter().chain(ended).cloned());
+        let mut own = given.own.clone();
+        own.extend(self.rightful_links(ended.cloned(), before, evidence));
         if !is_dropped && !self.is_late {
             self.kept = Some(Kept::new(step, [before, now], &own).into());
         }
@@ -279,7 +280,8 @@ impl Alarm {
         let lasts = !is_foreign && have_one_of(&standing, &findings);
         let header = self.header().resolve(now.oracle.network());
         let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
-        let mut excuses = Vec::from_iter(links.filter_map(|it| it.expectation()));
+        let mut excuses =
+            self.rightful_links(links.filter_map(|it| it.expectation()), before, evidence);
         excuses.extend(own.iter().chain(&self.retired).cloned());
         self.is_meant = self.is_excused_by(excuses.iter(), now);
         excuses.extend(evidence.waivers.iter().map(|it| it.expect.clone()));
@@ -326,7 +328,8 @@ impl Alarm {
             others.chain(misled).map(|(kind, matching)| Expect { kind, matching, intent: None });
         excuses.extend(passed);
         if self.witness.kind == Kind::BlackHole {
-            excuses.extend(link_excuses(step, evidence.cuts));
+            let links = link_excuses(step, evidence.cuts).into_iter();
+            excuses.extend(self.rightful_links(links, before, evidence));
         }
         let retrial =
             Retrial::new((step, was_undone), [before, now], sequel, excuses, evidence.waivers);

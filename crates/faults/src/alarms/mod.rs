@@ -12,6 +12,7 @@ mod deferred;
 mod due;
 mod guesses;
 mod late;
+mod links;
 mod lulls;
 mod naming;
 mod retrial;

@@ -154,6 +154,34 @@ fn an_outage_pages_although_many_link_subnets_are_among_what_it_loses() {
 }
 
 #[test]
+fn an_outage_pages_although_another_switch_calls_its_prefix_a_link() {
+    let link = json!({"op": "set_local", "id": "up9", "dst": "10.1.2.0/24", "link": true});
+    // In the second case nothing delivers the prefix any more, so no audit lists it.
+    for loser in ["tor1", "tor2"] {
+        let cluster = fabric_with(&[change("spine1", 0, std::slice::from_ref(&link))]);
+        let mut pager = Pager::of(&cluster, "0s");
+        cluster.submit(&null(loser, 1, "10.1.2.0/24")).exits(1);
+        pager.until("firing", &format!("by {loser} #1"));
+        assert_only_one_fires_throughout(&cluster, &mut pager);
+    }
+}
+
+/// A retrial passes over all declared links, since only a witness's header is followed to its ends.
+#[test]
+#[should_panic = "the outage is hidden"]
+fn known_issue_so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
+    let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
+    let cluster = fabric_with(&[
+        change("tor2", 0, &[set("10.0.0.0/31", "deliver"), link("10.0.0.0/31")]),
+        change("spine1", 0, &[link("10.1.2.0/24")]),
+    ]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let losses = [set("10.0.0.0/31", "discard"), set("10.1.2.0/24", "discard")];
+    cluster.submit(&change("tor2", 1, &losses)).exits(1);
+    assert!(!others_that_paged(&cluster, &mut pager).is_empty(), "the outage is hidden");
+}
+
+#[test]
 fn a_waiver_for_a_prefix_leaves_what_is_translated_into_it_to_page() {
     let translate = json!({"set": {"dst": "10.1.2.7"}, "ports": ["up1"]});
     let nat = json!({"op": "set_route", "dst": "203.0.113.7", "action": translate});

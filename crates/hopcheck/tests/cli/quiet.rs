@@ -71,6 +71,15 @@ fn a_local_prefix_needs_no_route_but_can_still_loop_or_end_dead() {
     assert_eq!(causes(&[up, back]), ["packets go round spine1, tor2"]);
     let undeclared = change("tor1", 1, &[json!({"op": "delete_local", "id": "10.0.0.1"})]);
     assert_eq!(causes(&[undeclared]), ["tor2 has no route"]);
+    // A switch speaks for what it loses itself, and for others' losses only if it alone delivers.
+    let deliver = json!({"op": "set_route", "dst": "10.2.0.0/31", "action": "deliver"});
+    let anothers = change("spine2", 1, &[deliver]);
+    assert_eq!(causes(std::slice::from_ref(&anothers)), ["tor2 has no route"]);
+    let link = json!({"op": "set_local", "id": "l", "dst": "10.2.0.0/31", "link": true});
+    for switch in [("spine2", 2), ("tor2", 1)] {
+        let declared = change(switch.0, switch.1, std::slice::from_ref(&link));
+        assert!(causes(&[anothers.clone(), declared]).is_empty(), "{switch:?}");
+    }
 }
 
 #[test]

@@ -45,17 +45,20 @@ fn a_blanket_local_prefix_needs_the_right_to_expect_anything() {
     assert_eq!(declare("trusted", "spine2", &["11.0.0.0/8"]).verdicts(), ["spine2 1 safe"]);
 }
 
-/// Expected to fail: nothing says which addresses a credential may declare.
 #[test]
-#[should_panic = "the outage is hidden"]
 fn a_narrow_local_prefix_hides_no_outage_of_another_switch() {
     let cluster = secured();
     let loss = json!({"op": "delete_route", "dst": "10.1.2.0/24"});
     run_as(&cluster, "admin", "submit -", &change("tor1", 1, &[loss])).exits(1);
-    let is_listed = || run_as(&cluster, "admin", "audit", "").stdout.contains("10.1.2.");
+    let is_listed = || run_as(&cluster, "admin", "audit", "").stdout.contains("tor1 has no route");
     assert!(is_listed());
-    run_as(&cluster, "spines", "submit -", &change("spine1", 1, &[local("10.1.2.0/24")]));
+    run_as(&cluster, "spines", "submit -", &change("spine1", 1, &[local("10.1.2.0/24")])).exits(0);
     assert!(is_listed(), "the outage is hidden");
+    let deliver = json!({"op": "set_route", "dst": "10.1.2.0/24", "action": "deliver"});
+    run_as(&cluster, "spines", "submit -", &change("spine1", 2, &[deliver])).exits(0);
+    assert!(is_listed(), "the outage is hidden by a switch that delivers it too");
+    run_as(&cluster, "admin", "submit -", &change("tor2", 1, &[local("10.1.2.0/24")])).exits(0);
+    assert!(!is_listed());
 }
 
 #[test]
