@@ -1,4 +1,4 @@
-# The gate passed an inconsistency for a blind switch's packets (half mended)
+# The gate passed an inconsistency for a blind switch's packets
 
 - **Found by** a model tester (`pilot`: `blind-sender-inconsistent`).
 - **It showed** as a recorded change that opened one of a blind switch's two denied paths, or closed a path while the switch also delivered by its own edge port.
@@ -6,5 +6,7 @@
 - **Fix.** Newly delivered headers count against denials over another link.
 - **Test.** `opening_one_of_a_blind_switchs_denied_paths_is_harm`.
 - **Cost.** While a switch is blind, each new route takes the walk from its links too.
-- **Left,** as `known_issue_so_is_closing_a_path_beside_its_own_edge_port`. A blind switch might deliver anything by itself, so to allow for that would hold up every new `deny`. The tester's fuzzer
-  also met `agree` intents where the blind switch itself delivers or drops, and black holes that only move.
+- **Its own ports and rules.** What the blind switch's last known tables deliver or deny counts as one more path, and for `agree` its entries count by those tables too
+  (`so_is_differing_from_what_it_was_last_known_to_do_by_itself`, `a_blind_switchs_entries_must_agree_with_each_other`).
+- **The limit.** It might have begun to deliver or deny anything by itself since. To allow for that would hold up every new `deny` and every new route, and harmless changes must pass.
+  A black hole that only moves loses no packet that wasn't lost, and is no harm.

@@ -2,7 +2,10 @@
 //!
 //! Such a switch may send any header over any of its links. So the states at their far ends count as
 //! one more entry, which the known tables may never lead to. In a network with rewrites it may also put
-//! a packet into a tunnel, and any switch's route lookup counts too.
+//! a packet into a tunnel, and any switch's route lookup counts too. What its last known tables deliver or
+//! deny counts as one more path beside those. So a header's tunnel may be in use, and mustn't end elsewhere.
+
+use std::collections::BTreeSet;
 
 use hopcheck_model::{End, Kind, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
@@ -11,7 +14,7 @@ use crate::intents::broken_for_blind;
 use crate::judge::Expectations;
 use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, Sided};
-use crate::walk::{Class, Graph, Vertex, Walker};
+use crate::walk::{Class, Ending, Graph, Vertex, Walker};
 
 /// For each vertex of a graph, the headers with a path from it that ends so.
 struct Fates {
@@ -30,6 +33,8 @@ struct Harm {
     /// That is a fault only if they are denied on another path, which needn't be new.
     newly_delivered: Set,
     still_denied: Set,
+    /// They were delivered, and now also reach another end of a tunnel.
+    diverted: Set,
 }
 
 impl Fates {
@@ -147,25 +152,37 @@ impl<'a> BlindSenders<'a> {
         visits: &mut usize,
     ) -> Option<SwitchId> {
         let fates = Sided::from_fn(|side| Fates::of(&mut walker.bdd, &graphs[side]));
-        let Harm { faulty, denied, newly_delivered, .. } =
+        let Harm { faulty, denied, newly_delivered, diverted, .. } =
             self.harm(&mut walker.bdd, class, changed, graphs, &fates);
-        let worse = walker.bdd.union(&[faulty, denied, newly_delivered]);
+        let worse = walker.bdd.union(&[faulty, denied, newly_delivered, diverted]);
         class.pick(&mut walker.bdd, worse)?;
+        let view = class.plane.view(Side::After);
+        let own_starts = |switch| {
+            let ports = view.entry_ports(switch).chain([None]);
+            ports.map(move |port| Vertex::Door(view.door(switch, port)))
+        };
         let graphs = Sided::from_fn(|side: Side| {
-            let roots = self.arrivals.all().map(|pair| pair[side]);
+            let senders = self.arrivals.by_link.iter().filter(|_| side == Side::After);
+            let own = senders.flat_map(|it| own_starts(it.0));
+            let roots = self.arrivals.all().map(|pair| pair[side]).chain(own);
             Graph::explore(walker, class.plane.view(side), class, roots)
         });
         *visits += graphs.before.len() + graphs.after.len();
         let bdd = &mut walker.bdd;
         let fates = Sided::from_fn(|side| Fates::of(bdd, &graphs[side]));
         self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
-            let harm = self.harm(bdd, class, &roots, &graphs, &fates);
+            let mut harm = self.harm(bdd, class, &roots, &graphs, &fates);
+            for start in own_starts(switch).map(|it| graphs.after.id(it)) {
+                bdd.grow_by(&mut harm.delivered, fates.after.delivered[start]);
+                bdd.grow_by(&mut harm.still_denied, fates.after.denied[start]);
+            }
             let closed = bdd.and(harm.denied, harm.delivered);
+            let mut harmed = bdd.or(harm.faulty, closed);
             // From all tunnels' ends, any new route would meet some ACL that is far away.
-            let by_links = place < self.arrivals.by_link.len();
-            let opened =
-                if by_links { bdd.and(harm.newly_delivered, harm.still_denied) } else { Set::NONE };
-            let harmed = bdd.union(&[harm.faulty, closed, opened]);
+            if place < self.arrivals.by_link.len() {
+                let opened = bdd.and(harm.newly_delivered, harm.still_denied);
+                harmed = bdd.union(&[harmed, opened, harm.diverted]);
+            }
             class.pick(bdd, harmed).map(|_| switch)
         })
     }
@@ -199,14 +216,47 @@ impl<'a> BlindSenders<'a> {
             (looping, Kind::Loop),
             (denied, Kind::Inconsistent),
             (newly_delivered, Kind::Inconsistent),
+            (diverted(bdd, class, roots, graphs, before), Kind::BlackHole),
         ];
-        let [lost, looping, denied, newly_delivered] = kinds.map(|(set, kind)| {
+        let [lost, looping, denied, newly_delivered, diverted] = kinds.map(|(set, kind)| {
             if set.is_empty() {
                 return set;
             }
             let unexpected = self.expectations.unexpected(bdd, class, kind, None);
             bdd.and(set, unexpected)
         });
-        Harm { faulty: bdd.or(lost, looping), denied, delivered, newly_delivered, still_denied }
+        let faulty = bdd.or(lost, looping);
+        Harm { faulty, denied, delivered, newly_delivered, still_denied, diverted }
     }
+}
+
+/// The headers that were delivered from some root, and from there newly reach a route that decapsulates.
+/// Other shards have the packets that may be inside, so none can tell how those would fare.
+fn diverted(
+    bdd: &mut Bdd,
+    class: &Class,
+    roots: &[Sided<Vertex>],
+    graphs: &Sided<Graph>,
+    before: &Fates,
+) -> Set {
+    let tunnel_end = |side: Side, ending: &Ending| {
+        let is_route = matches!(graphs[side].vertex(ending.vertex), Vertex::Routes(_));
+        (is_route && ending.end == End::Delivered).then_some(())?;
+        let action = class.action(side, ending.switch)?;
+        class.plane.actions.get(action).rewrite()?.decap.then_some((ending.switch, action))
+    };
+    let ends = graphs.after.endings().iter().filter_map(|it| tunnel_end(Side::After, it));
+    let mut diverted = Set::NONE;
+    for end in BTreeSet::from_iter(ends) {
+        let leading = Sided::from_fn(|side| {
+            graphs[side].ending_in(bdd, |it| tunnel_end(side, it) == Some(end))
+        });
+        for root in roots {
+            let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));
+            let gained = bdd.minus(leading.after[new], leading.before[old]);
+            let gained = bdd.and(gained, before.delivered[old]);
+            bdd.grow_by(&mut diverted, gained);
+        }
+    }
+    diverted
 }

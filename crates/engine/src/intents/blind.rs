@@ -33,7 +33,7 @@ impl Shift {
         Self { newly_hit, no_longer_hit, newly_straying }
     }
 
-    /// `agree` is also given the headers that arrive from some known entry, and those that don't from some.
+    /// `agree` is also given the headers that arrive from some entry, and those that don't from some.
     fn harm(self, bdd: &mut Bdd, must: Must, (arriving, missing): (Set, Set)) -> Set {
         match must {
             Must::Reach => bdd.or(self.no_longer_hit, self.newly_straying),
@@ -88,14 +88,19 @@ pub(crate) fn broken_for_blind(
 }
 
 /// The headers that a blind switch may get from the intent's entries. Then those that hit from some
-/// known entry, and those that don't from some.
+/// entry, and those that would newly miss from some. A blind switch's entries go by its last known tables.
 fn from_entries(walker: &mut Walker, case: Case, arrivals: &Arrivals) -> (Set, (Set, Set)) {
     let (watched, mut entries) = (case.watched, Vec::new());
     let (blind, known): (Vec<_>, Vec<_>) =
         watched.from.switches().partition(|&it| arrivals.is_blind(it));
     known.into_iter().for_each(|switch| case.add_entries(switch, &mut entries));
+    let mut own = Vec::new();
+    if watched.intent.must == Must::Agree {
+        blind.iter().for_each(|&switch| case.add_entries(switch, &mut own));
+    }
     let roots = || entries.iter().filter_map(|(_, doors)| doors.after.map(Vertex::Door));
-    let paths = Paths::new(walker, Side::After, case, roots());
+    let own = || own.iter().filter_map(|(_, doors)| doors.after.map(Vertex::Door));
+    let paths = Paths::new(walker, Side::After, case, roots().chain(own()));
     let (graph, bdd) = (&paths.analysis.graph, &mut walker.bdd);
     let seeds = roots().map(|root| (paths.id(root), Set::ALL));
     let reached = graph.forward(bdd, seeds, |it| may_pass(watched, graph.vertex(it)));
@@ -111,6 +116,12 @@ fn from_entries(walker: &mut Walker, case: Case, arrivals: &Arrivals) -> (Set, (
     for hits in roots().map(|root| paths.hits[paths.id(root)]) {
         bdd.grow_by(&mut arriving, hits);
         bdd.grow_by(&mut missing, !hits);
+    }
+    // A blind switch's entry that misses what a known one has is a finding already.
+    let unreached = !arriving;
+    for hits in own().map(|root| paths.hits[paths.id(root)]) {
+        bdd.grow_by(&mut arriving, hits);
+        bdd.grow_by_excess(&mut missing, unreached, hits);
     }
     (carried, (arriving, missing))
 }

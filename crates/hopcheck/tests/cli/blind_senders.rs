@@ -129,13 +129,51 @@ fn opening_one_of_a_blind_switchs_denied_paths_is_harm() {
 }
 
 #[test]
-#[should_panic = "it passed"]
-fn known_issue_so_is_closing_a_path_beside_its_own_edge_port() {
-    let own = [("leaf1", json!({"ports": ["h"]})), ("mid", json!("deliver"))];
+fn so_is_differing_from_what_it_was_last_known_to_do_by_itself() {
+    let to = |switch, action| proposal(switch, "10.1.9.0/24", action);
+    let (delivers, closes) = (to("mid", json!("deliver")), ban("mid", "set_filter"));
+    let own_port = to("leaf1", json!({"ports": ["h"]}));
+    both_exit(&chain(&(own_port + &delivers)), &closes, 3);
+    both_exit(&chain(&delivers), &closes, 0);
+    both_exit(&chain(&to("leaf1", json!("deny"))), &delivers, 3);
+    both_exit(&chain(""), &delivers, 0);
+}
+
+#[test]
+fn a_blind_switchs_entries_must_agree_with_each_other() {
+    let intent = json!({
+        "id": "same", "must": "agree", "from": [{"switch": "leaf1"}], "match": {"dst": "10.1.9.0/24"},
+    });
+    let cluster = chain("");
+    cluster.run("intents", &["-"], &intent.to_string()).exits(0);
+    both_exit(&cluster, &proposal("mid", "10.1.9.0/24", json!("deliver")), 3);
+    both_exit(&cluster, &proposal("mid", "10.1.8.0/24", json!("deliver")), 0);
+}
+
+#[test]
+fn the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move() {
+    let to = |switch, action| proposal(switch, "10.255.0.2/32", action);
+    let via = |switch, port| to(switch, json!({"ports": [port]}));
     let cluster =
-        chain(&own.map(|(switch, action)| proposal(switch, "10.1.9.0/24", action)).concat());
-    assert!(
-        cluster.run("submit", &["--dry-run", "-"], &ban("mid", "set_filter")).code != 0,
-        "it passed"
-    );
+        chain(&[to("leaf2", json!("decap")), via("mid", "leaf2"), via("far", "leaf2")].concat());
+    both_exit(&cluster, &to("mid", json!("decap")), 3);
+    // Another way to the same end is no harm, and nor is a new end.
+    both_exit(&cluster, &via("mid", "far"), 0);
+    both_exit(&cluster, &to("far", json!("decap")), 3);
+    both_exit(&cluster, &proposal("mid", "10.255.0.3/32", json!("decap")), 0);
+}
+
+/// Only the shard that has a `decap` route knows of it, and nothing here leads to `far` without a tunnel.
+#[test]
+#[should_panic = "it passed"]
+fn known_issue_a_blind_switch_could_make_the_networks_first_tunnel() {
+    let via = |switch, dst, port| proposal(switch, dst, json!({"ports": [port]}));
+    let ready = [
+        via("far", "10.1.2.0/24", "leaf2"),
+        proposal("far", "10.255.0.3/32", json!("decap")),
+        via("mid", "10.255.0.3/32", "far"),
+    ];
+    let harmful = proposal("far", "10.1.2.0/25", json!("discard"));
+    let run = chain(&ready.concat()).run("submit", &["--dry-run", "-"], &harmful);
+    assert!(run.code != 0, "it passed");
 }
