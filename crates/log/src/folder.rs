@@ -21,7 +21,10 @@ use crate::store::{Condition, Contents, Record, Segments};
 use crate::{History, Index, LogError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
+/// In the order of their removal: without snapshots the segments count as damaged, so a crash between is safe.
+const PARTS: [&str; 2] = ["snapshots", "segments"];
 const ASIDE: &str = "set-aside";
+const DISCARDED: &str = "discarded";
 const RESTORED: &str = "restored";
 
 /// The node that a folder was written by. Any other node is refused it.
@@ -137,6 +140,7 @@ impl Folder {
         &self,
         mut restore: impl FnMut(Option<&Path>) -> io::Result<()>,
     ) -> io::Result<Opened> {
+        self.delete_discarded()?;
         match self.read(None, &mut restore) {
             Err(error) if is_damage(&error) => {
                 tracing::error!(%error, "the snapshot is damaged; the log will come from peers");
@@ -194,20 +198,32 @@ impl Folder {
     pub fn set_aside(&self) -> io::Result<()> {
         self.begin_epoch();
         let aside = self.fresh_aside()?;
-        // Snapshots first: without them the segments count as damaged, so a crash here is safe.
-        for part in ["snapshots", "segments"] {
-            if self.root.join(part).exists() {
-                fs::rename(self.root.join(part), aside.join(part))?;
-                self.host.sync_path(&self.root)?;
-            }
+        self.move_parts(|part| aside.join(part))
+    }
+
+    /// Empties the folder, and frees its room. If that is cut short, the next opening frees it.
+    pub fn discard(&self) -> io::Result<()> {
+        self.begin_epoch();
+        // A new folder to move them to would need room.
+        self.move_parts(|part| self.discarded(part))?;
+        self.delete_discarded()
+    }
+
+    fn move_parts(&self, to: impl Fn(&str) -> PathBuf) -> io::Result<()> {
+        for part in PARTS.into_iter().filter(|it| self.root.join(it).exists()) {
+            fs::rename(self.root.join(part), to(part))?;
+            self.host.sync_path(&self.root)?;
         }
         Ok(())
     }
 
-    /// Empties the folder, and frees its room.
-    pub fn discard(&self) -> io::Result<()> {
-        self.set_aside()?;
-        fs::remove_dir_all(self.root.join(ASIDE))
+    fn discarded(&self, part: &str) -> PathBuf {
+        self.root.join(part).with_extension(DISCARDED)
+    }
+
+    fn delete_discarded(&self) -> io::Result<()> {
+        let parts = PARTS.into_iter().map(|it| self.discarded(it));
+        parts.filter(|it| it.exists()).try_for_each(fs::remove_dir_all)
     }
 
     /// Sets aside copies of files that are about to be cut or deleted.

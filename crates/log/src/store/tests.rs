@@ -211,3 +211,59 @@ fn the_format_is_as_it_was_first_written() {
     });
     assert_eq!(crate::raft::node_id("log1"), 17816358416709211780);
 }
+
+/// A host that dies at one of its syncs.
+struct Dying {
+    syncs_left: Mutex<usize>,
+}
+
+impl crate::host::Host for Dying {
+    fn connect(
+        &self,
+        _: Node,
+    ) -> futures::future::BoxFuture<'static, Result<hopcheck_net::Link, hopcheck_net::LinkError>>
+    {
+        unreachable!()
+    }
+
+    fn run(&self, _: crate::host::Lane, _: crate::host::Job) {
+        unreachable!()
+    }
+
+    fn write(&self, _: &Path, _: &fs::File, _: u64, _: &[u8]) -> io::Result<()> {
+        unreachable!()
+    }
+
+    fn sync(&self, _: &Path, _: &fs::File) -> io::Result<()> {
+        let mut left = self.syncs_left.lock();
+        *left = left.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        Ok(())
+    }
+
+    fn has_room(&self, _: &Path) -> bool {
+        true
+    }
+
+    fn unix_us(&self) -> u64 {
+        0
+    }
+}
+
+#[tokio::test]
+async fn data_that_was_being_discarded_takes_no_room_after_a_restart() {
+    fn has_old_data(folder: &Path) -> bool {
+        let mut paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        paths.any(|it| it.ends_with("old-data") || it.is_dir() && has_old_data(&it))
+    }
+    for syncs_left in 0..2 {
+        let data_dir = TempDir::new().unwrap();
+        let folder = folder(data_dir.path());
+        drop(folder.open(|_| Ok(())).unwrap());
+        fs::write(folder.snapshots().join("old-data"), "a history").unwrap();
+        let mut dying = folder.clone();
+        dying.host = Arc::new(Dying { syncs_left: syncs_left.into() });
+        dying.discard().unwrap_err();
+        folder.open(|_| Ok(())).unwrap();
+        assert!(!has_old_data(data_dir.path()), "{syncs_left}");
+    }
+}
