@@ -5,6 +5,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hopcheck_api::Heading;
+use hopcheck_model::json::identity_of;
 use hopcheck_model::{Name, Seq, limits};
 
 /// One of `count` equal parts of a trace's switches, which are dealt in the order of first mention.
@@ -87,6 +88,8 @@ impl Trace {
             None if switch.is_some() => return Err(NoTime),
             at_us => at_us.filter(|&it| it <= limits::COUNTER).unwrap_or(self.end_us),
         };
+        // A garbled line is still its switch's report, and must keep its place among the others.
+        let switch = switch.or_else(|| identity_of(&text).0);
         self.end_us = self.end_us.max(at_us);
         self.is_timed |= time_us.is_some();
         let is_ours = self.seen.len() % self.share.count == self.share.index;
@@ -124,5 +127,25 @@ impl Trace {
     /// The gateway that a switch prefers. Shares start at different ones.
     pub(super) fn home(&self, switch: usize) -> usize {
         switch + self.share.index
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_garbled_line_is_sent_by_its_own_switch_and_in_its_place() {
+        let lines = [
+            r#"{"switch": "a", "seq": 1, "at_us": 5, "ops": []}"#,
+            r#"{"switch": "a", "seq": "two", "at_us": 6, "ops": []}"#,
+            r#"{"switch": "a", "seq": 3, "at_us": 7, "ops": [{"op": "cl"#,
+            r#"{"switch": "a", "seq": 4, "at_us": 8, "ops": []}"#,
+        ];
+        let mut trace = Trace::new(Share { index: 0, count: 2 });
+        (1..).zip(lines).for_each(|(id, line)| trace.push(id, line.into()).unwrap());
+        trace.seal();
+        assert_eq!(trace.switches, [Some("a".into())]);
+        assert_eq!(Vec::from_iter(trace.lines.iter().map(|it| it.id)), [1, 2, 3, 4]);
     }
 }
