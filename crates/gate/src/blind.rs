@@ -20,8 +20,6 @@ use crate::spots::{Moment, Spot, Spots};
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
 const LOG_US: u64 = 100_000;
 const MOST_UNADDED: usize = 1024;
-/// Lost edits are taken to be repeated within a week of the restore.
-const AFTERMATH_US: u64 = 7 * 86_400 * 1_000_000;
 
 /// What is needed of a report with a used `seq`, if it turns out to be refused.
 #[derive(Clone, Copy)]
@@ -94,7 +92,7 @@ impl BlindSpots {
             !missing.is_nothing()
         });
         if generation > stored {
-            blind.aftermath = Some(Aftermath { until_us: now_us + AFTERMATH_US, slots: 0 });
+            blind.aftermath = Some(Aftermath { until_us: u64::MAX, slots: 0 });
             blind.has_news = true;
         }
         // A switch that is out of the network may be added again.
@@ -200,7 +198,6 @@ impl BlindSpots {
     /// What to log after every step `placed` so far. An answer that waits makes it due, and so does
     /// a refusal or a cure.
     pub fn poll_blob(&mut self, is_awaited: bool, placed: Position, now_us: u64) -> Option<Blob> {
-        self.has_news |= self.aftermath.take_if(|it| it.until_us <= now_us).is_some();
         (self.has_news && (is_awaited || now_us >= self.next_log_us)).then(|| {
             (self.has_news, self.next_log_us) = (false, now_us + LOG_US);
             let Self { generation, missing, unadded, aftermath, .. } = &*self;

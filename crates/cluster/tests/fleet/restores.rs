@@ -55,15 +55,9 @@ fn a_switch_that_the_lost_history_may_have_had_is_added_blind() {
     assert!(is_blind(&world, "lost"));
     assert_eq!(world.edit(None, &[&resync("lost"), &add("whole"), &resync("whole")]), None);
     assert!(!is_blind(&world, "lost") && !is_blind(&world, "whole"));
-
-    world.stop_for(std::time::Duration::from_secs(8 * 86_400));
-    assert_eq!(world.edit(None, &[&add("new")]), None);
-    assert!(!is_blind(&world, "new"));
 }
 
-/// Expected to fail: after a week, a lost edit is taken for a new one.
 #[test]
-#[should_panic = "the switch is trusted"]
 fn a_switch_that_the_lost_history_had_is_added_blind_however_late() {
     let (mut world, _) = start(1, &THREE, Some(2));
     world.restore();
@@ -72,6 +66,15 @@ fn a_switch_that_the_lost_history_had_is_added_blind_however_late() {
     let add = r#"{"edits": [{"op": "add_switch", "switch": "lost", "transit": true}]}"#;
     assert_eq!(world.edit(None, &[add]), None);
     assert!(is_blind(&world, "lost"), "the switch is trusted");
+}
+
+#[test]
+fn with_no_restore_a_new_switch_is_known() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    world.replace_leader();
+    let add = r#"{"edits": [{"op": "add_switch", "switch": "new", "transit": true}]}"#;
+    assert_eq!(world.edit(None, &[add]), None);
+    assert!(!is_blind(&world, "new"));
 }
 
 #[test]
