@@ -8,4 +8,5 @@
 - **Cost.** None.
 - **The same for a whole request.** A gRPC message, a bare socket's or an HTTP body that was past its own limit failed unread. It is now searched for each line's `switch` and `seq` as it comes,
   and a malformed report for each switch is refused before the call fails (`gateway/src/oversize`). So that failure takes as long as the upload, and waits for a leader.
-- **Left.** Only the first GiB is searched, and a client that hangs up before the failure may leave no blind spot, as with any report that never arrives.
+- **Only the first GiB was searched at first.** Now a gRPC message is searched whole, and an HTTP body, which may be endless, until a GiB has had no new report
+  (`a_search_goes_on_for_as_long_as_it_finds_new_reports`). A client that hangs up before the failure may leave no blind spot, as with any report that never arrives.

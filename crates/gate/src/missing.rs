@@ -16,9 +16,9 @@ const ONE_GAP_BLOB: &str = "gate.missing";
 const OLD_BLOBS: [&str; 2] = ["gate.blind", "gate.clashes"];
 /// A switch with more reports than this missing needs a resync.
 const MOST_CLASHES: usize = 64;
-/// A refused report may have overtaken this many that haven't come. A `seq` that is further ahead is
-/// itself malformed, and mustn't keep every resync from mending the switch.
-const MOST_OVERTAKEN: u64 = 1024;
+/// No switch has this many reports on their way, and a resync can skip them at no cost. A refused `seq`
+/// that is further ahead is itself malformed, and mustn't force the switch's numbers towards their limit.
+const MOST_OVERTAKEN: u64 = 1_000_000_000;
 
 /// The last generation of the log that has been noted, what is missing of each switch, the same for
 /// names that no switch has had, what is left of that generation's restore, and the last position that
@@ -31,10 +31,10 @@ pub type Stored = (
     Option<Position>,
 );
 
-/// The time after a restore in which a new switch may be one that the lost history had.
+/// After a restore, any new switch may be one that the lost history had.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Aftermath {
-    /// In Unix time.
+    /// When an earlier release would have ended it. It is only stored.
     pub until_us: u64,
     /// The switches with lower ids have been made blind.
     pub slots: u32,
@@ -104,7 +104,8 @@ impl Missing {
     pub fn note_refused(&mut self, seq: Seq, received: Seq) {
         let last = received.max(self.held.unwrap_or_default());
         // Without a usable `seq`, it may be later than every report that has come.
-        self.refused = self.refused.max(Some(if seq > received { seq } else { last.next() }));
+        let needed = if seq > received { seq } else { last.max(self.refused_in_turn).next() };
+        self.refused = self.refused.max(Some(needed));
         self.refused_after = self.refused_after.max(last);
         if may_follow(seq, self.refused_after.max(self.refused_in_turn)) {
             self.refused_in_turn = seq;
@@ -224,6 +225,15 @@ mod tests {
             missing.fill_through(Seq(needed));
             assert!(missing.is_nothing(), "{seq}");
         }
+    }
+
+    #[test]
+    fn nor_does_one_that_was_refused() {
+        let mut missing = Missing::default();
+        missing.note_refused(Seq(1), Seq(0));
+        missing.note_refused(Seq(0), Seq(0));
+        missing.fill_through(Seq(1));
+        assert_eq!(missing.cause(), (BlindCause::Refused, Some(Seq(2))));
     }
 
     #[test]

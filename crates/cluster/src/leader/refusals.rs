@@ -3,7 +3,7 @@
 //! so a copy that finds the refusal leaves the blind spots as they are.
 
 use hopcheck_gate::{Asker, FORGOTTEN, Ground, Repeat, attempt_of_step};
-use hopcheck_model::{Change, Reason, SwitchId, Verdict};
+use hopcheck_model::{Change, Reason, Seq, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
@@ -50,14 +50,15 @@ impl Leader {
     }
 
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
-        let Refused { ticket, reporter, sending, verdict } = line;
+        let Refused { ticket, reporter, glued, sending, verdict } = line;
         let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
-        if let Some(name) = reporter.filter(|_| !is_copy) {
-            if let Some(switch) = self.network.past_switch_id(&name) {
-                return self.refuse_report(Tag { link, ticket }, switch, *verdict);
+        let reports = reporter.map(|it| (it, verdict.seq)).into_iter().chain(glued);
+        for (name, seq) in reports.filter(|_| !is_copy) {
+            let seq = seq.unwrap_or_default();
+            match self.network.past_switch_id(&name) {
+                Some(switch) => self.note_gap(switch, seq),
+                None => self.gating.blind.handle_refused_unadded(name, seq, self.now_us),
             }
-            let seq = verdict.seq.unwrap_or_default();
-            self.gating.blind.handle_refused_unadded(name, seq, self.now_us);
         }
         self.answer_once_logged(Tag { link, ticket }, *verdict);
     }
@@ -73,13 +74,16 @@ impl Leader {
 
     /// Refuses a report that leaves a gap.
     pub(super) fn refuse_report(&mut self, tag: Tag, switch: SwitchId, why: Verdict) {
+        self.note_gap(switch, why.seq.unwrap_or_default());
+        self.answer_once_logged(tag, why);
+    }
+
+    fn note_gap(&mut self, switch: SwitchId, seq: Seq) {
         // A switch that has been removed may be added again.
         if switch.index() < self.network.switch_slots() {
-            let (seq, received) =
-                (why.seq.unwrap_or_default(), self.sequencer.received_seq(switch));
+            let received = self.sequencer.received_seq(switch);
             self.gating.blind.handle_refused(switch, seq, received, self.now_us);
         }
-        self.answer_once_logged(tag, why);
     }
 
     /// Refuses a report that the order has no place for.

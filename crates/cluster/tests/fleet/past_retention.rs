@@ -53,7 +53,7 @@ fn a_report_that_the_tables_agree_with_is_not_refused_unless_another_is_missing(
 
 #[test]
 #[should_panic = "the repeat made its switch blind"]
-fn known_bug_a_repeat_that_has_been_replaced_leaves_its_switch_known() {
+fn known_issue_a_repeat_that_has_been_replaced_leaves_its_switch_known() {
     let mut world =
         after_the_first_is_dropped(|it| it.report("s1", 2, &[&out_of("10.0.3.1", "right")]));
     assert!(!report_again(&mut world, "host").1, "the repeat made its switch blind");

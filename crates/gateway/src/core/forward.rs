@@ -239,6 +239,7 @@ impl Core {
                 Refused {
                     ticket,
                     reporter: None,
+                    glued: Vec::new(),
                     sending: is_for_rights.then_some(sending),
                     verdict,
                 }

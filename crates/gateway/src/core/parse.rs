@@ -1,11 +1,12 @@
 //! Reads a line, and says what the leader is to know of a bad one.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use hopcheck_api::Key;
 use hopcheck_messages::{Refused, Ticket};
-use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere};
-use hopcheck_model::{Change, Edit, Network, SwitchId, Verdict, VrfId, limits};
+use hopcheck_model::json::{Refusal, glued_identities, parse_line_of_changes, refusal_anywhere};
+use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Verdict, VrfId, limits};
 
 use super::{CallId, Core, Mode};
 
@@ -22,6 +23,8 @@ struct Bad {
     refusal: Box<Refusal>,
     /// Whether some other network would take it.
     could_pass: bool,
+    /// The further changes on its line.
+    glued: BTreeMap<Name, Option<Seq>>,
     by: Arc<Parser>,
 }
 
@@ -37,7 +40,12 @@ impl Parser {
             let past =
                 could_pass.then(|| self.past.get_or_init(|| with_the_removed(&self.network)));
             let change = past.and_then(|past| parse_line_of_changes(past, json, needs_seq).ok());
-            change.ok_or_else(|| Bad { refusal, could_pass, by: self.clone() })
+            change.ok_or_else(|| Bad {
+                refusal,
+                could_pass,
+                glued: glued_identities(json),
+                by: self.clone(),
+            })
         }))
     }
 }
@@ -54,15 +62,25 @@ impl Core {
         };
         let reporter =
             self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
+        let mut glued = Vec::new();
+        if let (Some(Parsed(Err(bad))), Mode::Record) =
+            (entry.line.parsed.as_deref(), settings.mode)
+        {
+            glued.extend(
+                bad.glued.clone().into_iter().filter(|it| settings.caller.access.may_change(&it.0)),
+            );
+        }
         let own = || settings.sending_of(ticket, &entry.line);
         // A number apart, by which only its copies are known, and not the report once it is mended.
         let malformed = || Key::new(&format!("{} {:?}", own(), verdict.seq)).attempt();
-        let sending = could_pass.then(own).or_else(|| reporter.is_some().then(malformed));
-        Refused { ticket, reporter, sending, verdict }
+        let sending = could_pass
+            .then(own)
+            .or_else(|| (reporter.is_some() || !glued.is_empty()).then(malformed));
+        Refused { ticket, reporter, glued, sending, verdict }
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.
-    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<hopcheck_model::Name> {
+    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<Name> {
         let access = &self.calls[&id].settings.caller.access;
         refusal.switch.clone().filter(|it| access.may_change(it))
     }

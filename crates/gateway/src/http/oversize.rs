@@ -1,6 +1,8 @@
 //! Reads a body of reports, and searches one that is too large for its switches.
 
 use std::io::{self, Read};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use axum::body::{Body, Bytes};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -12,8 +14,11 @@ use tonic::Status;
 use super::{Problem, StatusCode, changes};
 use crate::grpc::FILE_BYTES;
 use crate::inflow::BUSY;
-use crate::oversize::{MOST_BYTES, Reporters};
+use crate::oversize::Reporters;
 use crate::server::Peer;
+
+/// A body may be endless, so its search ends after this much, packed or unpacked, with no new report.
+const MOST_IDLE_BYTES: usize = 1 << 30;
 
 /// The lines of a body of reports.
 pub(super) async fn read_reports(body: Body, peer: &Peer) -> Result<Vec<Change>, Problem> {
@@ -50,17 +55,51 @@ fn unreadable(error: axum::Error) -> Status {
 async fn reporters_in(
     body: impl Stream<Item = io::Result<Bytes>> + Send + Unpin + 'static,
 ) -> Reporters {
-    let body = SyncIoBridge::new(StreamReader::new(body)).take(MOST_BYTES as u64);
-    let search = move || {
-        let (mut reporters, mut bytes) = (Reporters::default(), 0);
-        for line in Input::new("the body", body).into_iter().flatten().map_while(Result::ok) {
-            reporters.note(&line.bytes);
-            bytes += line.bytes.len() + size_of::<Change>();
-            if bytes > MOST_BYTES {
-                break;
-            }
-        }
-        reporters
-    };
+    let body = SyncIoBridge::new(StreamReader::new(body));
+    let search = move || search(body, MOST_IDLE_BYTES);
     tokio::task::spawn_blocking(search).await.expect("it doesn't panic")
+}
+
+fn search(body: impl Read + Send + 'static, most_idle: usize) -> Reporters {
+    let left = Arc::new(AtomicUsize::new(most_idle));
+    let (mut reporters, mut unpacked) = (Reporters::default(), 0);
+    let lines = Input::new("the body", Rationed(body, left.clone())).into_iter().flatten();
+    for line in lines.map_while(Result::ok) {
+        unpacked += line.bytes.len() + size_of::<Change>();
+        if reporters.note(&line.bytes) {
+            unpacked = 0;
+            left.store(most_idle, Relaxed);
+        } else if unpacked > most_idle {
+            break;
+        }
+    }
+    reporters
+}
+
+/// It ends once it has used up the bytes that it is allowed.
+struct Rationed<R>(R, Arc<AtomicUsize>);
+
+impl<R: Read> Read for Rationed<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let most = buffer.len().min(self.1.load(Relaxed));
+        let count = if most == 0 { 0 } else { self.0.read(&mut buffer[..most])? };
+        self.1.fetch_sub(count, Relaxed);
+        Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_goes_on_for_as_long_as_it_finds_new_reports() {
+        let line = |switch, seq| format!("{{\"switch\": \"{switch}\", \"seq\": {seq}}}\n");
+        let reports = String::from_iter((1..10_000).map(|seq| line("a", seq))) + &line("b", 1);
+        for endless in [b'x', b'\n'] {
+            let body = io::Cursor::new(reports.clone()).chain(io::repeat(endless));
+            let mut reporters = search(body, 1000);
+            assert!(!reporters.note(line("b", 1).as_bytes()), "the last report was missed");
+        }
+    }
 }

@@ -8,7 +8,7 @@ use prost::Message;
 use tokio::io::AsyncRead;
 use tokio_util::io::SyncIoBridge;
 
-use super::{MOST_BYTES, Reporters};
+use super::Reporters;
 use crate::server::Peer;
 
 /// Field numbers of `SubmitRequest`, and then of `Change`.
@@ -28,7 +28,7 @@ pub(crate) async fn search(
     if is_gated == Some(true) {
         return;
     }
-    let message = SyncIoBridge::new(message).take(bytes.min(MOST_BYTES) as u64);
+    let message = SyncIoBridge::new(message).take(bytes as u64);
     let read = move || {
         let (mut reporters, is_first) = (Reporters::default(), is_gated.is_none());
         // Whatever was found before the message broke off still counts.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, stream};
 use hopcheck_api::{Change, SubmitRequest};
-use hopcheck_model::json::identity_of;
+use hopcheck_model::json::{glued_identities, identity_of};
 use hopcheck_model::{Name, Seq};
 use tonic::Status;
 
@@ -18,8 +18,6 @@ use crate::call;
 use crate::core::Mode;
 use crate::server::Peer;
 
-/// No more is searched, unpacked, so that the failure comes soon.
-pub(crate) const MOST_BYTES: usize = 1 << 30;
 const MOST_SWITCHES: usize = 100_000;
 
 /// Each switch with its highest `seq`.
@@ -27,13 +25,19 @@ const MOST_SWITCHES: usize = 100_000;
 pub(crate) struct Reporters(BTreeMap<Name, Option<Seq>>);
 
 impl Reporters {
-    pub fn note(&mut self, line: &[u8]) {
-        if let (Some(switch), seq) = identity_of(line)
-            && self.0.len() < MOST_SWITCHES
-        {
-            let last = self.0.entry(switch).or_default();
-            *last = seq.max(*last);
+    /// Says whether the line has a new switch, or a higher `seq`.
+    pub fn note(&mut self, line: &[u8]) -> bool {
+        let (switch, seq) = identity_of(line);
+        let reports = switch.map(|it| (it, seq)).into_iter().chain(glued_identities(line));
+        reports.filter(|(switch, seq)| self.note_report(switch.clone(), *seq)).count() > 0
+    }
+
+    fn note_report(&mut self, switch: Name, seq: Option<Seq>) -> bool {
+        let is_news = self.0.get(&switch).map_or(self.0.len() < MOST_SWITCHES, |last| *last < seq);
+        if is_news {
+            self.0.insert(switch, seq);
         }
+        is_news
     }
 
     /// A malformed report stands in for each switch's. It is answered once the blind spot is logged.

@@ -77,6 +77,20 @@ fn a_resync_below_a_held_report_mends_neither_that_nor_a_later_refusal() {
 }
 
 #[test]
+fn each_report_on_a_line_that_has_lost_its_breaks_makes_its_switch_blind() {
+    let cluster = Cluster::fabric(&[]);
+    let [first, second, third] = ["spine1", "spine2", "tor1"].map(|it| change(it, 1, &[]));
+    let cut = &second[..second.len() - 2];
+    let joined = format!("{}\u{feff}{}{cut}{third}", change("tor2", 1, &[]), first.trim_end());
+    cluster.submit(&joined).exits(2);
+    let mut blind_spots = blind(&cluster);
+    blind_spots.sort();
+    assert_eq!(blind_spots, ["spine1", "spine2", "tor1"]);
+    cluster.submit(&(first + &second + &third)).exits(0);
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
 fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
     const GARBLED: u64 = 4_000_000_000;
     let mut cluster = Cluster::fabric(&[]);
@@ -85,6 +99,7 @@ fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
         (bad("spine1", 2), at(1), good(2)),
         (bad("spine1", 50_002), at(50_000), at(50_003)),
         (bad("spine1", GARBLED) + &bad("spine1", 50_005), at(50_004), at(50_006)),
+        (bad("spine1", 3_000_000), at(50_007), at(3_000_001)),
     ];
     for (refused, older, mend) in cases {
         cluster.submit(&refused).exits(2);
@@ -95,7 +110,7 @@ fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
         assert!(blind(&cluster).is_empty(), "{refused}");
     }
     cluster.submit(&bad("spine1", GARBLED)).exits(2);
-    cluster.submit(&at(50_007)).exits(0);
+    cluster.submit(&at(3_000_002)).exits(0);
     assert!(blind(&cluster).is_empty());
 }
 
