@@ -6,4 +6,6 @@
 - **Fix.** The call remembers those switches, and answers their later lines `held`. The Rust client does the same before it opens another call, and the API's manual tells other clients to. Python's sliced `submit` already stopped there, but said `deadline` with no deadline, and now says `held`.
 - **Tests.** `lines_with_no_seq_do_not_pass_those_of_their_switch_that_were_given_up` in the gateway's core, the last in the client's `outbox/tests.rs`, and the last two in `python/tests/test_resends.py`.
 - **Cost.** None.
-- **Left.** The cluster can't tell that a gRPC client has left out an earlier line, so one that resends only the later lines still reorders them.
+- **A gRPC client that resent only the later lines** still reordered them. The leader now remembers each line that it drops while held, and answers its submission's later ones of that switch `held` until it has come again
+  (`gate/src/given_up.rs`; `a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out`). It keeps 262,144.
+- **Left.** A new leader doesn't know of them (`known_issue_a_line_with_no_seq_stays_behind_a_held_one_through_a_failover`). Logging them ahead of each `held` wouldn't free a client from the rule either: a line that got `deadline` may have reached no node.

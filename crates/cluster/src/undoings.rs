@@ -22,7 +22,7 @@ pub fn undoing_of(
     through: Position,
 ) -> Result<Option<Undoing>, Error> {
     let (turned_down, origin, lines) = Default::default();
-    let retried = Retried { turned_down, recorded: vec![(step, origin)], lines, through };
+    let retried = Retried { turned_down, recorded: vec![(step, origin, true)], lines, through };
     Ok(undoings(ledger, &retried)?.remove(0))
 }
 
@@ -30,8 +30,10 @@ pub fn undoing_of(
 pub fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, Error> {
     let mut lines = Lines { ledger, latest: &retried.lines, shelved: None };
     let mut by_switch: BTreeMap<SwitchId, Vec<Original>> = BTreeMap::new();
-    for (index, (step, origin)) in retried.recorded.iter().enumerate() {
-        for (switch, original) in originals(ledger, (index, step, *origin), &mut lines)? {
+    for (index, (step, origin, is_numbered)) in retried.recorded.iter().enumerate() {
+        for (switch, original) in
+            originals(ledger, (index, step, *origin, *is_numbered), &mut lines)?
+        {
             by_switch.entry(switch).or_default().push(original);
         }
     }
@@ -64,8 +66,12 @@ struct Original<'a> {
     /// The line that its copy is, and the one that it was recorded as.
     copy: KeyedLine,
     first: Option<KeyedLine>,
+    /// Its copy came with `seq`s. Those give its submission's order, whatever the lines' places.
+    is_numbered: bool,
     position: Position,
+    /// Its first, and its last. The step that was recorded may have had later ones.
     seq: Seq,
+    last: Seq,
     ops: Vec<&'a Op>,
     /// Where each key is among `ops`.
     places: HashMap<Option<Written<'a>>, Vec<usize>>,
@@ -86,13 +92,18 @@ impl Original<'_> {
         later: &Change,
         line: Option<KeyedLine>,
     ) -> bool {
-        if at <= self.position {
+        if later.seq <= self.last {
             return false;
         }
         let follows = |earlier| line.is_some_and(|it| it.follows(earlier));
         // Release 0.5.0 kept no line for a step with no key, so any two such may be of one file.
-        let may_be_own = self.first.map_or(line.is_none() && has_passed, follows);
-        if !follows(self.copy) && !may_be_own {
+        let may_be_own =
+            at == self.position || self.first.map_or(line.is_none() && has_passed, follows);
+        let is_of_its_file =
+            |it: KeyedLine| self.first == Some(self.copy) && it.key == self.copy.key;
+        let is_follower = at > self.position
+            && (follows(self.copy) || self.is_numbered && line.is_some_and(is_of_its_file));
+        if !is_follower && !may_be_own {
             self.undone_by = undoes(&later.ops, &self.ops).then_some(later.seq);
             return self.undone_by.is_none();
         }
@@ -114,7 +125,7 @@ impl Original<'_> {
             // Any change may undo a `clear`, until another has been met.
             self.rewritten.extend(keys.filter(|it| it.is_some() || written.contains(&None)));
             let (switch, seq) = (later.switch, later.seq);
-            match follows(self.copy) {
+            match is_follower {
                 true => self.followers.push(seq),
                 false => self.sequels.push(Sequel { switch, seq, digest: later.ops_digest() }),
             }
@@ -130,7 +141,7 @@ fn is_cleared(key: Written) -> bool {
 /// There are none if the step isn't what has its `seq`s, and it is then refused as any repeat is.
 fn originals<'a>(
     ledger: &Ledger,
-    (index, step, origin): (usize, &'a Step, Attempt),
+    (index, step, origin, is_numbered): (usize, &'a Step, Attempt, bool),
     lines: &mut Lines,
 ) -> Result<BTreeMap<SwitchId, Original<'a>>, Error> {
     let mut parts = BTreeMap::new();
@@ -142,8 +153,10 @@ fn originals<'a>(
                     index,
                     copy,
                     first,
+                    is_numbered,
                     position,
                     seq,
+                    last: seq,
                     ops: Vec::new(),
                     places: HashMap::default(),
                     undone_by: None,
@@ -152,7 +165,7 @@ fn originals<'a>(
                     rewritten: HashSet::default(),
                 };
                 let part = parts.entry(change.switch).or_insert(new);
-                (part.position, part.first) = (position, first);
+                (part.position, part.first, part.last) = (position, first, seq);
                 for op in &change.ops {
                     part.places.entry(op.written()).or_default().push(part.ops.len());
                     part.ops.push(op);
@@ -171,7 +184,13 @@ fn hold_against_later(
     lines: &mut Lines,
 ) -> Result<(), Error> {
     let mut open = Open::new(originals.iter().map(|it| it.ops.iter().copied()));
-    let first = originals.iter().map(|it| it.position).min().expect("it has one");
+    let (position, last) =
+        originals.iter().map(|it| (it.position, it.last)).min().expect("it has one");
+    // A step may be huge, so it is read only if the copy is a part of it.
+    let first = match ledger.find(switch, last.next())? {
+        Placement::Placed { position: next, .. } if next == position => position,
+        _ => position.next(),
+    };
     read_later(ledger, (switch, through), first, |standing, later| {
         let suspects = open.suspects(later);
         let line = if suspects.is_empty() { None } else { lines.at(standing.0)? };
@@ -191,13 +210,13 @@ fn hold_against_fallen(
     originals: &mut [Original],
     lines: &mut Lines,
 ) -> Result<(), Error> {
-    let mut by_submission: BTreeMap<u64, Vec<&mut Original>> = BTreeMap::new();
+    let mut by_submission: BTreeMap<(u64, bool), Vec<&mut Original>> = BTreeMap::new();
     for it in originals.iter_mut().filter(|it| it.undone_by.is_none() && !it.followers.is_empty()) {
-        by_submission.entry(it.copy.key).or_default().push(it);
+        by_submission.entry((it.copy.key, it.is_numbered)).or_default().push(it);
     }
     for (submission, excused) in by_submission {
         let first = excused.iter().map(|it| it.position).min().expect("it has one");
-        let fallen = fallen_lines(ledger, span, (submission, first), lines)?;
+        let fallen = fallen_lines(ledger, span, submission, first.next(), lines)?;
         for it in excused {
             it.undone_by = it.followers.iter().copied().find(|seq| fallen.contains(seq));
         }
@@ -205,17 +224,18 @@ fn hold_against_fallen(
     Ok(())
 }
 
-/// A submission's changes after a position that anything has undone but a later line of it that stands.
+/// A submission's changes from a position on that anything has undone but a later line of it that stands.
 fn fallen_lines(
     ledger: &Ledger,
     span: (SwitchId, Position),
-    (submission, first): (u64, Position),
+    (submission, is_numbered): (u64, bool),
+    first: Position,
     lines: &mut Lines,
 ) -> Result<HashSet<Seq>, Error> {
     let mut own: Vec<(u64, Change)> = Vec::new();
     read_later(ledger, span, first, |(at, _), later| {
         let line = lines.at(at)?.filter(|it| it.key == submission);
-        own.extend(line.map(|it| (it.line, later.clone())));
+        own.extend(line.map(|it| (if is_numbered { later.seq.0 } else { it.line }, later.clone())));
         Ok(true)
     })?;
     // Whether each comes further on in the submission than all that were recorded before it.
@@ -250,15 +270,14 @@ fn fallen_lines(
     Ok(fallen)
 }
 
-/// Shows a switch's changes after a position, the latest first, while `visit` asks for more.
+/// Shows a switch's changes from a position on, the latest first, while `visit` asks for more.
 fn read_later(
     ledger: &Ledger,
     (switch, through): (SwitchId, Position),
     first: Position,
     mut visit: impl FnMut(Standing, &Change) -> Result<bool, Error>,
 ) -> Result<(), Error> {
-    let query =
-        Query { switch: Some(switch), positions: first.next()..=through, ..Query::default() };
+    let query = Query { switch: Some(switch), positions: first..=through, ..Query::default() };
     search_while(ledger, query, |at, record| {
         let has_passed = record.verdict.is_some_and(|it| it.result == Outcome::Safe || it.expected);
         for later in record.step.changes.iter().rev().filter(|it| it.switch == switch) {

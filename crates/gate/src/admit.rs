@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_messages::Answer;
-use hopcheck_model::{Change, Seq, SwitchId, Verdict};
+use hopcheck_model::{Change, Outcome, Reason, Seq, SwitchId, Verdict};
 use hopcheck_order::{Obstacle, Refusal, Wait};
 use smallvec::SmallVec;
 
@@ -164,6 +164,16 @@ impl<T: Clone> Gate<T> {
                 let why = wait.describe(view.network);
                 let why = format!("{why}, behind an earlier change of its switch that has no seq");
                 self.park(candidate, wait, why, view);
+            }
+            None if let Some(line) = self.queue.given_up.before(&candidate) => {
+                self.queue.given_up.insert(&candidate);
+                let why = format!("waits for line {line}, which was held too, to be sent again");
+                let verdict = Verdict {
+                    result: Outcome::Unknown,
+                    detail: Some(why),
+                    ..Verdict::refused(None, None, Reason::Held)
+                };
+                self.out.actions.push(Action::Answer(candidate.asker, verdict));
             }
             None => {
                 if candidate.turn.is_some() {

@@ -101,6 +101,7 @@ impl<T: Clone> Gate<T> {
     /// Takes changes that are to be recorded as one step, if it passes. With a `seq` of 0 in all of
     /// them, they get their switches' next.
     pub fn handle_step(&mut self, mut changes: Vec<(T, Change)>, attempt: Attempt, view: &View<T>) {
+        self.queue.given_up.remove(attempt);
         sort_by_seq(&mut changes);
         let (asker, step) = unzip(changes);
         let id = attempt_id(attempt, step.changes.iter());

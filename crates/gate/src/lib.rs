@@ -29,6 +29,7 @@ mod edit;
 mod explain;
 mod footprints;
 mod gate;
+mod given_up;
 mod interface;
 mod line;
 mod lookup;

@@ -32,8 +32,8 @@ pub enum Lookup {
 pub struct Retried {
     /// Numbers in the history of turned-down steps.
     pub turned_down: Vec<u64>,
-    /// Steps whose `seq`s are used up.
-    pub recorded: Vec<(Arc<Step>, Attempt)>,
+    /// Steps whose `seq`s are used up, each with whether it came with them.
+    pub recorded: Vec<(Arc<Step>, Attempt, bool)>,
     /// By position, the latest gated steps. The others are shelved.
     pub lines: HashMap<u64, KeyedLine>,
     /// Nothing later counts.

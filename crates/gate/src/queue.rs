@@ -6,6 +6,7 @@ use hopcheck_model::{Position, Seq, SwitchId};
 use hopcheck_order::{Sequencer, Wait};
 
 use crate::candidate::{Candidate, Hold};
+use crate::given_up::GivenUp;
 use crate::line::Line;
 use crate::numbering::{Ahead, Turns, number};
 use crate::walks::is_worth_it;
@@ -40,6 +41,7 @@ pub struct Queue<T> {
     /// Unnumbered candidates up to this arrival are dropped if they are withdrawn, since one has been
     /// that they may be behind. Otherwise they would be recorded ahead of its copy.
     withdrawn_through: u64,
+    pub given_up: GivenUp,
     /// Each switch's last gated change: its position and `seq`, and when it was asked about.
     placed: BTreeMap<SwitchId, (Position, Seq, Moment)>,
 }
@@ -58,6 +60,7 @@ impl<T> Queue<T> {
             next_blind_check_us: 0,
             turns: Turns::new(),
             withdrawn_through: 0,
+            given_up: GivenUp::default(),
             placed: BTreeMap::new(),
         }
     }
@@ -166,6 +169,7 @@ impl<T> Queue<T> {
     pub fn discard(&mut self, candidate: Candidate<T>) {
         if candidate.turn.is_some() {
             self.withdrawn_through = self.arrivals;
+            self.given_up.insert(&candidate);
         }
     }
 

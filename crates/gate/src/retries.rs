@@ -33,6 +33,7 @@ pub(crate) struct Resent<T> {
     asker: Asker<T>,
     pub step: Arc<Step>,
     pub origin: Attempt,
+    is_numbered: bool,
 }
 
 struct Copies<T> {
@@ -72,9 +73,10 @@ impl<T: Clone> Gate<T> {
     /// For a candidate whose `seq`s are used up.
     pub(crate) fn repeat(&mut self, candidate: Candidate<T>, view: &View<T>) {
         let has_later = candidate.seqs().any(|(switch, seq)| seq < view.placed_seq(switch));
-        let Candidate { asker, step, origin, .. } = candidate;
+        let Candidate { asker, step, origin, turn, .. } = candidate;
+        let copy = Resent { asker, step, origin, is_numbered: turn.is_none() };
         let Copies { recorded, latest, .. } = &mut self.retries.waiting;
-        if has_later { recorded } else { latest }.push(Resent { asker, step, origin });
+        if has_later { recorded } else { latest }.push(copy);
     }
 
     pub(crate) fn ask_about_retries(&mut self, view: &View<T>) {
@@ -90,7 +92,11 @@ impl<T: Clone> Gate<T> {
         let needs_lines = !copies.recorded.is_empty();
         self.out.actions.push(Action::LookUp(Lookup::Retries(Retried {
             turned_down: copies.turned_down.iter().map(|(_, number)| *number).collect(),
-            recorded: copies.recorded.iter().map(|it| (it.step.clone(), it.origin)).collect(),
+            recorded: copies
+                .recorded
+                .iter()
+                .map(|it| (it.step.clone(), it.origin, it.is_numbered))
+                .collect(),
             lines: if needs_lines { self.memory.latest_lines() } else { Default::default() },
             through: view.last(),
         })));
@@ -128,7 +134,7 @@ impl<T: Clone> Gate<T> {
     }
 
     fn answer_resent(&mut self, copy: Resent<T>, undoing: Option<Undoing>, view: &View<T>) {
-        let Resent { asker, step, origin } = copy;
+        let Resent { asker, step, origin, .. } = copy;
         if let Some(undoing) = undoing {
             let anew = if origin.has_key { "under a new key" } else { "as a new change" };
             let how = undoing.describe(view.network);

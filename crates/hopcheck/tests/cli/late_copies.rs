@@ -171,6 +171,32 @@ fn a_gated_line_that_its_own_submission_has_undone_passes_again_only_ahead_of_th
 }
 
 #[test]
+fn a_line_of_an_atomic_step_passes_again_only_with_the_line_that_replaces_it() {
+    let cluster = Cluster::fabric(&[]);
+    let (looping, mending) = (route("10.1.1.0/24", &["up1"]), route("10.1.1.0/24", &["h"]));
+    let (first, second) = (change("tor1", 1, &[looping]), change("tor1", 2, &[mending]));
+    let passed = |more: &str, lines: &[&str]| {
+        let answers = post(&cluster, &format!("changes?if_safe=true{more}"), &lines.concat());
+        Vec::from_iter(answers.iter().map(|it| it["recorded"] == true && it["undone"] != true))
+    };
+    for more in ["&atomic=true&key=k", "&atomic=true&key=k", "&atomic=true", "", "&key=new"] {
+        assert_eq!(passed(more, &[&first, &second]), [true, true], "{more}");
+        assert_eq!(passed(more, &[&first]), [false], "{more}");
+        assert_eq!(passed(more, &[&second]), [true], "{more}");
+    }
+}
+
+#[test]
+fn a_file_that_is_not_in_seq_order_passes_again_under_its_key() {
+    let cluster = Cluster::fabric(&[]);
+    let file = via(3, "up1") + &via(2, "up2") + &via(1, "up1");
+    let submit = || cluster.run("submit", &["--if-safe", "--key", "k", "-"], &file);
+    assert_eq!(submit().exits(0).json(), submit().exits(0).json());
+    cluster.submit(&via(4, "up2")).exits(0);
+    assert!(submit().exits(2).json().iter().all(|it| it["result"] == "refused"));
+}
+
+#[test]
 fn a_later_line_excuses_a_resent_one_only_if_it_passes_again_itself() {
     let cluster = Cluster::fabric(&[]);
     let seq = std::cell::Cell::new(0);
@@ -323,4 +349,9 @@ async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
     assert_eq!(cluster.status()["position"], 2);
     undo(2).await.unwrap();
     assert_eq!(cluster.status()["position"], 3);
+}
+
+#[tokio::test]
+async fn a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out() {
+    assert_eq!(crate::open_bugs::seqs_if_a_held_line_is_left_out(|_| {}).await, [1, 2]);
 }

@@ -8,7 +8,7 @@ use hopcheck_api::{Change, SubmitOptions, SubmitRequest};
 use hopcheck_client::Stub;
 use serde_json::{Value, json};
 
-use crate::blind_causes::{bad, both_exit, line};
+use crate::blind_causes::bad;
 use crate::faults::null;
 use crate::harness::webhook::webhook;
 use crate::harness::*;
@@ -33,11 +33,9 @@ async fn call(
     }
 }
 
-/// A line that was answered `held` leaves no trace that another call could wait for.
-#[tokio::test]
-#[should_panic = "the lines are recorded out of order"]
-async fn a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out() {
-    let cluster = Cluster::fabric(&[]);
+/// The `seq`s of a held line and of the one behind it, which is sent again first and alone.
+pub async fn seqs_if_a_held_line_is_left_out(meanwhile: impl FnOnce(&mut Cluster)) -> [u64; 2] {
+    let mut cluster = Cluster::fabric(&[]);
     let mut client = stock_client(&cluster).await;
     let first = via(0, "up1").replacen('{', r#"{"after": {"spine1": 1}, "#, 1);
     let mut gate = async |line: (u64, &str)| {
@@ -45,16 +43,24 @@ async fn a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out
         call(&mut client, options, line).await.unwrap()
     };
     assert!(gate((1, &first)).await.json.contains("held"));
+    meanwhile(&mut cluster);
     gate((2, &via(0, "up2"))).await;
     cluster.submit(&change("spine1", 1, &[])).exits(0);
-    let seqs = [gate((1, &first)).await.seq, gate((2, &via(0, "up2"))).await.seq];
+    [gate((1, &first)).await.seq, gate((2, &via(0, "up2"))).await.seq]
+}
+
+/// Only the leader that dropped the first line knows of it.
+#[tokio::test]
+#[should_panic = "the lines are recorded out of order"]
+async fn known_issue_a_line_with_no_seq_stays_behind_a_held_one_through_a_failover() {
+    let seqs = seqs_if_a_held_line_is_left_out(Cluster::change_leader).await;
     assert!(seqs != [2, 1], "the lines are recorded out of order");
 }
 
 /// A verdict is never split.
 #[tokio::test]
 #[should_panic = "message length too large"]
-async fn a_stock_client_gets_a_verdict_with_very_long_witnesses() {
+async fn known_issue_a_stock_client_gets_a_verdict_with_very_long_witnesses() {
     const HOPS: usize = 1500;
     let name = |it: usize| format!("{it:0>1024}");
     let (back, on) = ("b".repeat(1024), "o".repeat(1024));
@@ -71,18 +77,15 @@ async fn a_stock_client_gets_a_verdict_with_very_long_witnesses() {
     assert_eq!(verdict.result(), hopcheck_api::Outcome::Unsafe);
 }
 
-/// Such a report looks just like one with a garbled `seq`.
+/// The earlier report looks just like the garbled one, mended and sent again.
 #[test]
 #[should_panic = "the switch is trusted"]
-fn a_resync_does_not_mend_a_refused_report_that_has_overtaken_very_many() {
+fn known_issue_an_earlier_report_does_not_mend_a_refused_one_with_no_readable_seq() {
     let cluster = Cluster::fabric(&[]);
-    cluster.submit(&bad("spine1", 2000)).exits(2);
-    let ops =
-        [json!({"op": "clear"}), route("10.1.1.0/24", &["t1"]), route("10.1.2.0/24", &["t2"])];
-    cluster.submit(&line("spine1", json!({"seq": 1, "resync": true}), &ops)).exits(0);
-    let blind = cluster.status()["blind_spots"].clone();
-    assert!(blind != json!([]), "the switch is trusted");
-    both_exit(&cluster, &change("spine1", 2, &[route("10.1.2.1", &["t2"])]), 3);
+    cluster.submit(&bad("spine1", 2).replace(r#""seq":2"#, r#""seq":"two""#)).exits(2);
+    assert_ne!(cluster.status()["blind_spots"], json!([]));
+    cluster.submit(&change("spine1", 1, &[])).exits(0);
+    assert!(cluster.status()["blind_spots"] != json!([]), "the switch is trusted");
 }
 
 /// A healthy receiver may answer a probe in the same way.
