@@ -5,6 +5,7 @@ import signal
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from typing import Any
 
 import pytest
@@ -74,3 +75,23 @@ def test_the_command_records_no_line_ahead_of_a_held_one_when_its_gateway_dies(
         verdicts += map(json.loads, submit.stdout)
     assert Counter(it.get("reason") for it in verdicts[1:]) == {"held": 20_001}
     assert client.cut().position == 0
+
+
+def test_a_late_copy_of_a_word_on_a_switch_does_not_override_a_later_one(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fetch, calls = Gateways.fetch, []
+
+    def keep_a_copy(*arguments: Any) -> Any:
+        calls.append(arguments)
+        return fetch(*arguments)
+
+    monkeypatch.setattr(Gateways, "fetch", keep_a_copy)
+    client.vouch("spine1", reason="an upgrade", duration=timedelta(days=1))
+    client.unvouch("spine1")
+    vouch, unvouch = calls
+    fetch(*vouch)
+    assert client.status()["trusted"] == []
+    client.vouch("spine1", reason="another upgrade", duration=timedelta(days=1))
+    fetch(*unvouch)
+    assert [it["switch"] for it in client.status()["trusted"]] == ["spine1"]

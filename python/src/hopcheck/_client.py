@@ -275,7 +275,8 @@ class Client:
         self._trust(switches, withdraw=True)
 
     def _trust(self, switches: Iterable[str], **term: object) -> None:
-        self._lines("POST", _path("trust"), _body([{"switches": switches, **term}]), math.inf)
+        path = _path("trust", attempt=_attempt())
+        self._lines("POST", path, _body([{"switches": switches, **term}]), math.inf)
 
     def inverse(self, switch: str, seq: int) -> Change:
         """The change that takes a recorded one back, as after a failed install. Submit it."""
