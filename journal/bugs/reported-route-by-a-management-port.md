@@ -1,14 +1,18 @@
-# A report of a route out of a management port is `safe`
+# A report of a route out of a management port was `safe`
 
 **Found by** an earlier review.
 
-**How it showed.** A `set_route` to `eth0` that is submitted as a report, or given to `check`, counts as a delivery. The gate [refuses one](management-port-by-group-or-pipeline.md), and `import` and the agent never write one.
+**How it showed.** A `set_route` to `eth0` that was submitted as a report, or given to `check`, counted as a delivery. The gate [refuses one](management-port-by-group-or-pipeline.md), and `import` and the agent never write one.
 
 **Cause.** A management port is an edge port. Its role is in the switch's declared interfaces, which the engine and the oracle don't read.
 
-**Fix.** None.
+**Fix.** `import` and the agent write a [premise](tables-worked-out-from-a-dump.md) that no further route leaves by it, itself or by a group. Such a report is `unknown`, and pages as an unmodelled rule while it stands.
 
-**Tried.** On paper only. A refusal would make the switch blind for telling the truth. If the leader rewrote the route, the report's repeat would no longer match what is stored. An unmodelled rule on the port would
-[leave every audit incomplete](tables-worked-out-from-a-dump.md). The fix is for the engine and the oracle to end a path at such a port, outside its subnets, and to judge `set_interfaces` as a change of paths.
+**Tried.** On paper only. A refusal would make the switch blind for telling the truth. If the leader rewrote the route, the report's repeat would no longer match what is stored. If the engine read the roles, that would
+break the promise that `set_interfaces` changes no verdict.
 
-**Test.** `a_reported_route_out_of_a_management_port_delivers_nothing` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail.
+**Still open.** A reported filter that forwards to such a port, and a route on a switch that has no premise: after a `clear` by hand, or in a base that was written by hand. The gate refuses all three.
+
+**Tests.** `by_hand.rs` in the tests of `feeds`, which has the open cases too, and of the command.
+
+**Cost.** That of premises.

@@ -1,20 +1,24 @@
-# Changes written by hand don't update what `import` worked out
+# Changes written by hand didn't update what `import` worked out
 
 **Found by** an earlier review and the model tester `routers`.
 
 **How it showed.** `check` called a route change `safe` although `iifname A oifname B drop` took half its flows. It misjudged `set_port` for an Open vSwitch group that fails over, or that watches no port.
 
-**Cause.** The model's filters know one port, and its sets of ports have no order. So `import` works these out from the dump's routes and port states, and the base doesn't say so.
+**Cause.** The model's filters know one port, and its sets of ports have no order. So `import` works these out from the dump's routes and port states, and the base didn't say so.
 
-**Fix.** None. Changes from an agent, or from a second dump, are right.
+**Fix.** `import` and the agent write [premises](../../docs/import.md#changes-by-hand). One that holds has no effect. Where the tables break one, the engine, `trace`, audits and alerts see an unmodelled rule.
+That depends on the tables alone, so it comes out the same after a restart, an undo or a dry run. A dump's change renews its premises in the same step, and stays firm.
 
-**Tried.** A base, written by hand, with an unmodelled `out` rule on the port that the real rule names, which no route leads to. The change that spreads a route over that port became `unknown`, and
-changes of ports kept their firm verdicts. But the healthy network's audit then exits with 3, and by the manual an unmodelled rule also warns for as long as it stands. It does nothing for `rp_filter`, policy routing, a route that is moved
-off the port, or a group that fails over.
+**Tried and dropped.**
 
-An exact answer needs an `out` filter that knows the arrival port, and groups with an order, in the stored formats, the engine and the oracle. A sound `unknown` needs a mark in the tables that the engine reads, and that imported changes renew.
-Neither was built.
+- A plain unmodelled rule on the port that the real rule names. The healthy network's audit then exits with 3, and it does nothing for a route that is moved off the port.
+- Breaking a port's premise whenever the far end goes down. Two dumps of a failed link give two changes, so `ovs-lab`'s black hole became `unknown`. Now a dumped end has a premise that says so.
+- On paper, an exact answer: `out` filters that know the arrival port, and ordered groups. Every shortcut of the engine would have had to learn both.
 
-**Test.** The first two in `crates/feeds/tests/feeds/open_bugs.rs`, which are expected to fail.
+**Still open.** A shard isn't sent routes outside its range. So once a recorded route has broken a premise of `rp_filter`, other shards judge later changes by the old filters. The change itself is `unknown`,
+and audits and alerts say so. To close that, every shard would have to hold all of such a switch's routes. The doubt for `arp_filter` has no premise, so a route by hand to a neighbour's own address doesn't raise it.
 
-**Cost.** None.
+**Tests.** `by_hand.rs` in the tests of `feeds` and of the command. One of them holds 49 pairs of dumps under ten policies against a fresh import. `crates/engine/tests/premises.rs` has random steps, and the first open case.
+
+**Cost.** Two new operations, and protocol 8. A change that breaks a premise can't pass the gate, nor can the one that mends it. Beside premises about routes, an audit or a diff on a cluster reads the routes once more.
+A base from an earlier `import` has none.

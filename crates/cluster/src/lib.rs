@@ -12,6 +12,7 @@ mod lookups;
 mod map;
 pub mod message;
 mod old_repeats;
+mod outdated;
 mod parts;
 pub mod reads;
 mod replica;
@@ -29,5 +30,6 @@ pub use leader::{
     PendingEdit, QuestionId, Responses, Settings, Tag, Taken, Weights, has_base, waivers_in,
 };
 pub use map::ShardId;
+pub use outdated::outdated;
 pub use replica::{Clock, Lack, Replica, Totals};
 pub use unmodelled::{Standing, UnmodelledIndex};

@@ -15,6 +15,8 @@ pub struct UnmodelledIndex {
     base: Base,
     position: Position,
     rules: Rules,
+    /// Those for broken premises, as they were when the routes were last read.
+    outdated: Rules,
     /// By the names of the switches, in the order of the rules' ids.
     pub standing: BTreeMap<Name, Vec<Standing>>,
 }
@@ -28,8 +30,17 @@ pub struct Standing {
 }
 
 impl UnmodelledIndex {
-    /// It blocks on files.
-    pub fn of(ledger: &Ledger, old: Option<&Self>, now_ms: u64) -> Result<Self, Error> {
+    /// Whether the routes are worth reading, if the shards know of so many switches with such rules.
+    pub fn may_lack_outdated(&self, switches: u64) -> bool {
+        !self.outdated.is_empty() || switches > self.rules.len() as u64
+    }
+
+    /// It blocks on files. Without `reads_routes`, the broken premises are taken to be as they were.
+    pub fn of(
+        ledger: &Ledger,
+        (old, reads_routes): (Option<&Self>, bool),
+        now_ms: u64,
+    ) -> Result<Self, Error> {
         let head = ledger.head();
         if head.is_loading() {
             return Err(Error::Loading);
@@ -47,8 +58,19 @@ impl UnmodelledIndex {
         }
         let network = head.setup.ok_or(Error::NoNetwork)?.network;
         rules.retain(|_, own| !own.is_empty());
+        let by_id = |it: Unmodelled| (it.id.clone(), Arc::new(it));
+        let outdated = match old.filter(|it| !reads_routes && it.base == head.base) {
+            Some(old) => old.outdated.clone(),
+            None => (crate::outdated(ledger, head.position, &Scope::everything())?.into_iter())
+                .map(|(switch, own)| (switch, own.into_iter().map(by_id).collect()))
+                .collect(),
+        };
+        let mut all = rules.clone();
+        outdated
+            .iter()
+            .for_each(|(&switch, own)| all.entry(switch).or_default().extend(own.clone()));
         // A removed switch keeps its tables, and has them again if it is added back.
-        let standing = rules.iter().filter(|it| network.has_switch(*it.0)).map(|(&switch, own)| {
+        let standing = all.iter().filter(|it| network.has_switch(*it.0)).map(|(&switch, own)| {
             let name = network.switch_name(switch);
             let earlier = old.and_then(|it| it.standing.get(name)).map_or(&[][..], |it| it);
             let dated = own.values().map(|rule| {
@@ -61,7 +83,7 @@ impl UnmodelledIndex {
             (name.clone(), dated.collect())
         });
         let standing = standing.collect();
-        Ok(Self { base: head.base, position: head.position, rules, standing })
+        Ok(Self { base: head.base, position: head.position, rules, outdated, standing })
     }
 }
 

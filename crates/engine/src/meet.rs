@@ -61,6 +61,7 @@ impl Engine {
         let matches = step.ops().chain(undo.ops()).filter_map(|(_, op)| match op {
             Op::SetFilter(filter) => Some(filter.matching),
             Op::SetUnmodelled(rule) => Some(rule.matching),
+            Op::SetPremise(premise) => Some(premise.claim.matching()),
             _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
         });
         let mut matches: Vec<Match> = matches.collect();

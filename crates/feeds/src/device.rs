@@ -28,6 +28,8 @@ pub struct Device {
     pub unmodelled: Vec<Unmodelled>,
     /// The same, each for one port. They don't count if it turns out to be for management.
     pub port_doubts: Vec<(Name, Unmodelled)>,
+    /// The ports whose states its groups were worked out from.
+    pub watched_ports: BTreeSet<Name>,
     pub neighbours: Vec<Neighbour>,
     pub tunnels: Vec<Tunnel>,
     /// The families in which a lookup that finds nothing in a VRF goes on to the main table.

@@ -45,6 +45,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     doubt_dropped_dumps(&mut dumps);
     if format == Format::Ovs {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
+        ovs::watch_far_ends(&mut dumps, &links);
     }
     let network = Arc::new(build_network(&dumps, &links)?);
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();

@@ -28,6 +28,7 @@ pub(crate) enum Table {
     Unmodelled,
     Local,
     Interfaces,
+    Premises,
 }
 
 impl Table {
@@ -60,6 +61,8 @@ impl<'a> Named<'a> {
             Op::SetLocal(local) => (Table::Local, &local.id, false),
             Op::DeleteLocal { id } => (Table::Local, id, true),
             Op::SetInterfaces(all) => (Table::Interfaces, &WHOLE_LIST, all.is_empty()),
+            Op::SetPremise(premise) => (Table::Premises, &premise.id, false),
+            Op::DeletePremise { id } => (Table::Premises, id, true),
             Op::SetRoute { .. } | Op::DeleteRoute { .. } | Op::Clear => return None,
         };
         Some(Self { table, name, removes })

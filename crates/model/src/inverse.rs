@@ -30,7 +30,7 @@ pub struct Inverse {
     keys: Vec<Op>,
     /// The first change that counts, and those keys' values before it.
     first: Seq,
-    start: Tables,
+    start: Box<Tables>,
     changes: BTreeMap<Seq, Noted>,
 }
 
@@ -62,7 +62,7 @@ impl Inverse {
     /// Has the changes from `first` on count. `before` are the tables just before that one.
     pub fn start_at(&mut self, first: Seq, before: &Tables) {
         let keys = HashSet::<_>::from_iter(self.keys.iter().map(Op::written));
-        self.start = before.to_ops().iter().filter(|op| keys.contains(&op.written())).collect();
+        *self.start = before.to_ops().iter().filter(|op| keys.contains(&op.written())).collect();
         self.first = first;
     }
 
@@ -98,7 +98,7 @@ impl Inverse {
     /// written, and those that aren't kept.
     pub fn into_change(self, seq: Seq, is_kept: impl Fn(&Op) -> bool) -> (Change, u64) {
         let cancelled = self.cancelled();
-        let (mut tables, mut target) = (self.start.clone(), self.start);
+        let (mut tables, mut target) = (Tables::clone(&self.start), *self.start);
         let (mut after, mut later) = (tables.clone(), Vec::new());
         for (&at, Noted { ops, .. }) in self.changes.range(self.first..) {
             // A full table restates every rule, and so counts only for those that it alters.

@@ -86,8 +86,8 @@ pub enum Op {
         port: Name,
         up: bool,
     },
-    /// Removes the switch's routes, filters, groups and unmodelled rules. Port states, local
-    /// prefixes and interfaces stay.
+    /// Removes the switch's routes, filters, groups, unmodelled rules and premises. Port states,
+    /// local prefixes and interfaces stay.
     Clear,
     SetUnmodelled(Arc<Unmodelled>),
     DeleteUnmodelled {
@@ -99,6 +99,10 @@ pub enum Op {
     },
     /// Replaces the whole list.
     SetInterfaces(Arc<[crate::Interface]>),
+    SetPremise(Arc<crate::Premise>),
+    DeletePremise {
+        id: Name,
+    },
 }
 
 /// The key that an operation sets or deletes on its switch.
@@ -111,6 +115,7 @@ pub enum Written<'a> {
     Port(&'a Name),
     Local(&'a Name),
     Interfaces,
+    Premise(&'a Name),
 }
 
 impl Op {
@@ -129,6 +134,8 @@ impl Op {
             Op::SetLocal(local) => Written::Local(&local.id),
             Op::DeleteLocal { id } => Written::Local(id),
             Op::SetInterfaces(_) => Written::Interfaces,
+            Op::SetPremise(premise) => Written::Premise(&premise.id),
+            Op::DeletePremise { id } => Written::Premise(id),
             Op::Clear => return None,
         })
     }

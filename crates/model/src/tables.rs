@@ -1,5 +1,6 @@
 //! One switch's tables, stored plainly. The engine has its own compact form.
 
+use crate::Premises;
 use crate::{Action, Filter, Interface, Local, Name, Op, PortSet, Prefix, Unmodelled, VrfId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ pub struct Tables {
     pub down: BTreeSet<Name>,
     pub local: BTreeMap<Name, Arc<Local>>,
     pub interfaces: Arc<[Interface]>,
+    pub premises: Premises,
 }
 
 impl Tables {
@@ -31,6 +33,8 @@ impl Tables {
             Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local)),
             Op::DeleteLocal { id } => drop(self.local.remove(&id)),
             Op::SetInterfaces(all) => self.interfaces = all,
+            Op::SetPremise(it) => _ = self.premises.put(&it.id, Some(&it)),
+            Op::DeletePremise { id } => _ = self.premises.put(&id, None),
             Op::Clear => {
                 let Tables { down, local, interfaces, .. } = std::mem::take(self);
                 *self = Tables { down, local, interfaces, ..Tables::default() }
@@ -72,6 +76,10 @@ impl Tables {
         ops.extend(
             differences(&self.local, &target.local)
                 .map(|(id, local)| local.map_or(Op::DeleteLocal { id }, Op::SetLocal)),
+        );
+        ops.extend(
+            differences(self.premises.by_id(), target.premises.by_id())
+                .map(|(id, premise)| premise.map_or(Op::DeletePremise { id }, Op::SetPremise)),
         );
         if self.interfaces != target.interfaces {
             ops.push(Op::SetInterfaces(target.interfaces.clone()));

@@ -158,6 +158,7 @@ pub(crate) fn touched(before: &Cut, after: &Cut, step: &Step) -> (Scope, Match) 
                     |cut: &Cut| cut.tables.get(switch.index()).is_some_and(|it| uses(it, id));
                 matches.extend((is_used(before) && is_used(after)).then_some(Match::ANY));
             }
+            Op::SetPremise(_) | Op::DeletePremise { .. } => {}
             Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => {}
             Op::SetPort { .. } | Op::Clear => matches.push(Match::ANY),
             Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => {}

@@ -2,6 +2,7 @@
 
 use crate::table::Table;
 use hopcheck_model::{Change, Fields, Intent, Key, Network, Op, Step, SwitchId, VrfId};
+use hopcheck_model::{Prefix, Premises, Unmodelled};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -46,6 +47,20 @@ impl Cut {
     pub fn new(network: Arc<Network>) -> Cut {
         let tables = vec![Arc::default(); network.switch_slots()];
         Cut { network, tables, intents: Arc::default(), rewrites: Rewrites::default() }
+    }
+
+    /// The rules that stand for a switch's premises which its ports break, or its routes at these prefixes.
+    pub fn outdated(
+        &self,
+        switch: SwitchId,
+        places: impl IntoIterator<Item = (VrfId, Prefix)>,
+    ) -> impl Iterator<Item = Unmodelled> {
+        let Table { premises, routes, groups, .. } = self.table(switch);
+        let of = |at| (&self.table(at).down, &*self.table(at).premises);
+        let places = places.into_iter().take_while(|_| !premises.is_empty());
+        let by_routes =
+            places.flat_map(|at| premises.broken_at(at, routes.longest(at.0, at.1), groups));
+        Premises::broken_by_ports((&self.network, switch), of).into_iter().chain(by_routes)
     }
 
     pub fn table(&self, switch: SwitchId) -> &Table {

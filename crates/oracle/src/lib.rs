@@ -101,7 +101,13 @@ impl Oracle {
 
     /// How many switches have rules that the model can't express. No answer allows for them.
     pub fn unmodelled_switches(&self) -> usize {
-        self.cut.tables.iter().filter(|table| !table.unmodelled.is_empty()).count()
+        let has_one = |(switch, table): &(SwitchId, &table::Table)| {
+            let routes = table.routes.iter();
+            let places = table.premises.keys().chain(routes.map(|it| (it.0, it.1)));
+            !table.unmodelled.is_empty() || self.cut.outdated(*switch, places).next().is_some()
+        };
+        let all = (0..self.cut.tables.len() as u32).map(SwitchId);
+        all.map(|it| (it, self.cut.table(it))).filter(has_one).count()
     }
 
     /// Applies a line of the base.

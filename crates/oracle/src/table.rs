@@ -19,6 +19,7 @@ pub(crate) struct Table {
     pub local: BTreeMap<Name, Arc<hopcheck_model::Local>>,
     /// They alter no path, and are kept only to be named.
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
+    pub premises: Arc<hopcheck_model::Premises>,
 }
 
 #[derive(Clone, Default)]
@@ -61,6 +62,8 @@ impl Table {
                 Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local.clone())),
                 Op::DeleteLocal { id } => drop(self.local.remove(id)),
                 Op::SetInterfaces(_) => {}
+                Op::SetPremise(it) => _ = Arc::make_mut(&mut self.premises).put(&it.id, Some(it)),
+                Op::DeletePremise { id } => _ = Arc::make_mut(&mut self.premises).put(id, None),
                 Op::SetUnmodelled(rule) => {
                     drop(self.unmodelled.insert(rule.id.clone(), rule.clone()))
                 }

@@ -111,7 +111,14 @@ impl States {
             };
             let moves = hops.moves(&state);
             rewritten += if state.stack == first { 0 } else { moves.len() };
-            let rules = cut.table(state.switch).unmodelled.values();
+            let table = cut.table(state.switch);
+            if table.premises.bear_on_sources() {
+                states.looked_up.push(Key::of(&Header { dst: outer.src, ..outer }));
+            }
+            let hosts =
+                [outer.dst, outer.src].map(|it| (outer.vrf, Prefix::host(outer.family, it)));
+            let outdated = Vec::from_iter(cut.outdated(state.switch, hosts));
+            let rules = table.unmodelled.values().map(|it| &**it).chain(&outdated);
             let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states
                 .unmodelled

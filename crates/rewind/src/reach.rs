@@ -40,6 +40,7 @@ pub(crate) fn of_op(op: &Op) -> Option<Match> {
     match op {
         Op::SetFilter(filter) => Some(filter.matching),
         Op::SetUnmodelled(rule) => Some(rule.matching),
+        Op::SetPremise(premise) => Some(premise.claim.matching()),
         _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
     }
 }

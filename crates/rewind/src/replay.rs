@@ -64,7 +64,7 @@ impl<'a> Replay<'a> {
             .enumerate()
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
-        let detour = begin_detour(engine, &steps, scope);
+        let detour = Some(begin_detour(engine, &steps, scope));
         let undone = steps[kept..].iter().rev().map(|past| past.body.clone()).collect();
         let mut steps: Vec<_> = steps.into_iter().map(Some).collect();
         let steps = places.into_iter().filter_map(|place| steps[place].take()).collect();
@@ -109,9 +109,10 @@ impl Drop for Replay<'_> {
     }
 }
 
-/// For moving among these steps, unless one may bear on addresses that it doesn't name.
-pub(crate) fn begin_detour(engine: &mut Engine, steps: &[Past], scope: &Scope) -> Option<Detour> {
-    steps.iter().all(|past| past.is_local).then(|| engine.begin_detour(scope))
+/// For moving among these steps. The charts are spared, unless one may bear on addresses that it doesn't name.
+pub(crate) fn begin_detour(engine: &mut Engine, steps: &[Past], scope: &Scope) -> Detour {
+    let is_local = steps.iter().all(|past| past.is_local);
+    if is_local { engine.begin_detour(scope) } else { engine.begin_rewind(scope) }
 }
 
 /// Stamps keep each switch's order, except where a new leader didn't know its predecessor's.

@@ -184,6 +184,7 @@ impl Tables {
                     .collect();
             }
             Op::Clear | Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => return Vec::new(),
+            Op::SetPremise(_) | Op::DeletePremise { .. } => return Vec::new(),
             Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => return Vec::new(),
         }]
     }

@@ -155,6 +155,7 @@ impl Tables {
             }
             Op::Clear => self.clear(switch),
             Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => {}
+            Op::SetPremise(_) | Op::DeletePremise { .. } => {}
             Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => {}
         }
     }

@@ -74,6 +74,22 @@ class SetUnmodelled(TypedDict):
     why: str
 
 
+class SetPremise(TypedDict):
+    op: Literal["set_premise"]
+    id: str
+    port: NotRequired[str]
+    up: NotRequired[bool]
+    subject: NotRequired[Literal["destinations", "sources", "route"]]
+    vrf: NotRequired[str]
+    dst: NotRequired[str]
+    ports: NotRequired[list[str]]
+    each: NotRequired[list[list[str]]]
+    never: NotRequired[list[str]]
+    unrouted: NotRequired[bool]
+    action: NotRequired[Action]
+    why: str
+
+
 class SetLocal(TypedDict):
     op: Literal["set_local"]
     id: str
@@ -96,7 +112,9 @@ class SetInterfaces(TypedDict):
 
 
 class Delete(TypedDict):
-    op: Literal["delete_group", "delete_filter", "delete_unmodelled", "delete_local"]
+    op: Literal[
+        "delete_group", "delete_filter", "delete_unmodelled", "delete_premise", "delete_local"
+    ]
     id: str
 
 
@@ -116,6 +134,7 @@ Op = (
     | SetGroup
     | SetFilter
     | SetUnmodelled
+    | SetPremise
     | SetLocal
     | SetInterfaces
     | Delete

@@ -320,8 +320,10 @@ impl Reporter {
         ops.iter().for_each(|op| self.names.handle_recorded(op));
     }
 
-    fn handle_foreign(&mut self, ops: Vec<Op>, now: Instant) {
+    fn handle_foreign(&mut self, mut ops: Vec<Op>, now: Instant) {
         self.is_shared |= !ops.is_empty();
+        // Nobody installs a premise, so the next report puts the router's own back.
+        ops.retain(|op| !matches!(op, Op::SetPremise(_) | Op::DeletePremise { .. }));
         ops.iter().for_each(|op| self.names.handle_recorded(op));
         self.awaited.handle_recorded(ops, now);
     }

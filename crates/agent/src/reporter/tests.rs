@@ -235,3 +235,19 @@ fn a_filter_stands_for_none_of_the_other_stage() {
     assert!(stands_for(&own, &own, &[]));
     assert!(!stands_for(&own, &Filter { stage: Stage::Out, ..own.clone() }, &[]));
 }
+
+#[test]
+fn a_premise_that_a_controller_clears_is_put_back_with_no_complaint() {
+    let claim = hopcheck_model::Claim::Port { port: "a".into(), up: true };
+    let premise = hopcheck_model::Premise { id: "a".into(), claim, why: String::new() };
+    let (mut reporter, premise) = (comparing(), vec![Op::SetPremise(premise.into())]);
+    reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+    reporter.handle_observed(100, premise.clone());
+    assert_eq!(sent(&mut reporter).len(), 1);
+    reporter.handle_comparison_due();
+    assert!(reporter.poll_fetch().is_some());
+    let gated = Change::new(SwitchId(0), Seq(3), [vec![Op::Clear], route(0, true)].concat());
+    reporter.handle_recorded_changes(Seq(3), Some(vec![gated]), Instant::now());
+    let changes = sent(&mut reporter).into_iter().map(|it| (it.ops, it.meta));
+    assert_eq!(Vec::from_iter(changes), [(premise, None)]);
+}

@@ -46,8 +46,7 @@ impl Altered {
             || delta.regrouped_in_vain.contains(&switch);
         // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
         let any_port_counts = delta.edited
-            || !plane.tables(switch).unmodelled.is_empty()
-                && delta.reported.iter().any(|it| it.0 == switch);
+            || plane.unmodelled.contains(&switch) && delta.reported.iter().any(|it| it.0 == switch);
         if is_replugged && any_port_counts {
             return Some(Self { switch, stack, at_doors: among, at_routes: among });
         }
@@ -125,7 +124,7 @@ fn rerouted(walker: &mut Walker, class: &Class, switch: SwitchId, stack: StackId
         alike.extend(same.map(|&(_, has)| walker.bdd.and(*had, has)));
     }
     let mut differing = !walker.bdd.union(&alike);
-    for rule in class.plane.tables(switch).unmodelled.values() {
+    for rule in class.plane.unmodelled_rules(switch) {
         let Some(Hook::Route { length }) = rule.hook else { continue };
         let Sided { before, after } = Sided::from_fn(|side| {
             walker.unrouted((class.plane.view(side), class), switch, stack, &rule.matching, length)

@@ -16,9 +16,10 @@ use crate::walk::{Mask, Walker};
 
 /// The doubts, with each unmodelled rule on either side of the open step.
 pub(super) fn with_unmodelled(plane: &Plane, doubts: &[Doubt]) -> Mask {
-    let standing = plane.unmodelled.iter().flat_map(|&switch| {
-        plane.tables(switch).unmodelled.values().map(move |rule| (switch, rule))
-    });
+    let standing = plane
+        .unmodelled
+        .iter()
+        .flat_map(|&switch| plane.unmodelled_rules(switch).map(move |rule| (switch, rule)));
     let gone = plane.delta.unmodelled_gone.iter().map(|(switch, rule)| (*switch, rule));
     let mut mask = mask(doubts);
     for (switch, rule) in standing.chain(gone) {

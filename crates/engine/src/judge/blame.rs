@@ -32,6 +32,7 @@ pub(super) fn blame_along(
         Op::DeleteFilter { id } => had_filter(switch, id),
         Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => false,
         Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => false,
+        Op::SetPremise(_) | Op::DeletePremise { .. } => false,
         Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
     };
     let vagueness = |&(switch, op): &(SwitchId, &Op)| {
@@ -57,6 +58,8 @@ fn changes_paths(op: &Op) -> bool {
             | Op::DeleteUnmodelled { .. }
             | Op::SetLocal(_)
             | Op::DeleteLocal { .. }
+            | Op::SetPremise(_)
+            | Op::DeletePremise { .. }
             | Op::SetInterfaces(_)
     )
 }
@@ -84,6 +87,8 @@ fn describe(op: &Op) -> String {
         | Op::DeleteUnmodelled { .. }
         | Op::SetLocal(_)
         | Op::DeleteLocal { .. }
+        | Op::SetPremise(_)
+        | Op::DeletePremise { .. }
         | Op::SetInterfaces(_) => unreachable!("these change no path"),
     }
 }

@@ -61,6 +61,9 @@ impl Engine {
         let changes = ops.into_iter().map(|(switch, ops)| Change::new(switch, Seq(0), ops));
         self.apply(&Step { changes: changes.collect(), ..Step::default() });
         self.plane.mirrored = earlier;
+        if self.plane.disown_outdated() {
+            self.apply(&Step::default());
+        }
     }
 
     /// Where the rewrites that the engine holds send packets.

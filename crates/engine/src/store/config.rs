@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Hook, Name, Stage, Switch, SwitchId, Tables};
+use hopcheck_model::{Action, Filter, Hook, Name, Stage, Switch, SwitchId, Unmodelled};
 
 use super::doors::{Doors, Doorway};
 use super::{Acl, Dest, FilterEdit, Filters};
@@ -55,18 +55,18 @@ impl Default for Config {
 
 impl Config {
     /// Takes up the switch's filters and ports afresh.
-    pub fn build_doors(
+    pub fn build_doors<'a>(
         &mut self,
         switch: &Switch,
         filters: &Filters,
-        tables: &Tables,
+        unmodelled: impl Iterator<Item = &'a Arc<Unmodelled>>,
         serials: &mut u64,
     ) {
         let mut filters: Vec<&Arc<Filter>> = filters.iter().collect();
         filters.sort_unstable_by_key(|filter| (Reverse(filter.priority), &filter.id));
         let (arriving, leaving): (Vec<_>, Vec<_>) =
             filters.into_iter().partition(|filter| filter.stage == Stage::In);
-        let unmodelled = tables.unmodelled.values().filter_map(|rule| match &rule.hook {
+        let unmodelled = unmodelled.filter_map(|rule| match &rule.hook {
             Some(Hook::Filter { stage: Stage::In, ports, .. }) => Some(ports.as_ref()),
             _ => None,
         });

@@ -59,6 +59,8 @@ impl Plane {
             Op::DeleteUnmodelled { id } => unmodelled(id),
             Op::SetLocal(new) => self.local.restoring(switch, &new.id),
             Op::DeleteLocal { id } => self.local.restoring(switch, id),
+            Op::SetPremise(new) => tables.premises.restoring(&new.id),
+            Op::DeletePremise { id } => tables.premises.restoring(id),
             Op::SetInterfaces(_) => return Vec::new(),
             Op::SetPort { port, .. } => {
                 Op::SetPort { port: port.clone(), up: !tables.down.contains(port) }

@@ -11,6 +11,7 @@ mod filters;
 mod index;
 mod inverse;
 mod leaves;
+mod outdated;
 mod plane;
 mod pool;
 mod prefixed;

@@ -142,6 +142,7 @@ pub(crate) struct Plane {
     pub detour: Option<Scope>,
     /// The switches that have unmodelled rules.
     pub unmodelled: BTreeSet<SwitchId>,
+    pub outdated: super::outdated::Outdated,
     pub intents: crate::intents::Intents,
     /// Only audits read them.
     pub local: hopcheck_model::LocalPrefixes,
@@ -175,6 +176,7 @@ impl Plane {
             narrowed: false,
             detour: None,
             unmodelled: BTreeSet::new(),
+            outdated: Default::default(),
             intents: Default::default(),
             local: Default::default(),
             settings,

@@ -74,7 +74,9 @@ impl Plane {
             {
                 let (ports, filters) =
                     (self.networks.after.switch(switch), &self.filters[switch.index()]);
-                config.build_doors(ports, filters, &self.tables[switch.index()], &mut self.serials);
+                let declared = self.tables[switch.index()].unmodelled.values();
+                let unmodelled = declared.chain(self.outdated.of(switch));
+                config.build_doors(ports, filters, unmodelled, &mut self.serials);
             }
             if !config.departures.same_ports(&old.departures)
                 || !config.departures.same_guarded(&old.departures)

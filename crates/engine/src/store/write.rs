@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{
     Action, Edit, Family, Filter, KeyRange, Match, Name, Op, Port, PortSet, Prefix, Scope, Step,
-    SwitchId, Target, VrfId,
+    SwitchId, Target, Unmodelled, VrfId,
 };
 
 use super::pool::pooled;
@@ -47,6 +47,7 @@ impl Plane {
         self.delta.refiltered = (0..self.tables.len() as u32).map(SwitchId).collect();
         self.delta.replugged = self.delta.refiltered.clone();
         self.delta.edited = true;
+        self.review_premises();
         self.rebuild_configs();
         self.close(&mut Closed::default());
     }
@@ -69,6 +70,7 @@ impl Plane {
             }
             same
         });
+        self.review_premises();
         self.rebuild_configs();
         self.delta.entangled = !self.rewrites.is_empty() && crate::overlay::is_entangled(self);
     }
@@ -136,7 +138,7 @@ impl Plane {
         self.delta.edited = true;
     }
 
-    fn peers(&self, switch: SwitchId) -> impl Iterator<Item = SwitchId> {
+    pub(super) fn peers(&self, switch: SwitchId) -> impl Iterator<Item = SwitchId> {
         self.networks.after.switch(switch).ports.values().filter_map(peer_of)
     }
 
@@ -166,6 +168,8 @@ impl Plane {
             Op::SetPort { .. } | Op::SetInterfaces(_) => {}
             Op::SetUnmodelled(rule) => self.write_unmodelled(switch, &rule.id, op),
             Op::DeleteUnmodelled { id } => self.write_unmodelled(switch, id, op),
+            Op::SetPremise(premise) => self.write_premise(switch, &premise.id, op),
+            Op::DeletePremise { id } => self.write_premise(switch, id, op),
         }
     }
 
@@ -185,12 +189,21 @@ impl Plane {
         let old = tables.unmodelled.get(id).cloned();
         tables.apply(op);
         if old.as_ref() != tables.unmodelled.get(id) {
-            self.delta.remodelled = true;
-            self.delta.refiltered.push(switch);
-            self.delta.does_more_than_deny = true;
-            self.delta.unmodelled_gone.extend(old.map(|rule| (switch, rule)));
+            self.remodel(switch, old);
         }
-        match tables.unmodelled.is_empty() {
+    }
+
+    /// The switch's unmodelled rules have changed, and it no longer has these.
+    pub(super) fn remodel(
+        &mut self,
+        switch: SwitchId,
+        gone: impl IntoIterator<Item = Arc<Unmodelled>>,
+    ) {
+        (self.delta.remodelled, self.delta.does_more_than_deny) = (true, true);
+        self.delta.refiltered.push(switch);
+        self.delta.unmodelled_gone.extend(gone.into_iter().map(|rule| (switch, rule)));
+        let has_none = self.unmodelled_rules(switch).next().is_none();
+        match has_none {
             true => self.unmodelled.remove(&switch),
             false => self.unmodelled.insert(switch),
         };
@@ -278,12 +291,11 @@ impl Plane {
         let groups = std::mem::take(&mut tables.groups).into_iter();
         let edits = groups.map(|(id, ports)| GroupEdit { switch, id, before: Some(ports) });
         self.delta.regrouped.extend(edits);
-        let gone = tables.unmodelled.values().map(|rule| (switch, rule.clone()));
-        self.delta.unmodelled_gone.extend(gone);
+        let gone = std::mem::take(&mut tables.unmodelled);
+        self.outdated.renewed.extend((!tables.premises.is_empty()).then_some(switch));
         tables.apply(&Op::Clear);
-        if self.unmodelled.remove(&switch) {
-            (self.delta.remodelled, self.delta.does_more_than_deny) = (true, true);
-            self.delta.refiltered.push(switch);
+        if !gone.is_empty() {
+            self.remodel(switch, gone.into_values());
         }
     }
 }

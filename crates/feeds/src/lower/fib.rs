@@ -36,7 +36,7 @@ pub(super) enum Effect {
 }
 
 /// The interfaces that a route sends packets out of.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Exits {
     None,
     /// They are for the device itself.
@@ -177,6 +177,29 @@ impl<'a> Fibs<'a> {
         !self.tables.values().flatten().all(is_plain)
             || self.device.route_rules.values().flatten().any(suppresses)
             || Family::ALL.into_iter().any(|it| self.lacks_a_standard_rule(it))
+    }
+
+    /// Whether the filters for policy routing repeat the merged table's routes, or make way for them.
+    pub fn is_copied_by_rules(&self, vrf: &Name, family: Family) -> bool {
+        let rules = self.rules(family);
+        let table = |rule: &RouteRule| match &rule.action {
+            RuleAction::Lookup { table, .. } => Some(table.clone()).filter(|it| *it != LOCAL_TABLE),
+            RuleAction::OwnVrf(_) => (*vrf != DEFAULT_VRF).then(|| Table::Vrf(vrf.clone())),
+            _ => None,
+        };
+        let merged = Vec::from_iter(rules.iter().filter(|it| it.is_for_all()).filter_map(table));
+        let is_merged = |rule: &RouteRule| table(rule).is_some_and(|it| merged.contains(&it));
+        let takes_all = |fib: Fib| {
+            fib.routes.contains_key(&Prefix::all(family))
+                && fib.routes.values().all(|it| it.effect != Effect::Throw)
+        };
+        let selective = rules.iter().rposition(|it| !it.is_for_all()).map_or(0, |last| last + 1);
+        let mut bearing = rules[..selective]
+            .iter()
+            .filter(|it| is_merged(it) || matches!(it.action, RuleAction::Goto(_)));
+        bearing.next().is_some_and(|first| {
+            !first.is_for_all() || !self.consulted(first, vrf, family).is_some_and(takes_all)
+        })
     }
 
     /// What a rule does with the packets of a VRF that it selects. `None` if it asks no table.

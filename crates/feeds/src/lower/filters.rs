@@ -16,6 +16,7 @@ use super::departures::{Departures, ended, rewriting};
 use super::fib::Fibs;
 use super::lookup::{CHOICE, Lookup, reverse_path_rules};
 use super::next_hops::has_spare_addresses;
+use super::premises::{self, Leaving};
 use super::{Surroundings, emit, is_forwarded};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
 use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
@@ -33,18 +34,29 @@ pub(super) fn install(
     let has_policy_routing = !device.route_rules.values().flatten().all(RouteRule::is_for_all);
     let (follows_routes, read) = (&Cell::new(has_policy_routing), &variables_read(device));
     let lists = |ignores_routes| {
-        let (cases_tried, lookups) = Default::default();
-        Filters { device, around, fibs, read, ignores_routes, cases_tried, follows_routes, lookups }
-            .lists()
+        let (cases_tried, lookups, leaving) = Default::default();
+        let filters = Filters {
+            device,
+            around,
+            fibs,
+            read,
+            ignores_routes,
+            cases_tried,
+            follows_routes,
+            lookups,
+            leaving,
+        };
+        Ok((filters.lists()?, filters.leaving.into_inner()))
     };
     let coarse = |TooMany| if follows_routes.get() { lists(true) } else { Err(TooMany) };
-    let [arriving, leaving] = lists(false).or_else(coarse).unwrap_or_else(|TooMany| {
+    let ([arriving, leaving], by_port) = lists(false).or_else(coarse).unwrap_or_else(|TooMany| {
         let why = "its rules are too many, or jump too deep, to put in one list";
-        [unknown(&"policy".into(), &Condition::default(), why), Vec::new()]
+        ([unknown(&"policy".into(), &Condition::default(), why), Vec::new()], BTreeMap::new())
     });
     emit::doubts_of_tunnels(device, around, &arriving, tables);
     emit::filters(device, Stage::In, arriving, tables);
     emit::filters(device, Stage::Out, leaving, tables);
+    premises::of_filters(device, around, fibs, &by_port, tables);
     follows_routes.get()
 }
 
@@ -74,6 +86,7 @@ pub(super) struct Filters<'a> {
     pub follows_routes: &'a Cell<bool>,
     /// One for each way of putting the interfaces in classes.
     pub lookups: RefCell<BTreeMap<BTreeMap<Name, usize>, Rc<Lookup>>>,
+    leaving: RefCell<BTreeMap<Family, Leaving>>,
 }
 
 /// The packets that come to the route lookup in one way, and the rules that they meet around it.
@@ -194,10 +207,13 @@ impl Filters<'_> {
                 let (Exit::Next, packet) = &entry.then else { return Ok(vec![ended(entry)]) };
                 if !known.contains_key(packet) {
                     let departures = self.departures(flow, packet)?;
-                    known.insert(
-                        packet.clone(),
-                        if self.ignores_routes { departures.merged()? } else { departures },
-                    );
+                    let departures =
+                        if self.ignores_routes { departures.merged()? } else { departures };
+                    for family in Family::ALL {
+                        let mut leaving = self.leaving.borrow_mut();
+                        leaving.entry(family).or_default().note(family, packet, &departures);
+                    }
+                    known.insert(packet.clone(), departures);
                 }
                 self.routed(&entry.condition, packet, &known[packet])
             })?);
@@ -208,7 +224,7 @@ impl Filters<'_> {
     /// `None` unless what follows the lookup depends on the leaving port, and on no more than an `out` filter sees.
     fn by_stage(&self, flows: &[Flow]) -> Result<Option<[Outcomes; 2]>, TooMany> {
         let (mut arriving, mut leaving) = (Vec::new(), Vec::new());
-        let mut tells_ports_apart = false;
+        let (mut tells_ports_apart, mut pinned) = (false, Vec::new());
         // An `out` filter tells the device's own packets by their source.
         let own_sources = Vec::from_iter(
             self.device.addresses().filter(|it| !it.is_loopback() && !is_link_local(*it)),
@@ -247,6 +263,7 @@ impl Filters<'_> {
                 }
             }
             let subnets = self.filtered_link_subnets(&departures);
+            pinned.extend(subnets.iter().filter_map(|it| it.matching.dst?.as_prefix()));
             let own = expand(walked.clone(), |entry| {
                 let subnets = subnets.iter().filter(|_| entry.then.0 == Exit::Next);
                 let mut all = Vec::new();
@@ -263,6 +280,9 @@ impl Filters<'_> {
         let is_possible = tells_ports_apart
             && self.interfaces().all(|it| self.device.interfaces[it].is_port())
             && self.device.tunnels.is_empty();
+        for subnet in pinned.into_iter().filter(|_| is_possible) {
+            self.leaving.borrow_mut().entry(subnet.family()).or_default().subnets.insert(subnet);
+        }
         Ok(is_possible.then_some([arriving, leaving]))
     }
 

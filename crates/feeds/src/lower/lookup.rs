@@ -173,7 +173,7 @@ fn vrf_to_match(around: &Surroundings, name: &str) -> Option<Option<VrfId>> {
 }
 
 /// Of prefixes in their order, those that differ from the one around them. Each comes before that one.
-fn longest_first<T: PartialEq + Clone>(
+pub(super) fn longest_first<T: PartialEq + Clone>(
     routes: impl Iterator<Item = (Prefix, T)>,
     outside: T,
 ) -> Vec<(Prefix, T)> {

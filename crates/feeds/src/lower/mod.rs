@@ -2,7 +2,8 @@
 //!
 //! `next_hops` gives each route its action, and `fib` merges the tables that every packet is looked
 //! up in. Those are the model's routes. `filters` has all the rest: it follows packets through the
-//! device's policy, through `lookup`, its policy routing, and on to their `departures`. `emit` writes them down.
+//! device's policy, through `lookup`, its policy routing, and on to their `departures`. `emit` writes them down,
+//! and `premises` what they take for granted.
 
 mod arp_filter;
 mod departures;
@@ -13,6 +14,7 @@ mod filters;
 mod lookup;
 mod next_hops;
 mod ports;
+mod premises;
 
 use std::sync::Arc;
 
@@ -58,8 +60,10 @@ impl Device {
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
+        premises::of_ports(self, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_tunnels
+            || tables.premises.bear_on_sources()
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();
         Lowered { tables, is_interdependent, filters_follow_routes }
@@ -125,6 +129,7 @@ impl Device {
             }
         }
         self.declare_stray_tables(&mut tables);
+        premises::of_management(self, around, fibs, &mut tables);
         tables
     }
 

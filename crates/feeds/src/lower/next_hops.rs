@@ -28,6 +28,10 @@ pub(super) struct NextHops<'a> {
     parts: BTreeSet<(&'a Name, &'a Name)>,
 }
 
+pub(super) fn has_data_ports(device: &Device, vrf: &Name) -> bool {
+    device.ports().any(|(_, it)| it.kind == InterfaceKind::Port && it.vrf() == *vrf)
+}
+
 /// Whether a link's subnet has more addresses than its two ends'.
 pub(super) fn has_spare_addresses(subnet: Prefix) -> bool {
     subnet.length() + 1 < subnet.family().width()
@@ -87,8 +91,7 @@ impl Peer {
 
 impl<'a> NextHops<'a> {
     pub fn new(device: &'a Device, around: &'a Surroundings, vrf: &'a Name) -> Self {
-        let has_data_ports =
-            device.ports().any(|(_, it)| it.kind == InterfaceKind::Port && it.vrf() == *vrf);
+        let has_data_ports = has_data_ports(device, vrf);
         let parts =
             device.interfaces.iter().filter_map(|(name, it)| Some((it.part_of.as_ref()?, name)));
         NextHops { device, around, vrf, has_data_ports, parts: parts.collect() }

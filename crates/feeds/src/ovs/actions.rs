@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use hopcheck_model::{Action, Family, Fields, Name, PortSet};
 
 use super::flow::register;
-use super::switch::Switch;
+use super::switch::{Bucket, Switch};
 use super::{MISSED, TOUCHED};
 use crate::device::dead_port;
 use crate::policy::ranges::number;
@@ -178,6 +178,10 @@ fn with_lost_share(id: &Name, ports: &PortSet, otherwise: Vec<Step>) -> Vec<Step
     )]
 }
 
+fn output_of(bucket: &Bucket, switch: &Switch) -> Option<Name> {
+    acting(&bucket.actions).map(verb).find(|it| it.0 == "output").map(|it| switch.port(it.1))
+}
+
 fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<Sent, String> {
     let group = switch
         .groups
@@ -185,8 +189,15 @@ fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<S
         .filter(|_| depth < DEEPEST_GROUP)
         .ok_or_else(|| format!("its group {id} isn't in the dump"))?;
     let (mut live, is_select) = (Vec::new(), group.kind == "select");
-    for bucket in &group.buckets {
+    for (bucket, count) in group.buckets.iter().zip(1..) {
         let is_watched = is_select || group.kind == "ff";
+        let (watch, output) = (bucket.watch_port.clone(), output_of(bucket, switch));
+        // The model leaves out a port that is down. So does a group that watches it, and has no spare.
+        let follows = !is_shared
+            && (bucket.is_live, &watch) == (Some(true), &output)
+            && (is_select || count == group.buckets.len());
+        let ports = [watch.filter(|_| is_watched), output.filter(|_| is_select || is_shared)];
+        switch.watched.borrow_mut().extend(ports.into_iter().flatten().filter(|_| !follows));
         if !is_watched
             || bucket.is_live.ok_or("the dumps don't tell whether a bucket of its group is live")?
         {

@@ -78,6 +78,8 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
                 .collect(),
         );
     }
+    device.watched_ports = switch.watched.take();
+    device.watched_ports.retain(|it| device.interfaces.contains_key(it));
     device.routes = routing.map(|(_, routes)| routes).unwrap_or_default();
     let arriving = vec![
         Rule::new(
@@ -117,6 +119,23 @@ pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
             Step::Assign { variable: MARK, mask: u128::MAX, value: policy::Value::Unknown };
         let rule = Rule::new("", Case::arriving(linked), [forget]);
         Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
+    }
+}
+
+/// A port that is down gets a premise too if the far end of its link has one in any folder. That
+/// tells it from a port that was shut by hand, whose far end no dump has followed.
+pub fn watch_far_ends(dumps: &mut [Devices], links: &BTreeSet<[End; 2]>) {
+    let is_watched = |(switch, port): &End| {
+        dumps.iter().filter_map(|it| it.get(switch)).any(|it| it.watched_ports.contains(port))
+    };
+    let ends = Vec::from_iter(links.iter().filter(|it| it.iter().any(is_watched)).flatten());
+    for devices in dumps {
+        for (switch, port) in &ends {
+            let Some(device) = devices.get_mut(switch) else { continue };
+            if device.interfaces.get(port).is_some_and(|it| it.is_down) {
+                device.watched_ports.insert(port.clone());
+            }
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A switch's ports, groups and tables, by the numbers or names that flows have for them.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Action, Name};
@@ -26,6 +27,8 @@ pub struct Switch {
     /// They drop what arrives.
     pub deaf: BTreeSet<Name>,
     pub groups: BTreeMap<String, Group>,
+    /// Those whose going down or up would alter a group in a way that the model doesn't follow.
+    pub watched: RefCell<BTreeSet<Name>>,
     table_names: Vec<String>,
 }
 
@@ -38,6 +41,7 @@ pub struct Bucket {
     pub has_weight: bool,
     /// `None` if it watches another group, or the dump doesn't tell.
     pub is_live: Option<bool>,
+    pub watch_port: Option<Name>,
     pub actions: String,
 }
 
@@ -127,6 +131,7 @@ impl Switch {
             is_live: property("watch_port:")
                 .map_or(Some(true), |it| is_live(self.port(it)))
                 .filter(|_| property("watch_group:").is_none()),
+            watch_port: property("watch_port:").map(|it| self.port(it)),
             actions: actions.into(),
         }
     }

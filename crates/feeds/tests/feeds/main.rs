@@ -1,5 +1,6 @@
 //! Imports dumps, and follows packets through the result with the from-scratch checker.
 
+mod by_hand;
 mod cabling;
 mod discovery;
 mod firewall;

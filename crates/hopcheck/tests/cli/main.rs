@@ -7,6 +7,7 @@ mod alerts_after_edits;
 mod blind;
 mod blind_causes;
 mod blind_senders;
+mod by_hand;
 mod check;
 mod decisions;
 mod faults;

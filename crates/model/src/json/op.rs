@@ -5,6 +5,7 @@ use super::action::RawAction;
 use super::field::{Field, Names, Object, Text, forbid, port_set};
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
+use crate::{Claim, Leads, Premise};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ enum OpName {
     SetUnmodelled,
     DeleteUnmodelled,
     SetInterfaces,
+    SetPremise,
+    DeletePremise,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +56,10 @@ pub struct RawOp<'a> {
     link: Field<bool>,
     why: Field<Text<'a>>,
     interfaces: Field<Vec<Object<Interface>>>,
+    subject: Field<Text<'a>>,
+    each: Field<Vec<Vec<Text<'a>>>>,
+    never: Field<Vec<Text<'a>>>,
+    unrouted: Field<bool>,
 }
 
 impl RawOp<'_> {
@@ -98,6 +105,12 @@ impl RawOp<'_> {
                 why: self.why.require("why", "\"what the rule does\"")?.0.into_owned(),
             })),
             OpName::DeleteUnmodelled => Op::DeleteUnmodelled { id: self.id()? },
+            OpName::SetPremise => Op::SetPremise(Arc::new(Premise {
+                id: self.id()?,
+                claim: self.claim(network)?,
+                why: self.why.require("why", "\"what rests on it\"")?.0.into_owned(),
+            })),
+            OpName::DeletePremise => Op::DeletePremise { id: self.id()? },
         };
         let left_over = [
             ("vrf", self.vrf.0.is_some()),
@@ -113,6 +126,10 @@ impl RawOp<'_> {
             ("up", self.up.0.is_some()),
             ("why", self.why.0.is_some()),
             ("interfaces", self.interfaces.0.is_some()),
+            ("subject", self.subject.0.is_some()),
+            ("each", self.each.0.is_some()),
+            ("never", self.never.0.is_some()),
+            ("unrouted", self.unrouted.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
@@ -147,6 +164,31 @@ impl RawOp<'_> {
     fn action(&mut self, network: &impl Names) -> Result<Action, Malformed> {
         let action = self.action.require("action", "{\"ports\": [\"up1\"]}")?;
         action.resolve(network).map_err(|error| error.inside("action"))
+    }
+
+    fn claim(&mut self, network: &impl Names) -> Result<Claim, Malformed> {
+        if let Some(port) = self.port.0.take() {
+            return Ok(Claim::Port {
+                port: port.name("port")?,
+                up: self.up.require("up", "true")?,
+            });
+        }
+        let subject = self.subject.require("subject", "\"destinations\"")?.word("subject")?;
+        let (vrf, dst) = self.route_key(network)?;
+        let arrivals = self.ports.0.take().map(|ports| port_set(&ports)).transpose()?;
+        let leads = match self.never.0.take() {
+            Some(never) => {
+                let each = self.each.0.take().unwrap_or_default();
+                Leads::By {
+                    each: each.iter().map(|it| port_set(it)).collect::<Result<_, _>>()?,
+                    never: port_set(&never)?,
+                    unrouted: self.unrouted.0.take().unwrap_or_default(),
+                }
+            }
+            None if self.action.0.is_some() => Leads::Exactly(Some(self.action(network)?)),
+            None => Leads::Exactly(None),
+        };
+        Ok(Claim::Routes { subject, vrf, dst, arrivals, leads })
     }
 
     fn hook(&mut self) -> Result<Option<Hook>, Malformed> {

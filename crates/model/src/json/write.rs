@@ -1,7 +1,7 @@
 //! Writes the model in the formats that the parsers read.
 
 use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Must, Network, Op, Place};
-use crate::{Fields, Hook, Prefix, Rewrite, Seq, Stage, Switch, VrfId};
+use crate::{Claim, Fields, Hook, Leads, Prefix, Rewrite, Seq, Stage, Switch, VrfId};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use std::fmt;
 
@@ -145,6 +145,8 @@ object!(Op, |network, op, map| {
         Op::Clear => ("clear", None),
         Op::SetUnmodelled(rule) => ("set_unmodelled", Some(&rule.id)),
         Op::DeleteUnmodelled { id } => ("delete_unmodelled", Some(id)),
+        Op::SetPremise(premise) => ("set_premise", Some(&premise.id)),
+        Op::DeletePremise { id } => ("delete_premise", Some(id)),
     };
     map.serialize_entry("op", name)?;
     optional(&mut map, "id", id)?;
@@ -184,9 +186,37 @@ object!(Op, |network, op, map| {
             matching(&mut map, network, &rule.matching)?;
             map.serialize_entry("why", &rule.why)?;
         }
+        Op::SetPremise(premise) => {
+            claim(&mut map, network, &premise.claim)?;
+            map.serialize_entry("why", &premise.why)?;
+        }
         _ => {}
     }
 });
+
+fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Result<(), M::Error> {
+    match claim {
+        Claim::Port { port, up } => {
+            map.serialize_entry("port", port)?;
+            map.serialize_entry("up", up)
+        }
+        Claim::Routes { subject, vrf, dst, arrivals, leads } => {
+            map.serialize_entry("subject", subject)?;
+            route_key(map, network, (*vrf, *dst))?;
+            optional(map, "ports", arrivals.as_ref())?;
+            match leads {
+                Leads::By { each, never, unrouted } => {
+                    optional(map, "each", Some(each).filter(|it| !it.is_empty()))?;
+                    map.serialize_entry("never", never)?;
+                    optional(map, "unrouted", unrouted.then_some(true))
+                }
+                Leads::Exactly(action) => {
+                    optional(map, "action", action.as_ref().map(|it| Json(network, it)))
+                }
+            }
+        }
+    }
+}
 
 impl Serialize for Json<'_, Action> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

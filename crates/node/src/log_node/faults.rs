@@ -12,7 +12,7 @@ use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::{Audit, Excuses};
 use hopcheck_faults::{Alarms, Limits, Register, Tracker, stored};
 use hopcheck_ledger::{Base, Entry, Error, Head, Ledger};
-use hopcheck_model::{Position, Waiver};
+use hopcheck_model::{Position, Scope, Waiver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, watch};
@@ -215,7 +215,13 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
     let through = register.through;
     let switches = match &audit {
         _ if cleared => 0,
-        Some(_) => serving.read(move |it| super::past::unmodelled_switches(it, &[through])).await?,
+        Some(_) => {
+            serving
+                .read(move |it| {
+                    super::past::unmodelled_switches(it, &[through], &Scope::everything())
+                })
+                .await?
+        }
         None => serving.office.call(|leader| leader.status().unmodelled_switches).await? as usize,
     };
     let faults = match audit {

@@ -65,11 +65,12 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         }
         Inquiry::Diff { from, to, proposed, within } => {
             let cuts = (from.or(to).unwrap_or(latest), to.unwrap_or(latest));
+            let asked = within.clone();
             let (mut lines, is_complete) =
                 work_long(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
             lines.extend((!is_complete).then(|| INCOMPLETE.to_owned()));
-            let count = move |it: &Ledger| past::unmodelled_switches(it, &[cuts.0, cuts.1]);
-            lines.extend(unmodelled(serving.read(count).await?));
+            let count = move |it: &Ledger| past::unmodelled_in_diff(it, cuts, &asked);
+            lines.extend(unmodelled(work_long(serving, count).await?));
             lines
         }
         Inquiry::History(search) => history::serve(serving, search, latest).await?,

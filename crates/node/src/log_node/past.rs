@@ -49,8 +49,13 @@ pub fn trace(
     }
 }
 
-/// How many switches have unmodelled rules at any of these positions.
-pub fn unmodelled_switches(ledger: &Ledger, positions: &[Position]) -> Result<usize, Error> {
+/// How many switches have unmodelled rules at any of these positions. Broken premises count as
+/// those, if they are about ports or these destinations.
+pub fn unmodelled_switches(
+    ledger: &Ledger,
+    positions: &[Position],
+    within: &Scope,
+) -> Result<usize, Error> {
     let mut switches = BTreeSet::new();
     for &position in BTreeSet::from_iter(positions) {
         for rules in ledger.tables(&Scope::default(), position)? {
@@ -58,8 +63,19 @@ pub fn unmodelled_switches(ledger: &Ledger, positions: &[Position]) -> Result<us
                 switches.extend(matches!(op, Op::SetUnmodelled(_)).then_some(switch));
             });
         }
+        switches.extend(hopcheck_cluster::outdated(ledger, position, within)?.into_keys());
     }
     Ok(switches.len())
+}
+
+pub fn unmodelled_in_diff(
+    ledger: &Ledger,
+    (from, to): (Position, Position),
+    within: &[Destination],
+) -> Result<usize, Stop> {
+    // They may be in a VRF that only the proposal adds.
+    let within = scope_of(&*network_at(ledger, to)?, within).unwrap_or(Scope::everything());
+    Ok(unmodelled_switches(ledger, &[from, to], &within)?)
 }
 
 pub fn diff(

@@ -10,7 +10,7 @@ use hopcheck_cluster::{Leader, Order, QuestionId, Responses, Taken};
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_log::Deposed;
-use hopcheck_model::{Fault, Network, Position, Seq, SwitchId};
+use hopcheck_model::{Fault, Network, Position, Scope, Seq, SwitchId};
 use hopcheck_net::{Link, LinkError, LinkSender};
 
 use super::office::{Event, Office};
@@ -211,7 +211,9 @@ impl Serving<'_> {
         let blind = self.await_all_switches(true).await?;
         let (position, Audit { faults, too_complex }) = self.audit_by(Question::Audit).await?;
         self.send(Reply::Faults { position, faults }).await?;
-        let switches = self.read(move |it| super::past::unmodelled_switches(it, &[position]));
+        let switches = self.read(move |it| {
+            super::past::unmodelled_switches(it, &[position], &Scope::everything())
+        });
         let gaps =
             [inquiries::too_complex(&too_complex), inquiries::unmodelled(switches.await?), blind];
         self.send(Reply::Lines(gaps.into_iter().flatten().collect())).await

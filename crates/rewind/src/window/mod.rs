@@ -87,7 +87,7 @@ impl<'a> Window<'a> {
             }
             steps.push(past);
         }
-        let detour = begin_detour(engine, span, scope);
+        let detour = Some(begin_detour(engine, span, scope));
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
             engine,

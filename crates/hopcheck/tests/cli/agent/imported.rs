@@ -132,7 +132,9 @@ fn agents_find_the_management_ports_with_no_base_to_tell_them() {
     Pager::of(&lab.cluster, "1h");
     for router in ROUTERS {
         start_agents(&mut lab, &[router]);
-        assert!(!super::shown(&lab, router).contains("0.0.0.0/0"));
+        let shown = super::shown(&lab, router);
+        let mut rules = shown.split(r#"{"op":"#).filter(|it| !it.starts_with(r#""set_premise""#));
+        assert!(!rules.any(|it| it.contains("0.0.0.0/0")), "{shown}");
     }
     until_clean(&lab);
     let mut pager = Pager::of(&lab.cluster, "0s");

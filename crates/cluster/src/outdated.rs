@@ -1,0 +1,74 @@
+//! The rules that stand for broken premises, as a ledger's tables have them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Op, Position, Prefix, Premises, Scope, SwitchId, Tables, Unmodelled};
+
+/// By switch, those for its ports and for these destinations. Each has an id of its own. Unless no
+/// premise is about routes, it reads all the routes in the scope.
+pub fn outdated(
+    ledger: &Ledger,
+    position: Position,
+    within: &Scope,
+) -> Result<BTreeMap<SwitchId, Vec<Unmodelled>>, Error> {
+    let mut all = BTreeMap::<SwitchId, Tables>::new();
+    let named = ledger.tables(&Scope::default(), position)?;
+    let network = named.setup.network.clone();
+    let is_within = |(vrf, dst)| within.touches(vrf, dst);
+    for rules in named {
+        rules?.for_each(|switch, op| match op {
+            Op::SetPremise(it) if !it.claim.key().is_none_or(is_within) => {}
+            Op::SetPremise(_) | Op::SetGroup { .. } | Op::SetPort { .. } => {
+                all.entry(switch).or_default().apply(op);
+            }
+            _ => {}
+        });
+    }
+    if all.values().any(|it| it.premises.keys().next().is_some()) {
+        add_routes(ledger.tables(within, position)?, &mut all)?;
+    }
+    let none = Tables::default();
+    let of = |switch| {
+        all.get(&switch).map_or((&none.down, &none.premises), |it| (&it.down, &it.premises))
+    };
+    let broken = all.iter().map(|(&switch, tables)| {
+        let mut rules = Premises::broken_by_ports((&network, switch), of);
+        rules.extend(broken_by_routes(tables));
+        (switch, rules)
+    });
+    Ok(broken.filter(|it| !it.1.is_empty()).collect())
+}
+
+/// Only those that break a premise or lie around one, since all might not fit in memory.
+fn add_routes(
+    parts: impl Iterator<Item = Result<hopcheck_model::rules::Rules, Error>>,
+    all: &mut BTreeMap<SwitchId, Tables>,
+) -> Result<(), Error> {
+    for rules in parts {
+        let rules = rules?;
+        for (key @ (vrf, dst), cell) in rules.routes() {
+            let Some((tables, action)) = all.get_mut(&cell.switch).zip(cell.action()) else {
+                continue;
+            };
+            let (action, premises) = (&rules.actions[action as usize], &tables.premises);
+            if premises.keys_within(vrf, dst).next().is_some()
+                || !premises.broken_at(key, Some((dst, action)), &tables.groups).is_empty()
+            {
+                tables.routes.insert(key, action.clone());
+            }
+        }
+    }
+    Ok(())
+}
+
+fn broken_by_routes(Tables { premises, routes, groups, .. }: &Tables) -> Vec<Unmodelled> {
+    let places = BTreeSet::from_iter(premises.keys().chain(routes.keys().copied()));
+    let broken = places.into_iter().flat_map(|place @ (vrf, at)| {
+        let mut around = (0..=at.length()).rev().map(|it| Prefix::new(at.family(), at.bits(), it));
+        let route = around.find_map(|dst| Some((dst, routes.get(&(vrf, dst))?)));
+        let rules = premises.broken_at(place, route, groups).into_iter();
+        rules.map(move |it| Unmodelled { id: format!("{}, at {at}", it.id).into(), ..it })
+    });
+    broken.collect()
+}

@@ -1,0 +1,145 @@
+//! Keeps an unmodelled rule for each place where a switch's routes or ports break one of its premises.
+//!
+//! A shard can tell that only for the prefixes whose routes it holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hopcheck_model::{Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled};
+
+use super::{Dest, Plane};
+
+/// A switch's ports, or its route for a prefix.
+type Place = (SwitchId, Option<Dest>);
+
+#[derive(Default)]
+pub(crate) struct Outdated {
+    rules: BTreeMap<Place, Vec<Arc<Unmodelled>>>,
+    /// The switches whose premises the open step changed.
+    pub(super) renewed: BTreeSet<SwitchId>,
+    /// Steps that are taken back lack their operations for other addresses, so only these are followed.
+    pub rewound: Option<Scope>,
+}
+
+impl Outdated {
+    pub fn of(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
+        self.places_of(switch).flat_map(|it| it.1)
+    }
+
+    fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = (&Place, &Vec<Arc<Unmodelled>>)> {
+        self.rules.range((switch, None)..).take_while(move |it| it.0.0 == switch)
+    }
+}
+
+impl Plane {
+    /// Those that a switch declares after the open step, and those for its broken premises.
+    pub fn unmodelled_rules(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
+        self.tables(switch).unmodelled.values().chain(self.outdated.of(switch))
+    }
+
+    /// Has the next step drop the rules for prefixes that the shard has stopped holding. Says
+    /// whether there are any.
+    pub fn disown_outdated(&mut self) -> bool {
+        let places = self.outdated.rules.keys();
+        let foreign = places.filter(|it| it.1.is_some_and(|dest| !self.holds(dest.into())));
+        self.outdated.renewed = foreign.map(|it| it.0).collect();
+        !self.outdated.renewed.is_empty()
+    }
+
+    pub(super) fn write_premise(&mut self, switch: SwitchId, id: &Name, op: &Op) {
+        let new = if let Op::SetPremise(it) = op { Some(it) } else { None };
+        if self.tables[switch.index()].premises.put(id, new) {
+            self.outdated.renewed.insert(switch);
+        }
+    }
+
+    /// Call it after the last write of a step, so that a premise and its routes can change together.
+    pub(super) fn review_premises(&mut self) {
+        let mut whole = std::mem::take(&mut self.outdated.renewed);
+        let premises = |switch| &self.tables(switch).premises;
+        let regrouped = self.delta.regrouped.iter().filter(|it| {
+            let after = self.tables(it.switch).groups.get(&it.id);
+            premises(it.switch).tell_apart([it.before.as_ref(), after])
+        });
+        whole.extend(regrouped.map(|it| it.switch));
+        let replugged = self.delta.replugged.iter().filter(|it| !premises(**it).is_empty());
+        let mut places = Vec::from_iter(replugged.map(|&it| (it, None)));
+        let dest = |(vrf, prefix)| Some(Dest { vrf, prefix });
+        for edit in self.delta.routes.iter().filter(|it| !premises(it.switch).is_empty()) {
+            let inside = premises(edit.switch).keys_within(edit.dest.vrf, edit.dest.prefix);
+            places.extend(inside.map(dest).chain([Some(edit.dest)]).map(|it| (edit.switch, it)));
+        }
+        for &switch in &whole {
+            let own = premises(switch).keys().map(dest).chain([None]);
+            places.extend(own.map(|it| (switch, it)));
+            places.extend(self.peers(switch).map(|it| (it, None)));
+            places.extend(self.outdated.places_of(switch).map(|it| *it.0));
+        }
+        places.sort_unstable();
+        places.dedup();
+        whole.retain(|&it| !premises(it).is_empty());
+        places.extend(self.breaking_routes(&whole));
+        places.into_iter().for_each(|it| self.review(it));
+    }
+
+    fn breaking_routes(&self, switches: &BTreeSet<SwitchId>) -> Vec<Place> {
+        let mut found = Vec::new();
+        let mut check = |switch, dest: Dest, action| {
+            let route = Some((dest.prefix, self.actions.get(action)));
+            let is_sound = self.broken_at(switch, dest, route).is_empty();
+            found.extend((!is_sound).then_some((switch, Some(dest))));
+        };
+        // A switch's routes are found by a look at every trunk, which a base can't afford for each.
+        if switches.len() > 8 {
+            for (dest, rules) in self.routes.iter() {
+                let rules = rules.iter().filter(|it| switches.contains(&it.switch));
+                rules.for_each(|it| check(it.switch, dest, it.action));
+            }
+        } else {
+            for &switch in switches {
+                self.routes.of_switch(switch).for_each(|(dest, it)| check(switch, dest, it));
+            }
+        }
+        found
+    }
+
+    fn broken_at(&self, switch: SwitchId, dest: Dest, route: Longest) -> Vec<Unmodelled> {
+        let tables = self.tables(switch);
+        tables.premises.broken_at((dest.vrf, dest.prefix), route, &tables.groups)
+    }
+
+    fn broken(&self, (switch, dest): Place) -> Vec<Unmodelled> {
+        let tables = self.tables(switch);
+        let Some(dest @ Dest { vrf, prefix }) = dest else {
+            let of = |at| (&self.tables(at).down, &self.tables(at).premises);
+            return Premises::broken_by_ports((self.network(), switch), of);
+        };
+        if !self.holds(dest.into()) || vrf.index() >= self.network().vrf_slots() {
+            return Vec::new();
+        }
+        let route = (0..=prefix.length()).rev().find_map(|length| {
+            let prefix = Prefix::new(prefix.family(), prefix.bits(), length);
+            Some((prefix, self.actions.get(self.routes.get(Dest { vrf, prefix }, switch)?)))
+        });
+        // A deleted route's addresses are left to the place around them.
+        let is_a_place = route.is_some_and(|it| it.0 == prefix)
+            || tables.premises.keys_within(vrf, prefix).next() == Some((vrf, prefix));
+        if is_a_place { self.broken_at(switch, dest, route) } else { Vec::new() }
+    }
+
+    fn review(&mut self, place @ (switch, dest): Place) {
+        let rewound = self.outdated.rewound.as_ref().zip(dest);
+        if rewound.is_some_and(|(scope, dest)| !scope.touches(dest.vrf, dest.prefix)) {
+            return;
+        }
+        let new = Vec::from_iter(self.broken(place).into_iter().map(Arc::new));
+        let old = self.outdated.rules.remove(&place).unwrap_or_default();
+        let differs = old != new;
+        if !new.is_empty() {
+            self.outdated.rules.insert(place, new);
+        }
+        if differs {
+            self.remodel(switch, old);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The rules for broken premises, which are kept up step by step, depend on the tables alone.
+
+use std::sync::Arc;
+
+use hopcheck_engine::Engine;
+use hopcheck_model::{
+    Action, Change, Claim, Family, KeyRange, Leads, Network, Op, Outcome, PortSet, Prefix, Premise,
+    Scope, Seq, Step, Subject, SwitchId, Tables, VrfId,
+};
+
+const OWN: SwitchId = SwitchId(0);
+const VRF: VrfId = VrfId(0);
+
+fn engine(scope: &Scope, ops: &[Op]) -> Engine {
+    let mut network = Network::default();
+    network.add_vrf("default").unwrap();
+    network.add_switch("own", false).unwrap();
+    ["a", "b", "c"].into_iter().for_each(|port| network.add_edge_port(OWN, port).unwrap());
+    let mut engine = Engine::new(network.into(), scope.clone());
+    engine.load(OWN, ops);
+    engine.finish_load();
+    engine
+}
+
+fn step(ops: Vec<Op>) -> Step {
+    Change::new(OWN, Seq(1), ops).into()
+}
+
+fn ports(names: &str) -> PortSet {
+    names.split_whitespace().collect()
+}
+
+fn premise(id: &str, claim: Claim) -> Op {
+    Op::SetPremise(Arc::new(Premise { id: id.into(), claim, why: String::new() }))
+}
+
+fn never(subject: Subject, dst: Prefix, names: &str, unrouted: bool) -> Op {
+    let leads = Leads::By { each: Vec::new(), never: ports(names), unrouted };
+    let claim = Claim::Routes { subject, vrf: VRF, dst, arrivals: Some(ports("a")), leads };
+    premise(&format!("{subject:?} {dst}"), claim)
+}
+
+fn via(dst: &str, names: &str) -> Op {
+    Op::SetRoute { vrf: VRF, dst: dst.parse().unwrap(), action: Action::Ports(ports(names)) }
+}
+
+/// Every prefix is one of the fifteen that are no longer than 3.
+fn any_op(below: &mut impl FnMut(u64) -> u64) -> Op {
+    let dst = Prefix::new(Family::V4, u128::from(below(8)) << 125, below(4) as u8);
+    let (names, id) = (["a", "b", "a b", "c"][below(4) as usize], "group".into());
+    match below(40) {
+        0..9 => Op::SetRoute { vrf: VRF, dst, action: Action::Ports(ports(names)) },
+        9..12 => Op::SetRoute { vrf: VRF, dst, action: Action::Group(id) },
+        12..20 => Op::DeleteRoute { vrf: VRF, dst },
+        20..23 => Op::SetGroup { id, ports: ports(names) },
+        23 => Op::DeleteGroup { id },
+        24..28 => never(Subject::Destinations, dst, "c", below(4) > 0),
+        28 => never(Subject::Sources, dst, "b", true),
+        29..35 => Op::DeletePremise { id: format!("Destinations {dst}").into() },
+        35 => premise("port", Claim::Port { port: "a".into(), up: true }),
+        36..39 => Op::SetPort { port: "a".into(), up: below(4) > 0 },
+        _ => Op::Clear,
+    }
+}
+
+/// Holds each prefix of a route or a premise against the longest of each around it.
+fn is_broken(tables: &Tables, scope: &Scope) -> bool {
+    let places = tables.routes.keys().copied().chain(tables.premises.keys());
+    let by_routes = places.filter(|it| scope.touches(it.0, it.1)).any(|(_, at)| {
+        let route = tables.routes.iter().rfind(|it| it.0.1.covers(at)).map(|it| (it.0.1, it.1));
+        ["Destinations", "Sources"].iter().any(|subject| {
+            let own = tables.premises.by_id().values().filter(|it| it.id.starts_with(subject));
+            let around = own.filter(|it| it.claim.key().unwrap().1.covers(at));
+            let longest = around.max_by_key(|it| it.claim.key().unwrap().1.length());
+            longest.is_some_and(|it| !it.claim.admits(route, &tables.groups))
+        })
+    });
+    by_routes || tables.premises.by_id().contains_key("port") && tables.down.contains("a")
+}
+
+#[test]
+fn any_steps_and_their_inverses_leave_what_a_fresh_load_has() {
+    let mut seed = 1u64;
+    let below = &mut |limit: u64| {
+        seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (seed >> 33) % limit
+    };
+    let mut counts = [0; 2];
+    for scope in [Scope::everything(), KeyRange::of(VRF, "64.0.0.0/2".parse().unwrap()).into()] {
+        let (mut own, mut tables) = (engine(&scope, &[]), Tables::default());
+        for _ in 0..3000 {
+            let step = step((0..=below(3)).map(|_| any_op(below)).collect());
+            let (undo, was_broken) = (own.inverse(&step), is_broken(&tables, &scope));
+            own.apply(&step);
+            own.apply(&undo);
+            assert_eq!(own.unmodelled_switches() > 0, was_broken, "{tables:?} {step:?}");
+            let outcome = own.judge(&step).outcome();
+            step.ops().for_each(|(_, op)| tables.apply(op));
+            let broken = is_broken(&tables, &scope);
+            let fresh = engine(&scope, &tables.to_ops());
+            let found = [&own, &fresh].map(|it| it.unmodelled_switches() > 0);
+            assert_eq!(found, [broken; 2], "{tables:?} {step:?}");
+            assert!(broken == was_broken || outcome != Outcome::Safe, "{tables:?} {step:?}");
+            assert!(broken || was_broken || outcome != Outcome::Unknown, "{tables:?} {step:?}");
+            counts[usize::from(broken)] += 1;
+        }
+    }
+    assert!(counts.iter().all(|&it| it > 1000), "{counts:?}");
+}
+
+/// Later steps in the shard that holds the route are `unknown`. No other shard is sent the route.
+#[test]
+#[should_panic(expected = "left: Safe")]
+fn known_issue_a_check_of_sources_stays_in_doubt_in_a_shard_that_lacks_the_route() {
+    let base = [never(Subject::Sources, Prefix::all(Family::V4), "c", true), via("0.0.0.0/0", "a")];
+    for scope in [Scope::everything(), KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into()] {
+        let mut own = engine(&scope, &base);
+        own.apply(&step(vec![via("192.0.2.0/24", "c")]));
+        assert_eq!(own.judge(&step(vec![via("10.1.0.0/16", "b")])).outcome(), Outcome::Unknown);
+    }
+}
+
+#[test]
+fn a_rewind_that_lacks_the_routes_of_other_addresses_breaks_no_premise() {
+    let all = Prefix::all(Family::V4);
+    let mut own = engine(&Scope::everything(), &[via("10.0.0.0/8", "a"), via("11.0.0.0/8", "c")]);
+    let detour = own.begin_rewind(&KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into());
+    assert!(own.judge(&step(vec![never(Subject::Sources, all, "c", true)])).is_safe());
+    own.apply(&step(vec![Op::DeletePremise { id: format!("Sources {all}").into() }]));
+    own.end_detour(detour);
+    assert!(!own.judge(&step(vec![never(Subject::Sources, all, "c", true)])).is_safe());
+}

@@ -1,0 +1,248 @@
+//! Writes down what the lowered rules take for granted, so that a change by hand can't outdate them unseen.
+//!
+//! Each premise is as loose as it can be: it tells ports apart only where some rule does.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
+use hopcheck_model::{Subject, Tables, VrfId};
+
+use super::Surroundings;
+use super::departures::{Departures, rewriting};
+use super::fib::{Exits, Fib, Fibs};
+use super::lookup::longest_first;
+use super::next_hops::has_data_ports;
+use crate::device::{Device, InterfaceKind, ReversePath};
+use crate::policy::{Case, Packet, list};
+
+/// What a policy does differently by the interface that a family's packets leave by.
+#[derive(Default)]
+pub(super) struct Leaving {
+    /// By interface: each time that some rule acts there, and which class it was in then.
+    marks: BTreeMap<Name, Vec<(usize, usize)>>,
+    times: usize,
+    /// The interfaces by which the packets come that those rules act on.
+    arrivals: BTreeSet<Name>,
+    acts_on_any: bool,
+    /// Where it has become `out` filters, the links' subnets for which `in` filters stand in.
+    pub subnets: BTreeSet<Prefix>,
+}
+
+impl Leaving {
+    pub fn note(&mut self, family: Family, packet: &Packet, departures: &Departures) {
+        let Departures { class_of, outcomes } = departures;
+        let untouched = rewriting(packet).ok();
+        for (class, own) in outcomes.iter().enumerate().filter(|_| outcomes.len() > 1) {
+            let mut acting = list::within(own, &Case::from(family).condition);
+            acting.retain(|it| it.doubt.is_some() || it.then != untouched);
+            for (name, _) in class_of.iter().filter(|it| *it.1 == class && !acting.is_empty()) {
+                self.marks.entry(name.clone()).or_default().push((self.times, class));
+            }
+            for arrivals in acting.into_iter().map(|it| it.condition.arrivals) {
+                // A rewritten packet gets its new destination only after it has arrived.
+                self.acts_on_any |= arrivals.is_none() || packet.set.dst.is_some();
+                self.arrivals.extend(arrivals.iter().flat_map(|it| it.iter().cloned()));
+            }
+        }
+        self.times += 1;
+    }
+}
+
+/// The model's routes for one VRF and family, with what they were made from.
+struct Routes<'a> {
+    device: &'a Device,
+    name: &'a Name,
+    vrf: VrfId,
+    family: Family,
+    fib: &'a Fib,
+}
+
+fn each_table<'a>(
+    device: &'a Device,
+    around: &'a Surroundings,
+    fibs: &'a Fibs,
+) -> impl Iterator<Item = Routes<'a>> {
+    fibs.merged().iter().filter_map(move |((name, family), fib)| {
+        Some(Routes { device, name, vrf: around.vrf(name).ok()?, family: *family, fib })
+    })
+}
+
+/// For the filters that were worked out from the routes.
+pub(super) fn of_filters(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    leaving: &BTreeMap<Family, Leaving>,
+    tables: &mut Tables,
+) {
+    for routes in each_table(device, around, fibs) {
+        if fibs.is_copied_by_rules(routes.name, routes.family) {
+            let why = "its policy routing was worked out from another route";
+            routes.declare((Subject::Destinations, None, why), |_| None, tables);
+        } else if let Some(leaving) = leaving.get(&routes.family) {
+            routes.declare_leaving(leaving, tables);
+        }
+        if routes.family == Family::V4 {
+            routes.declare_reverse_paths(tables);
+        }
+    }
+}
+
+/// A management port is an edge port, but delivers only what the dumps route to it.
+pub(super) fn of_management(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) {
+    let managing = device.ports().filter(|it| it.1.kind == InterfaceKind::Management);
+    let never = PortSet::from_iter(managing.map(|it| it.0));
+    for routes in each_table(device, around, fibs) {
+        if never.is_empty() || !has_data_ports(device, routes.name) {
+            continue;
+        }
+        let is_own = |action: &Action| matches!(action, Action::Ports(ports) if ports.iter().any(|it| never.contains(it)));
+        let own = routes.of(tables).filter(|it| is_own(it.1)).map(|it| (it.0, PortSet::default()));
+        let root = (Prefix::all(routes.family), never.clone());
+        for (dst, never) in Vec::from_iter([root].into_iter().chain(own)) {
+            let leads = Leads::By { each: Vec::new(), never, unrouted: true };
+            let why = "its route leaves by a management port, which reaches only its own subnet";
+            routes.add(dst, leads, &(Subject::Route, None, why), tables);
+        }
+    }
+}
+
+pub(super) fn of_ports(device: &Device, tables: &mut Tables) {
+    for port in &device.watched_ports {
+        let claim = Claim::Port { port: port.clone(), up: !tables.down.contains(port) };
+        let why = "its groups were worked out for another state of this port".into();
+        let premise = Premise { id: format!("port {port}").into(), claim, why };
+        tables.apply(&Op::SetPremise(premise.into()));
+    }
+}
+
+/// A premise's subject, arrivals and reason.
+type Topic = (Subject, Option<PortSet>, &'static str);
+/// The `each` and `never` of [`Leads::By`].
+type Ports = (Vec<PortSet>, PortSet);
+
+impl Routes<'_> {
+    fn of<'t>(&self, tables: &'t Tables) -> impl Iterator<Item = (Prefix, &'t Action)> + use<'t> {
+        let root = Prefix::all(self.family);
+        let last = Prefix::host(self.family, root.last());
+        tables.routes.range((self.vrf, root)..=(self.vrf, last)).map(|(key, it)| (key.1, it))
+    }
+
+    /// The model's ports for some interfaces, which include those for the neighbours on a segment.
+    fn ports(&self, is_meant: impl Fn(&Name) -> bool) -> PortSet {
+        let all = self.device.ports();
+        all.filter(|(name, it)| is_meant(it.part_of.as_ref().unwrap_or(name)))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn declare_leaving(&self, leaving: &Leaving, tables: &mut Tables) {
+        let why = "its filters for leaving ports were worked out from another route";
+        if leaving.marks.is_empty() {
+            let inside =
+                self.of(tables).filter(|it| leaving.subnets.iter().any(|own| own.covers(it.0)));
+            for (dst, action) in Vec::from_iter(inside.map(|it| (it.0, it.1.clone()))) {
+                self.add(
+                    dst,
+                    Leads::Exactly(Some(action)),
+                    &(Subject::Destinations, None, why),
+                    tables,
+                );
+            }
+            return;
+        }
+        let is_port = |name| self.device.interfaces.get(name).is_some_and(|it| it.is_port());
+        let arrivals = (!leaving.acts_on_any && leaving.arrivals.iter().all(is_port))
+            .then(|| self.ports(|it| leaving.arrivals.contains(it)));
+        let ports = |exits: &Exits| {
+            let used = match exits {
+                Exits::By(all) => BTreeSet::from_iter(all.iter().map(|it| leaving.marks.get(it))),
+                Exits::None | Exits::Local => BTreeSet::new(),
+                Exits::Any => return None,
+            };
+            // Where no rule acts, the filters leave packets to whatever route they have.
+            if used.iter().all(Option::is_none) {
+                return Some((Vec::new(), self.ports(|it| leaving.marks.contains_key(it))));
+            }
+            let each = used.iter().map(|&marks| self.ports(|it| leaving.marks.get(it) == marks));
+            Some((each.collect(), self.ports(|it| !used.contains(&leaving.marks.get(it)))))
+        };
+        self.declare((Subject::Destinations, arrivals, why), ports, tables);
+    }
+
+    fn declare_reverse_paths(&self, tables: &mut Tables) {
+        let mode = |name: &Name| {
+            let own = self.device.interfaces.get(name).filter(|it| it.master.is_none());
+            own.filter(|it| it.is_port() || it.kind == InterfaceKind::Vxlan)
+                .filter(|it| it.vrf() == *self.name)?
+                .reverse_path
+        };
+        let checked = Vec::from_iter(self.device.interfaces.keys().filter(|it| mode(it).is_some()));
+        if checked.is_empty() {
+            return;
+        }
+        let has_tunnel = checked.iter().any(|it| self.device.kind_of(it) == InterfaceKind::Vxlan);
+        let arrivals = (!has_tunnel).then(|| self.ports(|it| checked.contains(&it)));
+        let is_strict = |name: &Name| mode(name) == Some(ReversePath::Strict);
+        let has_loose = !checked.iter().all(|it| is_strict(it));
+        let ports = |exits: &Exits| match exits {
+            Exits::By(all) => {
+                let strict = BTreeSet::from_iter(all.iter().filter(|it| is_strict(it)));
+                let mut each = Vec::from_iter(strict.iter().map(|&own| self.ports(|it| it == own)));
+                each.extend((has_loose && each.is_empty()).then(|| self.ports(|_| true)));
+                Some((each, self.ports(|it| is_strict(it) && !strict.contains(it))))
+            }
+            Exits::None => Some((Vec::new(), self.ports(|it| has_loose || is_strict(it)))),
+            Exits::Local | Exits::Any => None,
+        };
+        let why = "its `rp_filter` was worked out from another route";
+        self.declare((Subject::Sources, arrivals, why), ports, tables);
+    }
+
+    /// `ports` says what a route must keep to, if it is to be treated like one with these exits. A
+    /// route for which it has no answer, or one that doesn't fit, must stay just as it is.
+    fn declare(&self, topic: Topic, ports: impl Fn(&Exits) -> Option<Ports>, tables: &mut Tables) {
+        let root = Prefix::all(self.family);
+        let exits = |dst| self.fib.routes.get(&dst).map_or(&Exits::None, |it| &it.exits);
+        let has_default = tables.routes.contains_key(&(self.vrf, root));
+        // A default by a management port is no route in the model, and is one to the kernel.
+        let unrouted = ports(if has_default { &Exits::None } else { exits(root) });
+        let mut known = BTreeMap::new();
+        let routes = self.of(tables).map(|(dst, action)| (dst, Some(action)));
+        let all = (!has_default).then_some((root, None)).into_iter().chain(routes);
+        let all = all.map(|(dst, action)| {
+            let own = known.entry(exits(dst)).or_insert_with_key(|it| ports(it)).clone();
+            let unrouted = own == unrouted;
+            let fits = |leads: &Leads| {
+                let claim = self.claim(dst, leads.clone(), &topic);
+                claim.admits(action.map(|it| (dst, it)), &tables.groups)
+            };
+            let leads = own.map(|(each, never)| Leads::By { each, never, unrouted }).filter(fits);
+            let exact = leads.is_none().then_some(dst);
+            (dst, Some((leads.unwrap_or_else(|| Leads::Exactly(action.cloned())), exact)))
+        });
+        for (dst, value) in longest_first(all, None) {
+            value.into_iter().for_each(|it| self.add(dst, it.0, &topic, tables));
+        }
+    }
+
+    fn claim(&self, dst: Prefix, leads: Leads, (subject, arrivals, _): &Topic) -> Claim {
+        Claim::Routes { subject: *subject, vrf: self.vrf, dst, arrivals: arrivals.clone(), leads }
+    }
+
+    fn add(&self, dst: Prefix, leads: Leads, topic: &Topic, tables: &mut Tables) {
+        let word = match topic.0 {
+            Subject::Destinations => "to",
+            Subject::Sources => "from",
+            Subject::Route => "route",
+        };
+        let (id, why) = (format!("{word} {} {dst}", self.name).into(), topic.2.into());
+        let premise = Premise { id, claim: self.claim(dst, leads, topic), why };
+        tables.apply(&Op::SetPremise(premise.into()));
+    }
+}

@@ -1,0 +1,219 @@
+//! Changes that are written by hand, on rules that were worked out from the dumped routes and ports.
+
+use hopcheck_feeds::Format;
+use hopcheck_model::{Action, Filter, Match, Op, Stage, Tables, VrfId};
+use serde_json::json;
+
+use crate::Model;
+use crate::kernel::router;
+
+impl Model {
+    fn tables(&self) -> &Tables {
+        self.import.base.values().next().unwrap()
+    }
+
+    fn after(mut self, ops: &[Op]) -> Model {
+        let tables = self.import.base.values_mut().next().unwrap();
+        ops.iter().for_each(|op| tables.apply(op));
+        Model::of(self.import)
+    }
+}
+
+fn via(dst: &str, ports: &[&str]) -> Op {
+    let action = Action::Ports(ports.iter().collect());
+    Op::SetRoute { vrf: VrfId(0), dst: dst.parse().unwrap(), action }
+}
+
+const TWO_PORTS: (&str, &str) = (
+    "r/iptables-legacy.txt",
+    "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -i lan -o dmz -j DROP\nCOMMIT",
+);
+const LOOSE: (&str, &str) = (
+    "r/netconf.json",
+    r#"[{"family": "inet", "interface": "all", "forwarding": true, "rp_filter": "loose"}]"#,
+);
+const STRICT: (&str, &str) = (
+    "r/netconf.json",
+    r#"[{"family": "inet", "interface": "all", "forwarding": true, "rp_filter": "strict"}]"#,
+);
+const MANAGED: (&str, &str) = ("cabling.json", r#"{"management": ["dmz"]}"#);
+
+#[test]
+fn a_filter_for_two_ports_is_in_doubt_where_a_route_comes_to_its_port_or_leaves_it() {
+    let after = |op| router("", &[TWO_PORTS]).after(&[op]);
+    after(via("192.0.2.0/24", &["dmz"])).expect(&[
+        ("r:lan 192.0.2.1", "unknown"),
+        ("r:wan 192.0.2.1", "delivered r:dmz"),
+        ("r:lan 192.0.3.1", "delivered r:wan"),
+    ]);
+    after(via("10.3.0.0/24", &["wan"])).expect(&[("r:lan 10.3.0.7", "unknown")]);
+    after(via("10.3.0.0/25", &["dmz"])).expect(&[("r:lan 10.3.0.7", "denied r")]);
+    after(via("192.0.2.0/24", &["lan"])).expect(&[("r:lan 192.0.2.1", "delivered r:lan")]);
+    after(via("2001:db8::/32", &["dmz"])).expect(&[("r:lan 2001:db8::1", "delivered r:dmz")]);
+}
+
+#[test]
+fn a_check_of_sources_is_in_doubt_where_a_route_would_alter_it() {
+    let (moved, packet) = ([via("192.0.2.0/24", &["dmz"])], "r:wan 10.1.0.7 src=192.0.2.1");
+    router("", &[LOOSE]).after(&moved).expect(&[(packet, "delivered r:lan")]);
+    router("", &[STRICT])
+        .after(&moved)
+        .expect(&[(packet, "unknown"), ("r:wan 10.1.0.7 src=192.0.3.1", "delivered r:lan")]);
+}
+
+#[test]
+fn the_filter_for_a_links_spare_addresses_is_in_doubt_once_they_have_another_route() {
+    let files = [
+        (TWO_PORTS.0, &TWO_PORTS.1.replace("-i lan ", "")[..]),
+        ("s/interfaces.txt", "2: in: <UP,LOWER_UP>\n    inet 10.3.0.9/24\n"),
+        ("s/routes.txt", "10.3.0.0/24 dev in\n"),
+        ("cabling.json", r#"{"links": [["r", "dmz", "s", "in"]]}"#),
+    ];
+    router("", &files).expect(&[("r:lan 10.3.0.7", "denied r")]);
+    router("", &files).after(&[via("10.3.0.7", &["wan"]), via("192.0.2.1", &["dmz"])]).expect(&[
+        ("r:lan 10.3.0.7", "unknown"),
+        ("r:lan 10.3.0.6", "denied r"),
+        ("r:lan 192.0.2.1", "denied r:dmz"),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered r:dmz\"")]
+fn known_issue_a_filter_that_forwards_to_a_management_port_is_in_doubt() {
+    let (id, stage, action) = ("f".into(), Stage::In, Action::Ports(["dmz"].iter().collect()));
+    let filter = Filter { id, stage, priority: 1, ports: None, matching: Match::ANY, action };
+    router("", &[MANAGED])
+        .after(&[Op::SetFilter(filter.into())])
+        .expect(&[("r 192.0.2.1", "unknown")]);
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered r:dmz\"")]
+fn known_issue_a_route_out_of_a_management_port_is_in_doubt_after_a_clear() {
+    let ops = [Op::Clear, via("192.0.2.0/24", &["dmz"])];
+    router("", &[MANAGED]).after(&ops).expect(&[("r 192.0.2.1", "unknown")]);
+}
+
+#[test]
+fn a_route_out_of_a_management_port_is_in_doubt_beyond_its_subnet() {
+    let ops =
+        [via("192.0.2.0/24", &["dmz"]), via("192.0.2.0/25", &["wan"]), via("10.3.0.9", &["dmz"])];
+    router("", &[MANAGED]).after(&ops).expect(&[
+        ("r:lan 192.0.2.200", "unknown"),
+        ("r:lan 192.0.2.1", "delivered r:wan"),
+        ("r 10.3.0.9", "delivered r:dmz"),
+    ]);
+}
+
+#[test]
+fn a_group_is_in_doubt_once_a_port_changes_that_the_model_would_follow_wrongly() {
+    let [b, c] = ["bucket=watch_port:2,actions=output:2", "bucket=watch_port:3,actions=output:3"];
+    let unwatched = "bucket=actions=output:2";
+    for (group, shut, wanted) in [
+        (format!("ff,{b},{c}"), "b", "unknown"),
+        (format!("ff,{b},{c}"), "c", "delivered s:b"),
+        (format!("ff,{b}"), "b", "no_live_port s"),
+        (format!("select,{b},{c}"), "b", "delivered s:c"),
+        (format!("select,{unwatched},{c}"), "b", "unknown"),
+        (format!("select,{unwatched},{c}"), "c", "delivered s:b"),
+    ] {
+        let (ports, group) =
+            (" 1(a): addr:0\n 2(b): addr:0\n 3(c): addr:0", format!(" group_id=1,type={group}"));
+        let flows = " ip actions=group:1";
+        let files = [("s.ports.txt", ports), ("s.flows.txt", flows), ("s.groups.txt", &group)];
+        Model::new(Format::Ovs, &files)
+            .after(&[Op::SetPort { port: shut.into(), up: false }])
+            .expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}
+
+/// Writes by hand what two dumps differ by in their routes, and holds the result against the second.
+#[test]
+fn routes_by_hand_give_what_a_fresh_import_gives_or_no_answer() {
+    let rules =
+        |middle: &str| format!("0:\tfrom all lookup local\n{middle}\n32766:\tfrom all lookup main");
+    let by_source = "20:\tfrom 10.1.0.0/24 lookup 7";
+    let [alone, but_default, main_first] = [
+        rules(by_source),
+        rules(&format!("10:\tfrom all lookup main suppress_prefixlength 0\n{by_source}")),
+        rules(&format!("10:\tfrom 10.1.0.0/25 lookup main\n{by_source}")),
+    ];
+    let closed = "*filter\n:FORWARD DROP [0:0]\n-A FORWARD -i lan -o wan -j ACCEPT\nCOMMIT";
+    let policies: [&[(&str, &str)]; 10] = [
+        &[TWO_PORTS],
+        &[(TWO_PORTS.0, closed)],
+        &[(TWO_PORTS.0, closed), MANAGED],
+        &[LOOSE],
+        &[LOOSE, MANAGED],
+        &[STRICT],
+        &[STRICT, TWO_PORTS],
+        &[("r/rules.txt", &alone)],
+        &[("r/rules.txt", &but_default)],
+        &[("r/rules.txt", &main_first)],
+    ];
+    let routes = [
+        "",
+        "192.0.0.0/16 via 10.3.0.9 dev dmz",
+        "192.0.2.0/24 via 10.2.0.9 dev wan",
+        "192.0.2.0/24 via 10.1.0.9 dev lan",
+        "blackhole 192.0.2.0/24",
+        "192.0.2.0/24 nexthop via 10.2.0.9 dev wan nexthop via 10.1.0.9 dev lan",
+        "192.0.0.0/16 via 10.3.0.9 dev dmz\n192.0.2.0/24 via 10.2.0.9 dev wan",
+    ];
+    let addresses = ["10.1.0.7", "10.2.0.7", "192.0.2.1", "192.0.3.1"];
+    let ends = addresses.iter().flat_map(|dst| addresses.map(|src| (dst, src)));
+    let packets = Vec::from_iter(ends.flat_map(|(dst, src)| {
+        ["lan", "wan", "dmz"].map(|port| json!({"from": "r", "port": port, "dst": dst, "src": src}))
+    }));
+    for (number, policy) in policies.into_iter().enumerate() {
+        let import = |routes: &str| {
+            let other = "default via 10.1.0.9 dev lan table 7\n";
+            router(
+                &[if policy[0].0 == "r/rules.txt" { other } else { "" }, routes].concat(),
+                policy,
+            )
+        };
+        let (mut firm, mut all) = (0, 0);
+        for (from, to) in routes.iter().flat_map(|from| routes.map(|to| (*from, to))) {
+            // The model has such a route as `discard`, which by hand means a null route.
+            if policy.contains(&MANAGED) && to.contains("dmz") {
+                continue;
+            }
+            let (old, fresh) = (import(from), import(to));
+            let mut ops = old.tables().ops_to_reach(fresh.tables());
+            ops.retain(|op| op.route().is_some());
+            let edited = old.after(&ops);
+            assert_eq!(fresh.oracle.unmodelled_switches(), fresh.tables().unmodelled.len().min(1));
+            for packet in &packets {
+                let [found, wanted] = [&edited, &fresh].map(|it| it.trace(packet));
+                let ends = |trace: &hopcheck_model::Trace| {
+                    let last = |path: &hopcheck_model::Path| path.hops.last().unwrap().out.clone();
+                    Vec::from_iter(trace.paths.iter().map(|it| (it.end, last(it))))
+                };
+                if found.unmodelled.is_empty() && !ops.is_empty() {
+                    let what = format!("{policy:?}: {from:?} to {to:?}: {packet}");
+                    assert_eq!(ends(&found), ends(&wanted), "{what}");
+                    assert!(wanted.unmodelled.is_empty(), "{what}");
+                    firm += 1;
+                }
+                all += usize::from(!ops.is_empty());
+            }
+        }
+        assert!(if number == 7 { firm == all } else { firm * 3 > all }, "{policy:?}: {firm}/{all}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered r:wan\"")]
+fn known_issue_arp_filter_follows_a_route_to_the_neighbour() {
+    let files = [
+        ("r/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"),
+        ("s/interfaces.txt", "2: in: <UP,LOWER_UP>\n    inet 10.3.0.9/24\n"),
+        ("s/routes.txt", "10.3.0.0/24 dev in\n"),
+        ("cabling.json", r#"{"links": [["r", "dmz", "s", "in"]]}"#),
+    ];
+    let wanted = [("r:dmz 192.0.2.1", "unknown")];
+    let dumped = router("10.3.0.9 via 10.2.0.9 dev wan", &files);
+    assert!(!dumped.tables().unmodelled.is_empty());
+    router("", &files).after(&[via("10.3.0.9", &["wan"])]).expect(&wanted);
+}

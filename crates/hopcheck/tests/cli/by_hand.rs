@@ -1,0 +1,149 @@
+//! Changes that are written by hand, on rules that `import` worked out from the routes.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::harness::webhook::Pager;
+use crate::harness::{Cluster, Run, change, route};
+
+const INTERFACES: &str = "\
+1: lo: <LOOPBACK,UP,LOWER_UP>
+2: lan: <UP,LOWER_UP>
+    inet 10.1.0.1/24
+3: up1: <UP,LOWER_UP>
+    inet 10.2.0.1/24
+4: up2: <UP,LOWER_UP>
+    inet 10.3.0.1/24
+5: oob: <UP,LOWER_UP>
+    inet 10.4.0.1/24
+";
+const ROUTES: &str = "\
+default via 10.2.0.9 dev up1
+10.1.0.0/24 dev lan proto kernel
+10.4.0.0/24 dev oob proto kernel
+";
+const RULES: &str = "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -i lan -o up2 -j DROP\nCOMMIT";
+const FAR: &str = "192.0.2.0/24";
+
+/// Imports a dump for each of these further routes, of a router that drops what goes from `lan` to `up2`.
+fn import(more: &[&str]) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let days = Vec::from_iter((0..more.len()).map(|it| it.to_string()));
+    for (day, more) in days.iter().zip(more) {
+        let own = dir.path().join(day).join("r");
+        std::fs::create_dir_all(&own).unwrap();
+        for (name, text) in [
+            ("interfaces.txt", INTERFACES),
+            ("routes.txt", &format!("{ROUTES}{more}")),
+            ("iptables-legacy.txt", RULES),
+            ("../cabling.json", r#"{"management": ["oob"]}"#),
+        ] {
+            std::fs::write(own.join(name), text).unwrap();
+        }
+    }
+    let mut args = vec!["import", "linux", "--out", "."];
+    args.extend(days.iter().map(String::as_str));
+    Run::new(dir.path(), &args, "").exits(0);
+    dir
+}
+
+fn offline(dir: &Path, command: &str, changes: &str) -> Run {
+    let args = [command, "--json", "--network", "network.json", "--base", "base.jsonl", "-"];
+    Run::new(dir, &args, changes)
+}
+
+#[test]
+fn only_a_route_that_outdates_a_rule_is_unknown() {
+    let dir = import(&[""]);
+    let check = |ops: &[Value]| offline(dir.path(), "check", &change("r", 1, ops)).verdicts();
+    offline(dir.path(), "audit", "").exits(0);
+    for ports in [&["up1", "up2"][..], &["up2"], &["oob"]] {
+        assert_eq!(check(&[route(FAR, ports)]), ["r 1 unknown unmodelled"], "{ports:?}");
+        offline(dir.path(), "audit", &change("r", 1, &[route(FAR, ports)])).exits(3);
+    }
+    let group = json!({"op": "set_group", "id": "g", "ports": ["oob"]});
+    let by_group = json!({"op": "set_route", "dst": FAR, "action": {"group": "g"}});
+    assert_eq!(check(&[group, by_group]), ["r 1 unknown unmodelled"]);
+    assert_eq!(check(&[route(FAR, &["lan", "up1"]), route("10.4.0.9", &["oob"])]), ["r 1 safe"]);
+    let null = json!({"op": "set_route", "dst": FAR, "action": "discard"});
+    assert_eq!(check(&[null]), ["r 1 unsafe black_hole"]);
+}
+
+#[test]
+fn later_changes_are_unknown_only_for_the_outdated_addresses() {
+    let routes = [(FAR, "up2"), ("192.0.2.0/25", "lan"), ("192.0.3.0/24", "lan")];
+    let lines = routes.iter().zip(1..).map(|(it, seq)| change("r", seq, &[route(it.0, &[it.1])]));
+    assert_eq!(
+        offline(import(&[""]).path(), "check", &String::from_iter(lines)).verdicts(),
+        ["r 1 unknown unmodelled", "r 2 unknown unmodelled", "r 3 safe"]
+    );
+}
+
+#[test]
+fn the_same_route_from_a_second_dump_has_a_firm_verdict() {
+    let dir = import(&["", "192.0.2.0/24 via 10.3.0.9 dev up2", ""]);
+    let changes = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
+    assert_eq!(offline(dir.path(), "check", &changes).verdicts(), ["r 1 safe", "r 2 safe"]);
+    offline(dir.path(), "audit", &changes).exits(0);
+}
+
+#[test]
+fn a_cluster_keeps_the_doubt_through_a_restart_until_the_route_is_mended() {
+    let dir = import(&[""]);
+    let mut cluster = Cluster::start(&dir.path().join("network.json"), &["--shards", "2"]);
+    let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+    cluster.run("load", &["-"], &base).exits(0);
+    cluster.run("audit", &[], "").exits(0);
+    let line = |seq, port| change("r", seq, &[route(FAR, &[port])]);
+    let gated = cluster.run("submit", &["--if-safe", "-"], &line(1, "up2")).exits(3);
+    assert_eq!(gated.json()[0]["recorded"], false);
+    cluster.run("submit", &["--if-safe", "-"], &line(1, "lan")).exits(0);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&line(2, "oob")).exits(3);
+    assert_eq!(pager.until("firing", FAR)["labels"]["alertname"], "HopcheckUnmodelled");
+    cluster.stop();
+    cluster.resume();
+    cluster.submit(&line(2, "oob")).exits(3);
+    cluster.run("audit", &[], "").exits(3);
+    cluster.run("trace", &["--from", "r", "--dst", "192.0.2.1"], "").exits(3);
+    cluster.run("trace", &["--from", "r", "--dst", "192.0.3.1"], "").exits(0);
+    cluster.submit(&line(3, "up1")).exits(3);
+    cluster.run("audit", &[], "").exits(0);
+    pager.until("resolved", FAR);
+    cluster.submit(&line(4, "lan")).exits(0);
+}
+
+/// `a` spreads its packets over `b` and an edge port, and goes on doing so when the link fails.
+#[test]
+fn a_link_under_a_group_is_unknown_if_shut_by_hand_and_firm_from_a_second_dump() {
+    let dir = tempfile::tempdir().unwrap();
+    for (day, state) in [("up", ""), ("down", "\n state: LINK_DOWN")] {
+        let ports = format!(" 1(host): addr:0\n 2(link): addr:0{state}");
+        std::fs::create_dir(dir.path().join(day)).unwrap();
+        for (name, text) in [
+            ("a.ports.txt", &format!("{ports}\n 3(other): addr:0")[..]),
+            ("a.flows.txt", " ip actions=group:1"),
+            (
+                "a.groups.txt",
+                " group_id=1,type=select,bucket=actions=output:2,bucket=actions=output:3",
+            ),
+            ("b.ports.txt", &ports),
+            ("b.flows.txt", " ip actions=output:1"),
+            ("cabling.json", r#"{"links": [["a", "link", "b", "link"]]}"#),
+        ] {
+            std::fs::write(dir.path().join(day).join(name), text).unwrap();
+        }
+    }
+    Run::new(dir.path(), &["import", "ovs", "up", "down", "up", "--out", "."], "").exits(0);
+    for switch in ["a", "b"] {
+        let shut = change(switch, 1, &[json!({"op": "set_port", "port": "link", "up": false})]);
+        let verdicts = offline(dir.path(), "check", &shut).verdicts();
+        assert_eq!(verdicts, [format!("{switch} 1 unknown unmodelled")]);
+    }
+    let changes = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
+    assert_eq!(
+        offline(dir.path(), "check", &changes).verdicts(),
+        ["a 1 unsafe black_hole", "b 1 safe", "a 2 safe", "b 2 safe"]
+    );
+}

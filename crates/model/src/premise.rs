@@ -1,0 +1,236 @@
+//! What a switch's rules take for granted about its routes and ports.
+//!
+//! The model can't express some real rules, but can express what they come to while the routes and
+//! ports are as they were dumped. A premise says how far those may change. One that holds has no
+//! effect at all, and one that is broken stands for an unmodelled rule.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Hook, Match, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
+use crate::{Network, Port, SwitchId};
+
+/// This and its parts are stored formats.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Premise {
+    pub id: Name,
+    pub claim: Claim,
+    /// What rests on it, for people.
+    pub why: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Claim {
+    /// One that is up counts as down if the far end of its link is, unless that end has a claim to
+    /// be down. Then both were dumped, and their changes only come one after the other.
+    Port { port: Name, up: bool },
+    /// It speaks for the addresses of its prefix that have no longer one with the same subject.
+    Routes { subject: Subject, vrf: VrfId, dst: Prefix, arrivals: Option<PortSet>, leads: Leads },
+}
+
+/// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// Those for these addresses, whatever the filters say.
+    Destinations,
+    /// Those from them.
+    Sources,
+    /// Those that take the route.
+    Route,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Leads {
+    /// Out of a port of each set, and out of none of `never`. With `unrouted`, no route will do too.
+    By { each: Vec<PortSet>, never: PortSet, unrouted: bool },
+    /// The route is for this very prefix and has this action, or there is none.
+    Exactly(Option<Action>),
+}
+
+/// The longest route that holds some addresses.
+pub type Longest<'a> = Option<(Prefix, &'a Action)>;
+type ById = BTreeMap<Name, Arc<Premise>>;
+type Groups = BTreeMap<Name, PortSet>;
+
+impl Claim {
+    pub fn key(&self) -> Option<(VrfId, Prefix)> {
+        if let Claim::Routes { vrf, dst, .. } = *self { Some((vrf, dst)) } else { None }
+    }
+
+    /// The destinations whose routes it is about. A port may serve any.
+    pub fn matching(&self) -> Match {
+        self.key().map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst))
+    }
+
+    pub fn admits(&self, route: Longest, groups: &Groups) -> bool {
+        let Claim::Routes { subject, dst, leads, .. } = self else { return true };
+        let Some((prefix, action)) = route else {
+            return matches!(leads, Leads::Exactly(None) | Leads::By { unrouted: true, .. });
+        };
+        let ports = match action.forwarding() {
+            Action::Ports(ports) => Some(ports),
+            Action::Group(id) => groups.get(id),
+            _ => None,
+        };
+        let meets = |set: &PortSet| ports.is_some_and(|it| it.iter().any(|it| set.contains(it)));
+        match (leads, action) {
+            (Leads::Exactly(Some(Action::Ports(own))), Action::Group(_)) => {
+                prefix == *dst && ports == Some(own)
+            }
+            (Leads::Exactly(own), _) => prefix == *dst && own.as_ref() == Some(action),
+            // A real filter sees the port that the packet leaves by in the end.
+            (Leads::By { .. }, Action::Rewrite(_)) if *subject != Subject::Route => false,
+            (Leads::By { each, never, .. }, _) => each.iter().all(meets) && !meets(never),
+        }
+    }
+}
+
+/// One switch's premises.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Premises {
+    by_id: ById,
+    /// Those about ports are under `None`.
+    by_key: BTreeMap<Option<(VrfId, Prefix)>, ById>,
+}
+
+impl Premises {
+    pub fn by_id(&self) -> &BTreeMap<Name, Arc<Premise>> {
+        &self.by_id
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
+    pub fn bear_on_sources(&self) -> bool {
+        let mut claims = self.by_id.values().map(|it| &it.claim);
+        claims.any(|it| matches!(it, Claim::Routes { subject: Subject::Sources, .. }))
+    }
+
+    /// Sets or deletes one, and says whether that made a difference.
+    pub fn put(&mut self, id: &Name, new: Option<&Arc<Premise>>) -> bool {
+        let old = self.by_id.remove(id);
+        if let Some(key) = old.as_ref().map(|it| it.claim.key()) {
+            let alike = self.by_key.entry(key).or_default();
+            alike.remove(id);
+            if alike.is_empty() {
+                self.by_key.remove(&key);
+            }
+        }
+        if let Some(new) = new {
+            self.by_id.insert(id.clone(), new.clone());
+            self.by_key.entry(new.claim.key()).or_default().insert(id.clone(), new.clone());
+        }
+        old.as_ref() != new
+    }
+
+    /// The operation that leaves an id as it is now.
+    pub fn restoring(&self, id: &Name) -> Op {
+        self.by_id.get(id).cloned().map_or(Op::DeletePremise { id: id.clone() }, Op::SetPremise)
+    }
+
+    /// The prefixes that have a claim. If all claims hold at these and at the routes' prefixes, they
+    /// hold everywhere.
+    pub fn keys(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
+        self.by_key.keys().flatten().copied()
+    }
+
+    /// Those of [`Self::keys`] that a prefix covers.
+    pub fn keys_within(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = (VrfId, Prefix)> {
+        let last = Prefix::host(dst.family(), dst.last());
+        self.by_key.range(Some((vrf, dst))..=Some((vrf, last))).filter_map(|it| *it.0)
+    }
+
+    /// The rules that stand at a prefix, given the longest route that holds all of it.
+    pub fn broken_at(
+        &self,
+        (vrf, at): (VrfId, Prefix),
+        route: Longest,
+        groups: &Groups,
+    ) -> Vec<Unmodelled> {
+        let (mut rules, mut lengths) = (Vec::new(), [None; 3]);
+        for premise in self.around(vrf, at) {
+            let Claim::Routes { subject, dst, ref arrivals, .. } = premise.claim else { continue };
+            let is_longest = *lengths[subject as usize].get_or_insert(dst.length()) == dst.length();
+            if !is_longest || premise.claim.admits(route, groups) {
+                continue;
+            }
+            let matching = match subject {
+                Subject::Sources => Match { vrf: Some(vrf), src: Some(at.into()), ..Match::ANY },
+                _ => Match::route(vrf, at),
+            };
+            let hook = match arrivals.clone() {
+                ports @ Some(_) => {
+                    Some(Hook::Filter { stage: Stage::In, priority: i64::MAX, ports })
+                }
+                None => (subject == Subject::Route).then_some(Hook::Route { length: at.length() }),
+            };
+            rules.push(premise.rule(matching, hook));
+        }
+        rules
+    }
+
+    /// The rules that stand for a switch's claims about ports. `of` gives any switch's ports that are
+    /// down, and its premises.
+    pub fn broken_by_ports<'a>(
+        (network, switch): (&Network, SwitchId),
+        of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
+    ) -> Vec<Unmodelled> {
+        let is_cut = |port: &Name| {
+            let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port)
+            else {
+                return false;
+            };
+            let ((down, premises), claim) =
+                (of(*peer), Claim::Port { port: peer_port.clone(), up: false });
+            down.contains(peer_port) && !premises.of_ports().any(|it| it.claim == claim)
+        };
+        let (down, own) = of(switch);
+        let is_broken = |premise: &&Arc<Premise>| {
+            let Claim::Port { port, up } = &premise.claim else { return false };
+            *up == down.contains(port) || *up && is_cut(port)
+        };
+        own.of_ports().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
+    }
+
+    fn of_ports(&self) -> impl Iterator<Item = &Arc<Premise>> {
+        self.by_key.get(&None).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Whether a claim admits a route by one of these values of a group, and not by the other.
+    pub fn tell_apart(&self, values: [Option<&PortSet>; 2]) -> bool {
+        let actions = values.map(|it| Action::Ports(it.cloned().unwrap_or_default()));
+        self.by_id.values().any(|it| {
+            let admits =
+                |action| it.claim.admits(it.claim.key().map(|it| it.1).zip(action), &[].into());
+            admits(Some(&actions[0])) != admits(Some(&actions[1]))
+        })
+    }
+
+    /// Those whose prefixes cover this one, the longest first.
+    fn around(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Arc<Premise>> {
+        let root = Bound::Included(Some((vrf, Prefix::all(dst.family()))));
+        let mut last = Bound::Included(Some((vrf, dst)));
+        let next = move || loop {
+            let (key, alike) = self.by_key.range((root, last)).next_back()?;
+            let (_, own) = (*key)?;
+            if own.covers(dst) {
+                last = Bound::Excluded(*key);
+                return Some(alike.values());
+            }
+            let common = (own.bits() ^ dst.bits()).leading_zeros() as u8;
+            last = Bound::Included(Some((vrf, Prefix::new(dst.family(), dst.bits(), common))));
+        };
+        std::iter::from_fn(next).flatten()
+    }
+}
+
+impl Premise {
+    fn rule(&self, matching: Match, hook: Option<Hook>) -> Unmodelled {
+        Unmodelled { id: self.id.clone(), matching, hook, why: self.why.clone() }
+    }
+}
