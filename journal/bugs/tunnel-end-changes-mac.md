@@ -1,11 +1,14 @@
-# A tunnel is followed though its far end has another MAC address
+# A tunnel was followed though its far end had another MAC address
 
-**Open. Found by** the model tester `cables` (`tunnel-end-changes-mac`).
+**Found by** the model tester `cables` (`tunnel-end-changes-mac`).
 
-**How it shows.** After `ip link set vx address ...` on the far router, the sender's neighbour entry has the old address. No packet arrives, and `trace` says `delivered`, under agents and after `import`.
+**How it showed.** After `ip link set vx address ...` on the far router, the sender's neighbour entry had the old address. No packet arrived, and `trace` said `delivered`, under agents and after `import`.
 
-**Cause.** The neighbour entry is held only against the sender's own forwarding entries. A switch doesn't declare its tunnels' MAC addresses, so the sender has nothing else to hold it against.
+**Cause.** The neighbour entry was held only against the sender's own forwarding entries. A switch didn't declare its tunnels' MAC addresses.
 
-**Fix.** None was tried, for lack of time. Each end must declare the MAC address of the device that routes its frames, and the sender must keep its `NOARP` entries' addresses. The link-local address, which serves for [ports](../../docs/import.md), can't stand in, since the kernel needn't make it anew when the MAC address changes.
+**Fix.** Each end declares those of its VXLAN device, its bridge and the devices on top of them. A route is unmodelled if its `NOARP` or `PERMANENT` entry has none of those. That also covers a device that has left a bridge with other members.
+They are further interfaces, such as `vx (at 02:00:00:00:00:01)`, since older agents refuse a field that they don't know.
 
-**Test.** `a_tunnel_end_with_another_mac_address_is_in_doubt` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail.
+**Test.** `a_tunnel_end_must_have_the_mac_address_that_its_frames_are_sent_to` in `crates/feeds/tests/feeds/tunnels.rs`. With two agents and real packets, `a_route_into_a_tunnel_is_unmodelled_while_its_end_has_another_mac_address`.
+
+**Cost.** One more declared interface for each such address. An end that has declared none, as under an older agent, is taken to have any.

@@ -12,4 +12,6 @@
 
 **Cost.** `unknown` for a device that is routed directly, on a router that also has an idle bridge.
 
-**Still open.** A device that leaves a bridge which has other members, and a missing neighbour entry until a packet has made the kernel ask for it.
+A device that leaves a bridge with other members shows by [its MAC address](tunnel-end-changes-mac.md).
+
+**Still open.** A missing neighbour entry, until a packet has made the kernel ask for it.

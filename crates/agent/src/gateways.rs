@@ -1,4 +1,4 @@
-//! The kernel's neighbour entries that have failed, were set by hand, or lack their VXLAN forwarding entry.
+//! The kernel's neighbour entries that have failed, or were set by hand or by a routing daemon.
 //!
 //! They are polled, since the kernel announces every refresh of every entry, and few of those matter.
 
@@ -49,9 +49,10 @@ impl Gateways {
                         ));
                     }
                     if forwarding.as_ref().is_some_and(|it| it.lead_to(&mac, address)) {
-                        continue;
+                        Resolution::Learned(mac)
+                    } else {
+                        Resolution::NoTunnelEnd
                     }
-                    Resolution::NoTunnelEnd
                 }
                 _ => continue,
             };

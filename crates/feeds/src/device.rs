@@ -95,6 +95,8 @@ pub enum Resolution {
     Failed,
     /// An administrator has set it.
     Fixed(Vec<u8>),
+    /// A routing daemon has set it, so it doesn't follow the neighbour.
+    Learned(Vec<u8>),
     /// A routing daemon has set it, and no forwarding entry takes its frames through a tunnel to this
     /// address, with the device's VNI and UDP port.
     NoTunnelEnd,
@@ -369,6 +371,24 @@ impl Device {
         own.into_iter().chain(master).any(|it| it.is_down)
     }
 
+    /// The link-layer addresses for which it routes the frames that come out of a tunnel: those of the
+    /// tunnel's interface, of its bridge, and of all that lie on top of them. Empty if the dumps lack one.
+    pub fn link_addresses(&self, tunnel: &Tunnel) -> BTreeSet<Vec<u8>> {
+        let (mut names, mut open) = (BTreeSet::new(), vec![&tunnel.interface]);
+        while let Some(name) = open.pop() {
+            if names.insert(name) {
+                open.extend(self.interfaces.get(name).and_then(|it| it.master.as_ref()));
+                let above = self.interfaces.iter().filter(|it| it.1.parent.as_ref() == Some(name));
+                open.extend(above.map(|it| it.0));
+            }
+        }
+        let address = |name: &Name| {
+            let aliases = &self.interfaces.get(name)?.aliases;
+            aliases.iter().map(|it| octets(it)).find(|it| it.len() == 6)
+        };
+        names.into_iter().map(address).collect::<Option<_>>().unwrap_or_default()
+    }
+
     /// Whether its interface seems to have left its bridge, to whose link-layer address its frames are
     /// then still sent: it is bare, and so is a bridge.
     pub fn may_be_adrift(&self, tunnel: &Tunnel) -> bool {
@@ -422,6 +442,11 @@ pub fn dead_port(port: &str) -> Name {
 
 pub fn is_dead(port: &str) -> bool {
     port.ends_with(DEAD)
+}
+
+/// Of a link-layer address, as `ip` prints it.
+pub fn octets(mac: &str) -> Vec<u8> {
+    mac.split(':').filter_map(|it| u8::from_str_radix(it, 16).ok()).collect()
 }
 
 pub fn host(ip: IpAddr) -> Prefix {

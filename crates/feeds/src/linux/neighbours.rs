@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use hopcheck_model::Name;
 use serde::Deserialize;
 
-use crate::device::{Device, Resolution};
+use crate::device::{Device, Resolution, octets};
 use crate::files::{self, Dumps};
 
 #[derive(Deserialize)]
@@ -63,10 +63,6 @@ impl ForwardingEntries {
     }
 }
 
-fn octets(mac: &str) -> Vec<u8> {
-    mac.split(':').filter_map(|it| u8::from_str_radix(it, 16).ok()).collect()
-}
-
 /// Call it once the device has its interfaces.
 pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let mut forwarding = None;
@@ -93,6 +89,7 @@ fn add(
             Some("NOARP") if forwarding.is_some_and(|it| !it.lead_to(&octets(&lladdr), dst)) => {
                 Resolution::NoTunnelEnd
             }
+            Some("NOARP") if !lladdr.is_empty() => Resolution::Learned(octets(&lladdr)),
             _ => continue,
         };
         if let Some(interface) = device.interfaces.get_mut(&dev) {

@@ -11,7 +11,8 @@ use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Por
 use hopcheck_model::{SwitchId, TunnelEnd};
 
 use crate::cabling;
-use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel, host, is_link_local};
+use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel};
+use crate::device::{host, is_link_local, octets};
 
 /// Each switch's interfaces, by its name.
 pub type Declarations = BTreeMap<Name, Arc<[Declared]>>;
@@ -31,6 +32,33 @@ pub(crate) struct Peer {
 const ARP_LIMITS: [(Arp, &str); 2] =
     [(Arp::ForItsOwn, " (ARP for its own)"), (Arp::InItsSubnets, " (ARP in its subnets)")];
 
+/// A tunnel's interface is declared again for each link-layer address that it takes frames for, as in
+/// `vx (at 02:00:00:00:00:01)`.
+const AT: &str = " (at ";
+
+/// A tunnel's end, as a sender sees it.
+pub(super) struct FarEnd {
+    pub tunnel: TunnelEnd,
+    /// Empty if it has declared none.
+    link_addresses: Vec<Vec<u8>>,
+}
+
+impl FarEnd {
+    pub fn may_take_frames_for(&self, mac: &[u8]) -> bool {
+        self.link_addresses.is_empty() || self.link_addresses.iter().any(|it| it == mac)
+    }
+}
+
+/// By the name of a tunnel's interface.
+fn link_addresses(interfaces: &[Declared]) -> BTreeMap<&str, Vec<Vec<u8>>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (name, mac) in interfaces.iter().filter_map(|it| it.name.strip_suffix(')')?.split_once(AT))
+    {
+        all.entry(name).or_default().push(octets(mac));
+    }
+    all
+}
+
 /// What a whole network says of its addresses.
 #[derive(Default)]
 pub struct Directory {
@@ -38,7 +66,7 @@ pub struct Directory {
     /// The switches whose `eth0` nobody has given a role, and is taken for management.
     managed: BTreeSet<Name>,
     /// Each with the tunnels that end there.
-    pub(super) addresses: BTreeMap<IpAddr, Vec<TunnelEnd>>,
+    pub(super) addresses: BTreeMap<IpAddr, Vec<FarEnd>>,
     /// Those that are on a VXLAN interface, and so inside a tunnel.
     pub(super) overlay: BTreeSet<IpAddr>,
     /// Whether there are several devices, whose dumps may not show all their links.
@@ -70,6 +98,7 @@ impl Directory {
             ..Directory::default()
         };
         for (switch, interfaces) in &declarations {
+            let macs = link_addresses(interfaces);
             for interface in interfaces.iter() {
                 let role = all.role(switch, interface);
                 for address in interface.addresses.iter().filter(|_| role != Role::Management) {
@@ -78,7 +107,11 @@ impl Directory {
                 }
                 for tunnel in &interface.tunnels {
                     let ends = tunnel.address.map(|it| all.addresses.entry(it).or_default());
-                    ends.into_iter().for_each(|it| it.push(tunnel.clone()));
+                    let link_addresses = macs.get(&*interface.name).cloned().unwrap_or_default();
+                    let end = FarEnd { tunnel: tunnel.clone(), link_addresses };
+                    if let Some(ends) = ends {
+                        ends.push(end);
+                    }
                 }
             }
             all.lacks_link_local_addresses |= !addresses(interfaces).any(is_link_local);
@@ -195,7 +228,19 @@ impl Device {
             );
         }
         let live = self.tunnels.iter().filter(|it| !self.is_down(it) && !self.may_be_adrift(it));
-        for Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
+        let remark = |name: String, vrf| Declared {
+            name: name.into(),
+            role: Role::Other,
+            vrf,
+            addresses: Vec::new(),
+            tunnels: Vec::new(),
+        };
+        let mut remarks = Vec::new();
+        for tunnel @ Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
+            for mac in self.link_addresses(tunnel) {
+                let mac = Vec::from_iter(mac.iter().map(|it| format!("{it:02x}"))).join(":");
+                remarks.push(remark(format!("{interface}{AT}{mac})"), DEFAULT_VRF));
+            }
             let unlisted = || Declared {
                 name: if interface.is_empty() { "vxlan".into() } else { interface.clone() },
                 role: Role::Vxlan,
@@ -207,18 +252,13 @@ impl Device {
                 TunnelEnd { address: *address, udp_port: *udp_port, vni: *vni, vrf: vrf.clone() };
             all.entry(interface).or_insert_with(unlisted).tunnels.push(end);
         }
-        let mut all = Vec::from_iter(all.into_values());
+        let mut all = Vec::from_iter(all.into_values().chain(remarks));
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
             let limit = ARP_LIMITS.iter().find(|it| it.0 == port.arp);
-            all.extend(limit.map(|(_, mark)| Declared {
-                name: format!("{name}{mark}").into(),
-                role: Role::Other,
-                vrf: port.vrf(),
-                addresses: Vec::new(),
-                tunnels: Vec::new(),
-            }));
+            all.extend(limit.map(|(_, mark)| remark(format!("{name}{mark}"), port.vrf())));
         }
         all.sort_by(|a, b| a.name.cmp(&b.name));
+        all.dedup();
         all
     }
 }

@@ -7,6 +7,7 @@ use hopcheck_model::{
     Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd, management_reaches,
 };
 
+use super::directory::FarEnd;
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
 use crate::device::{
@@ -274,7 +275,7 @@ impl<'a> NextHops<'a> {
                     "its gateway, {gateway}, has a static entry that may be wrong"
                 ));
             }
-            None | Some(Resolution::NoTunnelEnd)
+            None | Some(Resolution::NoTunnelEnd | Resolution::Learned(_))
                 if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) =>
             {
                 return Err(format!(
@@ -337,12 +338,13 @@ impl<'a> NextHops<'a> {
         let (mut outers, mut vrfs) = (BTreeSet::new(), BTreeSet::new());
         for &end in ends {
             let entries = self.device.interfaces.get(&from.interface).map(|it| &it.resolutions);
-            let mut spellings = [end].into_iter().chain(mapped(end));
-            let lacks = match spellings.find_map(|it| entries?.get(&it)) {
-                Some(Resolution::Failed) => Some("neighbour entry"),
-                Some(Resolution::NoTunnelEnd) => Some("forwarding entry with its VNI and UDP port"),
+            let spellings = [end].into_iter().chain(mapped(end));
+            let entries = Vec::from_iter(spellings.filter_map(|it| entries?.get(&it)));
+            let lacks = entries.iter().find_map(|it| match it {
+                Resolution::Failed => Some("neighbour entry"),
+                Resolution::NoTunnelEnd => Some("forwarding entry with its VNI and UDP port"),
                 _ => None,
-            };
+            });
             if let Some(what) = lacks {
                 return Err(format!("its tunnel's end, {end}, has no {what}"));
             }
@@ -352,20 +354,31 @@ impl<'a> NextHops<'a> {
                 ));
             }
             if let Some(far) = directory.addresses.get(&end) {
-                let fitting = far
-                    .iter()
-                    .filter(|it| agree(it.vni, from.vni) && agree(it.udp_port, from.udp_port));
+                let fitting = far.iter().filter(|FarEnd { tunnel, .. }| {
+                    agree(tunnel.vni, from.vni) && agree(tunnel.udp_port, from.udp_port)
+                });
                 let fitting = Vec::from_iter(fitting);
                 if fitting.is_empty() {
                     return Err(format!(
                         "the dumps show no tunnel at {end} with its VNI and UDP port"
                     ));
                 }
+                let is_astray = |entry: &&Resolution| match entry {
+                    Resolution::Fixed(mac) | Resolution::Learned(mac) => {
+                        !fitting.iter().any(|it| it.may_take_frames_for(mac))
+                    }
+                    _ => false,
+                };
+                if entries.iter().any(is_astray) {
+                    return Err(format!(
+                        "its tunnel's end, {end}, doesn't have the MAC address of its neighbour entry"
+                    ));
+                }
                 let is_named = |it: &&TunnelEnd| from.vni.is_some() && it.vni == from.vni;
                 let vrf = |it: &TunnelEnd| {
                     it.vrf.clone().filter(|_| is_named(&it)).unwrap_or(self.vrf.clone())
                 };
-                vrfs.extend(fitting.into_iter().map(vrf));
+                vrfs.extend(fitting.into_iter().map(|it| vrf(&it.tunnel)));
             }
             let (family, dst) = Family::split(end);
             let src =

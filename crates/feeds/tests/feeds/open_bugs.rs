@@ -42,14 +42,3 @@ fn a_subnet_that_has_been_withdrawn_everywhere_is_not_local() {
     let mut local = model.import.base.values().flat_map(|it| it.local.keys());
     assert!(!local.any(|it| it == "default 10.9.2.0/24"), "it is declared local");
 }
-
-#[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn a_tunnel_end_with_another_mac_address_is_in_doubt() {
-    let neighbours =
-        r#"[{"dst": "10.0.0.2", "dev": "br", "lladdr": "02:00:00:00:00:02", "state": ["NOARP"]}]"#;
-    let entries = r#"[{"mac": "02:00:00:00:00:02", "dst": "10.0.0.2"}]"#;
-    let edit = ["b/interfaces.txt", " bridge\n", " link/ether 02:00:00:00:00:09\n bridge\n"];
-    overlay(edit, &[("a/neigh.json", neighbours), ("a/fdb.json", entries)])
-        .expect(&[("a:lan 10.9.2.7", "unknown")]);
-}

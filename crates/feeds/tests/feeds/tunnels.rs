@@ -158,3 +158,27 @@ fn a_forwarding_entry_with_its_own_vni_or_port_is_in_doubt() {
             .expect(&[(ACROSS, wanted)]);
     }
 }
+
+#[test]
+fn a_tunnel_end_must_have_the_mac_address_that_its_frames_are_sent_to() {
+    let (named, other) = ("02:00:00:00:00:02", "02:00:00:00:00:09");
+    let anycast = format!("6: gw@br: <UP,LOWER_UP>\n link/ether {named}\n macvlan mode private\n");
+    let member = "6: p: <UP,LOWER_UP> master br\n";
+    for (bridge, master, more, wanted) in [
+        (named, " master br", "", "delivered b:lan"),
+        (other, " master br", "", "unknown"),
+        (other, " master br", &anycast, "delivered b:lan"),
+        (named, " master br", member, "delivered b:lan"),
+        (named, "", member, "unknown"),
+    ] {
+        let devices = format!(
+            " link/ether {bridge}\n bridge\n{more}5: vx: <UP,LOWER_UP>{master}\n link/ether 02:00:00:00:00:05\n"
+        );
+        let edit = ["b/interfaces.txt", " bridge\n5: vx: <UP,LOWER_UP> master br\n", &devices];
+        for state in ["NOARP", "PERMANENT"] {
+            let entry =
+                json!([{"dst": "10.0.0.2", "dev": "br", "lladdr": named, "state": [state]}]);
+            overlay(edit, &[("a/neigh.json", &entry.to_string())]).expect(&[(ACROSS, wanted)]);
+        }
+    }
+}

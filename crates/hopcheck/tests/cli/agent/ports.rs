@@ -152,6 +152,34 @@ fn a_port_that_answers_only_some_arp_requests_is_declared_so() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_route_into_a_tunnel_is_unmodelled_while_its_end_has_another_mac_address() {
+    let mut pair = Pair::imported("");
+    for (router, own, other) in [("r1", 1, 2), ("r2", 2, 1)] {
+        let (end, mac) = (format!("10.0.0.{other}"), format!("02:00:00:00:00:0{other}"));
+        pair.sh(router, &format!(
+            "ip addr add 10.0.0.{own} dev lo; ip route add {end} via 10.2.1.{other}
+            ip link add vx address 02:00:00:00:00:0{own} up type vxlan id 7 local 10.0.0.{own} dstport 4789 nolearning
+            bridge fdb add {mac} dev vx dst {end}; ip neigh add {end} lladdr {mac} dev vx nud noarp extern_learn
+            ip route replace 10.1.{other}.0/24 via {end} dev vx onlink proto bgp"
+        ));
+    }
+    let agent = pair.agent("r2", &pair.cluster);
+    pair.spawn("r2", "agent", agent);
+    pair.start_agent(SELDOM);
+    pair.until_traced(H2, "delivered");
+    pair.sh("r2", "ip link set vx address 02:00:00:00:00:09");
+    pair.until_traced(H2, "unmodelled");
+    pair.sh("r1", "bridge fdb add 02:00:00:00:00:09 dev vx dst 10.0.0.2; ip neigh replace 10.0.0.2 lladdr 02:00:00:00:00:09 dev vx nud noarp extern_learn");
+    // The change of address has flushed r2's own neighbour entry.
+    pair.sh(
+        "r2",
+        "ip neigh replace 10.0.0.1 lladdr 02:00:00:00:00:01 dev vx nud noarp extern_learn",
+    );
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_route_into_a_tunnel_is_unmodelled_while_its_end_has_no_forwarding_entry() {
     let entry = "02:00:00:00:00:02 dev vx dst 10.7.0.1";
     let pair = started(&format!(
