@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use hopcheck_model::{Name, Op, Tables};
 
+use crate::inheritance::Standing;
 use crate::names::stands_for;
+use crate::undone::Undone;
 
 #[derive(Default)]
 pub struct Awaited {
@@ -17,6 +19,8 @@ pub struct Awaited {
     /// sent. Unless it installs a recorded one, it is reported, whatever a controller has recorded.
     unreported: HashMap<u64, u64>,
     hasher: RandomState,
+    /// No key has steps both here and in `ops`.
+    pub undone: Undone,
 }
 
 impl Awaited {
@@ -28,6 +32,7 @@ impl Awaited {
     pub fn handle_written(&mut self, mut ops: Vec<Op>) -> Vec<Op> {
         let keys = HashSet::<_>::from_iter(self.ops().map(|it| self.key_of(it)));
         ops.retain(|op| {
+            self.undone.handle_written(op);
             if keys.is_empty() || !keys.contains(&self.key_of(op)) {
                 return true;
             }
@@ -38,15 +43,27 @@ impl Awaited {
         ops
     }
 
+    /// An agent has reported this, which has replaced all steps for its keys in the record.
+    pub fn handle_reported(&mut self, ops: &[Op]) {
+        let keys = HashSet::<_>::from_iter(ops.iter().map(Op::written));
+        self.ops.retain(|it| !keys.contains(&it.0.written()));
+    }
+
     /// The switch has been read for the first time. That is no write: a key stands at the last step that
-    /// it shows, or before them all.
-    pub fn handle_first_reading(&mut self, actual: &Tables) {
+    /// it shows, or `before` them all. A route that does neither was written while no agent ran.
+    pub fn handle_first_reading(&mut self, actual: &Tables, before: &Standing) {
         let is_shown = |op: &Op| match op {
             Op::SetRoute { vrf, dst, action } => actual.routes.get(&(*vrf, *dst)) == Some(action),
             Op::DeleteRoute { vrf, dst } => !actual.routes.contains_key(&(*vrf, *dst)),
             Op::SetPort { port, up } => actual.down.contains(port) != *up,
             _ => false,
         };
+        let shown =
+            HashSet::<_>::from_iter(self.ops().filter(|it| is_shown(it)).filter_map(Op::route));
+        let has_moved =
+            |key| before.get(&key).is_some_and(|it| it.as_ref() != actual.routes.get(&key));
+        self.ops
+            .retain(|it| it.0.route().is_none_or(|key| shown.contains(&key) || !has_moved(key)));
         self.end_up_to_each(is_shown);
     }
 
@@ -68,6 +85,7 @@ impl Awaited {
     }
 
     pub fn handle_recorded(&mut self, ops: Vec<Op>, now: Instant) {
+        ops.iter().for_each(|op| self.ops.append(&mut self.undone.take_before(op)));
         // By key, how many of these the switch has passed.
         let mut passed = HashMap::<u64, usize>::new();
         for (op, count) in ops.iter().zip(1..) {
@@ -100,10 +118,10 @@ impl Awaited {
             return;
         }
         let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
-        self.ops.retain(|(op, _)| match op {
-            Op::SetGroup { id, .. } => is_behind(id),
-            _ => keys.contains(&op.written()),
-        });
+        self.undone.extend(self.ops.extract_if(.., |(op, _)| match op {
+            Op::SetGroup { id, .. } => !is_behind(id),
+            _ => !keys.contains(&op.written()),
+        }));
         let is_shown = |op: &Op| match op {
             Op::SetFilter(it) => {
                 named.filters.get(&it.id).is_some_and(|own| stands_for(own, it, ports))

@@ -11,6 +11,7 @@ mod dumps;
 mod events;
 mod fpm;
 mod gateways;
+mod inheritance;
 mod inputs;
 mod names;
 mod neighbours;
@@ -24,6 +25,7 @@ mod route;
 mod router;
 mod routes;
 mod socket_owner;
+mod undone;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -121,12 +123,12 @@ async fn report(
     let meeting = async {
         let met = meet(client, &settings.switch).await?;
         let span = (met.1, settings.install_within);
-        let latest = record::latest_changes(client, (&settings.switch, met.0.clone()), span).await;
-        let groups = record::groups(client, &settings.switch, &met.0).await;
+        let inheritance =
+            record::inheritance(client, (&settings.switch, met.0.clone()), span).await;
         let unseen_us = unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, (groups, latest), unseen_us.or(reported.map(|it| it.0 + 1))))
+        anyhow::Ok((met, inheritance, unseen_us.or(reported.map(|it| it.0 + 1))))
     };
-    let ((network, last_seq, interfaces, mut clock), (groups, latest), unseen_us) = tokio::select! {
+    let ((network, last_seq, interfaces, mut clock), inheritance, unseen_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
@@ -164,8 +166,7 @@ async fn report(
             Box::new(move |op| Json(&network, op).to_string().len())
         },
     );
-    reporter.handle_groups(&groups);
-    reporter.handle_latest_changes(latest, began);
+    reporter.handle_inheritance(inheritance, began);
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
     comparisons.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -224,6 +225,9 @@ async fn report(
                 }
                 Event::Answered { id, verdict } => {
                     reporter.handle_recorded(id);
+                    if verdict.result == Outcome::Unsafe && !verdict.expected {
+                        reporter.handle_alarm();
+                    }
                     tell(&verdict)?;
                 }
                 Event::Held { id, .. } => {

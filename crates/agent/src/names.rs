@@ -36,6 +36,19 @@ impl Names {
         }
     }
 
+    /// Forgets the filters that the switch has under no id, but for those that `is_awaited`. Says whether any are left.
+    pub fn keep_filters_in(
+        &mut self,
+        actual: &Tables,
+        ports: &[Name],
+        is_awaited: impl Fn(&Name) -> bool,
+    ) -> bool {
+        let is_shown =
+            |it: &Arc<Filter>| actual.filters.values().any(|own| stands_for(own, it, ports));
+        self.filters.retain(|id, values| is_awaited(id) || values.iter().flatten().any(is_shown));
+        !self.filters.is_empty()
+    }
+
     /// The switch's tables in the controller's names.
     pub fn applied_to<'a>(&self, actual: &'a Tables, ports: &[Name]) -> Cow<'a, Tables> {
         let mut named = Cow::Borrowed(actual);

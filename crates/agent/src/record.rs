@@ -1,15 +1,20 @@
 //! Reads what the cluster has recorded of the switch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_api::{AgentClaim, Destination, HistoryRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Client, Error, Stub};
-use hopcheck_model::{Action, Change, Network, Op, Seq, json};
+use hopcheck_model::{Change, Network, Seq, Tables, json};
 use serde_json::Value;
 
 use crate::RETRY;
+use crate::inheritance::{Inheritance, gated_ops};
 use crate::reporter::Reading;
+
+/// For more than this many, all of a switch's routes are asked for.
+const FEW_PREFIXES: usize = 100;
 
 pub struct Fetched {
     /// As it is now, if it was asked for.
@@ -92,50 +97,83 @@ pub async fn fetch(
     persist("this switch's changes", attempt).await
 }
 
-/// The changes up to `last_seq` that were recorded within this long, as far as they can be had.
-pub async fn latest_changes(
+/// Its changes are those up to `last_seq` that were recorded within this long, as far as they can be had.
+pub async fn inheritance(
     client: &Client,
     (switch, known): (&str, Arc<Network>),
     (last_seq, within): (Seq, Duration),
-) -> Vec<Change> {
-    let until = format!("{}s ago", within.as_secs());
-    let request = HistoryRequest { switch: switch.into(), until, limit: 1, ..Default::default() };
+) -> Inheritance {
     let search = async || {
-        match client.lines(async |mut stub: Stub| stub.history(request.clone()).await).await {
-            // The log, or what is retained of it, is younger than that.
-            Err(Error::Rejected(_)) => Ok(Vec::new()),
-            found => Ok(found?),
-        }
+        let then = format!("{}s ago", within.as_secs()).parse()?;
+        let position =
+            unless_rejected(client.locate(Some(then)).await)?.flatten().unwrap_or_default();
+        let until = position.to_string();
+        let request =
+            HistoryRequest { switch: switch.into(), until, limit: 1, ..Default::default() };
+        let older = client.lines(async |mut stub: Stub| stub.history(request.clone()).await).await;
+        Ok((position, unless_rejected(older)?.unwrap_or_default()))
     };
-    let older = persist("this switch's history", search).await;
+    let (position, older) = persist("this switch's history", search).await;
     let seq_of = |line: &String| line.parse::<Value>().ok()?["seq"].as_u64();
     let after = Seq(older.iter().find_map(seq_of).unwrap_or_default());
     let reading = Reading { after, is_retry: false, asks_if_blind: false };
-    let mut changes = fetch(client, (switch, known), reading, false).await.changes;
-    changes.retain(|it| it.seq <= last_seq);
-    changes
+    let mut latest = fetch(client, (switch, known.clone()), reading, false).await.changes;
+    latest.retain(|it| it.seq <= last_seq);
+
+    let read = async |position, within: Vec<Destination>| {
+        let attempt = async || {
+            let request = TablesRequest { position, switch: switch.into(), within: within.clone() };
+            Ok(tables(client, request, &known).await?)
+        };
+        persist("this switch's tables", attempt).await
+    };
+    // The routes are many, and most switches have no group.
+    let one_address = Destination { vrf: "".into(), prefix: "0.0.0.0/32".into() };
+    let mut now = read(None, vec![one_address.clone()]).await.unwrap_or_default().1;
+    if !now.groups.is_empty() {
+        now = read(None, Vec::new()).await.unwrap_or_default().1;
+    }
+    let mut earlier = None;
+    if gated_ops(&latest).next().is_some() {
+        let written = BTreeSet::from_iter(gated_ops(&latest).filter_map(|op| Some(op.route()?.1)));
+        let written =
+            written.iter().map(|it| Destination { vrf: "".into(), prefix: it.to_string() });
+        let within = Vec::from_iter(written.chain([one_address]));
+        let within = if within.len() <= FEW_PREFIXES { within } else { Vec::new() };
+        // They tell nothing if a change between them and the latest is missing.
+        earlier = read(Some(position), within).await.filter(|it| it.0.next() == latest[0].seq);
+    }
+    Inheritance { tables: now, latest, earlier: earlier.map(|it| it.1) }
 }
 
-/// The switch's groups, and its routes by them.
-pub async fn groups(client: &Client, switch: &str, known: &Network) -> Vec<Op> {
-    let read = async |within: Vec<Destination>| {
-        let (request, mut ops) =
-            (TablesRequest { position: None, switch: switch.into(), within }, Vec::new());
-        let take = |response: TablesResponse| {
-            let lines = response.base.iter().map(|it| json::parse_base_line(known, it.as_bytes()));
-            ops.extend(lines.flatten().flat_map(|it| it.ops).filter(|op| {
-                matches!(op, Op::SetGroup { .. } | Op::SetRoute { action: Action::Group(_), .. })
-            }));
-            Ok(())
-        };
-        client.tables(request, take).await?;
-        Ok(ops)
+/// A question about the past is rejected if the log, or what is retained of it, is younger than that.
+fn unless_rejected<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+    match answer {
+        Err(Error::Rejected(_)) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// With the switch's `seq` there. `None` if they are gone, or name what the network no longer has.
+async fn tables(
+    client: &Client,
+    request: TablesRequest,
+    known: &Network,
+) -> Result<Option<(Seq, Tables)>, Error> {
+    let (switch, is_past, mut found) = (request.switch.clone(), request.position.is_some(), None);
+    let take = |response: TablesResponse| {
+        if response.position.is_some() {
+            let seq = Seq(response.seqs.get(&switch).copied().unwrap_or_default());
+            found = Some((seq, Tables::default()));
+        }
+        for line in &response.base {
+            match (json::parse_base_line(known, line.as_bytes()), &mut found) {
+                (Ok(line), Some((_, tables))) => line.ops.iter().for_each(|op| tables.apply(op)),
+                _ => found = None,
+            }
+        }
+        Ok(())
     };
-    // Most switches have no group, and the routes are many.
-    let one_address = Destination { vrf: "default".into(), prefix: "0.0.0.0/32".into() };
-    let attempt = async || match read(vec![one_address.clone()]).await {
-        Ok(ops) if !ops.is_empty() => read(Vec::new()).await,
-        other => other,
-    };
-    persist("this switch's groups", attempt).await
+    let answer = client.tables(request, take).await;
+    Ok(if is_past { unless_rejected(answer)? } else { Some(answer?) }.and(found))
 }

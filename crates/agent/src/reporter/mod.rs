@@ -8,15 +8,18 @@
 //! A `seq` is never taken back, so that after a restore no progress report vouches for the backup's
 //! tables, and the resync skips what was lost. No sockets and no clock.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Change, Local, Meta, Name, Op, Seq, SwitchId, Tables, limits};
+use hopcheck_model::{Change, Local, Meta, Name, Op, Seq, SwitchId, Tables, Written, limits};
 
 use crate::awaited::Awaited;
 use crate::doubts::Doubt;
+use crate::inheritance::{Inheritance, Standing};
 use crate::names::Names;
+use crate::undone::{begins_a_doubt, ends_a_doubt};
 
 /// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
@@ -67,9 +70,14 @@ pub struct Reporter {
     /// The time before a rule ended, until the tables that lay under it have been taken too.
     before_end_us: Option<i64>,
     awaited: Awaited,
+    /// What the switch had before the steps that were awaited at the start, until it has been read.
+    before_gated: Standing,
     names: Names,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
     is_shared: bool,
+    /// A report has been recorded since the switch was last quiet. Until then the others wait behind it,
+    /// since a controller may have taken its `seq`, and they would be recorded without it.
+    has_led: bool,
     is_flagged: bool,
     fetch: Fetch,
     /// Where it stood at the last refusal.
@@ -140,8 +148,10 @@ impl Reporter {
             unseen_us: None,
             before_end_us: None,
             awaited: Awaited::default(),
+            before_gated: Standing::new(),
             names: Names::default(),
             is_shared: false,
+            has_led: false,
             is_flagged: false,
             fetch: Fetch::Idle,
             refused_seq: None,
@@ -173,7 +183,7 @@ impl Reporter {
             && self.fetch == Fetch::Idle
             && !self.is_shared
             && self.behind_us.is_none()
-            && self.under_way.len() < MOST_UNDER_WAY
+            && self.under_way.len() < if self.has_led { MOST_UNDER_WAY } else { 1 }
     }
 
     fn take_waiting(&mut self) {
@@ -211,7 +221,11 @@ impl Reporter {
         }
         let ops = if had_tables { self.awaited.handle_written(ops) } else { Vec::new() };
         if self.has_tables && !had_tables {
-            self.awaited.handle_first_reading(&self.actual);
+            self.awaited
+                .handle_first_reading(&self.actual, &std::mem::take(&mut self.before_gated));
+            let awaited = HashSet::<_>::from_iter(self.awaited.ops().filter_map(Op::written));
+            let is_awaited = |id: &Name| awaited.contains(&Written::Filter(id));
+            self.is_shared |= self.names.keep_filters_in(&self.actual, &self.ports, is_awaited);
         }
         if self.flows() {
             self.send(ops, false);
@@ -239,7 +253,7 @@ impl Reporter {
             }
             self.ending_local
                 .retain(|id, _| !change.ops.contains(&Op::DeleteLocal { id: id.clone() }));
-            self.seq = change.seq;
+            (self.seq, self.has_led) = (change.seq, true);
         }
     }
 
@@ -255,6 +269,13 @@ impl Reporter {
             self.unsent.clear();
             self.fetch = Fetch::Wanted(Why::Refusal);
             self.may_be_blind = true;
+        }
+    }
+
+    /// A report was `unsafe`. No doubt about steps that may follow is to keep its fault from paging.
+    pub fn handle_alarm(&mut self) {
+        if self.awaited.undone.give_up_those_begun() {
+            self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
         }
     }
 
@@ -314,10 +335,20 @@ impl Reporter {
         })
     }
 
-    /// The groups that the record has at the start, and the routes by them.
-    pub fn handle_groups(&mut self, ops: &[Op]) {
-        self.is_shared |= !ops.is_empty();
-        ops.iter().for_each(|op| self.names.handle_recorded(op));
+    /// Call it first.
+    pub fn handle_inheritance(&mut self, inheritance: Inheritance, now: Instant) {
+        for op in inheritance.groups() {
+            self.is_shared = true;
+            self.names.handle_recorded(&op);
+        }
+        inheritance.filters().for_each(|it| self.names.handle_recorded(&Op::SetFilter(it.clone())));
+        self.before_gated = inheritance.before_gated_steps();
+        self.handle_latest_changes(inheritance.latest, now);
+    }
+
+    /// What the record is to have, but for what is awaited.
+    fn wanted(&self) -> Cow<'_, Tables> {
+        self.awaited.undone.doubted(self.names.applied_to(&self.actual, &self.ports))
     }
 
     fn handle_foreign(&mut self, mut ops: Vec<Op>, now: Instant) {
@@ -337,7 +368,7 @@ impl Reporter {
                     Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
                 self.handle_foreign(ops, now);
             } else if !resync {
-                self.awaited.handle_written(ops);
+                self.awaited.handle_reported(&ops);
             }
         }
     }
@@ -366,8 +397,9 @@ impl Reporter {
             foreign.extend(before.into_iter().flat_map(|it| it.ops_to_reach(recorded)));
         }
         self.handle_foreign(foreign, now);
+        self.awaited.undone.give_up(self.install_within, now);
         let (actual, names) = (&self.actual, &mut self.names);
-        let named = names.applied_to(actual, &self.ports);
+        let named = self.awaited.undone.doubted(names.applied_to(actual, &self.ports));
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, &self.ports, |it| names.is_behind(it, actual));
         let has_given_up = self.awaited.give_up(self.install_within, now);
@@ -395,6 +427,7 @@ impl Reporter {
                 break;
             }
         }
+        self.has_led &= !self.under_way.is_empty() || self.waiting_ops > 0;
         // If a rival's claim has the `seq` of a report before it, a claim would depose the winner.
         let first = self.under_way.keys().next();
         let id = self.unsent.pop_front_if(|id| !self.under_way[id].resync || first == Some(id))?;
@@ -440,18 +473,21 @@ impl Reporter {
             let up = self.ports.iter().filter(|port| !self.actual.down.contains(*port));
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.ops().cloned();
-            let named = self.names.applied_to(&self.actual, &self.ports).to_ops();
+            let named = self.wanted().to_ops();
             let ops = [Op::Clear].into_iter().chain(up).chain(named).chain(awaited);
             let ops =
                 ops.chain(self.ended_local.iter().map(end)).chain([self.claim.clone()]).collect();
             return self.send(ops, true);
         };
-        let mut ops = recorded.ops_to_reach(&self.names.applied_to(&self.actual, &self.ports));
+        let mut ops = recorded.ops_to_reach(&self.wanted());
         ops.extend(Vec::from_iter(
             self.ending_local.keys().map(end).filter(|op| !ops.contains(op)),
         ));
         self.awaited.spare(&mut ops);
-        if !ops.is_empty() {
+        // The switch's own write gets a firm verdict, so no rule that is about gated steps goes with it.
+        let [ends, begins] = [ends_a_doubt, begins_a_doubt]
+            .map(|is_it| Vec::from_iter(ops.extract_if(.., |op| is_it(op))));
+        for ops in [ends, ops, begins].into_iter().filter(|it| !it.is_empty()) {
             self.send(ops, false);
         }
     }

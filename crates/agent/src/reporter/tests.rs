@@ -154,27 +154,78 @@ fn progress_does_not_pass_the_end_of_a_rule_until_the_tables_under_it_are_sent()
     assert!(matches!(reporter.progress(), Some((5000.., Seq(3)))));
 }
 
-/// What it reports when the switch takes the first of two gated steps that end where it stood.
-fn after_there_and_back() -> Vec<Change> {
-    let (mut reporter, now) = (comparing(), Instant::now());
+/// All that it reports of a write, beside a controller that records nothing further.
+fn after_write(reporter: &mut Reporter, ops: Vec<Op>) -> Vec<Vec<Op>> {
+    reporter.handle_observed(100, ops);
+    assert!(sent(reporter).is_empty() && reporter.poll_fetch().is_some());
+    reporter.handle_recorded_changes(reporter.seq, Some(Vec::new()), Instant::now());
+    sent(reporter).into_iter().map(|it| it.ops).collect()
+}
+
+fn handle_gated(reporter: &mut Reporter, steps: &[Vec<Op>]) {
+    let gated = steps.iter().map(|ops| Change::new(SwitchId(0), Seq(1), ops.clone()));
+    let last_seq = Seq(reporter.seq.0 + steps.len() as u64);
+    reporter.handle_recorded_changes(last_seq, Some(gated.collect()), Instant::now());
+}
+
+/// The switch has taken the first of two gated steps that end where it stood. Also returns the end of the rule.
+fn half_way() -> (Reporter, Vec<Op>) {
+    let mut reporter = comparing();
     reporter.install_within = Duration::MAX;
-    let gated = |seq, is_there| Change::new(SwitchId(0), Seq(seq), route(1, is_there));
-    reporter.handle_recorded_changes(Seq(3), Some(vec![gated(2, true), gated(3, false)]), now);
-    reporter.handle_observed(100, route(1, true));
-    assert!(sent(&mut reporter).is_empty() && reporter.poll_fetch().is_some());
-    reporter.handle_recorded_changes(Seq(3), Some(Vec::new()), now);
-    sent(&mut reporter)
+    handle_gated(&mut reporter, &[route(1, true), route(1, false)]);
+    let reports = after_write(&mut reporter, route(1, true));
+    assert_eq!(reports[0], route(1, true), "it may be no installation");
+    let [_, rule] = &reports[..] else { panic!("the second step is erased") };
+    let [Op::SetUnmodelled(rule)] = &rule[..] else { panic!("{rule:?}") };
+    let (vrf, dst) = route(1, true)[0].route().unwrap();
+    assert_eq!(rule.matching, hopcheck_model::Match::route(vrf, dst));
+    (reporter, vec![Op::DeleteUnmodelled { id: rule.id.clone() }])
 }
 
 #[test]
-fn a_write_is_reported_although_it_was_gated_and_undone() {
-    assert_eq!(after_there_and_back()[0].ops, route(1, true));
+fn a_route_is_in_doubt_between_steps_that_end_where_the_switch_stood() {
+    let (mut reporter, end) = half_way();
+    assert_eq!(after_write(&mut reporter, route(1, false)), [end, route(1, false)]);
+    assert_eq!(after_write(&mut reporter, route(1, true)), [route(1, true)]);
 }
 
 #[test]
-#[should_panic = "the second step is erased"]
-fn known_issue_steps_that_end_where_the_switch_stands_are_awaited_all_the_same() {
-    assert!(after_there_and_back().is_empty(), "the second step is erased");
+fn that_doubt_ends_with_the_wait_or_with_an_alarm() {
+    let (mut reporter, end) = half_way();
+    reporter.install_within = Duration::ZERO;
+    handle_gated(&mut reporter, &[]);
+    assert_eq!(Vec::from_iter(sent(&mut reporter).into_iter().map(|it| it.ops)), [end]);
+    let (mut reporter, end) = half_way();
+    reporter.handle_alarm();
+    assert_eq!(Vec::from_iter(sent(&mut reporter).into_iter().map(|it| it.ops)), [end]);
+}
+
+#[test]
+fn steps_that_end_where_the_switch_stands_are_awaited_once_another_follows() {
+    let (vrf, dst) = route(1, true)[0].route().unwrap();
+    let steps =
+        [route(1, true), route(1, false), vec![Op::SetRoute { vrf, dst, action: Action::Deny }]];
+    let mut reporter = comparing();
+    reporter.install_within = Duration::MAX;
+    handle_gated(&mut reporter, &steps[..2]);
+    handle_gated(&mut reporter, &steps[2..]);
+    steps.into_iter().for_each(|it| assert_eq!(after_write(&mut reporter, it), [[]; 0]));
+}
+
+#[test]
+fn no_report_overtakes_the_first_whose_seq_a_controller_may_have_taken() {
+    let mut reporter = comparing();
+    handle_gated(&mut reporter, &[]);
+    for round in [1, 11] {
+        assert!(sent(&mut reporter).is_empty());
+        (round..round + 3).for_each(|it| reporter.handle_observed(100, route(it, true)));
+        let first = reporter.poll_change().unwrap().0;
+        assert!(reporter.poll_change().is_none());
+        reporter.handle_recorded(first);
+        let rest = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
+        assert_eq!(rest.len(), 2, "the others don't wait for each other");
+        rest.into_iter().for_each(|id| reporter.handle_recorded(id));
+    }
 }
 
 /// One that has started after these gated changes, on a switch with route 0.
@@ -194,6 +245,16 @@ fn restarted(gated: Vec<Vec<Op>>) -> (Reporter, Tables) {
 #[test]
 fn a_restart_keeps_the_gated_deletion_of_a_route_that_the_switch_has() {
     assert!(restarted(vec![route(0, false)]).1.routes.is_empty());
+}
+
+#[test]
+fn a_restart_awaits_no_step_that_a_report_has_replaced() {
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(3), Duration::MAX, claim(), Box::new(|_| 64));
+    let step = |is_there| Change::new(SwitchId(0), Seq(1), route(0, is_there));
+    let latest = vec![step(true), step(false), Change { time_us: Some(1), ..step(true) }];
+    reporter.handle_inheritance(Inheritance { latest, ..Inheritance::default() }, Instant::now());
+    assert_eq!(Tables::from_iter(&after_write(&mut reporter, route(0, true))[0]).routes.len(), 1);
 }
 
 #[test]
@@ -221,7 +282,8 @@ fn a_route_that_comes_back_goes_by_its_group_again() {
     reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
     let (id, ports) = (Name::from("g"), hopcheck_model::PortSet::from_iter(["p"]));
     let by_group = Op::SetRoute { vrf, dst, action: Action::Group(id.clone()) };
-    reporter.handle_groups(&[Op::SetGroup { id, ports: ports.clone() }, by_group.clone()]);
+    let tables = Tables::from_iter(&[Op::SetGroup { id, ports: ports.clone() }, by_group.clone()]);
+    reporter.handle_inheritance(Inheritance { tables, ..Inheritance::default() }, Instant::now());
     reporter.handle_observed(100, vec![Op::SetRoute { vrf, dst, action: Action::Ports(ports) }]);
     assert!(sent(&mut reporter).is_empty() && reporter.poll_fetch().is_some());
     reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());

@@ -189,7 +189,6 @@ fn a_route_goes_on_by_a_controllers_group() {
 
 #[needs("root", "nft", "ping")]
 #[test]
-#[should_panic(expected = "the controller's id is gone")]
 fn a_gated_filter_keeps_its_id_through_a_restart() {
     let mut pair = Pair::imported(
         "nft 'add table inet t; add chain inet t c { type filter hook prerouting priority 0; }'",
@@ -203,6 +202,55 @@ fn a_gated_filter_keeps_its_id_through_a_restart() {
     pair.stop("r1", "agent");
     pair.start_agent(&["--install-within-s", "0"]);
     assert!(pair.shown().contains("installed"), "the controller's id is gone");
+    // Nor does a restart put the rule back while its deletion is yet to be installed.
+    gate(&pair, json!({"op": "delete_filter", "id": "installed"}));
+    pair.stop("r1", "agent");
+    pair.start_agent(PATIENT);
+    pair.until_all_is_reported();
+    assert!(!pair.shown().contains("deny"));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_earlier_agents_id_for_a_filter_is_not_kept() {
+    let rule = format!("nft add rule inet t c ip daddr {H2} drop");
+    let mut pair = Pair::imported(&format!(
+        "nft 'add table inet t; add chain inet t c {{ type filter hook prerouting priority 0; }}'; {rule}"
+    ));
+    assert!(pair.shown().contains("nft t c 2"));
+    pair.sh("r1", &format!("nft flush chain inet t c; {rule}"));
+    pair.start_agent(PATIENT);
+    assert!(pair.shown().contains("nft t c 3"));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn what_the_router_did_to_a_gated_prefix_while_no_agent_ran_is_in_the_resync() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    gate(&pair, route("10.1.2.0/24", &["up2"]));
+    pair.stop("r1", "agent");
+    pair.start_agent(PATIENT);
+    assert!(pair.shown().contains(r#""dst":"10.1.2.0/24","action":{"ports":["up2"]}"#));
+    pair.stop("r1", "agent");
+    pair.batch("route replace blackhole 10.1.2.0/24");
+    pair.start_agent(PATIENT);
+    pair.until_traced(H2, "discard");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn the_gate_is_unsure_of_a_route_between_steps_that_end_where_the_router_stood() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    gate(&pair, route("10.1.2.0/24", &["up2"]));
+    gate(&pair, route("10.1.2.0/24", &["up1"]));
+    pair.until_all_is_reported();
+    pair.batch("route replace 10.1.2.0/24 via 10.2.2.2");
+    eventually("it is in doubt", || (pair.traced(H2) == "unmodelled").then_some(()));
+    assert!(pair.shown().contains(r#""dst":"10.1.2.0/24","action":{"ports":["up2"]}"#));
+    pair.batch("route replace 10.1.2.0/24 via 10.2.1.2");
+    pair.until_traced(H2, "delivered");
 }
 
 #[needs("root", "nft", "ping")]
