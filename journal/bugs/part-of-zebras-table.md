@@ -5,4 +5,6 @@
 - **Cause.** Half a second with no frame was taken for the table's end, but zebra rests for a second when its buffer is full. The `zebra` rule was set only when a stream ended.
 - **Fix.** The rule is set at the start, by a change that leaves the recorded routes alone. It ends when the table has grown by at most 100 prefixes in 3 s for which the agent was awake (`observer/zebra.rs`).
 - **Tests.** `agent::zebra::the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own`.
-- **Cost.** An agent with `--fpm` is blind for 3 s after zebra connects, and its first verdict is `unknown`. FPM has no end mark, so a zebra that stalls for longer in mid-table still misleads it.
+- **Cost.** An agent with `--fpm` is blind for 3 s after zebra connects, and its first verdict is `unknown`. FPM has no end mark.
+- **A zebra that stalled for longer** still misled it. The agent now also waits, for up to two minutes, for the routes of FRR's protocols that the kernel has and zebra hasn't sent. The test is `a_zebra_that_stalls_has_not_sent_all_while_the_kernel_has_more_of_its_routes`.
+  A route that was added by hand as `proto bgp` costs that wait. Where zebra installs nothing in the kernel, nothing can tell a stall from the end.

@@ -10,4 +10,4 @@
 
 **Test.** `discovery::the_kernels_own_messages_have_no_user`.
 
-**Cost.** None. An input chain that drops by a dynamic set, a MAC address or `fib daddr type anycast` still casts doubt.
+**Cost.** None. An input chain that drops by a dynamic set or a MAC address still casts doubt.

@@ -4,13 +4,13 @@
 
 **How it showed.** By reading: packets that the router drops are `delivered`.
 
-**Fix.** [EOS's ACLs, a NIC's filters](filters-in-no-dump.md) and [exemptions from IPsec](ports-exempt-from-ipsec.md) are now read. These are still open:
+**Fix.** [EOS's ACLs, a NIC's filters](filters-in-no-dump.md) and [exemptions from IPsec](ports-exempt-from-ipsec.md) are now read, and IPVS's real servers are unmodelled like the targets of NAT to a range (`the_servers_that_ipvs_sends_packets_to_are_doubted`). These are still open:
 
 | what | why |
 |---|---|
 | Replies and later packets of a flow | They turn on the router's table of connections, which changes with every flow. A header in the model has no such state, so no question can name such a packet |
 | Bridging within a VLAN | It turns on what bridges have learned from traffic, and a header has no link-layer address |
-| The mask on an IPsec policy's port | `ip xfrm policy` doesn't print it. An agent could ask the kernel, and doesn't |
-| The kernel's checks for impossible sources | A dump has the router's addresses, so this could be told. It would give every router filters by source, and was not tried |
+| The mask on an IPsec policy's port | `ip xfrm policy` doesn't print it, so `import` lacks it. The agent now asks the kernel: `agent::unseen::the_mask_on_an_ipsec_policys_port_is_read` holds that against real packets |
+| The kernel's checks for impossible sources | Tried, as filters that deny each router's own addresses, added to the import of a healthy fabric of five switches. On all ports, its audit had two `inconsistent` faults: a packet with one spine's address passes by the other. On edge ports alone, the audit was clean, but a `reach` intent that names no source was broken. An unmodelled rule would make every change `unknown`. The model would need a kind of header that nobody wants delivered |
 
 **Test.** `a_packet_from_the_routers_own_address_is_dropped` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail. For the first three, the right answer and the wrong one have the same dumps and the same question, so no test can tell them apart.

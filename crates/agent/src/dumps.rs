@@ -1,5 +1,6 @@
 //! Runs the commands whose output `import` takes, for all of a router but its routes.
 
+mod ipsec;
 mod nics;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,7 +75,7 @@ impl Dumps {
         let keys = ["arp_ignore", "arp_filter", "disable_policy", "disable_xfrm"];
         dumps.texts.push(("sysctl4.txt", settings("ipv4", &keys)));
         if netlink::has_ipsec() {
-            dumps.texts.push(("xfrm.txt", output("ip xfrm policy")?));
+            dumps.texts.push(("xfrm.txt", ipsec::listing()?));
             // Before Linux 5.15 there is no default but to accept.
             let default = output_if(
                 "ip xfrm policy getdefault",
@@ -138,7 +139,7 @@ impl Dumps {
         all.min().map(|it| Duration::from_secs(it.into()))
     }
 
-    /// Whether they differ only in dates, counters and IPVS's real servers.
+    /// Whether they differ only in dates, counters and the weights of IPVS's real servers.
     pub fn has_the_rules_of(&self, other: &Dumps) -> bool {
         (&self.unread, &self.xdp, self.hides_next_hops)
             == (&other.unread, &other.xdp, other.hides_next_hops)
@@ -148,7 +149,10 @@ impl Dumps {
     fn rules(&self) -> impl Iterator<Item = &str> {
         let lines =
             self.texts.iter().flat_map(|(name, text)| [*name].into_iter().chain(text.lines()));
-        let lines = lines.filter(|it| !it.starts_with('#') && !it.trim_start().starts_with("->"));
+        let lines = lines.filter(|it| !it.starts_with('#')).map(|line| {
+            let server = line.trim_start().strip_prefix("-> ");
+            server.and_then(|it| it.split(' ').next()).unwrap_or(line)
+        });
         lines.map(|it| it.rsplit_once(" [").filter(|_| it.starts_with(':')).map_or(it, |it| it.0))
     }
 

@@ -22,6 +22,7 @@ const NOTHING: u16 = 1;
 const GET_LINK: u16 = 18;
 const GET_ROUTE: u16 = 26;
 const GET_NEIGHBOUR: u16 = 30;
+const GET_POLICY: u16 = 0x15;
 const DONE: u16 = 3;
 const ERROR: u16 = 2;
 /// nftables's `NFT_MSG_NEWGEN`.
@@ -91,19 +92,25 @@ impl Dump {
     pub fn of_routes(family: Family) -> anyhow::Result<Dump> {
         let mut header = [0; 12];
         header[0] = if family == Family::V4 { libc::AF_INET } else { libc::AF_INET6 } as u8;
-        Self::ask(GET_ROUTE, &header).context("the kernel couldn't list its routes")
+        Self::ask(NETLINK_ROUTE, GET_ROUTE, &header).context("the kernel couldn't list its routes")
     }
 
     /// With a family of 0, those of IPv4 and IPv6.
     pub fn of_neighbours(family: u8) -> anyhow::Result<Dump> {
         let mut header = [0; 12];
         header[0] = family;
-        Self::ask(GET_NEIGHBOUR, &header).context("the kernel couldn't list its neighbours")
+        Self::ask(NETLINK_ROUTE, GET_NEIGHBOUR, &header)
+            .context("the kernel couldn't list its neighbours")
     }
 
-    fn ask(kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
+    pub fn of_policies() -> anyhow::Result<Dump> {
+        Self::ask(NETLINK_XFRM, GET_POLICY, &[])
+            .context("the kernel couldn't list its IPsec policies")
+    }
+
+    fn ask(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
         crate::dumps::thrice(|| {
-            let socket = subscribe(NETLINK_ROUTE, &[])?;
+            let socket = subscribe(protocol, &[])?;
             // The kernel makes its datagrams as large as the largest buffer that it has been given.
             socket.send(&request(NOTHING, NLM_F_ACK, 0, &[]), 0)?;
             socket.recv(&mut Vec::with_capacity(DATAGRAM_BYTES), 0)?;
@@ -154,7 +161,10 @@ pub fn xdp_programs() -> anyhow::Result<Vec<(u32, Vec<u8>)>> {
         let index = u32::from_ne_bytes(*header[4..].first_chunk()?);
         (xdp.value().len() > EMPTY_BYTES).then(|| (index, xdp.value().to_vec()))
     };
-    Ok(Dump::ask(GET_LINK, &[0; HEADER_BYTES])?.messages().filter_map(programs).collect())
+    Ok(Dump::ask(NETLINK_ROUTE, GET_LINK, &[0; HEADER_BYTES])?
+        .messages()
+        .filter_map(programs)
+        .collect())
 }
 
 fn request(kind: u16, flags: u16, number: u32, payload: &[u8]) -> Vec<u8> {

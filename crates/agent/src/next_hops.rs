@@ -7,6 +7,8 @@ use netlink_packet_core::{NlasIterator, parse_ip, parse_u32};
 
 use crate::route::Hop;
 
+pub const UNSENT: &str = "zebra hasn't sent its next hop";
+
 #[derive(Default, PartialEq)]
 pub struct NextHop {
     /// If it is a group.
@@ -62,7 +64,7 @@ impl NextHops {
 
     /// A group may come before its members, and with some settings zebra sends no objects at all.
     pub fn resolve(&self, id: u32) -> Vec<Hop> {
-        let unsent = Hop { oddity: Some("zebra hasn't sent its next hop"), ..Hop::default() };
+        let unsent = Hop { oddity: Some(UNSENT), ..Hop::default() };
         let ids = self.0.get(&id).map(|it| &it.members[..]).filter(|it| !it.is_empty());
         let hop = |id| self.0.get(id).map_or(&unsent, |it| &it.hop).clone();
         ids.unwrap_or(std::slice::from_ref(&id)).iter().map(hop).collect()

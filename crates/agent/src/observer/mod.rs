@@ -235,7 +235,8 @@ impl Observer {
         let prefixes: BTreeSet<Prefix> = events.iter().map(|it| it.dst).collect();
         let around = self.listener.as_ref().and_then(|it| it.0.surroundings());
         let around = around.filter(|it| is_told && self.router.can_lower_apart(&events, it));
-        let before = around.map(|it| self.router.route_tables(&prefixes, it));
+        let before =
+            around.map(|it| self.with_routes_as_told(self.router.route_tables(&prefixes, it)));
         let mut is_clear = true;
         for event in events {
             self.expiry = reading::earliest(self.expiry, reading::look_after(&event.route));
@@ -244,7 +245,9 @@ impl Observer {
                 None => is_clear &= self.router.routes.apply_kernels(event, false),
             }
         }
-        match before.zip(around.map(|it| self.router.route_tables(&prefixes, it))) {
+        match before
+            .zip(around.map(|it| self.with_routes_as_told(self.router.route_tables(&prefixes, it))))
+        {
             _ if !is_clear => self.open_gap(
                 at,
                 Gap::OfRoutes,
@@ -294,7 +297,7 @@ impl Observer {
         // Those that `import` or an earlier agent declared are in neither of these tables.
         let mut removals = neighbours.take_removals();
         removals.iter().for_each(|op| tables.apply(op));
-        let mut ops = self.tables.ops_to_reach(&tables);
+        let mut ops = self.tables.ops_to_reach(&self.with_routes_as_told(tables));
         removals.retain(|op| !ops.contains(op));
         ops.append(&mut removals);
         Ok(ops)

@@ -1,19 +1,29 @@
 //! Takes routes from zebra's stream. Until it has sent them all, they lie under an unmodelled rule.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
+
+use hopcheck_feeds::is_forwarded;
+use hopcheck_model::{Family, Prefix, Tables};
 
 use super::{Observer, TICK};
 use crate::doubts::Doubt;
 use crate::events::{How, RouteEvent};
-use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
-use crate::next_hops::NextHops;
+use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, Dump, NEW_NEXT_HOP, NEW_ROUTE};
+use crate::next_hops::{NextHops, UNSENT};
 use crate::route::Route;
+use crate::router::Router;
 
 /// Zebra doesn't mark the end of the routes that it sends on connecting, and rests for a second
 /// whenever its buffer is full. They have ended when the table has grown by few prefixes in this long.
 const SETTLED: Duration = Duration::from_secs(3);
 const FEW_PREFIXES: usize = 100;
+/// It has only stalled if the kernel has routes of FRR's that it hasn't sent. Another may have put
+/// those there, so they are given up after this long.
+const LONGEST_STALL: Duration = Duration::from_secs(120);
+/// The kernel's numbers for the protocols of FRR's daemons.
+const FRR_PROTOCOLS: [RangeInclusive<u8>; 3] = [11..=11, 42..=42, 186..=198];
 
 #[derive(Default)]
 pub(super) struct Zebra {
@@ -30,8 +40,32 @@ enum Stage {
         prefixes: usize,
         calm: Duration,
         at: Instant,
+        /// The prefixes, with their tables, that it has lacked at every look into the kernel.
+        lacking: Option<Lacking>,
+        looks: u32,
     },
     Whole,
+}
+
+type Lacking = BTreeSet<(u32, Prefix)>;
+
+/// What FRR has put into the kernel's VRFs, and zebra hasn't sent.
+fn unsent_routes(router: &Router) -> anyhow::Result<Lacking> {
+    let mut all = Lacking::new();
+    for family in Family::ALL {
+        for message in Dump::of_routes(family)?.messages() {
+            let Some((dst, route)) = netlink::route(&message)? else { continue };
+            let route = Route::new(&route);
+            if FRR_PROTOCOLS.iter().any(|it| it.contains(&route.protocol))
+                && is_forwarded(dst)
+                && !router.may_be_for_rules(dst, &route)
+                && !router.routes.get(dst).iter().any(|it| it.table == route.table)
+            {
+                all.insert((route.table, dst));
+            }
+        }
+    }
+    Ok(all)
 }
 
 impl Zebra {
@@ -43,7 +77,9 @@ impl Zebra {
 impl Observer {
     pub(super) fn handle_zebra(&mut self, at: Instant, is_connected: bool) {
         let stage = match is_connected {
-            true => Stage::Sending { prefixes: 0, calm: Duration::ZERO, at },
+            true => {
+                Stage::Sending { prefixes: 0, calm: Duration::ZERO, at, lacking: None, looks: 0 }
+            }
             false => Stage::Away,
         };
         self.zebra = Some(Zebra { stage, ..Zebra::default() });
@@ -60,18 +96,44 @@ impl Observer {
 
     pub(super) fn see_if_zebra_has_settled(&mut self) -> anyhow::Result<()> {
         let Some(Zebra { stage, .. }) = &mut self.zebra else { return Ok(()) };
-        let Stage::Sending { prefixes, calm, at } = stage else { return Ok(()) };
+        let Stage::Sending { prefixes, calm, at, lacking, looks } = stage else { return Ok(()) };
         let (now, count) = (Instant::now(), self.router.routes.prefixes().len());
         // A time in which the agent was held up says nothing of zebra.
         *calm += (now - std::mem::replace(at, now)).min(10 * TICK);
         if count > *prefixes + FEW_PREFIXES {
-            (*prefixes, *calm) = (count, Duration::ZERO);
-        } else if *calm >= SETTLED {
+            (*prefixes, *calm, *looks) = (count, Duration::ZERO, 0);
+        } else if *calm >= SETTLED * (*looks + 1) {
+            // A route that has come since the first look is news on its way, and no part of the table.
+            let mut unsent = unsent_routes(&self.router)?;
+            unsent.retain(|it| lacking.as_ref().is_none_or(|all| all.contains(it)));
+            *looks += 1;
+            match lacking.insert(unsent).first() {
+                Some(_) if *calm < LONGEST_STALL => return Ok(()),
+                Some((_, dst)) => {
+                    tracing::warn!(%dst, "zebra hasn't sent all that the kernel has of FRR's")
+                }
+                None => {}
+            }
             *stage = Stage::Whole;
             self.end_doubt(now, Doubt::Zebra);
             self.tell_everything(now)?;
         }
         Ok(())
+    }
+
+    /// A route whose next hops have yet to come stays as it was told, under its rule. Were it taken to
+    /// deliver meanwhile, the addresses in it that lead nowhere would seem to be lost when they came.
+    pub(super) fn with_routes_as_told(&self, mut tables: Tables) -> Tables {
+        let waiting =
+            tables.unmodelled.values().filter(|it| it.why == UNSENT && self.has_told_tables());
+        for key in waiting.filter_map(|it| Some((it.matching.vrf?, it.matching.dst?.as_prefix()?)))
+        {
+            match self.tables.routes.get(&key) {
+                Some(action) => tables.routes.insert(key, action.clone()),
+                None => tables.routes.remove(&key),
+            };
+        }
+        tables
     }
 
     /// One frame is one change: zebra replaces a route by deleting and adding it.

@@ -1,9 +1,9 @@
 //! What can drop or divert packets, and is only noticed: `tc`, BPF programs, a NIC's filters, IPVS, and the legacy tables for bridges and ARP.
 
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
-use hopcheck_model::{Match, Name, Stage};
+use hopcheck_model::{Hook, Match, Name, Stage};
 
 use super::Links;
 use crate::device::{Device, InterfaceKind, host};
@@ -88,9 +88,7 @@ pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow:
         Ok(())
     })?;
     dumps.each(&["ipvs.txt"], |text| {
-        for (id, matching) in services(text) {
-            device.add_unmodelled(id, matching, None, "it balances connections over other hosts");
-        }
+        doubt_services(device, text);
         Ok(())
     })?;
     Ok(())
@@ -111,7 +109,7 @@ impl Links {
         let hook = match device.kind_of(name) {
             InterfaceKind::Loopback => return,
             InterfaceKind::Port | InterfaceKind::Management => {
-                Some(hopcheck_model::Hook::Filter { stage, priority: i64::MAX, ports })
+                Some(Hook::Filter { stage, priority: i64::MAX, ports })
             }
             InterfaceKind::Vrf | InterfaceKind::Vxlan | InterfaceKind::OtherTunnel => None,
         };
@@ -191,19 +189,30 @@ fn has_rules(text: &str) -> bool {
     text.lines().any(|line| line.starts_with("-A") || drops(line))
 }
 
-/// From `/proc/net/ip_vs`, which has a line such as `TCP  0A000001:0050 rr` for each service.
-fn services(text: &str) -> impl Iterator<Item = (String, Match)> {
-    text.lines().filter_map(|line| {
-        let [kind @ ("TCP" | "UDP" | "SCTP" | "FWM"), service, ..] =
-            Vec::from_iter(line.split_whitespace())[..]
-        else {
-            return None;
-        };
-        let address = service.rsplit_once(':').and_then(|(it, _)| match it.strip_prefix('[') {
+/// From `/proc/net/ip_vs`, which has a line such as `TCP  0A000001:0050 rr` for each service, and then
+/// one such as `-> 0A000002:0050 Masq 1 0 0` for each of its real servers.
+fn doubt_services(device: &mut Device, text: &str) {
+    let address = |text: &str| {
+        text.rsplit_once(':').and_then(|(it, _)| match it.strip_prefix('[') {
             Some(it) => it.trim_end_matches(']').parse().ok(),
             None => u32::from_str_radix(it, 16).ok().map(|it| Ipv4Addr::from(it).into()),
-        });
-        let dst = address.map(|it| host(it).into());
-        Some((format!("IPVS {kind} {service}"), Match { dst, ..Match::ANY }))
-    })
+        })
+    };
+    let to = |ip: Option<IpAddr>| Match { dst: ip.map(|it| host(it).into()), ..Match::ANY };
+    let mut servers = BTreeSet::new();
+    for line in text.lines() {
+        match Vec::from_iter(line.split_whitespace())[..] {
+            [kind @ ("TCP" | "UDP" | "SCTP" | "FWM"), service, ..] => {
+                let (id, why) =
+                    (format!("IPVS {kind} {service}"), "it balances connections over other hosts");
+                device.add_unmodelled(id, to(address(service)), None, why);
+            }
+            ["->", server, ..] => servers.extend(address(server)),
+            _ => {}
+        }
+    }
+    for server in servers {
+        let (id, hook) = (format!("IPVS, its server {server}"), Hook::Route { length: 128 });
+        device.add_unmodelled(id, to(Some(server)), Some(hook), "IPVS sends packets there");
+    }
 }

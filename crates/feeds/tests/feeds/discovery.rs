@@ -64,6 +64,11 @@ fn only_a_chain_that_may_drop_them_casts_doubt() {
             "ip6 saddr { fd02::1, fd09::/64 } drop; icmpv6 type echo-request drop",
             [false; 2],
         ),
+        ("inet", "input", "fib daddr type { broadcast, anycast } drop", [false; 2]),
+        ("inet", "input", "fib daddr type != { local, multicast, anycast } drop", [false; 2]),
+        ("inet", "input", "iifname wan fib daddr type multicast drop", [false, true]),
+        ("inet", "input", "fib daddr type != local drop", [false, true]),
+        ("inet", "forward", "rt type 0 drop", [false; 2]),
         ("ip6", "output", "oifname wan drop", [false, true]),
         ("ip6", "prerouting", "ip6 daddr ff00::/8 drop", [false, true]),
     ] {

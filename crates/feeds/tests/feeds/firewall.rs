@@ -88,3 +88,16 @@ src 0.0.0.0/0 dst 0.0.0.0/0\n\tdir out priority 0 ptype main\n{tunnel}\n\tif_id 
     router(&[("r/xfrm-default.txt", "Default policies:\n in:  accept\n fwd: block\n out: accept")])
         .expect(&[(WEB, "denied r")]);
 }
+
+#[test]
+fn stock_rules_of_ufw_and_kubernetes_cast_no_needless_doubt() {
+    let routing_header = table("-m rt --rt-type 0 -j DROP");
+    router(&[("r/ip6tables.txt", &routing_header)])
+        .expect(&[("r:lan 2001:db8::1", "delivered r:wan")]);
+    let service = "*nat\n:PREROUTING ACCEPT [0:0]
+-A PREROUTING -d 10.96.0.10/32 -p udp -m udp -j DNAT --to-destination 10.3.0.7:53\nCOMMIT";
+    router(&[("r/iptables.txt", service)]).expect(&[
+        ("r:lan 10.96.0.10 proto=17", "delivered r:dmz"),
+        ("r:lan 10.96.0.10 proto=6", "delivered r:wan"),
+    ]);
+}

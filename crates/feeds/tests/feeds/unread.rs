@@ -64,6 +64,14 @@ fn only_the_packets_that_meet_it_are_doubted() {
 }
 
 #[test]
+fn the_servers_that_ipvs_sends_packets_to_are_doubted() {
+    let ipvs = "Prot LocalAddress:Port Scheduler Flags\n  -> RemoteAddress:Port Forward Weight ActiveConn InActConn
+TCP  0A020007:0050 rr\n  -> 0A030009:0050      Masq    1      0          0\n";
+    crate::kernel::router("", &[("r/ipvs.txt", ipvs)])
+        .expect(&[("r:lan 10.3.0.9", "unknown"), ("r:lan 10.3.0.8", "delivered r:dmz")]);
+}
+
+#[test]
 fn an_ipv6_next_hop_must_be_on_the_neighbours_own_port() {
     let port = |own| {
         format!(

@@ -49,7 +49,9 @@ pub fn statements(
         match (flag.name, flag.values, options) {
             ("-m", &[name], _) => {
                 let known = options.iter().map(|it| matches(name, it, family));
-                let known = known.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty());
+                // Without options, these two hold for all that their `-p` does.
+                let is_whole = |it: &Vec<_>| !it.is_empty() || matches!(name, "tcp" | "udp");
+                let known = known.collect::<Option<Vec<_>>>().filter(is_whole);
                 all.extend(known.map_or(vec![extension("match", name)], |it| it.concat()))
             }
             ("-j", &[name], []) if is_chain(name) => last = Some(json!({"jump": {"target": name}})),

@@ -9,7 +9,7 @@ use hopcheck_model::{Action, Family, Match, Name, Prefix, Stage};
 use serde_json::Value;
 
 use super::matching::Comparison;
-use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Ruleset, UNTRACKED, in_order};
+use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Ruleset, UNTRACKED, in_order, one_or_many};
 use crate::device::{Address, Device, Interface, InterfaceKind, host};
 use crate::policy::{Case, Condition, Exit, OWN, Packet, Rule, Step, Walk};
 
@@ -45,9 +45,13 @@ impl Message {
     }
 
     /// `None` unless the comparison is of a field that is the same in all such messages.
-    pub(super) fn passes(self, comparison: &Comparison) -> Option<bool> {
+    pub(super) fn passes(self, comparison: &Comparison, hook: Hook) -> Option<bool> {
         let (kind, body) = comparison.left.as_object()?.iter().next()?;
-        let field = body.get("field").unwrap_or(&body["key"]).as_str()?;
+        let field = match one_or_many(&body["flags"]) {
+            [side] if kind == "fib" && body["result"] == "type" => side,
+            _ => body.get("field").unwrap_or(&body["key"]),
+        };
+        let (field, arrives) = (field.as_str()?, hook < Hook::Forward);
         let of = body["protocol"].as_str().unwrap_or(kind);
         let (name, number): (_, u64) = match (of, field, self.family, self.is_question) {
             ("icmpv6", "type", _, true) => ("nd-neighbor-solicit", 135),
@@ -65,6 +69,11 @@ impl Message {
             }
             ("meta", "pkttype", Family::V4, true) => ("broadcast", 1),
             ("meta", "pkttype", Family::V6, true) => ("multicast", 2),
+            ("fib", "daddr", Family::V6, true) => ("multicast", 5),
+            ("fib", "saddr" | "daddr", Family::V6, _) if arrives == (field == "daddr") => {
+                ("local", 2)
+            }
+            ("fib", "saddr" | "daddr", Family::V6, _) => ("unicast", 1),
             _ => return None,
         };
         let is_it = |member: &&Value| match member["range"].as_array().map(Vec::as_slice) {

@@ -123,6 +123,8 @@ impl Ruleset<'_> {
             // Asking whether it is there never fails.
             ("tcp option", _) if !has_field => Case::default(),
             ("tcp option", _) => return of(Case::protocol(6)),
+            // A packet that is routed by its destination has no routing header.
+            ("exthdr", _) if has_field && body["name"] == "rt" => return Vec::new(),
             ("exthdr", _) if has_field => return of(Family::V6.into()),
             ("payload", _) => match protocol.unwrap_or_default() {
                 // Its frames are not IP.
@@ -144,7 +146,7 @@ impl Ruleset<'_> {
 
     /// Less the conditions that the left side implies.
     pub(super) fn compare(&self, comparison: &Comparison, hook: Hook) -> Vec<Case> {
-        if let Some(passes) = self.message.and_then(|it| it.passes(comparison)) {
+        if let Some(passes) = self.message.and_then(|it| it.passes(comparison, hook)) {
             return Vec::from_iter(passes.then(Case::default));
         }
         let cases = match comparison.left["meta"]["key"].as_str() {

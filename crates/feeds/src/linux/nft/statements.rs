@@ -225,9 +225,8 @@ impl<'a> Ruleset<'a> {
         match (body["type"].as_str(), name) {
             (Some("match"), "comment") => always([]),
             (Some("match"), "limit") if self.message.is_some() => always([]),
-            (Some("match"), "rt" | "frag" | "hbh" | "dst" | "ah" | "mh")
-                if self.message.is_some() =>
-            {
+            (Some("match"), "rt") => Statement::Select(Vec::new()),
+            (Some("match"), "frag" | "hbh" | "dst" | "ah" | "mh") if self.message.is_some() => {
                 Statement::Select(Vec::new())
             }
             (Some("match"), _) => maybe(format!("it has iptables's match {name:?}")),

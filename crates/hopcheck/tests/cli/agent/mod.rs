@@ -11,10 +11,12 @@ mod nodes;
 mod owners;
 mod pair;
 mod ports;
+mod probed;
 mod random;
 mod readings;
 mod restarts;
 mod restores;
+mod unseen;
 mod zebra;
 
 use crate::harness::{Cluster, change, eventually, route};

@@ -70,13 +70,18 @@ fn numbered(text: &str, router: usize) -> String {
 
 fn draw(rng: &mut StdRng, commands: &[&str], router: usize) -> String {
     let command = commands.choose(rng).unwrap().to_string();
-    let mut text = WORDS.iter().fold(command, |text, (word, choices)| text.replace(word, choices));
+    let text = WORDS.iter().fold(command, |text, (word, choices)| text.replace(word, choices));
+    numbered(&choose(rng, text), router)
+}
+
+/// Draws one choice from each `<a|b>`.
+pub fn choose(rng: &mut StdRng, mut text: String) -> String {
     while let Some(start) = text.rfind('<') {
         let end = start + text[start..].find('>').unwrap();
         let chosen = text[start + 1..end].split('|').choose(rng).unwrap().to_owned();
         text.replace_range(start..=end, &chosen);
     }
-    numbered(&text, router)
+    text
 }
 
 /// A ring of links, a segment that all share, a management network, a VXLAN tunnel, and two edge ports each.
@@ -121,7 +126,7 @@ fn configure(nodes: &Nodes, rng: &mut StdRng, commands: &[&str], count: usize, d
     }
 }
 
-fn operations(lines: &str, with_local: bool) -> BTreeSet<String> {
+pub fn operations(lines: &str, with_local: bool) -> BTreeSet<String> {
     let of_line = |line: &str| {
         let change: Value = serde_json::from_str(line).unwrap();
         let ops = change["ops"].as_array().unwrap().iter();

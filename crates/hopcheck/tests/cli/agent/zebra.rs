@@ -57,6 +57,11 @@ fn connect(pair: &Pair) -> TcpStream {
     eventually("the agent listens", || pair.within("r1", || TcpStream::connect(ADDRESS).ok()))
 }
 
+fn until_resynced(pair: &Pair) {
+    let all = || pair.cluster.run("history", &["--switch", "r1"], "").json();
+    eventually("it has resynced", || all().into_iter().find(|it| it["ops"][0]["op"] == "clear"));
+}
+
 #[needs("root", "nft", "ping")]
 #[test]
 fn the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own() {
@@ -84,6 +89,45 @@ fn the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own() {
     let lost = pair.cluster.run("history", &["--prefix", "10.1.2.0/24", "--exact"], "").exits(0);
     assert_eq!(lost.json().len(), 1, "only the resync writes it");
     assert!(lost.stdout.contains(r#""clear""#));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_zebra_that_stalls_has_not_sent_all_while_the_kernel_has_more_of_its_routes() {
+    let pair = started();
+    pair.batch("route replace 10.1.2.0/24 via 10.2.1.2 proto bgp");
+    let mut zebra = connect(&pair);
+    zebra.write_all(&to_r2(&pair, 1)).unwrap();
+    // The stall. A slow machine can only make this test ask less.
+    std::thread::sleep(Duration::from_secs(5));
+    zebra.write_all(&to_h2(1)).unwrap();
+    until_resynced(&pair);
+    pair.until_traced(H2, "delivered");
+    let lost = pair.cluster.run("history", &["--prefix", "10.1.2.0/24", "--exact"], "").exits(0);
+    assert!(
+        lost.json().len() == 1 && lost.stdout.contains(r#""clear""#),
+        "only the resync writes it"
+    );
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_route_stays_as_it_was_until_its_next_hop_has_come() {
+    let pair = started();
+    let mut zebra = connect(&pair);
+    zebra.write_all(&[to_r2(&pair, 1), to_h2(1)].concat()).unwrap();
+    until_resynced(&pair);
+    pair.until_traced(H2, "delivered");
+    let aggregate = route(Ipv4Addr::new(10, 8, 0, 0), 2);
+    zebra.write_all(&[aggregate, to_h2(2)].concat()).unwrap();
+    eventually("both wait", || pair.shown().contains("route default 10.1.2.0/24").then_some(()));
+    let shown = pair.shown();
+    assert!(shown.contains(r#""dst":"10.1.2.0/24","action":{"ports":["up1"]}"#), "{shown}");
+    assert!(!shown.contains(r#""dst":"10.8.0.0/24","action""#), "{shown}");
+    zebra.write_all(&next_hop(2, &[attribute(4, &[])])).unwrap();
+    for dst in [H2, "10.8.0.1"] {
+        eventually("it follows", || (pair.traced(dst) == "discard").then_some(()));
+    }
 }
 
 #[needs("root", "nft", "ping")]
