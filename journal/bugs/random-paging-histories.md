@@ -1,6 +1,16 @@
-# Some random histories page wrongly (open)
+# Some random histories paged wrongly
 
-- **Found by** a developer who ran the random test of paging past its 60 seeds.
-- **It shows** as an alert that lapses (seeds 550 and 873), or a page that the test's model forbids (574, 629, 805 and 1079). They failed before the last fixes to alerts too.
-- **Cause.** Not found, for lack of time. The model may be what is wrong in the second group. A run stops at its first failure, so there may be more.
-- **Tests.** `known_issue_in_some_histories_…`, which are expected to fail.
+- **Found by** a model developer who ran the random test of paging past its 60 seeds.
+- **It showed** as a time with no alert (seeds 550 and 873), or a page that the test's model forbids (574, 629, 805, 1079 and 1193). The model was right each time.
+
+| seed | cause | fix |
+|---|---|---|
+| 550 | A cause had one date, that of its witness. It began anew when a waiver's end brought another witness | Each listed prefix has its date (`ages.rs`) |
+| 873 | It also began anew when its destination left the audit's list, which is only a sample. And a new leader let unread verdicts wait all over again | The destination is looked at. The register dates those verdicts |
+| 574 | A cause that seemed to clear got its first opening back, and dated a younger witness by that | It gets its earlier age back too |
+| 1193 | A dead end of a link's address, which pages no one, lent its age to a young loss | A dead end's age speaks for its own header alone |
+| 629, 1079 | In large tables an expected verdict's witness was a link's address, which has no root cause. So the cause never got the `expect` | More addresses of the prefix are tried |
+| 805 | An expected loss was traced back from one entry, to a change that only led that entry to it | If another entry had it before, the trace goes on from all |
+
+- **Tests.** Those seeds, in `tests/tracking/paging/mod.rs`.
+- **Cost.** The register has a date for each listed prefix. An expected black hole has up to four probes.

@@ -1,16 +1,13 @@
-//! Whether a root cause stands for any header that nothing excuses, and since when.
+//! Whether a root cause stands for any header that nothing excuses.
 //!
 //! The `expect` of a step that added to it excuses its own headers for good, and a waiver while it
 //! lasts. A witness outside them settles the matter, and so does an excuse for all headers. Anything
 //! else takes an audit beyond the excuses, which is exact.
 
 use hopcheck_engine::{Audit, Excuses};
-use hopcheck_model::{
-    Expect, Fault, Header, Match, Network, Position, Prefix, Row, Violation, Waiver,
-};
-use serde::{Deserialize, Serialize};
+use hopcheck_model::{Expect, Fault, Match, Network, Position, Row, Waiver};
 
-use crate::probes::listed_prefixes;
+use crate::ages::Age;
 use crate::register::{Record, Register};
 use crate::waivers::is_about;
 
@@ -23,19 +20,6 @@ pub(crate) enum Cover<'a> {
     Unknown,
 }
 
-/// Since when one destination has had a fault. A cause may be older, as when brief findings overlap.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Age {
-    first: Header,
-    /// As it was listed.
-    #[serde(default)]
-    prefix: Option<Prefix>,
-    /// That of the latest witness.
-    latest: Header,
-    pub position: Position,
-    pub unix_ms: u64,
-}
-
 /// What an audit beyond the excuses said of one cause.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Answer {
@@ -43,23 +27,6 @@ pub(crate) struct Answer {
     pub unix_ms: u64,
     excuses: Vec<Match>,
     left: Option<(Fault, Age)>,
-}
-
-impl Age {
-    /// It goes on from the `earlier` one while the fault lists that one's destination.
-    fn of(witness: &Violation, latest: Header, earlier: Option<&Age>, now: (Position, u64)) -> Age {
-        let holding = listed_prefixes(witness).filter(|it| it.holds(latest.family, latest.dst));
-        let prefix = holding.max_by_key(|it| it.length());
-        let lasts = |it: &&Age| {
-            it.first == latest || listed_prefixes(witness).any(|own| Some(own) == it.prefix)
-        };
-        let fresh = Age { first: latest, prefix, latest, position: now.0, unix_ms: now.1 };
-        earlier.filter(lasts).map_or(fresh, |it| Age { latest, ..*it })
-    }
-
-    fn is_excused_by(&self, excuses: &[Match]) -> bool {
-        excuses.iter().any(|it| it.holds(&self.first) || it.holds(&self.latest))
-    }
 }
 
 impl Record {
@@ -144,24 +111,10 @@ impl Register {
             let earlier = ages.into_iter().find(|it| !it.is_excused_by(&excuses));
             let left = left.get(cause).and_then(|&fault| {
                 let header = fault.witness.header.resolve(network)?;
-                Some((fault.clone(), Age::of(&fault.witness, header, earlier, (position, unix_ms))))
+                let since = record.listed.since(&header, &excuses).unwrap_or((position, unix_ms));
+                Some((fault.clone(), Age::of(&fault.witness, header, earlier, since)))
             });
             record.answer = Some(Answer { position, unix_ms, excuses, left });
-        }
-    }
-
-    /// Brings the open faults' ages up to their witnesses.
-    pub(crate) fn note_ages(&mut self, network: &Network) {
-        for record in self.open.values_mut() {
-            let Some(header) = record.tracked.fault.witness.header.resolve(network) else {
-                continue;
-            };
-            let mut now = (self.through, self.through_ms);
-            if record.age.is_none() {
-                now = (record.tracked.opened.position, record.tracked.opened.unix_ms);
-            }
-            record.age =
-                Some(Age::of(&record.tracked.fault.witness, header, record.age.as_ref(), now));
         }
     }
 }

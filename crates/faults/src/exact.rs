@@ -60,8 +60,13 @@ impl Exact {
             let given = Given::to(ledger, &placed)?;
             let around = self.apply(&placed, !given.own.is_empty());
             let network = self.engine.network().clone();
-            let occasion =
-                Occasion { step: &placed.step, judgement: &judgement, given, network: &network };
+            let occasion = Occasion {
+                position: placed.position,
+                step: &placed.step,
+                judgement: &judgement,
+                given,
+                network: &network,
+            };
             if !occasion.given.own.is_empty() {
                 around.iter().for_each(|it| self.note_meant(register, &occasion, it));
             }

@@ -12,11 +12,12 @@
 //! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
-//! | `register`, `moments`, `blames` | the faults' histories |
+//! | `register`, `ages`, `moments`, `blames` | the faults' histories |
 //! | `waivers`, `cover` | what is expected of a step, and whether that and the waivers hold all of a fault |
 //! | `growth` | what a fault gains with no verdict: whether that was expected, or is a second outage |
 //! | `cuts`, `sieve`, `stored` | a few headers' rules at several positions; keep replays short; the stored form |
 
+mod ages;
 mod alarms;
 mod alerts;
 mod blames;

@@ -8,8 +8,9 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::ages::{Age, Listed};
 use crate::blames::Blames;
-use crate::cover::{Age, Answer};
+use crate::cover::Answer;
 use crate::growth::{Addition, Delivered};
 use crate::moments::before;
 use crate::probes::listed_prefixes;
@@ -21,7 +22,7 @@ const MOST_OPEN: usize = 10_000;
 /// A list that is this far behind the verdicts still counts as whole.
 const FRESH_MS: u64 = 2000;
 /// As many as an audit of a small network lists.
-const STORED_ADDRESSES: usize = 32;
+pub(crate) const STORED_ADDRESSES: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -52,6 +53,11 @@ pub(crate) struct Record {
     pub meant: Option<Vec<Match>>,
     #[serde(default)]
     pub age: Option<Age>,
+    #[serde(default, skip_serializing_if = "Listed::is_empty")]
+    pub listed: Listed,
+    /// The last steps whose `expect` excuses more than `meant` has, since it was too broad to list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub narrowed: Vec<Position>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub additions: Vec<Addition>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -116,8 +122,10 @@ impl Register {
 
     /// Whether the two differ in more than how far they have got.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        fn key(Record { tracked, meant, is_doubted, additions, .. }: &Record) -> impl PartialEq {
-            (&tracked.opened, &tracked.cleared, tracked.expected, meant, is_doubted, additions)
+        fn key(record: &Record) -> impl PartialEq {
+            let Record { tracked, meant, narrowed, is_doubted, additions, .. } = record;
+            let excuses = (tracked.expected, meant, narrowed);
+            (&tracked.opened, &tracked.cleared, excuses, is_doubted, additions)
         }
         let [own, stored] = [self, older].map(|it| it.open.values().chain(&it.cleared).map(key));
         (self.base, self.audited.is_some()) != (older.base, older.audited.is_some())
@@ -188,6 +196,8 @@ impl Register {
                 probes: BTreeSet::new(),
                 meant: Some(Vec::new()),
                 age: None,
+                listed: Listed::default(),
+                narrowed: Vec::new(),
                 additions: Vec::new(),
                 delivered: Vec::new(),
                 is_doubted: false,
@@ -204,6 +214,7 @@ impl Register {
         let was_doubted = std::mem::take(&mut record.is_doubted);
         if let Some(age) = record.age.as_mut().filter(|_| was_doubted) {
             (age.position, age.unix_ms) = (moment.position, moment.unix_ms);
+            record.listed = Listed::default();
         }
         occasion.into_iter().for_each(|it| record.blames.note(fault, moment, it.judgement));
         Some(record)
@@ -241,6 +252,7 @@ impl Register {
         record.probes.clear();
         record.additions.clear();
         record.delivered.clear();
+        record.listed = Listed::default();
         record.answer = None;
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {
@@ -284,6 +296,8 @@ impl Register {
         };
         let first = self.cleared.iter().find(|it| is_false(it));
         let first = first.filter(|it| it.tracked.opened.position <= since.opened.position);
+        // Its witness may be younger than the life that it carries on.
+        record.age = record.age.take().or_else(|| first?.age.clone());
         let Record { tracked, waived, meant, .. } = first.unwrap_or(earlier).clone();
         (record.tracked.opened, record.tracked.expected) = (tracked.opened, tracked.expected);
         let own = record.meant.get_or_insert_default();

@@ -107,7 +107,7 @@ impl Tracker {
         for record in self.register.open.values_mut() {
             record.tracked.fault.witness.fill_seqs(|name| seq_of(name).unwrap_or_default());
         }
-        self.register.note_ages(&network);
+        self.register.review_ages(ledger)?;
         listing.review(ledger, &mut self.register)
     }
 
@@ -160,8 +160,7 @@ impl Tracker {
         for Record { tracked, .. } in self.register.open.values_mut() {
             tracked.blast.iter_mut().for_each(|it| it.prefixes = tracked.fault.prefix_count());
         }
-        self.register.note_ages(&*network_of(ledger)?);
-        Ok(())
+        self.register.review_ages(ledger)
     }
 
     /// Opens and clears faults by it, and looks back for the steps that opened those it didn't know.
@@ -179,7 +178,6 @@ impl Tracker {
         self.register.audited = Some(to);
         self.register.too_complex.clone_from(&audit.too_complex);
         date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;
-        self.register.note_ages(&network);
-        Ok(())
+        self.register.review_ages(ledger)
     }
 }

@@ -2,8 +2,8 @@
 
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Expect, Family, Fault, Footprint, Header, Judgement, Match, Network, Prefix, Step, Violation,
-    Waiver,
+    Expect, Family, Fault, Footprint, Header, Judgement, Match, Network, Position, Prefix, Step,
+    Violation, Waiver,
 };
 
 use crate::probes::listed_prefixes;
@@ -13,6 +13,8 @@ use crate::register::Record;
 const MOST_ROUTES: usize = 64;
 /// A cause keeps so many matches that are meant.
 const MOST_MEANT: usize = 1024;
+/// And so many steps that meant more.
+const MOST_NARROWED: usize = 8;
 /// A step that was placed under a waiver is logged no later than this after its end.
 const LOGGING_US: u64 = 1_000_000;
 
@@ -66,6 +68,7 @@ pub(crate) fn covers<'a>(
 
 /// A step at which faults are seen.
 pub(crate) struct Occasion<'a> {
+    pub position: Position,
     pub step: &'a Step,
     pub judgement: &'a Judgement,
     pub given: Given,
@@ -120,7 +123,13 @@ fn outside(whole: Prefix, holes: &[Prefix]) -> Vec<Prefix> {
 impl Record {
     /// Takes in a step that has added to it. `before` and `after` are the fault around the step.
     pub fn note_meant(&mut self, occasion: &Occasion, before: Option<&Fault>, after: &Fault) {
-        self.excuse(occasion.meant_for(&after.witness), before, after, occasion.network);
+        let entries = occasion.meant_for(&after.witness);
+        self.excuse(entries.clone(), before, after, occasion.network);
+        let is_kept = |entry: &Match| self.meant.iter().flatten().any(|it| it.covers(entry));
+        if !entries.iter().all(is_kept) && self.narrowed.last() != Some(&occasion.position) {
+            self.narrowed.push(occasion.position);
+            self.narrowed.drain(..self.narrowed.len().saturating_sub(MOST_NARROWED));
+        }
     }
 
     /// Keeps the entries, as far as they hold nothing that it had `before` and that wasn't meant.

@@ -33,6 +33,7 @@ pub use self::retrial::Retrial;
 use crate::alerts::Alert;
 use crate::cuts::Cuts;
 use crate::moments::moment_of;
+use crate::register::Register;
 use crate::{network_of, step_at};
 
 /// With this many alarms, further ones wait in the ledger.
@@ -80,6 +81,9 @@ pub struct Alarms {
     /// The standing alarms that have yet to be looked at since then.
     #[serde(skip)]
     unseen: Vec<u64>,
+    /// This leader has dated its marks by the register.
+    #[serde(skip)]
+    is_dated: bool,
     #[serde(skip)]
     retrials: BTreeMap<u64, Arc<Retrial>>,
 }
@@ -126,6 +130,28 @@ impl Alarms {
             let gap =
                 |&at: &usize| self.marks[at + 1].unix_ms.saturating_sub(self.marks[at - 1].unix_ms);
             self.marks.remove((1..MOST_MARKS).min_by_key(gap).expect("there are many"));
+        }
+    }
+
+    /// A new leader lacks the last marks, and would have their verdicts wait all over again. But the
+    /// register says when the service had those that opened a fault.
+    pub fn handle_dates(&mut self, register: &Register) {
+        if self.base != Some(register.base) || std::mem::replace(&mut self.is_dated, true) {
+            return;
+        }
+        let opened = register.open.values().map(|it| &it.tracked.opened);
+        let opened = opened.filter(|it| it.position > self.through);
+        let dates = BTreeSet::from_iter(opened.map(|it| (it.position, it.unix_ms)));
+        for (stored, unix_ms) in dates.into_iter().take(MOST_MARKS.saturating_sub(self.marks.len()))
+        {
+            let at = self.marks.partition_point(|it| it.stored < stored);
+            let earlier = at.checked_sub(1).map(|it| self.marks[it]);
+            if self.marks.get(at).is_some_and(|it| it.unix_ms > unix_ms)
+                && earlier.is_none_or(|it| it.unix_ms <= unix_ms)
+            {
+                let notices = earlier.or(self.unread_notices).map_or(self.notices, |it| it.notices);
+                self.marks.insert(at, Mark { stored, notices, unix_ms });
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use hopcheck_model::{
 use hopcheck_oracle::{Finding, Site};
 
 use super::{Gain, Listing};
-use crate::cuts::{Cuts, MOST_REPLAYED};
+use crate::cuts::{Cut, Cuts, MOST_REPLAYED};
 use crate::probes::{listed_prefixes, meets};
 use crate::register::{Record, Register};
 use crate::waivers::{Given, Occasion};
@@ -23,22 +23,31 @@ const MOST_LOOKS: usize = 16;
 /// A finding that no root cause has had is traced so far back, for an `expect`.
 const RECENT_STEPS: u64 = 20_000;
 
-/// What the latest steps expect, waivers and all.
+/// What the latest steps expect, waivers and all, and those whose `expect` an open cause has narrowed.
 #[derive(Default)]
 pub(super) struct Lately {
+    pub is_read: bool,
     after: Position,
     entries: foldhash::HashSet<(Kind, Match)>,
 }
 
 impl Lately {
-    pub fn read(ledger: &Ledger, since: Position, now: Position) -> Result<Self, Error> {
+    pub fn read(ledger: &Ledger, register: &Register, since: Position) -> Result<Self, Error> {
+        let now = register.through;
         let count = (now.0 - since.0).clamp(RECENT_STEPS, MOST_REPLAYED);
         let mut own = Self {
+            is_read: true,
             after: Position(now.0.saturating_sub(count)).max(ledger.oldest()),
             ..Self::default()
         };
         for placed in ledger.steps(own.after).take((now.0 - own.after.0) as usize) {
             own.entries.extend(placed?.step.expectations().map(|it| (it.kind, it.matching)));
+        }
+        let narrowed = BTreeSet::from_iter(register.open.values().flat_map(|it| &it.narrowed));
+        for &position in narrowed.into_iter().filter(|&&it| ledger.oldest() < it && it <= own.after)
+        {
+            let step = step_at(ledger, position)?.step;
+            own.entries.extend(step.expectations().map(|it| (it.kind, it.matching)));
         }
         Ok(own)
     }
@@ -75,6 +84,10 @@ struct Claim {
     steps: [VecDeque<Position>; 2],
     /// Where to look next. At last, those on either side of the step that brought it, if any did.
     looks: BTreeSet<Position>,
+    /// The first looks, until it has been asked whether another entry had the finding earlier.
+    first_looks: BTreeSet<Position>,
+    /// One had, so the paths from every switch count.
+    is_wide: bool,
 }
 
 impl Listing {
@@ -97,9 +110,12 @@ impl Listing {
                 None if donor.is_some() => since,
                 None => lately.after,
             };
-            let (bequest, (steps, looks)) =
+            let (bequest, (steps, first_looks, is_wide)) =
                 (donor.and_then(|it| it.meant.clone()), Default::default());
-            Claim { gain, bequest, from, steps, looks }
+            let narrowed = register.open[&gain.id].narrowed.iter();
+            let narrowed = narrowed.filter(|&&it| donor.is_none() && it > ledger.oldest());
+            let looks = narrowed.flat_map(|&it| [Position(it.0 - 1), it]).collect();
+            Claim { gain, bequest, from, steps, looks, first_looks, is_wide }
         });
         let mut claims = Vec::from_iter(claims);
         let Some(first) = claims.iter().map(|it| it.from).min() else { return Ok(others) };
@@ -122,9 +138,10 @@ impl Listing {
                 }
             }
         }
-        for Claim { from, steps, looks, .. } in &mut claims {
+        for Claim { from, steps, looks, first_looks, .. } in &mut claims {
             let around = steps.iter().flatten().flat_map(|&it| [Position(it.0 - 1), it]);
             looks.extend(around.chain([*from, now]));
+            first_looks.clone_from(looks);
         }
         let headers = Vec::from_iter(claims.iter().map(|it| it.gain.header));
         let cuts = loop {
@@ -132,7 +149,11 @@ impl Listing {
             let cuts =
                 Cuts::read(ledger, &positions.collect(), headers.clone(), std::iter::empty())?;
             claims.iter_mut().for_each(|it| it.close_in(&cuts, now));
-            if claims.iter().all(|it| it.looks.len() <= 2) {
+            let mut is_done = claims.iter().all(|it| it.looks.len() <= 2);
+            if is_done {
+                claims.iter_mut().for_each(|it| is_done &= !it.widen(&cuts, now));
+            }
+            if is_done {
                 break cuts;
             }
         };
@@ -172,7 +193,6 @@ impl Listing {
         let tracked = &record.tracked;
         let lists =
             |it: &Fault| listed_prefixes(&it.witness).any(|it| it.holds(header.family, header.dst));
-        let is_sample = tracked.fault.prefix_count() > tracked.fault.witness.addresses.len() as u64;
         let place = witness.hops().last().filter(|_| witness.finding == Some(Row::At));
         let is_there =
             place.is_none_or(|it| tracked.fault.cause.starts_with(&format!("{} ", it.switch)));
@@ -180,7 +200,9 @@ impl Listing {
         let earlier = self.before(record).filter(|it| is_recent && lists(it));
         record.means(witness, header)
             && is_there
-            && (lists(&tracked.fault) || earlier.is_some() || is_sample && tracked.id == *id)
+            && (lists(&tracked.fault)
+                || earlier.is_some()
+                || record.is_sampled() && tracked.id == *id)
     }
 }
 
@@ -196,11 +218,31 @@ impl Claim {
         self.gain.findings(&cuts.at[&now]).into_iter().filter(is_own).collect()
     }
 
+    fn findings_at(&self, cut: &Cut) -> BTreeSet<Finding> {
+        let all = cut.oracle.network().switches().map(|it| it.0);
+        match self.is_wide {
+            true => self.gain.findings_from(cut, &Vec::from_iter(all)),
+            false => self.gain.findings(cut),
+        }
+    }
+
+    /// Begins again if the step that it has found only led the witness's entry to a loss that stood.
+    fn widen(&mut self, cuts: &Cuts, now: Position) -> bool {
+        let (own, first_looks) = (self.findings(cuts, now), std::mem::take(&mut self.first_looks));
+        let is_placed = !first_looks.is_empty() && own.iter().all(|it| it.row == Row::At);
+        let Some(before) = self.looks.first().filter(|_| is_placed) else { return false };
+        self.is_wide = true;
+        let has_stood = own.is_subset(&self.findings_at(&cuts.at[before]));
+        self.is_wide = has_stood;
+        self.looks.extend(first_looks.into_iter().filter(|_| has_stood));
+        has_stood
+    }
+
     /// Spreads its looks from the last one that lacks its findings to the next.
     fn close_in(&mut self, cuts: &Cuts, now: Position) {
         let (own, looks) = (self.findings(cuts, now), std::mem::take(&mut self.looks));
         let mut pairs = looks.iter().rev().skip(1).zip(looks.iter().rev());
-        let last = pairs.find(|it| !own.is_subset(&self.gain.findings(&cuts.at[it.0])));
+        let last = pairs.find(|it| !own.is_subset(&self.findings_at(&cuts.at[it.0])));
         if let Some((from, &to)) = last {
             let stride = ((to.0 - from.0) as usize).div_ceil(MOST_LOOKS);
             self.looks = (from.0..to.0).step_by(stride).map(Position).chain([to]).collect();
@@ -221,7 +263,8 @@ impl Claim {
         };
         let (placed, judgement) = (step_at(ledger, brought)?, &Judgement::default());
         let given = Given::to(ledger, &placed)?;
-        let meant = Occasion { step: &placed.step, judgement, given, network }.meant_for(witness);
+        let meant = Occasion { position: brought, step: &placed.step, judgement, given, network }
+            .meant_for(witness);
         Ok(Some(meant).filter(|all| all.iter().any(|it| it.holds(header))))
     }
 }

@@ -6,11 +6,12 @@
 
 mod heirs;
 mod undeclared;
+mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Fault, Header, Kind, Moment, Name, Position, Violation};
+use hopcheck_model::{Fault, Header, Kind, Moment, Name, Position, SwitchId, Violation};
 use hopcheck_oracle::Finding;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ use self::heirs::Lately;
 pub(crate) use self::undeclared::Delivered;
 use crate::cuts::{Cut, Cuts};
 use crate::moments::{before, moment_of};
-use crate::probes::listed_headers;
+use crate::probes::{listed_headers, spread_over};
 use crate::register::{Record, Register, id_of};
 use crate::sieve::engine_for;
 use crate::{network_of, step_at};
@@ -91,8 +92,8 @@ impl Listing {
             });
             new.extend(own.enumerate().map(|(rank, it)| (rank, id.clone(), it.0, it.1.clone())));
         }
-        let lately =
-            if new.is_empty() { Lately::default() } else { Lately::read(ledger, since, now)? };
+        let mut lately =
+            if new.is_empty() { Lately::default() } else { Lately::read(ledger, register, since)? };
         let excusing = heirs::excusing(register);
         new.retain(|(_, id, header, _)| {
             let record = &register.open[id];
@@ -100,10 +101,17 @@ impl Listing {
                 || lately.may_mean(&excusing, &record.tracked.fault.witness, header)
         });
         new.sort_by_key(|it| it.0);
-        new.truncate(MOST_WORK / network.switch_slots().max(500));
+        let most = MOST_WORK / network.switch_slots().max(500);
+        new.truncate(most);
+        let is_broad = |it: &Record| self.may_add_to(it) && it.is_sampled();
+        let unlisted = match register.open.values().any(is_broad) {
+            true => unlisted::delivered_anew(ledger, (since, now), most)?,
+            false => BTreeSet::new(),
+        };
         let added = register.open.values().flat_map(|it| &it.additions);
         let added = added.flat_map(|it| it.destinations.iter().map(|it| it.0));
-        let headers = Vec::from_iter(new.iter().map(|it| it.2).chain(added));
+        let headers = new.iter().flat_map(|it| spread_over(it.2, &it.3));
+        let headers = Vec::from_iter(headers.chain(added).chain(unlisted.iter().copied()));
         if headers.is_empty() {
             return Ok(());
         }
@@ -121,9 +129,30 @@ impl Listing {
             });
         }
         let gains = new.into_iter().filter_map(|(_, id, header, listed)| {
-            Some(Gain { witness: fault_of(&id, &header)??.witness, id, header, listed })
+            let mut own = spread_over(header, &listed);
+            let (header, fault) = own.find_map(|it| Some((it, fault_of(&id, &it)??)))?;
+            Some(Gain { witness: fault.witness, id, header, listed })
         });
-        let mut gains = self.inherit(ledger, register, (since, &lately), gains.collect())?;
+        let mut gains = Vec::from_iter(gains);
+        let listed = gains.len();
+        for header in unlisted {
+            for fault in engine.faults_of(&header).into_iter().flatten() {
+                let (id, witness) = (id_of(&fault), fault.witness);
+                let Some(record) = register.open.get(&id).filter(|it| is_broad(it)) else {
+                    continue;
+                };
+                let is_listed = |it: &&String| record.tracked.fault.witness.addresses.contains(it);
+                if let Some(listed) = witness.addresses.first().filter(|it| !is_listed(it)).cloned()
+                {
+                    gains.push(Gain { id, header, listed, witness });
+                }
+            }
+        }
+        if gains.len() > listed && !lately.is_read {
+            lately = Lately::read(ledger, register, since)?;
+        }
+        gains.retain(|it| !register.open[&it.id].means(&it.witness, &it.header));
+        let mut gains = self.inherit(ledger, register, (since, &lately), gains)?;
         gains.retain(|it| self.may_add_to(&register.open[&it.id]));
         add(ledger, register, since, gains)
     }
@@ -158,6 +187,9 @@ fn add(
             .any(|it| it.witness.kind == Kind::BlackHole);
         let Some(record) = register.open.get_mut(&id).filter(|_| !had_one) else { continue };
         let all = &mut record.additions;
+        if all.iter().flat_map(|it| &it.destinations).any(|it| it.1 == listed) {
+            continue;
+        }
         if all.last().is_none_or(|it| it.opened != opened) && all.len() < MOST_ADDITIONS {
             all.push(Addition { opened: opened.clone(), destinations: Vec::new() });
         }
@@ -167,12 +199,23 @@ fn add(
     Ok(())
 }
 
+impl Record {
+    /// Whether it has more destinations than it lists.
+    fn is_sampled(&self) -> bool {
+        self.tracked.fault.prefix_count() > self.tracked.fault.witness.addresses.len() as u64
+    }
+}
+
 impl Gain {
     /// Those of its topic from where its witness starts, whether or not an audit counts them.
-    fn findings(&self, Cut { oracle, .. }: &Cut) -> BTreeSet<Finding> {
-        let start =
-            self.witness.hops().next().and_then(|it| oracle.network().switch_id(&it.switch));
-        let all = oracle.findings_from(&self.header, start.as_slice()).into_iter().flatten();
+    fn findings(&self, cut: &Cut) -> BTreeSet<Finding> {
+        let start = self.witness.hops().next();
+        let start = start.and_then(|it| cut.oracle.network().switch_id(&it.switch));
+        self.findings_from(cut, start.as_slice())
+    }
+
+    fn findings_from(&self, Cut { oracle, .. }: &Cut, starts: &[SwitchId]) -> BTreeSet<Finding> {
+        let all = oracle.findings_from(&self.header, starts).into_iter().flatten();
         all.filter(|it| (it.kind, it.intent.as_ref()) == self.witness.topic()).collect()
     }
 }

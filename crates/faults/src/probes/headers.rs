@@ -14,8 +14,14 @@ pub(crate) const PROBES_PER_FAULT: usize = 8;
 /// The distinct headers of a verdict's witnesses. A suspected fault stands on its cut too.
 pub(crate) fn headers_of(judgement: &Judgement, network: &Network) -> Vec<Header> {
     let witnesses = judgement.violations.iter().chain(&judgement.suspected);
-    let headers: BTreeSet<Header> = witnesses.filter_map(|it| it.header.resolve(network)).collect();
-    headers.into_iter().take(PROBES_PER_FAULT).collect()
+    let headers = BTreeSet::from_iter(witnesses.filter_map(|it| it.header.resolve(network)));
+    // An expected loss may be shown by a link's address, which has no root cause to take the excuse.
+    let meant = judgement.violations.iter().filter(|_| !judgement.unexpected);
+    let others = meant.filter(|it| it.kind == Kind::BlackHole).flat_map(|witness| {
+        listed_headers(witness, network).take(1).flat_map(|it| spread_over(it.0, it.1))
+    });
+    let others = Vec::from_iter(others.filter(|it| !headers.contains(it)));
+    headers.into_iter().chain(others).take(PROBES_PER_FAULT).collect()
 }
 
 /// Each of a witness's addresses begins with a prefix that holds it.
@@ -49,6 +55,20 @@ pub(crate) fn listed_headers<'a>(
         let other = Header { family: prefix.family(), dst: prefix.bits(), src, ..own };
         Some((if prefix.holds(own.family, own.dst) { own } else { other }, listed))
     })
+}
+
+/// The header, and the same for a few more addresses of the destination that it was listed for. A
+/// longer route or a link's subnet may have taken any of them out of it.
+pub(crate) fn spread_over(header: Header, listed: &str) -> impl Iterator<Item = Header> + use<> {
+    let addresses = prefix_of(listed).into_iter().flat_map(|prefix| {
+        let (first, last) = (prefix.bits(), prefix.last());
+        let family = prefix.family();
+        let lower = Prefix::new(family, first, (prefix.length() + 1).min(family.width()));
+        let second = Prefix::new(family, first, prefix.length().max(family.width() - 1));
+        [last, lower.last(), second.last()].map(|it| Prefix::host(family, it).bits())
+    });
+    let others = BTreeSet::from_iter(addresses.filter(|&it| it != header.dst));
+    [header].into_iter().chain(others.into_iter().map(move |dst| Header { dst, ..header }))
 }
 
 /// Whether a step with this footprint may alter how the header fares.

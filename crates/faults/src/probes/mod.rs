@@ -12,14 +12,16 @@ use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
 use headers::{PROBES_PER_FAULT, headers_like};
-pub(crate) use headers::{causes_behind, headers_of, listed_headers, listed_prefixes, meets};
+pub(crate) use headers::{
+    causes_behind, headers_of, listed_headers, listed_prefixes, meets, spread_over,
+};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
 const MOST_WORK: usize = 3_000_000;
 
 /// On a small network, a probe's cost is in the steps and filters that it is compared with.
-fn most_probes(network: &Network) -> usize {
+pub(crate) fn most_probes(network: &Network) -> usize {
     MOST_WORK / network.switch_slots().max(500)
 }
 

@@ -127,7 +127,13 @@ impl<'a> Replay<'a> {
             }
             self.engine.apply(&self.sieve.trimmed(&placed.step));
             let network = &self.engine.network().clone();
-            let occasion = Occasion { step: &placed.step, judgement, given, network };
+            let occasion = Occasion {
+                position: placed.position,
+                step: &placed.step,
+                judgement,
+                given,
+                network,
+            };
             return self.take_witnesses(&occasion, joining);
         }
         let is_thorough = self.work < THOROUGH_WORK;
@@ -146,7 +152,8 @@ impl<'a> Replay<'a> {
         // The fault may have stood before, or stand still, for a header that is no probe.
         let moment = Moment { unsure: true, ..moment_of(placed, self.engine.network(), now_ms) };
         let network = &self.engine.network().clone();
-        let occasion = Occasion { step: &placed.step, judgement, given, network };
+        let occasion =
+            Occasion { position: placed.position, step: &placed.step, judgement, given, network };
         let changed = self.changed_switches(&step);
         let mut due: BTreeSet<Header> = joining.iter().copied().collect();
         for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {

@@ -65,6 +65,7 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     }
     let (waivers, now_ms) = in_force(serving).await?;
     alarms.handle_progress(&head, now_ms);
+    serving.office.desk.tracking.latest().inspect(|it| alarms.handle_dates(it));
     let (started, mut pause) = (Instant::now(), Duration::ZERO);
     while let Some((number, retrial)) = alarms.poll_retrial().filter(|_| pause < RETRIALS) {
         let judgement = timeout(RETRIAL, retry(serving, &retrial)).await;

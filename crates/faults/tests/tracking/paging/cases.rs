@@ -8,7 +8,7 @@ use hopcheck_model::{Expect, Judgement, Kind, Match, VrfId};
 use serde_json::{Value, json};
 
 use super::leader::{AFTER_MS, Leader};
-use super::world::{World, route, unroute};
+use super::world::{World, port, route, unroute};
 
 /// Two of tor2's hosts.
 pub const HOSTS: [&str; 2] = ["10.0.0.6", "10.0.0.7"];
@@ -256,14 +256,34 @@ fn a_route_out_of_an_undeclared_port_is_a_warning_unless_its_prefix_is_delivered
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_second_outage_that_a_broad_root_cause_does_not_list_pages_too() {
+    for mut scene in Scene::of_both_sizes() {
+        let racks = || (1..50).map(|it| route(&format!("10.{it}.0.0/24"), json!({"ports": ["h"]})));
+        scene.world.submit("tor2", racks().collect());
+        assert_eq!(scene.audit(), 1);
+        scene.lead("tor2", "10.99.0.0/24", &["h"]);
+        assert_eq!(scene.settle(), 2);
+        assert!(scene.leader.paged("destinations").contains("10.99.0.0/24"));
+        // Routes that are only sent again are no outage.
+        scene.world.submit("tor2", racks().collect());
+        scene.leader.crash();
+        assert_eq!(scene.audit(), 2);
+        scene.lead("spine1", "10.99.0.0/24", &["t2"]);
+        scene.lead("tor1", "10.99.0.0/24", &["up1"]);
+        assert_eq!(scene.audit(), 1);
+    }
+}
+
+#[test]
+#[should_panic = "only the first alert covers it"]
+fn known_issue_so_does_one_that_begins_to_count_when_a_port_comes_up() {
     let mut scene = Scene::new(Settings::default());
     let racks = (1..50).map(|it| route(&format!("10.{it}.0.0/24"), json!({"ports": ["h"]})));
-    scene.world.submit("tor2", racks.collect());
+    scene.world.submit("tor2", racks.chain(port("h2", false)).collect());
+    scene.lead("tor2", "10.99.0.0/24", &["h2"]);
     assert_eq!(scene.settle(), 1);
-    scene.lead("tor2", "10.99.0.0/24", &["h"]);
-    assert_eq!(scene.settle(), 2, "known issue: only the first alert covers it");
+    scene.world.submit("tor2", port("h2", true));
+    assert_eq!(scene.settle(), 2, "only the first alert covers it");
 }
 
 #[test]

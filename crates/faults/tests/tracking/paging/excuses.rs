@@ -76,10 +76,9 @@ fn a_blanket_expect_excuses_all_that_it_adds_to_a_cause_with_more_prefixes_than_
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn so_it_does_long_after_its_change() {
     let left = mend_what_stood_before_a_blanket_expect(Scene::new(Settings::default()), 20_001);
-    assert_eq!(left, 0, "known issue: a finding is traced back only so far");
+    assert_eq!(left, 0);
 }
 
 #[test]

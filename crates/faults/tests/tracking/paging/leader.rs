@@ -129,6 +129,7 @@ impl Leader {
     /// The retrials that the last round wanted, and then the next round.
     pub fn follow(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
         self.alarms.handle_progress(&ledger.head(), now_ms);
+        self.alarms.handle_dates(&self.tracker.register);
         self.retry(ledger);
         self.examine(ledger, waivers, now_ms);
     }

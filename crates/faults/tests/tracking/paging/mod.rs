@@ -166,13 +166,11 @@ fn check_in_every_way(seeds: &[u64]) {
 }
 
 #[test]
-#[should_panic = "seed "]
-fn known_issue_in_some_histories_an_alert_lapses() {
+fn a_cause_keeps_its_age_when_its_witness_moves_to_another_of_its_destinations() {
     check_in_every_way(&[550, 873]);
 }
 
 #[test]
-#[should_panic = "seed "]
-fn known_issue_in_some_histories_an_excused_fault_pages() {
-    check_in_every_way(&[574, 629, 805, 1079]);
+fn an_excused_or_young_loss_pages_no_one_beside_a_link_a_flap_or_a_second_entry() {
+    check_in_every_way(&[574, 629, 805, 1079, 1193]);
 }
