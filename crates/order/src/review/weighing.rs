@@ -84,7 +84,7 @@ impl Weighing {
     /// Takes the steps whose neighbours in time are known, as the question `id`.
     pub fn take_ready<T>(
         &mut self,
-        id: u64,
+        (id, is_recalled): (u64, bool),
         sequencer: &Sequencer<T>,
         settings: &Settings,
         network: &Network,
@@ -102,10 +102,11 @@ impl Weighing {
                 .switch
                 .filter(|_| accused.stamp.is_late())
                 .and_then(|it| sequencer.known_until_us(it));
-            accused.deadline_us <= sequencer.steady_us()
+            let has_waited = accused.deadline_us <= sequencer.steady_us()
                 || (!accused.must_wait
                     && sequencer.is_settled(as_of_us + near_us)
-                    && own_us.is_none_or(|own_us| own_us >= as_of_us))
+                    && own_us.is_none_or(|own_us| own_us >= as_of_us));
+            has_waited && (is_recalled || !sequencer.may_lack_a_gap_at(accused.stamp.at_us))
         };
         let silent = LazyCell::new(|| {
             let all = network.switches().map(|it| it.0);

@@ -50,6 +50,11 @@ impl<T> Sequencer<T> {
         self.gaps.closed.extend(gaps.map(|it| it.1));
     }
 
+    /// Whether a resync that has yet to be recalled may have left one at this time.
+    pub(crate) fn may_lack_a_gap_at(&self, at_us: u64) -> bool {
+        self.stamper.awaits_recall(at_us)
+    }
+
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Gap> {
         let open = self.gaps.open.iter().filter(|it| self.holds.get(it.0.0, it.0.1).is_some());
         let open =

@@ -61,6 +61,8 @@ pub struct Trace {
     pub skews_end_us: Option<u64>,
     /// The first leader's rewind window, if the others have another.
     pub first_rewind_us: Option<u64>,
+    /// A new leader takes this long to read its predecessor's steps back.
+    pub recall_us: u64,
 }
 
 pub struct Placed {
@@ -126,6 +128,8 @@ struct Service<'a> {
     /// The newest goes first, as when another replica takes it.
     rewinding: Vec<Rewinding>,
     unanswered: VecDeque<Action>,
+    /// With when it has been read.
+    recall: Option<(Recall, u64)>,
 }
 
 struct Rewinding {
@@ -152,7 +156,7 @@ impl<'a> Service<'a> {
         if last.is_none() && position > Position(0) {
             sequencer.resume_unstamped(now_us);
         }
-        if log.memory.floor.is_some() {
+        let recall = log.memory.floor.map(|_| {
             let notices = log.notices.iter().map(|(notice, _)| notice.clone()).collect();
             let mut recall = Recall::new(
                 log.memory.resume_from,
@@ -172,16 +176,16 @@ impl<'a> Service<'a> {
             if let Some(last) = unstamped.or(log.steps[..fed].last()) {
                 recall.begin_after(last.stamp, last.placed_us);
             }
-            sequencer.handle_recall(&mut recall);
-            reviewer.handle_recall(recall);
-        }
+            (recall, now_us + trace.recall_us)
+        });
         let shards = KeyRange::cut_at(trace.cuts.iter().copied()).into_iter().map(|range| {
             let mut engine = trace.engine(range);
             log.steps[..fed].iter().for_each(|it| engine.apply(&it.step));
             (engine, History::default())
         });
-        Self {
+        let mut service = Self {
             trace,
+            recall,
             sequencer,
             reviewer,
             shards: shards.collect(),
@@ -189,10 +193,20 @@ impl<'a> Service<'a> {
             stored: Position(fed as u64),
             unanswered: VecDeque::new(),
             rewinding: Vec::new(),
+        };
+        service.recall_by(now_us);
+        service
+    }
+
+    fn recall_by(&mut self, now_us: u64) {
+        if let Some((mut recall, _)) = self.recall.take_if(|it| it.1 <= now_us) {
+            self.sequencer.handle_recall(&mut recall);
+            self.reviewer.handle_recall(recall);
         }
     }
 
     fn advance(&mut self, log: &mut Log, now_us: u64) {
+        self.recall_by(now_us);
         while let Some(event) = self.sequencer.poll(now_us) {
             if let Event::Placed { position, change, stamp, .. } = event {
                 let step = Step::from(change);

@@ -119,6 +119,16 @@ fn a_resync_that_skips_reports_settles_no_suspicion() {
 }
 
 #[test]
+fn nor_does_a_new_leader_that_is_slow_to_recall_it_raise_an_alarm() {
+    let (away_us, failovers_us) = (550_000..1_700_000, vec![1_700_000]);
+    for recall_us in [0, 400_000] {
+        let (away_us, failovers_us) = (away_us.clone(), failovers_us.clone());
+        let told = run(&Trace { away_us, failovers_us, recall_us, ..resynced("out") }, 60);
+        assert!(told.starts_with("stale safe"), "{recall_us}: {told}");
+    }
+}
+
+#[test]
 fn it_leaves_the_time_before_the_last_report_known() {
     let mut trace = resynced("out");
     (trace.changes[0].0.at_us, trace.silences_us) = (Some(2_000_000), silent(1..2, 700..1501));

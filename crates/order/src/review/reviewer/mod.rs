@@ -83,7 +83,8 @@ pub struct Reviewer {
 
 impl Reviewer {
     /// Starts at the cut `seqs`. If the last leader's `memory` has a floor, the steps from there on
-    /// must be given to [`Reviewer::handle_recall`]. Only rewinds wait for that.
+    /// must be given to [`Reviewer::handle_recall`]. Rewinds wait for that, and so does
+    /// the weighing of a step that is older than the last of them.
     pub fn new(settings: Settings, seqs: Vec<Seq>, memory: Memory) -> Self {
         Self {
             settings,
@@ -318,9 +319,12 @@ impl Reviewer {
     }
 
     fn ask_to_weigh<T>(&mut self, sequencer: &Sequencer<T>, network: &Network) {
-        if let Some(batch) =
-            self.weighing.take_ready(self.questions + 1, sequencer, &self.settings, network)
-        {
+        if let Some(batch) = self.weighing.take_ready(
+            (self.questions + 1, self.recalled),
+            sequencer,
+            &self.settings,
+            network,
+        ) {
             let mut review = self.review(sequencer, Task::Weigh(batch.steps), batch.latest_us);
             review.unsure.extend(batch.doubted.into_iter().map(|switch| (switch, 0)));
             review.unsure.sort_unstable();
