@@ -111,7 +111,12 @@ impl Register {
             let earlier = ages.into_iter().find(|it| !it.is_excused_by(&excuses));
             let left = left.get(cause).and_then(|&fault| {
                 let header = fault.witness.header.resolve(network)?;
-                let since = record.listed.since(&header, &excuses).unwrap_or((position, unix_ms));
+                // An answer that left nothing shows that it is new, unless it was excused then.
+                let is_new = record.answer.as_ref().is_some_and(|it| {
+                    it.left.is_none() && it.excuses.iter().all(|own| !own.holds(&header))
+                });
+                let since = record.listed.since(&header, &excuses).filter(|_| !is_new);
+                let since = since.unwrap_or((position, unix_ms));
                 Some((fault.clone(), Age::of(&fault.witness, header, earlier, since)))
             });
             record.answer = Some(Answer { position, unix_ms, excuses, left });

@@ -39,7 +39,9 @@ use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Network, Position};
 
 pub use alarms::{Alarms, Retrial};
-pub use alerts::{Addressee, Home, Listed, Notification, Outbox, Situation, is_alertmanager};
+pub use alerts::{
+    Addressee, Home, Listed, Notification, Orphans, Outbox, Situation, is_alertmanager,
+};
 pub use register::Register;
 pub use tracker::{Limits, Tracker};
 

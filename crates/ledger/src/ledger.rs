@@ -115,6 +115,14 @@ impl Ledger {
         self.0.progress.subscribe()
     }
 
+    /// Whether it holds half of what retention allows, or has dropped steps already.
+    pub fn is_half_full(&self) -> bool {
+        let (usage, settings) = (self.usage(), self.settings());
+        self.oldest() > Position(0)
+            || usage.bytes >= settings.max_bytes / 2
+            || usage.changes >= settings.changes / 2
+    }
+
     pub fn usage(&self) -> Usage {
         let state = self.state();
         let archive = &state.archive;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::due::Due;
 use super::retrial::{Kept, Retrial, is_undone, link_excuses};
+use super::routes::Search;
 use super::sequel::{Reach, Sequel};
 use crate::alerts::Alert;
 use crate::cuts::{Cut, Cuts};
@@ -70,6 +71,9 @@ pub(crate) struct Alarm {
     pub(super) kept: Option<Arc<Kept>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) sequel: Option<Arc<Sequel>>,
+    /// Retrials have given up since it last stood.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) search: Option<Search>,
     /// Its witness is from an audit, and may have nothing to do with its step.
     #[serde(default)]
     pub is_guess: bool,
@@ -78,7 +82,7 @@ pub(crate) struct Alarm {
     /// The waivers that were in force when it began to fire. What they cover hasn't paged.
     #[serde(default)]
     pub(super) spared_by: Vec<Name>,
-    /// What was waived after it had paged, and is excused for good.
+    /// What was waived after it had paged, or a later change has retired. It is excused for good.
     #[serde(default)]
     pub(super) retired: Vec<Expect>,
 }
@@ -95,7 +99,7 @@ pub(crate) enum Phase {
     /// These waivers were in force when it was found to be covered.
     Waived(Vec<Name>),
     Over,
-    /// It can't be told whether it stands, so it is left to audits.
+    /// The shards can't tell whether it stands. It is left to audits, once its own routes have been tried.
     Unsettled,
 }
 
@@ -165,6 +169,7 @@ impl Alarm {
             is_aftermath: false,
             kept: None,
             sequel: None,
+            search: None,
             is_guess: false,
             gravity: if is_undeclared { Gravity::Unweighed } else { Gravity::Grave },
             spared_by: Vec::new(),
@@ -199,6 +204,7 @@ impl Alarm {
     pub fn is_settled(&self, waivers: &[Waiver]) -> bool {
         match &self.phase {
             _ if self.is_silent => true,
+            Phase::Unsettled => true,
             Phase::Waived(ids) => ids.iter().eq(waivers.iter().map(|it| &it.id)),
             _ => self.alert.is_some() && !self.is_waived,
         }
@@ -279,6 +285,12 @@ impl Alarm {
         let is_foreign = findings.is_empty() || was_undone || has_lapsed(&others);
         let lasts = !is_foreign && have_one_of(&standing, &findings);
         let header = self.header().resolve(now.oracle.network());
+        let is_retired = header.zip(due.sequel.as_ref()).is_some_and(|it| it.1.1.retires(&it.0));
+        if lasts && is_retired && self.outlasts_its_step(&findings, now) {
+            let own = self.own_destinations(now.oracle.network());
+            let kind = Kind::BlackHole;
+            self.retired.extend(own.map(|matching| Expect { kind, matching, intent: None }));
+        }
         let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
         let mut excuses =
             self.rightful_links(links.filter_map(|it| it.expectation()), before, evidence);
@@ -311,7 +323,9 @@ impl Alarm {
             (false, _) if was_undone && !has_sequel || !is_left => return self.end(Phase::Over),
             (false, _) if self.is_guess => return self.end(Phase::Over),
             _ if is_covered || !is_left || self.is_guess => return self.excuse(evidence.waivers),
-            _ if self.retrials >= MOST_RETRIALS => return self.end(Phase::Unsettled),
+            _ if self.retrials >= MOST_RETRIALS || self.search.is_some() => {
+                return self.end(Phase::Unsettled);
+            }
             // The last retrial's witness wasn't the step's doing, and mustn't be the next one's too.
             (false, _) if is_foreign && !is_mended && self.retrials > 0 => {
                 self.misled.extend(self.own_destinations(now.oracle.network()));
@@ -369,7 +383,7 @@ impl Alarm {
             }
             None if is_too_complex => self.phase = Phase::Unsettled,
             None if is_excused => _ = self.excuse(&retrial.waivers),
-            None => self.phase = Phase::Over,
+            None => _ = self.end(Phase::Over),
         }
     }
 
@@ -387,7 +401,11 @@ impl Alarm {
     }
 
     fn end(&mut self, phase: Phase) -> Option<Retrial> {
+        // Retrials that have left its sequel out can't tell that it is over.
+        let is_unsettled = phase == Phase::Over && self.reach == Reach::Nothing;
+        let phase = if is_unsettled { Phase::Unsettled } else { phase };
         (self.retrials, self.misled, self.reach) = Default::default();
+        self.search.take_if(|_| phase != Phase::Unsettled);
         if phase == Phase::Standing && std::mem::take(&mut self.is_waived) {
             self.alert = None;
         }
@@ -396,10 +414,19 @@ impl Alarm {
     }
 
     /// What only its own `expect` or a link's prefix covers stays covered, so it is over.
-    fn excuse(&mut self, waivers: &[Waiver]) -> Option<Retrial> {
+    pub(super) fn excuse(&mut self, waivers: &[Waiver]) -> Option<Retrial> {
         let may_end = waivers.iter().any(|it| it.expect.kind == self.witness.kind);
         let ids = waivers.iter().map(|it| it.id.clone()).collect();
         self.end(if may_end { Phase::Waived(ids) } else { Phase::Over })
+    }
+
+    /// Whether the findings would stand even if its step and its sequel were taken back.
+    fn outlasts_its_step(&self, findings: &[Place], now: &Cut) -> bool {
+        let Some((kept, sequel)) = self.kept.as_ref().zip(self.sequel.as_ref()) else {
+            return false;
+        };
+        let left = self.findings_at(&kept.around(now).1.after(&sequel.undo()));
+        findings.iter().all(|it| *it != Place::UNTOLD && left.contains(it))
     }
 
     fn stands(&self, cut: &Cut) -> bool {

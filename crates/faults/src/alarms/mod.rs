@@ -15,7 +15,10 @@ mod late;
 mod links;
 mod lulls;
 mod naming;
+mod orphans;
+mod retirements;
 mod retrial;
+mod routes;
 mod sequel;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -44,7 +47,7 @@ const FRESH_ALARMS: usize = 1000;
 const ROUND_ALARMS: usize = 250;
 /// It reads the verdicts of this many steps at a time.
 const STRETCH: u64 = 4096;
-/// Each of a round's three parts stops after this much processor time, and leaves the rest to the next.
+/// Each of a round's four parts stops after this much processor time, and leaves the rest to the next.
 const PART: Duration = Duration::from_millis(500);
 /// Alarms keep so many operations between them, to take their steps back.
 const MOST_KEPT: usize = 50_000;
@@ -73,8 +76,10 @@ pub struct Alarms {
     count: u64,
     /// The steps whose findings the shards couldn't tell, until an audit has been searched for them.
     unsettled: BTreeSet<Position>,
-    /// Alerts have been off since the last round.
+    /// Alerts are off, so no alarm has one.
     is_off: bool,
+    /// See [`Self::adopted`].
+    adopted: u64,
     /// Where the last round looked, and with which waivers.
     #[serde(skip)]
     looked: (Position, Vec<Waiver>),
@@ -96,7 +101,7 @@ struct Mark {
 }
 
 impl Alarms {
-    /// Findings aren't followed meanwhile, so each must be looked at again before it fires.
+    /// Findings may not be followed meanwhile, so each must be looked at again before it fires.
     pub fn handle_off(&mut self) {
         self.is_off = self.base.is_some();
         self.alarms.values_mut().for_each(|it| it.alert = None);
@@ -105,6 +110,21 @@ impl Alarms {
 
     /// Notes the time of the verdicts so far.
     pub fn handle_progress(&mut self, head: &Head, now_ms: u64) {
+        self.mark(head, now_ms);
+        if std::mem::take(&mut self.is_off) {
+            self.unseen = self.alarms.keys().copied().collect();
+        }
+    }
+
+    /// The same, to follow verdicts that may be dropped before alerts are turned on.
+    pub fn handle_progress_while_off(&mut self, head: &Head, now_ms: u64) {
+        if !self.is_off {
+            self.handle_off();
+        }
+        self.mark(head, now_ms);
+    }
+
+    fn mark(&mut self, head: &Head, now_ms: u64) {
         if self.base != Some(head.base) || self.through > head.stored {
             *self = Self {
                 base: Some(head.base),
@@ -113,7 +133,7 @@ impl Alarms {
                 ..Self::default()
             };
         }
-        if std::mem::take(&mut self.is_off) {
+        if self.is_off {
             self.began = head.stored;
         }
         let last =
@@ -164,6 +184,7 @@ impl Alarms {
             || self.deferred.through < self.through && self.deferred_room() > 0
             || !self.unseen.is_empty()
             || self.alarms.iter().any(|(&number, it)| has_moved || self.is_due(number, it))
+            || self.alarms.values().any(Alarm::is_searching)
     }
 
     /// Takes in the verdicts that are old enough, and looks at a bounded number of alarms for a bounded
@@ -178,6 +199,7 @@ impl Alarms {
         self.take_verdicts(ledger, old_ms)?;
         let (now, network, oldest) = (ledger.head().stored, network_of(ledger)?, ledger.oldest());
         if self.unseen.is_empty() && (self.looked.0 != now || self.looked.1 != waivers) {
+            self.note_retirements(ledger, (self.looked.0, now))?;
             self.unseen = self.alarms.keys().copied().collect();
             self.looked = (now, waivers.to_vec());
         }
@@ -225,9 +247,15 @@ impl Alarms {
                 self.retrials.extend(retrial.map(|it| (due.number, it.into())));
             }
         }
-        naming::name(ledger, (now, spent), &mut self.alarms, &mut self.unseen, waivers)?;
-        let ended =
-            self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
+        for alarm in in_time(self.alarms.values_mut().rev().filter(|it| it.is_searching()), spent) {
+            alarm.search_routes(ledger, now.max(oldest), waivers)?;
+        }
+        if !self.is_off {
+            naming::name(ledger, (now, spent), &mut self.alarms, &mut self.unseen, waivers)?;
+        }
+        let ended = self.alarms.extract_if(.., |_, it| {
+            matches!(it.phase, Phase::Over | Phase::Unsettled) && !it.is_searching()
+        });
         let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled && !it.is_late);
         self.unsettled.extend(unsettled.map(|(_, it)| it.opened.position));
         while self.unsettled.len() > MOST_ALARMS {
@@ -263,9 +291,9 @@ impl Alarms {
             .find(|it| older.marks.back().is_none_or(|last| it.unix_ms > last.unix_ms));
         let has_waited =
             unstored.zip(self.marks.back()).is_some_and(|(a, b)| a.unix_ms + WAIT_MS <= b.unix_ms);
-        (self.base, self.is_off) != (older.base, older.is_off)
+        (self.base, self.is_off, self.adopted) != (older.base, older.is_off, older.adopted)
             || !self.alerts().eq(older.alerts())
-            || !self.waived().eq(older.waived())
+            || !self.unheard().eq(older.unheard())
             || self.unsettled != older.unsettled
             || self.arrears.is_empty() != older.arrears.is_empty()
             || !self.sequels().eq(older.sequels())
@@ -274,13 +302,18 @@ impl Alarms {
             || has_waited
     }
 
-    /// Their steps may be gone from the ledger by the time that a new leader would read them again.
-    fn waived(&self) -> impl Iterator<Item = &u64> {
-        self.alarms.iter().filter(|(_, it)| matches!(it.phase, Phase::Waived(_))).map(|it| it.0)
+    /// Those that wait for a waiver to end, or for alerts to be turned on. Their steps may be gone from
+    /// the ledger by the time that a new leader would read them again.
+    fn unheard(&self) -> impl Iterator<Item = &u64> {
+        let waits = |it: &Alarm| match it.phase {
+            Phase::Waived(_) => true,
+            _ => self.is_off && !it.findings.is_empty(),
+        };
+        self.alarms.iter().filter(move |(_, it)| waits(it)).map(|it| it.0)
     }
 
     fn sequels(&self) -> impl Iterator<Item = usize> {
-        let lasting = self.alarms.values().filter(|it| it.alert.is_some());
+        let lasting = self.alarms.values().filter(|it| it.alert.is_some() || self.is_off);
         lasting.filter_map(|it| Some(it.sequel.as_ref()?.size()))
     }
 

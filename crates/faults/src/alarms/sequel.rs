@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Action, Change, Edit, Footprint, Kind, Match, Network, Op, Port, Position, Seq, Step, SwitchId,
+    Action, Change, Edit, Footprint, Header, Kind, Match, Network, Op, Port, Position, Seq, Step,
+    SwitchId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,7 @@ const MOST_OPS: usize = 5000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sequel {
     /// The steps through here have been read.
-    through: Position,
+    pub through: Position,
     /// What takes them back.
     undo: BTreeMap<SwitchId, Vec<Op>>,
 }
@@ -58,6 +59,8 @@ pub(super) struct Unread {
     ops: BTreeMap<SwitchId, HashSet<Op>>,
     /// The routes that were lost on purpose, which a resync would otherwise bring into it.
     meant: HashSet<(SwitchId, Match)>,
+    /// Those that were lost by mistake, before any change expected that.
+    unmeant: HashSet<(SwitchId, Match)>,
 }
 
 impl Sequel {
@@ -77,6 +80,10 @@ impl Sequel {
         Self { through: position, undo: switches.map(|it| (it, Vec::new())).collect() }
     }
 
+    pub fn has(&self, switch: SwitchId) -> bool {
+        self.undo.contains_key(&switch)
+    }
+
     pub fn size(&self) -> usize {
         self.undo.values().map(Vec::len).sum()
     }
@@ -88,8 +95,8 @@ impl Sequel {
 
     pub fn unread(&self, step: &Step, oldest: Position) -> Unread {
         let ops = self.undo.keys().map(|&switch| (switch, HashSet::default())).collect();
-        let (after, meant) = (self.through.max(oldest), HashSet::default());
-        Unread { after, footprint: step.footprint(), ops, meant }
+        let (after, (meant, unmeant)) = (self.through.max(oldest), Default::default());
+        Unread { after, footprint: step.footprint(), ops, meant, unmeant }
     }
 
     /// It writes the same keys as the later steps.
@@ -154,9 +161,16 @@ impl Unread {
         Ok(())
     }
 
+    /// Whether a change expected the loss of a route that holds the header.
+    pub fn retires(&self, header: &Header) -> bool {
+        let holds = |all: &HashSet<(SwitchId, Match)>| all.iter().any(|it| it.1.holds(header));
+        holds(&self.meant) && !holds(&self.unmeant)
+    }
+
     fn is_meant(&self, switch: SwitchId, op: &Op) -> bool {
         let Some(own) = op.route().map(|(vrf, dst)| Match::route(vrf, dst)) else { return false };
-        self.meant.iter().any(|it| it.0 == switch && it.1.covers(&own))
+        !self.unmeant.contains(&(switch, own))
+            && self.meant.iter().any(|it| it.0 == switch && it.1.covers(&own))
     }
 
     /// A loss that the change expects is no part of the outage.
@@ -187,9 +201,19 @@ impl Unread {
         let cleared = meant().filter(|_| change.ops.contains(&Op::Clear)).map(|it| it.matching);
         let room = MOST_OPS.saturating_sub(self.meant.len());
         self.meant.extend(cleared.chain(routes).take(room).map(|it| (change.switch, it)));
-        let ops = self.ops.entry(change.switch).or_default();
-        let room = MOST_OPS.saturating_sub(ops.len());
-        ops.extend(change.ops.iter().filter(may_lose).take(room).cloned());
+        let room = MOST_OPS.saturating_sub(self.ops.get(&change.switch).map_or(0, HashSet::len));
+        for op in Vec::from_iter(change.ops.iter().filter(may_lose).take(room)) {
+            self.ops.entry(change.switch).or_default().insert(op.clone());
+            let Some((vrf, dst)) = op.route() else { continue };
+            let key = (change.switch, Match::route(vrf, dst));
+            match op {
+                Op::SetRoute { action, .. } if *action != Action::Discard => {
+                    self.unmeant.remove(&key);
+                }
+                _ if self.is_meant(change.switch, op) => {}
+                _ => _ = self.unmeant.insert(key),
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Kind, Row, TrackedFault, Unmodelled, Violation};
+use hopcheck_model::{Fault, Kind, Name, NamedHeader, Row, TrackedFault, Unmodelled, Violation};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -23,6 +23,16 @@ pub(crate) struct Alert {
     pub starts_ms: u64,
     /// For an alarm, the position of its step.
     pub position: Option<u64>,
+    /// The witnesses of its alarms, by which a restored cluster tells whether it still stands.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<Loss>,
+}
+
+/// A header that is lost from these switches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Loss {
+    pub header: NamedHeader,
+    pub from: Vec<Name>,
 }
 
 pub(crate) fn is_of_an_unlinked_port(fault: &Fault) -> bool {
@@ -113,7 +123,7 @@ impl Alert {
         let labels =
             [("alertname", name), ("severity", severity)].map(|(a, b)| (a.into(), b.into()));
         let annotations = [("summary".into(), summary.into())].into();
-        Self { labels: labels.into(), annotations, starts_ms, position: None }
+        Self { labels: labels.into(), annotations, starts_ms, position: None, losses: Vec::new() }
     }
 
     /// Alerts are grouped by it.

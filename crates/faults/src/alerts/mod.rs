@@ -18,11 +18,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Moment, Position};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES, is_of_an_unlinked_port};
+pub(crate) use self::alert::{Alert, Loss, SHOWN_ADDRESSES, is_of_an_unlinked_port};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
-pub use self::restore::Home;
 use self::restore::Resync;
+pub use self::restore::{Home, Orphans};
 pub use self::situation::Situation;
 use self::webhook::Webhook;
 use crate::register::Register;
@@ -85,8 +85,8 @@ impl Outbox {
 
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        fn brief<'a>((key, entry): (&'a String, &Entry)) -> (&'a String, bool) {
-            (key, entry.is_lost)
+        fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> (&'a String, bool, &'a [Loss]) {
+            (key, entry.is_lost, &entry.alert.losses)
         }
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
         (self.generation, &self.home) != (older.generation, &older.home)
@@ -150,7 +150,9 @@ impl Outbox {
             .chain(alarms.alerts())
             .map(|it| ((it.position, it.fault()), it))
             .collect();
-        for ((position, _), alert) in of_alarms {
+        let mut losses = alarms.losses();
+        for (key @ (position, _), alert) in of_alarms {
+            let alert = Alert { losses: losses.remove(&key).unwrap_or_default(), ..alert.clone() };
             // Another outage with the same root cause needs other labels, or it would page no one.
             let mut apart = alert.clone();
             apart.labels.extend(position.map(|it| ("position".into(), it.to_string())));
@@ -165,7 +167,7 @@ impl Outbox {
                 None => opened != position,
             });
             let is_apart = is_taken || self.alerts.contains_key(&apart.fingerprint());
-            firing.insert(self.fire(if is_apart { apart } else { alert.clone() }));
+            firing.insert(self.fire(if is_apart { apart } else { alert }));
         }
         let unheld = self.alerts.iter().filter(|(key, it)| !firing.contains(*key) && !it.is_lost);
         let causes = situation.of_causes(unheld.map(|(_, entry)| entry));

@@ -17,6 +17,8 @@ const NEVER: &str = "0001-01-01T00:00:00Z";
 const VALID_MS: u64 = 30 * 86_400_000;
 /// The annotation that tells one cluster's alerts from another's in the same Alertmanager.
 const SOURCE: &str = "source";
+/// The one that has an alert's `losses`, which a restored cluster reads back.
+const WITNESSES: &str = "witnesses";
 
 pub fn is_alertmanager(url: &str) -> bool {
     url.ends_with(ALERTMANAGER_PATH)
@@ -61,6 +63,9 @@ impl Notification {
         let alerts = self.alerts.iter().map(|(alert, ended_ms)| {
             let mut words = words(alert, time(ended_ms.unwrap_or(self.now_ms + VALID_MS)));
             words["annotations"][SOURCE] = source.into();
+            if !alert.losses.is_empty() {
+                words["annotations"][WITNESSES] = json!(alert.losses).to_string().into();
+            }
             words
         });
         alerts.collect()
@@ -79,12 +84,14 @@ pub struct Listed {
 impl Listed {
     /// `None` if it came from elsewhere.
     pub(super) fn of(self, source: &str) -> Option<Alert> {
-        let Self { labels, annotations, starts_at } = self;
+        let Self { labels, mut annotations, starts_at } = self;
+        let losses = annotations.remove(WITNESSES).and_then(|it| serde_json::from_str(&it).ok());
+        let losses = losses.unwrap_or_default();
         let starts = humantime::parse_rfc3339(&starts_at).ok();
         let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let starts_ms = starts.unwrap_or_default().as_millis() as u64;
         let is_own = annotations.get(SOURCE).is_some_and(|it| it == source);
-        is_own.then_some(Alert { labels, annotations, starts_ms, position: None })
+        is_own.then_some(Alert { labels, annotations, starts_ms, position: None, losses })
     }
 }
 

@@ -26,6 +26,15 @@ pub struct Home {
 pub(super) struct Resync {
     /// When the last switch had sent its tables, and where.
     done: Option<(u64, Position)>,
+    /// Whatever they brought has had its time to fire.
+    #[serde(skip)]
+    is_settled: bool,
+}
+
+/// The lost alerts that nothing has fired again. See [`Alarms::adopt`](crate::Alarms::adopt).
+pub struct Orphans {
+    pub generation: u64,
+    pub(crate) alerts: Vec<Alert>,
 }
 
 fn awaits_a_resync(spots: &[BlindSpot]) -> bool {
@@ -54,6 +63,18 @@ impl Outbox {
                  unless this is a drill, have a switch resync or set the webhooks again",
             ),
         }
+    }
+
+    /// The addresses of the log nodes that it was copied from, while it has yet to post from others and
+    /// some switch has yet to resync. If that cluster still runs, this one is a drill.
+    pub fn original(
+        &self,
+        (home, generation): (&Home, u64),
+        spots: &[BlindSpot],
+    ) -> Option<&BTreeSet<String>> {
+        let own = &self.home.as_ref()?.addresses;
+        let is_away = self.generation != generation && own.is_disjoint(&home.addresses);
+        (is_away && awaits_a_resync(spots)).then_some(own)
     }
 
     /// Ends a hold. The other webhooks may be the original cluster's, and are told nothing.
@@ -90,13 +111,21 @@ impl Outbox {
         self.webhooks.entry(url.into()).and_modify(|it| it.must_be_listed = false);
     }
 
+    /// They end only once the alarms have had them.
+    pub fn orphans(&self) -> Option<Orphans> {
+        self.resync.as_ref().filter(|it| it.is_settled)?;
+        let lost = self.alerts.values().filter(|it| it.is_lost && !it.alert.losses.is_empty());
+        let alerts = Vec::from_iter(lost.map(|it| it.alert.clone()));
+        (!alerts.is_empty()).then_some(Orphans { generation: self.generation, alerts })
+    }
+
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that
     /// can't be asked then gets every group whole.
     pub(super) fn follow_resync(&mut self, situation: &Situation) {
         let Situation { register, alarms, placed, after_ms, now_ms, .. } = *situation;
         let Some(resync) = &mut self.resync else { return };
         if awaits_a_resync(situation.blind_spots) {
-            resync.done = None;
+            *resync = Resync::default();
             return;
         }
         let (since_ms, seen) = *resync.done.get_or_insert((now_ms, placed));
@@ -106,6 +135,10 @@ impl Outbox {
         resync.done = Some((if is_audited { since_ms } else { now_ms }, seen));
         let is_known = is_audited && alarms.settled(situation.waivers)(seen);
         if !is_known || now_ms < since_ms.saturating_add(after_ms) {
+            return;
+        }
+        resync.is_settled = true;
+        if alarms.adopted() != self.generation && self.orphans().is_some() {
             return;
         }
         self.resync = None;

@@ -6,15 +6,13 @@ use std::sync::{Arc, Mutex};
 
 use hopcheck_api::{Change, SubmitOptions, SubmitRequest};
 use hopcheck_client::Stub;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::blind_causes::bad;
-use crate::faults::null;
-use crate::harness::webhook::webhook;
 use crate::harness::*;
 use crate::late_copies::via;
 use crate::overload::sizes::stock_client;
-use crate::webhooks::{alert_to, back_up, restore_elsewhere, resync, until_failing};
+use crate::webhooks::{alert_to, until_failing};
 
 /// Sends one line in a call of its own, and returns its verdict.
 async fn call(
@@ -113,17 +111,4 @@ fn a_receiver_with_a_wrong_path_shows_before_any_alert() {
         Some(cluster.status()["webhooks"].to_string()).filter(|it| !it.contains("Unauthorized"))
     });
     assert!(webhooks.contains("404 Not Found"), "the webhook looks healthy");
-}
-
-/// Nothing tells the copy that the real cluster still runs.
-#[test]
-#[should_panic = "the drill pages"]
-fn a_drill_under_the_real_name_posts_nothing_to_the_real_webhook() {
-    let (cluster, (url, posts)) = (Cluster::fabric(&[]), webhook());
-    alert_to(&cluster, &[&url]).exits(0);
-    back_up(&cluster);
-    let drill = restore_elsewhere(&cluster, None);
-    resync(&drill, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
-    let mut all = std::iter::from_fn(|| posts.recv_timeout(PATIENCE).ok());
-    assert!(!all.any(|it: Value| it.to_string().contains("10.1.2.2")), "the drill pages");
 }

@@ -2,7 +2,7 @@
 
 use crate::faults::{delete, null};
 use crate::harness::webhook::{Pager, webhook, webhook_on, webhook_that_answers};
-use crate::harness::{Cluster, Run, base, eventually, fabric, free_ports};
+use crate::harness::{Cluster, Run, base, change, eventually, fabric, free_ports, route};
 use hopcheck_needs::needs;
 use hopcheck_net::Config;
 use serde_json::{Value, json};
@@ -168,6 +168,53 @@ fn after_a_restore_what_fired_since_the_backup_is_resolved_only_if_the_resyncs_l
     assert_eq!(pager.alerts.iter().filter(|it| is_over(it)).count(), 1, "{:#?}", pager.alerts);
 }
 
+/// Adds these hosts behind tor2 after a backup, and loses each everywhere.
+fn lose_newer_hosts(cluster: &Cluster, hosts: &[&str], mut until_paged: impl FnMut(&str)) {
+    let aggregate = |switch| null(switch, 1, "10.9.0.0/16");
+    cluster.submit(&["tor1", "tor2", "spine1", "spine2"].map(aggregate).concat()).exits(0);
+    back_up(cluster);
+    for (seq, host) in (2..).step_by(2).zip(hosts) {
+        let add = change("tor2", seq, &[route(host, &["h"])]);
+        cluster.submit(&(add + &delete("tor2", seq + 1, host))).exits(1);
+        until_paged(host);
+    }
+}
+
+/// Every switch sends its tables again, with a way to this one of those hosts.
+fn resync_with(cluster: &Cluster, host: &str) {
+    for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("spine2", "t2"), ("tor1", "up1")] {
+        let more = null(switch, 0, "10.9.0.0/16") + &change(switch, 0, &[route(host, &[port])]);
+        resync(cluster, switch, &more).exits(0);
+    }
+}
+
+#[test]
+fn a_lost_prefix_that_the_backup_lacks_pages_through_a_restore_until_it_is_back() {
+    let (mut cluster, hosts) = (Cluster::fabric(&[]), ["10.9.0.1", "10.9.0.2"]);
+    let mut pager = Pager::of(&cluster, "0s");
+    lose_newer_hosts(&cluster, &hosts, |host| _ = pager.until("firing", host));
+    // A later post shows that the other log nodes have had time for their copies.
+    cluster.submit(&null("spine1", 2, "10.1.2.1")).exits(1);
+    pager.until("firing", "10.1.2.1");
+    restore(&mut cluster, &["log1"]);
+    pager.until("firing", "the tables of spine1 aren't known");
+    resync_with(&cluster, hosts[1]);
+    pager.until("resolved", &format!("tor2 deleted route {}", hosts[1]));
+    let status_of_the_first = |pager: &Pager| {
+        let own = pager.alerts.iter().rfind(|it| it.to_string().contains(hosts[0]));
+        own.unwrap()["status"].clone()
+    };
+    assert_eq!(status_of_the_first(&pager), "firing");
+    cluster.kill(&cluster.leader());
+    cluster.submit(&null("spine1", 101, "10.1.2.2")).exits(1);
+    pager.until("firing", "10.1.2.2");
+    assert_eq!(status_of_the_first(&pager), "firing");
+    for (switch, port) in [("tor2", "h"), ("spine2", "t2"), ("tor1", "up2")] {
+        cluster.submit(&change(switch, 101, &[route(hosts[0], &[port])])).exits(0);
+    }
+    assert!(pager.until("resolved", hosts[0])["annotations"]["closed"].is_null());
+}
+
 #[test]
 fn a_backup_that_is_restored_elsewhere_posts_only_once_it_is_put_to_use() {
     let mut cluster = Cluster::fabric(&[]);
@@ -190,6 +237,23 @@ fn a_backup_that_is_restored_elsewhere_posts_only_once_it_is_put_to_use() {
     let is_the_drills =
         |it: &Value| it["status"] == "resolved" || it.to_string().contains("10.1.2.1");
     assert!(!real.alerts.iter().any(is_the_drills), "{:#?}", real.alerts);
+}
+
+#[test]
+fn under_the_real_name_it_posts_nothing_while_the_real_cluster_runs() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut real = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
+    real.until("firing", "10.1.1.9");
+    back_up(&cluster);
+    let copy = restore_elsewhere(&cluster, None);
+    resync(&copy, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
+    until_failing(&copy, "still runs");
+    cluster.submit(&null("spine2", 2, "10.1.1.8")).exits(1);
+    real.until("firing", "10.1.1.8");
+    assert!(!real.alerts.iter().any(|it| it.to_string().contains("spine1")), "{:#?}", real.alerts);
+    cluster.stop();
+    real.until("firing", "10.1.2.2");
 }
 
 #[test]
@@ -288,4 +352,17 @@ fn every_alertmanager_has_what_fires_through_a_restore_until_alerts_are_off() {
     all_have(&["10.1.1.9/32", "10.1.2.2/32"]);
     cluster.run("alerts", &["--off"], "").exits(0);
     all_have(&["10.1.1.9/32"]);
+}
+
+#[needs("prometheus-alertmanager")]
+#[test]
+fn so_it_has_a_lost_prefix_that_no_disk_knows_of() {
+    let (port, _reserved) = free_ports();
+    let (manager, mut cluster) = (Alertmanager::start(port), Cluster::fabric(&[]));
+    alert_to(&cluster, &[&manager.url()]).exits(0);
+    lose_newer_hosts(&cluster, &["10.9.0.1", "10.9.0.2"], |_| {});
+    manager.until_firing(&["10.9.0.1/32", "10.9.0.2/32"]);
+    restore(&mut cluster, &["log1", "log2", "log3"]);
+    resync_with(&cluster, "10.9.0.2");
+    manager.until_firing(&["10.9.0.1/32"]);
 }

@@ -1,5 +1,6 @@
 //! Runs the alarms through one term: a round on a background thread, then retrials on the shards,
-//! then a pause. With alerts off it does nothing.
+//! then a pause. With alerts off it does nothing until the history is half full: no audit would
+//! find a prefix that is lost everywhere, once its verdict has been dropped.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,8 @@ const PAUSE_FACTOR: u32 = 2;
 const RETRIALS: Duration = Duration::from_millis(500);
 /// One that takes longer counts as too complex, so that it holds up no page for long.
 const RETRIAL: Duration = Duration::from_secs(10);
+/// With alerts off, a verdict is looked at when it is this old.
+const AFTER_WHILE_OFF_MS: u64 = 10_000;
 
 /// Never returns.
 pub async fn follow(serving: &Background<'_>) {
@@ -59,12 +62,16 @@ pub async fn follow(serving: &Background<'_>) {
 /// Returns how long to pause.
 async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration, Stop> {
     let (head, settings) = (serving.node.ledger.head(), settings(&serving.node.ledger));
-    if settings.urls().is_empty() || head.is_loading() {
+    let is_off = settings.urls().is_empty();
+    if is_off && !serving.node.ledger.is_half_full() || head.is_loading() {
         alarms.handle_off();
         return Ok(Duration::ZERO);
     }
     let (waivers, now_ms) = in_force(serving).await?;
-    alarms.handle_progress(&head, now_ms);
+    match is_off {
+        true => alarms.handle_progress_while_off(&head, now_ms),
+        false => alarms.handle_progress(&head, now_ms),
+    }
     serving.office.desk.tracking.latest().inspect(|it| alarms.handle_dates(it));
     let (started, mut pause) = (Instant::now(), Duration::ZERO);
     while let Some((number, retrial)) = alarms.poll_retrial().filter(|_| pause < RETRIALS) {
@@ -74,14 +81,17 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
         pause = started.elapsed();
     }
     pause = pause.min(RETRIALS);
-    let old_ms = now_ms.saturating_sub(settings.after_ms);
+    let old_ms = now_ms.saturating_sub(if is_off { AFTER_WHILE_OFF_MS } else { settings.after_ms });
+    let orphans = serving.office.desk.tracking.orphans.borrow().clone();
+    let orphans = orphans.filter(|it| !is_off && it.generation != alarms.adopted());
     let register = serving.office.desk.tracking.latest().filter(|it| alarms.can_learn_from(it));
-    if register.is_none() && !alarms.has_work(&head, &waivers, old_ms) {
+    if register.is_none() && orphans.is_none() && !alarms.has_work(&head, &waivers, old_ms) {
         return Ok(pause);
     }
     let (ledger, mut own) = (serving.node.ledger.clone(), std::mem::take(alarms));
     let round = in_background("alarms".into(), STACK_BYTES, async move {
         register.iter().try_for_each(|it| own.learn_from(&ledger, it, old_ms))?;
+        orphans.iter().try_for_each(|it| own.adopt(&ledger, it))?;
         own.round(&ledger, (&waivers, old_ms), &thread_time).map(|()| (own, thread_time()))
     });
     let (own, spent) = round.await.ok_or(Stop::Retry)??;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::{Audit, Excuses};
-use hopcheck_faults::{Alarms, Limits, Register, Tracker, stored};
+use hopcheck_faults::{Alarms, Limits, Orphans, Register, Tracker, stored};
 use hopcheck_ledger::{Base, Entry, Error, Head, Ledger};
 use hopcheck_model::{Position, Scope, Waiver};
 use serde::Serialize;
@@ -51,6 +51,8 @@ pub struct Tracking {
     /// When the last round that has ended began.
     round_at: std::sync::Mutex<Option<Instant>>,
     pub alarms: watch::Sender<Option<Arc<Alarms>>>,
+    /// What the sender has for the alarms to take over.
+    pub orphans: watch::Sender<Option<Arc<Orphans>>>,
     /// Whether an alert waits for an audit.
     pub is_awaited: AtomicBool,
     /// Whether someone has been told that the base has yet to be audited.

@@ -25,6 +25,27 @@ fn a_prefix_that_was_lost_everywhere_long_before_alerts_were_turned_on_pages() {
 }
 
 #[test]
+fn so_it_does_if_its_change_had_left_the_history_by_then() {
+    let mut scene = Scene::forgetful();
+    scene.leader.is_off = true;
+    let hosts = scene.lose_both("tor2", "discard".into());
+    scene.settle();
+    // It hasn't paged, so a waiver doesn't retire it.
+    scene.waive("10.0.0.4/30");
+    scene.settle();
+    scene.world.waivers.clear();
+    scene.settle();
+    scene.age();
+    scene.leader.fail_over();
+    scene.lead("tor2", hosts[0], &["h"]);
+    scene.settle();
+    scene.leader.is_off = false;
+    assert_eq!(scene.settle(), 1);
+    scene.lead("tor2", hosts[1], &["h"]);
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
 fn an_outage_after_a_storm_of_unsafe_changes_pages_at_once_and_those_within_it_page_once() {
     let mut scene = Scene::new(Settings::default());
     scene.settle();

@@ -25,6 +25,8 @@ pub struct Leader {
     pub paged: BTreeMap<String, Value>,
     /// Whether the shards give up on every retrial.
     pub is_overtaxed: bool,
+    /// Whether alerts are off.
+    pub is_off: bool,
     /// The processor time that passes whenever a round of the alarms asks for it.
     pub look_takes: Duration,
     pub longest_round: Duration,
@@ -46,6 +48,7 @@ impl Leader {
             outbox,
             paged,
             is_overtaxed,
+            is_off: false,
             look_takes: Duration::ZERO,
             longest_round: Duration::ZERO,
         }
@@ -128,7 +131,10 @@ impl Leader {
 
     /// The retrials that the last round wanted, and then the next round.
     pub fn follow(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
-        self.alarms.handle_progress(&ledger.head(), now_ms);
+        match self.is_off {
+            true => self.alarms.handle_progress_while_off(&ledger.head(), now_ms),
+            false => self.alarms.handle_progress(&ledger.head(), now_ms),
+        }
         self.alarms.handle_dates(&self.tracker.register);
         self.retry(ledger);
         self.examine(ledger, waivers, now_ms);
@@ -169,6 +175,9 @@ impl Leader {
     }
 
     pub fn send(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
+        if self.is_off {
+            return;
+        }
         self.outbox.handle_settings(&[URL.into()], now_ms);
         self.outbox.update(&Situation {
             register: &self.tracker.register,

@@ -172,5 +172,5 @@ fn a_cause_keeps_its_age_when_its_witness_moves_to_another_of_its_destinations()
 
 #[test]
 fn an_excused_or_young_loss_pages_no_one_beside_a_link_a_flap_or_a_second_entry() {
-    check_in_every_way(&[574, 629, 805, 1079, 1193]);
+    check_in_every_way(&[574, 629, 805, 1079, 1193, 1371]);
 }

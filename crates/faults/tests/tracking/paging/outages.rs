@@ -230,7 +230,6 @@ fn a_loss_that_ends_a_loop_and_has_a_verdict_of_its_own_waits_its_time() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn the_prefix_that_an_alert_shows_can_be_retired_with_an_expect_in_a_flap_too() {
     let one = subnets(9, 1);
     let mut scene = rack(&[("h2", &one)]);
@@ -238,5 +237,60 @@ fn the_prefix_that_an_alert_shows_can_be_retired_with_an_expect_in_a_flap_too() 
     assert_eq!(scene.settle(), 1);
     scene.world.submit_with_expect("tor2", vec![unroute(&one[0])], json!({"dst": one[0]}));
     scene.world.submit("tor2", port("h2", true));
-    assert_eq!(scene.settle(), 0, "known issue: a later expect doesn't excuse a witness");
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn a_later_expect_excuses_neither_another_prefix_nor_a_loss_that_it_only_repeats() {
+    let pair = subnets(9, 2);
+    for [retired, lost] in [[&pair[0], &pair[1]], [&pair[1], &pair[0]]] {
+        let mut scene = rack(&[("h2", &pair)]);
+        scene.world.submit("tor2", port("h2", false));
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit("tor2", vec![unroute(lost)]);
+        scene.world.submit_with_expect("tor2", vec![unroute(retired)], json!({"dst": retired}));
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit("tor2", port("h2", true));
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit_with_expect("tor2", vec![unroute(lost)], json!({}));
+        assert_eq!(scene.settle(), 1, "{lost}");
+        scene.lead("tor2", lost, &["h2"]);
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
+fn withdrawn_prefixes_page_until_the_last_is_back_or_waived_although_dry_runs_are_too_complex() {
+    let all = subnets(3, 3);
+    for (last, has_paged) in all.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = rack(&[("h", &all)]);
+        scene.leader.is_overtaxed = true;
+        scene.world.submit("tor2", all.iter().map(|it| unroute(it)).collect());
+        assert!(!has_paged || scene.settle() == 1);
+        // By another port, so that something is left of the change.
+        all.iter().filter(|it| *it != last).for_each(|it| scene.lead("tor2", it, &["h2"]));
+        assert_eq!(scene.settle(), 1, "{last}");
+        scene.leader.fail_over();
+        assert_eq!(scene.settle(), 1, "{last}");
+        match has_paged {
+            true => scene.lead("tor2", last, &["h2"]),
+            false => scene.waive(last),
+        }
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
+fn a_route_that_goes_in_a_flap_pages_behind_more_losses_than_dry_runs_rule_out() {
+    let (pair, others) = (subnets(9, 2), [2, 3, 4].map(|it| subnets(it, 100)).concat());
+    let mut scene = rack(&[("h", &pair), ("h2", &others)]);
+    scene.world.submit_with_expect("tor2", vec![unroute("10.0.0.4/30")], json!({}));
+    let withdrawn = Vec::from_iter(others.iter().map(|it| unroute(it)));
+    let mend = out_of("h2", &others);
+    for ops in [port("h", false), withdrawn, vec![unroute(&pair[1])], port("h", true), mend] {
+        scene.world.submit("tor2", ops);
+        assert_ne!(scene.settle(), 0);
+    }
+    scene.lead("tor2", &pair[1], &["h"]);
+    assert_eq!(scene.settle(), 0);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
@@ -31,6 +31,10 @@ const LONGEST_RETRY: Duration = Duration::from_secs(60);
 /// A webhook with nothing to take is probed, so that it isn't first found dead in an outage.
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 const REPEAT: Duration = Duration::from_secs(60);
+/// How often a restored cluster looks whether the one that it was copied from still runs.
+const ORIGINAL_EVERY: Duration = Duration::from_secs(10);
+const ORIGINAL_RUNS: &str = "nothing is posted, since the cluster that this one was restored from \
+    still runs; unless this is a drill, stop that one or set the webhooks again";
 
 /// Never returns.
 pub async fn send(serving: &Background<'_>) {
@@ -52,6 +56,7 @@ pub async fn send(serving: &Background<'_>) {
         ask_at: now,
         repeat_at: now,
         held_at: None,
+        original_seen: None,
     };
     loop {
         let ended = tokio::select! {
@@ -79,6 +84,8 @@ struct Sender {
     repeat_at: Instant,
     /// Since when it has posted nothing, because this cluster may be a drill.
     held_at: Option<Instant>,
+    /// When most log nodes of the cluster that it was restored from were last found listening.
+    original_seen: Option<Instant>,
 }
 
 /// How the calls to one webhook have gone.
@@ -121,9 +128,11 @@ impl Sender {
         let (config, switches) = (&serving.node.config, serving.network()?.switches().count());
         let addresses = config.nodes_with(Role::Log).map(|it| it.address.clone()).collect();
         let home = Home { cluster: config.cluster.clone(), addresses };
-        if let Some(why) =
-            self.outbox.hold((&home, lineage.generation), &self.blind_spots, switches)
-        {
+        let mut hold = self.outbox.hold((&home, lineage.generation), &self.blind_spots, switches);
+        if hold.is_none() && self.original_runs((&home, lineage.generation)).await {
+            hold = Some(ORIGINAL_RUNS);
+        }
+        if let Some(why) = hold {
             if !is_set_anew {
                 self.show_hold(serving, urls, why);
                 return Ok(());
@@ -161,6 +170,7 @@ impl Sender {
         }
         let is_awaited = self.outbox.awaits_an_audit() && !urls.is_empty();
         tracking.is_awaited.store(is_awaited, Ordering::Relaxed);
+        tracking.orphans.send_replace(self.outbox.orphans().map(Arc::new));
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
         lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
         if self.outbox.has_news_for(&self.stored) {
@@ -187,6 +197,16 @@ impl Sender {
             self.calls.push(blocking(move || call(&own)).map(move |it| (url, ended(it))).boxed());
         }
         Ok(())
+    }
+
+    async fn original_runs(&mut self, own: (&Home, u64)) -> bool {
+        let Some(addresses) = self.outbox.original(own, &self.blind_spots) else { return false };
+        if self.original_seen.is_none_or(|at| at.elapsed() >= ORIGINAL_EVERY) {
+            let calls = addresses.iter().cloned().map(|it| blocking(move || web::listens(&it)));
+            let answers = join_all(calls).await.into_iter().filter(|it| matches!(it, Ok(true)));
+            self.original_seen = (2 * answers.count() > addresses.len()).then(Instant::now);
+        }
+        self.original_seen.is_some()
     }
 
     /// Each webhook shows as failing.
