@@ -12,8 +12,11 @@ use hopcheck_model::{Seq, Step, SwitchId};
 use crate::retries::Resent;
 use crate::{KeyedLine, Sequel, Undoing};
 
-/// How long a copy waits for a line that has undone it. Its sender may be waiting for the answer.
+/// How long a copy waits for a line that has undone it, after its submission's last copy. Its sender may be
+/// waiting for the answer.
 const SEQUEL_US: u64 = 2_000_000;
+/// Further ones are called held, since a call with too many other unanswered lines isn't read.
+const MOST_UNTOLD: usize = 4096;
 
 /// Copies that can be answered, each with what has undone it unless it passes.
 type Settled<T> = Vec<(Resent<T>, Option<Undoing>)>;
@@ -25,6 +28,8 @@ pub(crate) struct Doubts<T> {
     next_number: u64,
     /// By their submission and the change that it has yet to send again, with the time until which they wait.
     awaited: BTreeMap<(u64, SwitchId, Seq), (u64, Vec<Wait>)>,
+    /// The same time, for the submissions that have sent further copies.
+    renewed: HashMap<u64, u64>,
     next_expiry_us: u64,
 }
 
@@ -39,8 +44,12 @@ struct Doubted<T> {
 
 impl<T> Doubts<T> {
     pub fn new() -> Self {
-        let (doubted, next_number, awaited, next_expiry_us) = Default::default();
-        Self { doubted, next_number, awaited, next_expiry_us }
+        let (doubted, next_number, awaited, renewed, next_expiry_us) = Default::default();
+        Self { doubted, next_number, awaited, renewed, next_expiry_us }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.doubted.len() >= MOST_UNTOLD
     }
 
     /// Takes a copy that has been looked up.
@@ -51,6 +60,9 @@ impl<T> Doubts<T> {
         now_us: u64,
     ) -> Settled<T> {
         let line = KeyedLine::from(copy.origin);
+        if !self.awaited.is_empty() {
+            self.renewed.insert(line.key, now_us + SEQUEL_US);
+        }
         let (mut earlier, mut failed) = (Vec::new(), Vec::new());
         for change in &copy.step.changes {
             let Some((_, waits)) = self.awaited.remove(&(line.key, change.switch, change.seq))
@@ -90,7 +102,7 @@ impl<T> Doubts<T> {
         now_us: u64,
         come: impl Iterator<Item = (Attempt, &'a Step)>,
     ) -> Settled<T> {
-        if self.awaited.is_empty() || now_us < self.next_expiry_us {
+        if self.awaited.is_empty() && self.renewed.is_empty() || now_us < self.next_expiry_us {
             return Vec::new();
         }
         self.next_expiry_us = now_us + SEQUEL_US / 20;
@@ -99,7 +111,10 @@ impl<T> Doubts<T> {
                 step.changes.iter().map(move |it| (origin.submission, it.switch, it.seq))
             })
             .collect();
-        let over = self.awaited.extract_if(.., |line, it| it.0 <= now_us && !come.contains(line));
+        self.renewed.retain(|_, until_us| now_us < *until_us);
+        let over = self.awaited.extract_if(.., |line, it| {
+            it.0 <= now_us && !self.renewed.contains_key(&line.0) && !come.contains(line)
+        });
         let failed = over.flat_map(|(_, (_, waits))| waits).collect();
         self.end_waits(failed, false)
     }

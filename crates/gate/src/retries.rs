@@ -117,6 +117,13 @@ impl<T: Clone> Gate<T> {
         }
         let recorded = copies.recorded.into_iter().zip(undoings);
         for (copy, undoing) in recorded.chain(copies.latest.into_iter().map(|it| (it, None))) {
+            if self.retries.doubts.is_crowded()
+                && undoing.as_ref().is_some_and(|it| !it.sequels.is_empty())
+            {
+                let why = "waits for the later line that has replaced it to be sent again too";
+                let held = |tag: &T| Action::Tell(tag.clone(), Answer::Held(why.into()));
+                self.out.actions.extend(copy.asker.tags().iter().map(held));
+            }
             for (copy, undoing) in self.retries.doubts.handle_copy(copy, undoing, view.now_us) {
                 self.answer_resent(copy, undoing, view);
             }

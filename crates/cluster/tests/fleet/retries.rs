@@ -5,7 +5,7 @@ use hopcheck_model::{Change, Op, Outcome, Seq, SwitchId};
 
 use crate::gate::unrecorded;
 use crate::gate_queue::{ring_world, route};
-use crate::world::World;
+use crate::world::{TICK_US, World};
 
 const HOST: &str = "10.0.8.1";
 
@@ -127,4 +127,25 @@ fn a_refusal_for_an_unknown_port_is_final_and_a_recorded_change_is_never_refused
     assert!(matches!(first, Answer::Safe(_)), "{first:?}");
     assert_eq!(ask(&mut world, 2, 0, &change), first);
     assert_eq!(ask(&mut world, 3, 0, &change), refused);
+}
+
+#[test]
+fn a_long_file_passes_again_although_its_sender_leaves_only_some_lines_unanswered() {
+    const LINES: u64 = 6_000;
+    const WINDOW: usize = 5_000;
+    let mut world = ring_world();
+    let last = Op::DeleteRoute { vrf: Default::default(), dst: HOST.parse().unwrap() };
+    let mut file = Vec::from_iter((1..=LINES).map(|seq| route(1, seq, HOST, "host")));
+    file.last_mut().unwrap().ops = vec![last];
+    file.iter().for_each(|it| _ = world.submit_under(1, it.seq.0, it.clone()));
+    world.run_until("it is recorded", World::is_answered);
+    world.holds.clear();
+    for part in file.chunks(1_000) {
+        let open = world.sent.iter().filter(|it| it.1.is_empty()).count();
+        assert!(open - world.holds.len() < WINDOW, "the rest wouldn't be read");
+        part.iter().for_each(|it| _ = world.submit_under(2, it.seq.0, it.clone()));
+        world.ticks((1_000_000 / TICK_US) as usize);
+    }
+    world.run_until("it is answered", World::is_answered);
+    assert!(world.sent.iter().all(|it| refusal(&it.1[0]).is_none()));
 }
