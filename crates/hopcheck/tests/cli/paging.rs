@@ -172,12 +172,11 @@ fn an_outage_pages_although_another_switch_calls_its_prefix_a_link() {
 fn known_issue_so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
     let cluster = fabric_with(&[
-        change("tor2", 0, &[set("10.0.0.0/31", "deliver"), link("10.0.0.0/31")]),
+        change("tor2", 0, &[link("10.1.2.0/31")]),
         change("spine1", 0, &[link("10.1.2.0/24")]),
     ]);
     let mut pager = Pager::of(&cluster, "0s");
-    let losses = [set("10.0.0.0/31", "discard"), set("10.1.2.0/24", "discard")];
-    cluster.submit(&change("tor2", 1, &losses)).exits(1);
+    cluster.submit(&null("tor2", 1, "10.1.2.0/24")).exits(1);
     assert!(!others_that_paged(&cluster, &mut pager).is_empty(), "the outage is hidden");
 }
 
