@@ -49,8 +49,8 @@ pub struct Refused {
     pub ticket: Ticket,
     /// It was this switch's report, so the switch's tables are no longer known.
     pub reporter: Option<hopcheck_model::Name>,
-    /// So are those of the further reports that lost line breaks have joined to it.
-    pub glued: Vec<(hopcheck_model::Name, Option<hopcheck_model::Seq>)>,
+    /// So are those of any others whose reports, or pieces of them, it may hold.
+    pub others: Vec<(hopcheck_model::Name, Option<hopcheck_model::Seq>)>,
     /// Set if a copy of it could pass after an edit of the network or with more rights, or could make
     /// its switch blind again.
     pub sending: Option<Sending>,

@@ -50,9 +50,9 @@ impl Leader {
     }
 
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
-        let Refused { ticket, reporter, glued, sending, verdict } = line;
+        let Refused { ticket, reporter, others, sending, verdict } = line;
         let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
-        let reports = reporter.map(|it| (it, verdict.seq)).into_iter().chain(glued);
+        let reports = reporter.map(|it| (it, verdict.seq)).into_iter().chain(others);
         for (name, seq) in reports.filter(|_| !is_copy) {
             let seq = seq.unwrap_or_default();
             match self.network.past_switch_id(&name) {

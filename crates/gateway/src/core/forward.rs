@@ -239,7 +239,7 @@ impl Core {
                 Refused {
                     ticket,
                     reporter: None,
-                    glued: Vec::new(),
+                    others: Vec::new(),
                     sending: is_for_rights.then_some(sending),
                     verdict,
                 }

@@ -5,10 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use hopcheck_api::Key;
 use hopcheck_messages::{Refused, Ticket};
-use hopcheck_model::json::{Refusal, glued_identities, parse_line_of_changes, refusal_anywhere};
+use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere, reporters_of};
 use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Verdict, VrfId, limits};
 
 use super::{CallId, Core, Mode};
+
+/// The leader keeps no more names that the network lacks.
+const MOST_STRANGERS: usize = 1024;
 
 /// Reads lines against one network, on any thread.
 pub struct Parser {
@@ -23,8 +26,7 @@ struct Bad {
     refusal: Box<Refusal>,
     /// Whether some other network would take it.
     could_pass: bool,
-    /// The further changes on its line.
-    glued: BTreeMap<Name, Option<Seq>>,
+    others: BTreeMap<Name, Option<Seq>>,
     by: Arc<Parser>,
 }
 
@@ -40,13 +42,23 @@ impl Parser {
             let past =
                 could_pass.then(|| self.past.get_or_init(|| with_the_removed(&self.network)));
             let change = past.and_then(|past| parse_line_of_changes(past, json, needs_seq).ok());
-            change.ok_or_else(|| Bad {
-                refusal,
-                could_pass,
-                glued: glued_identities(json),
-                by: self.clone(),
+            change.ok_or_else(|| {
+                let others = self.other_reporters(json, &refusal);
+                Bad { refusal, could_pass, others, by: self.clone() }
             })
         }))
+    }
+
+    /// What a bad line may report beside what its refusal names.
+    fn other_reporters(&self, json: &[u8], refusal: &Refusal) -> BTreeMap<Name, Option<Seq>> {
+        let (mut others, mut strangers) = (reporters_of(json), 0);
+        others.retain(|name, seq| {
+            let is_known = self.network.past_switch_id(name).is_some();
+            strangers += usize::from(!is_known);
+            (refusal.switch.as_ref() != Some(name) || *seq > refusal.seq)
+                && (is_known || strangers <= MOST_STRANGERS)
+        });
+        others
     }
 }
 
@@ -62,12 +74,15 @@ impl Core {
         };
         let reporter =
             self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
-        let mut glued = Vec::new();
+        let mut others = Vec::new();
         if let (Some(Parsed(Err(bad))), Mode::Record) =
             (entry.line.parsed.as_deref(), settings.mode)
         {
-            glued.extend(
-                bad.glued.clone().into_iter().filter(|it| settings.caller.access.may_change(&it.0)),
+            others.extend(
+                bad.others
+                    .clone()
+                    .into_iter()
+                    .filter(|it| settings.caller.access.may_change(&it.0)),
             );
         }
         let own = || settings.sending_of(ticket, &entry.line);
@@ -75,8 +90,8 @@ impl Core {
         let malformed = || Key::new(&format!("{} {:?}", own(), verdict.seq)).attempt();
         let sending = could_pass
             .then(own)
-            .or_else(|| (reporter.is_some() || !glued.is_empty()).then(malformed));
-        Refused { ticket, reporter, glued, sending, verdict }
+            .or_else(|| (reporter.is_some() || !others.is_empty()).then(malformed));
+        Refused { ticket, reporter, others, sending, verdict }
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.

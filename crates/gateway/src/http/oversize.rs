@@ -1,4 +1,4 @@
-//! Reads a body of reports, and searches one that is too large for its switches.
+//! Reads a body of reports, and searches one that is too large, or can't be unpacked, for its switches.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hopcheck_api::Change;
 use hopcheck_model::input::Input;
 use tokio_util::io::{StreamReader, SyncIoBridge};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::{Problem, StatusCode, changes};
 use crate::grpc::FILE_BYTES;
@@ -34,7 +34,9 @@ pub(super) async fn read_reports(body: Body, peer: &Peer) -> Result<Vec<Change>,
         Problem(StatusCode::PAYLOAD_TOO_LARGE, problem)
     } else {
         match changes::split(start.clone(), peer).await {
-            Err(status) if status.code() == tonic::Code::OutOfRange => status.into(),
+            Err(status) if matches!(status.code(), Code::OutOfRange | Code::InvalidArgument) => {
+                status.into()
+            }
             lines => return Ok(lines?),
         }
     };

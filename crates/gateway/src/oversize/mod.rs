@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{TryStreamExt, stream};
 use hopcheck_api::{Change, SubmitRequest};
-use hopcheck_model::json::{glued_identities, identity_of};
+use hopcheck_model::json::{identity_of, reporters_of};
 use hopcheck_model::{Name, Seq};
 use tonic::Status;
 
@@ -28,7 +28,7 @@ impl Reporters {
     /// Says whether the line has a new switch, or a higher `seq`.
     pub fn note(&mut self, line: &[u8]) -> bool {
         let (switch, seq) = identity_of(line);
-        let reports = switch.map(|it| (it, seq)).into_iter().chain(glued_identities(line));
+        let reports = switch.map(|it| (it, seq)).into_iter().chain(reporters_of(line));
         reports.filter(|(switch, seq)| self.note_report(switch.clone(), *seq)).count() > 0
     }
 

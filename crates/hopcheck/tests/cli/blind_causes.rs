@@ -1,5 +1,8 @@
 //! Each cause of blindness ends only by its own cure.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -88,6 +91,30 @@ fn each_report_on_a_line_that_has_lost_its_breaks_makes_its_switch_blind() {
     assert_eq!(blind_spots, ["spine1", "spine2", "tor1"]);
     cluster.submit(&(first + &second + &third)).exits(0);
     assert!(blind(&cluster).is_empty());
+}
+
+#[test]
+fn so_does_one_that_is_laid_out_over_many_lines_or_packed_and_cut() {
+    let cluster = Cluster::fabric(&[]);
+    let report: Value = change("spine1", 1, &[route("10.1.2.0/24", &["t1"])]).parse().unwrap();
+    cluster.submit(&format!("{report:#}\n")).exits(2);
+    assert_eq!(blind(&cluster), ["spine1"]);
+    cluster.submit(&change("spine1", 1, &[])).exits(0);
+    assert!(blind(&cluster).is_empty());
+
+    // A gzip header and one stored block, which isn't the last.
+    let line = change("spine2", 1, &[]);
+    let length = line.len() as u8;
+    let packed =
+        [&[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 0, length, 0, !length, 0xff], line.as_bytes()]
+            .concat();
+    let mut socket = TcpStream::connect(cluster.server.split(',').next().unwrap()).unwrap();
+    let head = format!("host: localhost\r\nconnection: close\r\ncontent-length: {}", packed.len());
+    write!(socket, "POST /v1/changes HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    socket.write_all(&packed).unwrap();
+    let reply = std::io::read_to_string(socket).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+    assert_eq!(blind(&cluster), ["spine2"]);
 }
 
 #[test]

@@ -7,7 +7,11 @@ use super::field::Text;
 use crate::{Name, Seq, limits};
 use serde::Deserialize;
 use serde_json::de::{Deserializer, SliceRead};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+
+const KEYS: [&[u8]; 3] = [br#""switch""#, br#""seq""#, br#""ops""#];
+/// An object that so many others are open inside is taken to be cut short.
+const MOST_OPEN: usize = 2 * limits::META_DEPTH;
 
 /// A line's `switch` and `seq`, as far as they can be read.
 pub fn identity_of(line: &[u8]) -> (Option<Name>, Option<Seq>) {
@@ -21,9 +25,11 @@ pub fn identity_of(line: &[u8]) -> (Option<Name>, Option<Seq>) {
     (first.switch.or(last.switch), first.seq.or(last.seq))
 }
 
-/// The switches of the further changes on a line that has lost line breaks, each with its highest `seq`.
-/// One of the changes may be cut short: those before it are found from the start, and the rest from the end.
-pub fn glued_identities(line: &[u8]) -> BTreeMap<Name, Option<Seq>> {
+/// Every switch that a bad line may hold a report of, or a piece of one, with its highest `seq`.
+///
+/// Its line breaks may be lost or misplaced, so quotes and nesting prove nothing. Any `switch` field counts,
+/// unless braces close round it with no `ops`.
+pub fn reporters_of(line: &[u8]) -> BTreeMap<Name, Option<Seq>> {
     let mut all = BTreeMap::new();
     let mut note = |Identity { switch, seq, .. }| {
         if let Some(switch) = switch {
@@ -31,30 +37,25 @@ pub fn glued_identities(line: &[u8]) -> BTreeMap<Name, Option<Seq>> {
             *last = seq.max(*last);
         }
     };
-    let (mut rest, mut is_first) = (line, true);
-    while let Some(fields) = past_junk(rest) {
-        let mut found = Identity::default();
-        let end = found.read_object(fields);
-        if !std::mem::take(&mut is_first) {
-            note(found);
+    let (mut inner, mut outer) = (Identity::default(), VecDeque::new());
+    for (at, byte) in line.iter().enumerate() {
+        match byte {
+            b'{' => {
+                outer.push_back(std::mem::take(&mut inner));
+                outer.drain(..outer.len().saturating_sub(MOST_OPEN)).for_each(&mut note);
+            }
+            b'}' => {
+                let is_whole = !outer.is_empty();
+                let closed = std::mem::replace(&mut inner, outer.pop_back().unwrap_or_default());
+                Some(closed).filter(|it| it.has_ops || !is_whole).into_iter().for_each(&mut note);
+            }
+            b'"' if KEYS.iter().any(|key| line[at..].starts_with(key)) => {
+                inner.read_field(&line[at..]);
+            }
+            _ => {}
         }
-        rest = &fields[end.map_or(fields.len(), |it| it + 1)..];
     }
-    let (mut rest, first) = (line, line.iter().position(|&it| it == b'{'));
-    while let Some(end) =
-        rest.iter().rposition(|it| b"}\"".contains(it)).filter(|&it| rest[it] == b'}')
-    {
-        let mut found = Identity::default();
-        let start = found.read_after_commas(&rest[..end], (0..end).rev(), *b"}]", *b"{[");
-        let Some(start) = start.filter(|&it| Some(it) > first) else { break };
-        found.read_field(&rest[start + 1..end]);
-        // A line that was cut short may end with an inner object.
-        if !found.has_ops {
-            break;
-        }
-        note(found);
-        rest = &rest[..start];
-    }
+    outer.into_iter().chain([inner]).for_each(note);
     all
 }
 
@@ -73,14 +74,11 @@ struct Identity {
 impl Identity {
     fn from_start(line: &[u8]) -> Self {
         let mut found = Self::default();
-        past_junk(line).and_then(|fields| found.read_object(fields));
+        if let Some(fields) = past_junk(line) {
+            found.read_field(fields);
+            found.read_after_commas(fields, 0..fields.len(), *b"{[", *b"}]");
+        }
         found
-    }
-
-    /// Reads from just inside an object, and returns where that ends.
-    fn read_object(&mut self, fields: &[u8]) -> Option<usize> {
-        self.read_field(fields);
-        self.read_after_commas(fields, 0..fields.len(), *b"{[", *b"}]")
     }
 
     /// Finds what follows a stray quote or bracket, or a missing middle.
@@ -151,8 +149,8 @@ mod tests {
         )
     }
 
-    fn glued(line: &str) -> String {
-        let all = glued_identities(line.as_bytes()).into_iter();
+    fn reporters(line: &str) -> String {
+        let all = reporters_of(line.as_bytes()).into_iter();
         Vec::from_iter(all.map(|(switch, seq)| format!("{switch}{}", seq.unwrap_or_default())))
             .join(" ")
     }
@@ -162,19 +160,24 @@ mod tests {
         for junk in ["\u{feff}", "\0\0\0", "[12:00:01] ", ","] {
             let line = junk.to_owned() + &report("a", 1);
             assert_eq!(identity_of(line.as_bytes()), (Some("a".into()), Some(Seq(1))), "{junk}");
-            assert_eq!(glued(&line), "");
+            assert_eq!(reporters(&line), "a1");
         }
     }
 
     #[test]
-    fn every_report_of_a_line_is_found_wherever_one_is_cut() {
+    fn every_report_of_a_line_is_found_wherever_others_are_cut() {
         let [a, b, c, d] = [("a", 1), ("b", 2), ("c", 3), ("c", 4)].map(|it| report(it.0, it.1));
-        assert_eq!(glued(&format!("[{a},{b}\r{c}{d}]")), "b2 c4");
+        assert_eq!(reporters(&format!("[{a},{b}\r{d}{c}]")), "a1 b2 c4");
         for length in 1..a.len() {
             let cut = &a[..length];
-            assert_eq!(glued(cut), "", "{cut}");
-            assert_eq!(glued(&format!("{cut}{b}{c}")), "b2 c3", "{cut}");
-            assert!(glued(&format!("{d}{b}{cut}{c}")).contains("b2 c3"), "{cut}");
+            assert!(reporters(&format!("{cut}{b}{cut}{c}{cut}")).contains("b2 c3"), "{cut}");
         }
+    }
+
+    #[test]
+    fn a_piece_of_a_report_names_its_switch_and_a_line_of_another_kind_does_not() {
+        assert_eq!(reporters(r#"  "switch": "a","#), "a0");
+        assert_eq!(reporters(r#""seq": 3, "switch": "a"}"#), "a3");
+        assert_eq!(reporters(r#"{"edits": [{"op": "add_switch", "switch": "a"}]}"#), "");
     }
 }

@@ -17,7 +17,7 @@ pub use change::{
     refusal_anywhere,
 };
 pub use edit::{EditLine, is_edit_line, parse_edit_line};
-pub use identity::{glued_identities, identity_of};
+pub use identity::{identity_of, reporters_of};
 pub use intent::{held_intent_line, parse_held_intent, parse_intent, read_intents};
 pub use matching::parse_match;
 pub use network::{parse_network, read_network};
