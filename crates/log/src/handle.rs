@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub is_reached: AtomicBool,
     /// See [`Log::set_machine_stuck`].
     pub is_machine_stuck: AtomicBool,
+    /// See [`Log::end_term`].
+    pub unwanted_term: Mutex<Option<Term>>,
     /// Set when the node has ended, and has let go of its folder.
     ended: watch::Sender<bool>,
     error: Mutex<Option<LogError>>,
@@ -148,6 +150,7 @@ impl Log {
             wants_snapshot: AtomicBool::default(),
             is_reached: AtomicBool::new(true),
             is_machine_stuck: AtomicBool::default(),
+            unwanted_term: Mutex::default(),
             ended: watch::Sender::new(false),
             error: Mutex::default(),
         });
@@ -202,6 +205,11 @@ impl Log {
     /// Asks for a snapshot soon. The log also takes them by itself, as it grows.
     pub fn request_snapshot(&self) {
         self.shared.wants_snapshot.store(true, Ordering::Relaxed);
+    }
+
+    /// Has a peer take over soon, or else this node in a new term, if it still leads in this one.
+    pub fn end_term(&self, term: Term) {
+        *self.shared.unwanted_term.lock() = Some(term);
     }
 
     /// Says whether those whom the leader serves can reach this node. If they can't, and can reach

@@ -205,6 +205,11 @@ impl<'a> Supervisor<'a> {
     /// The peer to hand over to, if this node leads and can't do the job.
     fn better_leader(&mut self, metrics: &Metrics) -> Option<NodeId> {
         let (replica, since) = (self.replica, self.outdone_since.take());
+        let unwanted = replica.shared.unwanted_term.lock().map(Leadership::Leading);
+        if unwanted.is_some_and(|it| it == *replica.shared.leadership.borrow()) {
+            // Raft ends a handover that nobody takes up with an election.
+            return Some(heir(replica, metrics).unwrap_or(replica.id));
+        }
         let has_disk_trouble = replica.disk_trouble().is_some();
         if metrics.state != ServerState::Leader || replica.is_reached() && !has_disk_trouble {
             return None;
@@ -229,7 +234,9 @@ impl<'a> Supervisor<'a> {
         if let Some(heir) = self.better_leader(metrics)
             && self.handed_over_at.elapsed() > HANDOVER
         {
-            tracing::warn!("handing over: this node can't write, or is out of reach");
+            tracing::warn!(
+                "handing over: this node can't write, is out of reach, or has had its clock set"
+            );
             self.handed_over_at = Instant::now();
             _ = trigger.transfer_leader(heir).await;
         }

@@ -142,6 +142,12 @@ pub fn machine_ticks() -> [u64; 2] {
     if simulation::is_active() { [0; 2] } else { hopcheck_monitor::machine_ticks() }
 }
 
+/// What the machine's clock shows, in Unix time.
+pub fn unix_us() -> u64 {
+    let real_us = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    simulation::current().map_or_else(real_us, |it| it.unix_us())
+}
+
 /// Unix time that is read once and then only counted on, so that it never steps.
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -151,9 +157,14 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        let real_us = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let start_us = simulation::current().map_or_else(real_us, |it| it.unix_us());
-        Self { start: Instant::now(), start_us }
+        Self { start_us: unix_us(), start: Instant::now() }
+    }
+
+    /// How far it is from the machine's clock, at the least. That may have been set since, or the
+    /// machine suspended.
+    pub fn error(&self) -> Duration {
+        let (before_us, true_us, after_us) = (self.now_us(), unix_us(), self.now_us());
+        Duration::from_micros(true_us.abs_diff(true_us.clamp(before_us, after_us)))
     }
 
     pub fn now_us(&self) -> u64 {

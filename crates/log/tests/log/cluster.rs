@@ -57,15 +57,19 @@ pub struct Cluster {
 impl Cluster {
     /// Nodes `a`, `b` and `c`, with snapshots every few hundred entries.
     pub async fn start() -> Self {
+        Self::of(&["a", "b", "c"]).await
+    }
+
+    pub async fn of(names: &[&str]) -> Self {
         let mut config = Config::new("test", "network.json", Vec::new());
         config.log.snapshot_after_kib = 64;
         let folder = TempDir::new().unwrap();
         let mut cluster =
             Self { folder, config, running: Arc::default(), acknowledged: Vec::new(), written: 0 };
-        for name in ["a", "b", "c"] {
+        for name in names {
             cluster.list(name).await;
         }
-        cluster.up(&["a", "b", "c"]).await;
+        cluster.up(names).await;
         cluster
     }
 

@@ -45,6 +45,19 @@ async fn a_rolling_restart_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_leader_can_end_its_term_even_if_it_is_alone() {
+    for names in [ALL, &["a"]] {
+        let mut cluster = Cluster::of(names).await;
+        cluster.write(10).await;
+        let (leader, term) = cluster.leader().await;
+        cluster.log(&leader).end_term(term);
+        eventually("a later term", || cluster.leader_now().filter(|it| it.1 > term)).await;
+        cluster.write(10).await;
+        cluster.settle().await;
+    }
+}
+
+#[tokio::test]
 async fn another_term_can_neither_propose_nor_read() {
     let mut cluster = Cluster::start().await;
     let (leader, Term(term)) = cluster.leader().await;

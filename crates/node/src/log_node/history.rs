@@ -102,7 +102,7 @@ async fn await_verdicts(
 
 /// Which position a time names isn't known until it has come.
 pub async fn await_time(unix_us: u64) -> Result<(), Stop> {
-    let now_us = crate::process::Clock::start().now_us();
+    let now_us = crate::process::unix_us();
     if unix_us > now_us + CLOCKS_DIFFER_US {
         let (time, now) = (At::Time(unix_us), At::Time(now_us));
         return Err(

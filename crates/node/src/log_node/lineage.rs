@@ -4,14 +4,14 @@ use hopcheck_ledger::Entry;
 use hopcheck_uplink::Lineage;
 
 use super::LogNode;
-use crate::process::Clock;
+use crate::process::unix_us;
 
 const BLOB: &str = "founded";
 const FORMAT_VERSION: u8 = 1;
 
 /// To be logged ahead of a new log's network.
 pub fn founding() -> Entry {
-    let now_us = Clock::start().now_us();
+    let now_us = unix_us();
     Entry::value(BLOB, FORMAT_VERSION, &now_us.to_le_bytes())
 }
 

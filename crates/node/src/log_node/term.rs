@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::FutureExt;
@@ -27,6 +28,8 @@ const QUEUED_MESSAGES: usize = 64;
 /// A round ends after this many changes, so that a storm doesn't keep answers waiting.
 const CHANGES_PER_ROUND: usize = 2048;
 const ROUND_US: u64 = 1000;
+/// The leader's time never steps, so it takes a new term to follow a clock that has.
+const MOST_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
 type Repeats = Vec<(Tag, Change)>;
 
@@ -136,6 +139,9 @@ impl<'a> Driver<'a> {
             });
             let taken = round.await?;
             driver.finish_round();
+            if clock.error() > MOST_CLOCK_ERROR {
+                node.log.end_term(term);
+            }
             let next_us = driver.leader.next_wake_us();
             if next_us < wake_us || wake.is_elapsed() {
                 wake_us = next_us;

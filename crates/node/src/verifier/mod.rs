@@ -28,7 +28,7 @@ use self::fetch::Fetcher;
 use self::metrics::Vitals;
 pub use self::retire::retire;
 use self::worker::{Order, Worker};
-use crate::process::{Clock, memory_bytes, stop_signal};
+use crate::process::{memory_bytes, stop_signal, unix_us};
 
 /// Often, because a replica's partner takes over its work when these stop.
 const REPORT: Duration = Duration::from_millis(15);
@@ -48,16 +48,14 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
     let uplink = Uplink::open(transport.clone(), &config, VERIFIER_SERVICE);
     let vitals = Arc::new(Vitals::new(uplink.directory()));
     let threads = own.threads.unwrap_or_else(|| default_threads(&config, own));
-    let clock = Clock::start();
     let verifier = Verifier {
         report: Report {
             address: own.address.clone(),
             machine: machine(own).into(),
             threads,
-            started_us: clock.now_us(),
+            started_us: unix_us(),
             ..Report::default()
         },
-        clock,
         cores: Cores::default(),
         fetcher: Fetcher::new(transport.clone(), uplink.directory()),
         builders: Semaphore::new(threads.div_ceil(THREADS_A_BUILDER).max(1)).into(),
@@ -75,7 +73,6 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
 
 struct Verifier {
     report: Report,
-    clock: Clock,
     cores: Cores,
     fetcher: Fetcher,
     /// Bounds the replicas being built while others are at work.
@@ -151,7 +148,7 @@ impl Verifier {
     fn send_report(&mut self) {
         self.vitals.replicas.store(self.workers.len(), Relaxed);
         if let Some(leader) = &self.leader {
-            let (busy, sent_us) = (self.cores.busy(), self.clock.now_us());
+            let (busy, sent_us) = (self.cores.busy(), unix_us());
             let report =
                 Report { memory_bytes: memory_bytes(), busy, sent_us, ..self.report.clone() };
             // A full queue shows as well as a report that the verifier is alive.

@@ -35,6 +35,7 @@ pub struct Cluster {
     pub dir: tempfile::TempDir,
     up: Option<Child>,
     flags: Vec<String>,
+    environment: Vec<(String, String)>,
     restarted: HashMap<String, Child>,
     ports: (u16, TcpListener),
 }
@@ -56,9 +57,15 @@ impl Cluster {
 
     /// In a folder that has `network.json`, and perhaps a cluster to resume.
     pub fn start_in(dir: tempfile::TempDir, flags: &[&str]) -> Cluster {
+        Cluster::start_with(dir, flags, &[])
+    }
+
+    /// The same, with these variables set for `up` and the nodes that it starts.
+    pub fn start_with(dir: tempfile::TempDir, flags: &[&str], set: &[(&str, &str)]) -> Cluster {
         let flags = flags.iter().map(ToString::to_string).collect();
+        let environment = set.iter().map(|it| (it.0.into(), it.1.into())).collect();
         let (server, restarted, ports) = (String::new(), HashMap::new(), free_ports());
-        let mut cluster = Cluster { server, dir, up: None, flags, restarted, ports };
+        let mut cluster = Cluster { server, dir, up: None, flags, environment, restarted, ports };
         cluster.resume();
         cluster
     }
@@ -70,6 +77,7 @@ impl Cluster {
             .args(["up", "--dir", "cluster", "--network", "network.json"])
             .args(["--port", &self.ports.0.to_string()])
             .args(&self.flags)
+            .envs(self.environment.iter().cloned())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
