@@ -28,7 +28,7 @@ pub struct Moment {
 
 impl Moment {
     pub fn new<T>(sequencer: &Sequencer<T>, now_us: u64) -> Self {
-        Self { time_us: sequencer.now_us().max(1), wall_us: now_us }
+        Self { time_us: sequencer.present_us().max(1), wall_us: now_us }
     }
 
     pub(crate) fn of<T>(view: &View<T>) -> Self {

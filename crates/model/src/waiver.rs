@@ -19,9 +19,15 @@ pub struct Waiver {
     pub withdrawn_by: Option<Name>,
     /// It covers no finding, but ends the warning for the unmodelled rules inside its match.
     pub is_for_unmodelled: bool,
+    /// It has been withdrawn, or some leader has seen it expire. No clock brings it back.
+    pub has_ended: bool,
 }
 
 impl Waiver {
+    pub fn is_in_force(&self, now_us: u64) -> bool {
+        !self.has_ended && now_us < self.expires_us
+    }
+
     /// Whether a step with this footprint can have a finding that it covers.
     pub fn concerns(&self, footprint: &Footprint) -> bool {
         if self.is_for_unmodelled {

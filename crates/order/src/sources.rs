@@ -44,6 +44,8 @@ struct Source {
     stepped_back_us: u64,
     /// The oldest and the newest report that still wait for their changes.
     early: [Option<Progress>; 2],
+    /// It has reported to an earlier leader.
+    is_inherited: bool,
     /// The last sign of a wrong clock, and when it was seen.
     fault: Option<(ClockFault, u64)>,
 }
@@ -106,13 +108,17 @@ impl Sources {
     }
 
     /// Takes over the sources of an earlier leader, knowing nothing of their progress.
-    pub fn resume(&mut self, roster: Roster, now_us: u64) {
+    pub fn resume(&mut self, mut roster: Roster, now_us: u64) {
+        roster.date_vouches_by(now_us);
         self.clock.sources = roster.sources().count();
         self.clock.handle_wall_time(now_us);
         if self.clock.sources > 0 {
             self.clock.handle_takeover();
         }
-        roster.sources().for_each(|switch| self.add(switch));
+        for switch in roster.sources() {
+            self.add(switch);
+            self.sources[switch.index()].is_inherited = true;
+        }
         self.roster = roster;
         self.grace_until_us = self.clock.steady_us() + TAKEOVER_GRACE_US;
     }
@@ -226,6 +232,15 @@ impl Sources {
         }
     }
 
+    /// Whether the switch may have told of another change with this `seq`, which never came: to this
+    /// leader, as of before this time, or to an earlier one.
+    pub fn may_have_told_of(&self, switch: SwitchId, seq: Seq, time_us: u64) -> bool {
+        let Some(source) = self.sources.get(switch.index()) else { return false };
+        let tells = |it: &Progress| it.last_seq >= seq && it.time_us < time_us;
+        source.early.iter().flatten().any(tells)
+            || source.is_inherited && self.reported_us[switch.index()] == 0
+    }
+
     /// A change of this time is missing again.
     pub fn handle_dropped(&mut self, switch: SwitchId, time_us: u64) {
         let reported = self.reported_us.get_mut(switch.index()).filter(|it| **it != NOT_A_SOURCE);
@@ -324,8 +339,13 @@ impl Sources {
     }
 
     /// The same, but a backlog doesn't set it back.
+    pub fn present_us(&self) -> u64 {
+        self.clock.prompt_us()
+    }
+
+    /// That time, if it is no further ahead than a report can be late.
     pub fn prompt_us(&self) -> u64 {
-        let (now_us, prompt_us) = (self.now_us(), self.clock.prompt_us());
+        let (now_us, prompt_us) = (self.now_us(), self.present_us());
         if prompt_us <= now_us + self.settings.rewind_us { prompt_us } else { now_us }
     }
 

@@ -245,6 +245,7 @@ impl Leader {
     /// Acts on a round of events. Call it before polling, after as many events as are at hand:
     /// whatever came in one round is logged as one batch.
     pub fn advance(&mut self) {
+        self.date_waivers();
         self.advance_gate();
         let answered = self.window.answered();
         if let Some(map) = self.fleet.advance(answered, &mut self.outbox) {

@@ -7,15 +7,16 @@ use hopcheck_model::{Expect, Footprint, Name, Step, Targets, Waiver};
 use super::Leader;
 
 const BLOB: &str = "waivers";
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const MOST_ACTIVE: usize = 256;
 /// Past this many, the oldest that have expired are forgotten.
 const MOST_KEPT: usize = 1024;
 
 pub fn waivers_in(head: &Head) -> Vec<Waiver> {
     let upgrade = |(id, expect, reason, after, granted_us, expires_us),
-                   (granted_by, withdrawn_by)| {
-        let is_for_unmodelled = false;
+                   (granted_by, withdrawn_by),
+                   is_for_unmodelled| {
+        let has_ended = false;
         Waiver {
             id,
             expect,
@@ -26,16 +27,21 @@ pub fn waivers_in(head: &Head) -> Vec<Waiver> {
             granted_by,
             withdrawn_by,
             is_for_unmodelled,
+            has_ended,
         }
     };
     match head.version_of(BLOB) {
         Some(1) => {
             let all = head.value::<Vec<_>>(BLOB, 1).into_iter().flatten();
-            all.map(|it| upgrade(it, (None, None))).collect()
+            all.map(|it| upgrade(it, (None, None), false)).collect()
         }
         Some(2) => {
             let all = head.value::<Vec<_>>(BLOB, 2).into_iter().flatten();
-            all.map(|(first, senders)| upgrade(first, senders)).collect()
+            all.map(|(first, senders)| upgrade(first, senders, false)).collect()
+        }
+        Some(3) => {
+            let all = head.value::<Vec<_>>(BLOB, 3).into_iter().flatten();
+            all.map(|(first, senders, kind)| upgrade(first, senders, kind)).collect()
         }
         _ => head.value(BLOB, FORMAT_VERSION).unwrap_or_default(),
     }
@@ -57,11 +63,11 @@ impl Leader {
         sender: Option<Name>,
     ) -> Result<(), String> {
         let now_us = self.now_us;
-        if self.waivers.iter().filter(|waiver| now_us < waiver.expires_us).count() >= MOST_ACTIVE {
+        if self.waivers.iter().filter(|it| it.is_in_force(now_us)).count() >= MOST_ACTIVE {
             return Err(format!("{MOST_ACTIVE} waivers are in force; withdraw one"));
         }
         if self.waivers.len() >= MOST_KEPT {
-            let oldest = self.waivers.iter().position(|waiver| waiver.expires_us <= now_us);
+            let oldest = self.waivers.iter().position(|it| !it.is_in_force(now_us));
             self.waivers.remove(oldest.expect("fewer are active"));
         }
         let after = self.sequencer.position();
@@ -75,6 +81,7 @@ impl Leader {
             granted_by: sender,
             withdrawn_by: None,
             is_for_unmodelled,
+            has_ended: false,
         });
         self.log_waivers();
         Ok(())
@@ -84,11 +91,31 @@ impl Leader {
     pub fn withdraw_waiver(&mut self, id: &str, sender: Option<Name>) -> Result<(), String> {
         let waiver = self.waivers.iter_mut().find(|waiver| waiver.id == id);
         let waiver = waiver.ok_or_else(|| format!("there is no waiver {id:?}"))?;
-        if self.now_us < waiver.expires_us {
+        if waiver.is_in_force(self.now_us) {
             (waiver.expires_us, waiver.withdrawn_by) = (self.now_us, sender);
         }
+        waiver.has_ended = true;
         self.log_waivers();
         Ok(())
+    }
+
+    /// Logs what has expired, since the next leader's clock may be behind. A waiver that another
+    /// leader's clock has dated ahead begins now, and keeps its length.
+    pub(super) fn date_waivers(&mut self) {
+        if self.waived_until_us == 0 {
+            return;
+        }
+        let (now_us, mut has_news) = (self.now_us, false);
+        for waiver in self.waivers.iter_mut().filter(|it| !it.has_ended) {
+            let ahead_us = waiver.granted_us.saturating_sub(now_us);
+            waiver.granted_us -= ahead_us;
+            waiver.expires_us = waiver.expires_us.saturating_sub(ahead_us);
+            waiver.has_ended = waiver.expires_us <= now_us;
+            has_news |= waiver.has_ended || ahead_us > 0;
+        }
+        if has_news {
+            self.log_waivers();
+        }
     }
 
     /// What the waivers in force add to the step's `expect`.
@@ -102,7 +129,7 @@ impl Leader {
 
     /// Whether a waiver in force may concern a step that isn't entangled.
     pub(super) fn is_waived(&self, footprint: &Footprint) -> bool {
-        self.waivers.iter().any(|it| self.now_us < it.expires_us && it.concerns(footprint))
+        self.waivers.iter().any(|it| it.is_in_force(self.now_us) && it.concerns(footprint))
     }
 
     fn log_waivers(&mut self) {
@@ -123,9 +150,33 @@ pub fn concerning<'a>(
     }
     let is_entangled = targets.is_written_by(step) || targets.lacks_one_of(step);
     let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
-    all.iter().filter(|it| now_us < it.expires_us && it.concerns(&footprint)).collect()
+    all.iter().filter(|it| it.is_in_force(now_us) && it.concerns(&footprint)).collect()
 }
 
+/// 0 if all have ended.
 pub fn last_expiry_us(waivers: &[Waiver]) -> u64 {
-    waivers.iter().map(|waiver| waiver.expires_us).max().unwrap_or(0)
+    waivers.iter().filter(|it| !it.has_ended).map(|waiver| waiver.expires_us).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::{Kind, Match, Position};
+
+    use super::*;
+
+    #[test]
+    fn waivers_of_format_3_are_kept() {
+        let expect = Expect { kind: Kind::Loop, intent: None, matching: Match::default() };
+        let senders = (Some("ann"), None::<&str>);
+        let old = vec![("w", &expect, "work", Position(7), 10u64, 20u64, senders, true)];
+        let Entry::Blob { name, value: Some(bytes) } = Entry::value(BLOB, 3, &old) else {
+            panic!()
+        };
+        let mut head = Head::default();
+        head.blobs.insert(name, bytes);
+        let [waiver] = &waivers_in(&head)[..] else { panic!() };
+        assert_eq!((&waiver.expect, waiver.after, waiver.expires_us), (&expect, Position(7), 20));
+        assert!(waiver.is_for_unmodelled && waiver.is_in_force(19));
+        assert_eq!(waiver.granted_by.as_deref(), Some("ann"));
+    }
 }

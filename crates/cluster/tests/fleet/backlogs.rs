@@ -1,45 +1,109 @@
-//! How a new leader dates untimed steps while every source is behind.
+//! How untimed steps are dated, and what the gate waits for, while sources are behind.
 
-use hopcheck_model::Position;
+use std::ops::Range;
+use std::time::Duration;
+
+use hopcheck_model::{Kind, Outcome, Position};
 use hopcheck_order::Settings;
 
 use crate::gate_queue::ring_world;
+use crate::lines::out_of;
 use crate::world::World;
 
 const DELAY_US: u64 = 5_000_000;
 
-fn report_late(world: &mut World, for_us: u64) {
+fn report(world: &mut World, switches: Range<u32>, delay_us: u64, for_us: u64) {
     let end_us = world.leader.now_us() + for_us;
     while world.leader.now_us() < end_us {
-        let time_us = world.leader.now_us() - DELAY_US;
-        (0..4).for_each(|switch| world.report_progress(switch, time_us));
+        let time_us = world.leader.now_us() - delay_us;
+        switches.clone().for_each(|switch| world.report_progress(switch, time_us));
         world.ticks(10);
     }
 }
 
 /// How far back an untimed step is dated, 8 s after a change of leader.
-fn dated_back_us(verifiers_behind_us: u64) -> u64 {
+fn dated_back_us(before: impl FnOnce(&mut World)) -> u64 {
     let mut world = ring_world();
-    world.stop_for(std::time::Duration::from_secs(60));
-    report_late(&mut world, 1_000_000);
-    world.verifiers.values_mut().for_each(|it| it.behind_us = verifiers_behind_us);
+    world.stop_for(Duration::from_secs(60));
+    report(&mut world, 0..4, DELAY_US, 1_000_000);
+    before(&mut world);
     world.replace_leader();
-    report_late(&mut world, 8_000_000);
+    report(&mut world, 0..4, DELAY_US, 8_000_000);
     assert_eq!(world.leader.status().sources, 4);
     let sent_us = world.leader.now_us();
     world.submit(world.change("s0", r#""seq": 1,"#, &[]));
-    report_late(&mut world, 1_000_000);
+    report(&mut world, 0..4, DELAY_US, 1_000_000);
     let record = world.ledger.steps(Position(0)).next().unwrap().unwrap();
     sent_us.saturating_sub(record.stamp.unwrap().at_us)
 }
 
 #[test]
 fn a_backlog_dates_no_untimed_step_back_across_a_change_of_leader() {
-    let back_us = dated_back_us(0);
+    let back_us = dated_back_us(|_| {});
     assert!(back_us <= Settings::default().patience_us(), "it is dated {back_us} µs back");
 }
 
 #[test]
 fn a_new_leader_that_is_ahead_of_the_verifiers_too_goes_by_the_sources() {
-    assert!(dated_back_us(DELAY_US) >= DELAY_US - 100_000);
+    let lag =
+        |world: &mut World| world.verifiers.values_mut().for_each(|it| it.behind_us = DELAY_US);
+    assert!(dated_back_us(lag) >= DELAY_US - 100_000);
+}
+
+#[test]
+fn verifiers_that_are_down_have_no_say_on_the_leaders_clock() {
+    let back_us = dated_back_us(|world| ["b", "c"].iter().for_each(|it| world.kill_verifier(it)));
+    assert!(back_us <= Settings::default().patience_us(), "it is dated {back_us} µs back");
+}
+
+const PREFIX: &str = "10.0.0.128/25";
+
+/// Both s0 and s1 deliver the prefix, so either alone may turn it to the other.
+fn with_two_owners() -> World {
+    let mut world = ring_world();
+    world.report("s1", 1, &[&out_of(PREFIX, "host")]);
+    world.stop_for(Duration::from_secs(60));
+    world
+}
+
+/// s0 has turned the prefix towards s1, and the service hasn't heard. Gates the turn back.
+fn gate_the_other_half_of_a_loop(world: &mut World) -> usize {
+    world.gate("s1", r#""seq": 2,"#, &[&out_of(PREFIX, "left")])
+}
+
+fn assert_turned_down_as_a_loop(world: &mut World, ticket: usize) {
+    let verdict = world.verdict(ticket);
+    assert_eq!((verdict.result, verdict.recorded), (Outcome::Unsafe, Some(false)), "{verdict:?}");
+    assert!(verdict.violations.iter().any(|it| it.kind == Kind::Loop), "{verdict:?}");
+}
+
+#[test]
+fn the_gate_waits_for_reports_that_all_run_late_together() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, 0, 3_000_000);
+    report(&mut world, 0..0, 0, DELAY_US);
+    report(&mut world, 0..4, DELAY_US, 3_000_000);
+    assert_eq!(world.leader.status().stale.len(), 4);
+    let installed_us = world.leader.now_us() - 1_000_000;
+    let ticket = gate_the_other_half_of_a_loop(&mut world);
+    report(&mut world, 0..4, DELAY_US, DELAY_US - 1_100_000);
+    assert!(world.sent[ticket].1.is_empty(), "{:?}", world.sent[ticket].1);
+    let more = format!(r#""seq": 1, "time_us": {installed_us},"#);
+    world.submit(world.change("s0", &more, &[&out_of(PREFIX, "right")]));
+    report(&mut world, 0..4, DELAY_US, 2_000_000);
+    assert_turned_down_as_a_loop(&mut world, ticket);
+}
+
+#[test]
+fn the_gate_waits_until_a_resync_that_skips_a_lost_report_has_its_position() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, 0, 1_000_000);
+    report(&mut world, 1..4, 0, 500_000);
+    let ticket = gate_the_other_half_of_a_loop(&mut world);
+    report(&mut world, 1..4, 0, 500_000);
+    let more = format!(r#""seq": 2, "resync": true, "time_us": {},"#, world.leader.now_us());
+    world.submit(world.change("s0", &more, &[r#"{"op": "clear"}"#, &out_of(PREFIX, "right")]));
+    world.ticks(30);
+    report(&mut world, 0..4, 0, 500_000);
+    assert_turned_down_as_a_loop(&mut world, ticket);
 }

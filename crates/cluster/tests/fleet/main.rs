@@ -23,6 +23,7 @@ mod steps;
 mod strain;
 mod undo;
 mod unseen_holds;
+mod waivers;
 mod world;
 
 use std::collections::BTreeSet;

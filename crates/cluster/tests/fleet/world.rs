@@ -214,6 +214,12 @@ impl World {
         self.replace_leader();
     }
 
+    /// A leader takes over whose clock is so much behind the last one's.
+    pub fn replace_leader_by_a_slow_one(&mut self, behind: std::time::Duration) {
+        self.now_us -= behind.as_micros() as u64;
+        self.replace_leader_after(self.uncommitted.len());
+    }
+
     /// Goes on as a restored log would, from what is committed.
     pub fn restore(&mut self) {
         self.uncommitted.clear();
@@ -260,7 +266,10 @@ impl World {
     /// The switch says that it has sent all that it installed up to `time_us`.
     pub fn report_progress(&mut self, switch: u32, time_us: u64) {
         let switch = hopcheck_model::SwitchId(switch);
-        let last_seq = Default::default();
+        let reports = self.sent.iter().zip(0..).filter(|(_, ticket)| !self.gated.contains(ticket));
+        let timed = reports.map(|it| &it.0.0).filter(|it| it.switch == switch);
+        let timed = timed.filter(|it| it.time_us.is_some_and(|it| it <= time_us as i64));
+        let last_seq = timed.map(|it| it.seq).max().unwrap_or_default();
         let progress = hopcheck_order::Progress { switch, time_us, last_seq, sign_off: false };
         self.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![progress]));
     }

@@ -238,7 +238,7 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
 /// The waivers in force for findings, and the Unix time in milliseconds.
 pub async fn in_force<S>(serving: &Serving<'_, S>) -> Result<(Vec<Waiver>, u64), Stop> {
     let waivers = serving.office.call(|leader| {
-        let active = leader.waivers().iter().filter(|it| leader.now_us() < it.expires_us);
+        let active = leader.waivers().iter().filter(|it| it.is_in_force(leader.now_us()));
         (active.filter(|it| !it.is_for_unmodelled).cloned().collect(), leader.now_us() / 1000)
     });
     Ok(waivers.await?)

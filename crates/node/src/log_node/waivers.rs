@@ -87,7 +87,7 @@ fn describe(waiver: &Waiver, network: &Network, now_us: u64) -> String {
     }
     line(&json!({
         "id": waiver.id,
-        "active": now_us < waiver.expires_us,
+        "active": waiver.is_in_force(now_us),
         "expect": expect,
         "reason": waiver.reason,
         "after_position": waiver.after,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Judgement, Network, Notice, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Judgement, Network, Notice, Position, Seq, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use super::cases::Cases;
@@ -28,7 +28,8 @@ pub struct Recall {
     /// The last step that needs no more review, and the latest time of those.
     pub(super) reviewed: (Position, u64),
     pub(crate) recent: Recent,
-    /// Each resync that skipped numbers, with the gap that it left if its switch was a source.
+    /// Each resync, with the gap that it may have left if its switch was a source. The log doesn't say
+    /// whether it took a lost report's `seq`.
     pub(crate) gaps: Vec<(Seq, Gap)>,
     pub(crate) history_begins_us: u64,
     resume_from: Position,
@@ -87,11 +88,9 @@ impl Recall {
         judgement: Option<&Judgement>,
     ) {
         stamp.inspect(|it| self.take_back(it.as_of_us()));
-        let skipping = step.changes.iter().filter(|it| it.resync && self.timeline.skips(it));
-        let skipping = Vec::from_iter(skipping.map(|it| (it.switch, it.seq)));
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
-        for (switch, seq) in skipping {
+        for &Change { switch, seq, .. } in step.changes.iter().filter(|it| it.resync) {
             // How far its progress reports had got isn't stored.
             let known_us = self.recent.of(switch).back().map_or(0, |it| it.1);
             self.gaps.push((seq, Gap { switch, known_us, until_us: stamp.at_us }));

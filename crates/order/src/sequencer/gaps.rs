@@ -1,5 +1,6 @@
-//! A resync that skips numbers says that its source's tables changed at times which nobody will
-//! tell. They are unknown from its last report until the resync, however far it reports afterwards.
+//! A resync that skips numbers, or takes that of a lost report, says that its source's tables changed
+//! at times which nobody will tell. They are unknown from its last report until the resync, however
+//! far it reports afterwards.
 
 use std::collections::BTreeMap;
 
@@ -10,29 +11,43 @@ use crate::review::Gap;
 
 #[derive(Debug, Default)]
 pub(super) struct Gaps {
-    /// For each such resync that has no position yet, until when its switch was known as it came.
-    open: BTreeMap<(SwitchId, Seq), u64>,
+    /// The resyncs that may leave one, and have no position yet.
+    open: BTreeMap<(SwitchId, Seq), Opening>,
     closed: Vec<Gap>,
+}
+
+#[derive(Debug)]
+struct Opening {
+    /// Until when its switch was known as it came.
+    known_us: u64,
+    /// Otherwise it leaves none if the reports before it come in time.
+    replaces_a_report: bool,
 }
 
 impl<T> Sequencer<T> {
     /// Call this before the change counts as received.
     pub(super) fn open_gap(&mut self, change: &Change) {
         let (switch, previous) = (change.switch, Seq(change.seq.0 - 1));
-        if change.may_skip()
-            && (previous > self.holds.received(switch)
-                || self.waits_for(switch, previous).is_some())
+        if !change.may_skip() {
+            return;
+        }
+        let time_us = change.time_us.map_or(u64::MAX, |it| it.max(0).unsigned_abs());
+        let replaces_a_report = self.sources.may_have_told_of(switch, change.seq, time_us);
+        if (replaces_a_report
+            || previous > self.holds.received(switch)
+            || self.waits_for(switch, previous).is_some())
             && let Some(known_us) = self.last_known_us(switch)
         {
-            self.gaps.open.insert((switch, change.seq), known_us);
+            self.gaps.open.insert((switch, change.seq), Opening { known_us, replaces_a_report });
         }
     }
 
     /// Call this once the change has its stamp, and before it counts as placed.
     pub(super) fn close_gap(&mut self, switch: SwitchId, seq: Seq) {
         let opened = self.gaps.open.extract_if((switch, Seq(0))..=(switch, seq), |_, _| true);
-        let (opened_us, placed) = (opened.map(|it| it.1).min(), self.holds.placed(switch));
-        if seq > placed.next()
+        let (opened, placed) = (Vec::from_iter(opened.map(|it| it.1)), self.holds.placed(switch));
+        let opened_us = opened.iter().map(|it| it.known_us).min();
+        if (seq > placed.next() || opened.iter().any(|it| it.replaces_a_report))
             && let Some(until_us) = self.stamper.at_or_before(switch, seq)
             && let Some(known_us) = opened_us.or_else(|| self.last_known_us(switch))
         {
@@ -55,10 +70,19 @@ impl<T> Sequencer<T> {
         self.stamper.awaits_recall(at_us)
     }
 
+    /// Since when the switch's tables are unknown, while such a resync waits for its position.
+    pub(super) fn gap_begins_us(&self, switch: SwitchId) -> Option<u64> {
+        let open = self.gaps.open.range((switch, Seq(0))..=(switch, Seq(u64::MAX)));
+        open.filter(|it| self.holds.get(switch, it.0.1).is_some()).map(|it| it.1.known_us).min()
+    }
+
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Gap> {
         let open = self.gaps.open.iter().filter(|it| self.holds.get(it.0.0, it.0.1).is_some());
-        let open =
-            open.map(|(&(switch, _), &known_us)| Gap { switch, known_us, until_us: u64::MAX });
+        let open = open.map(|(&(switch, _), it)| Gap {
+            switch,
+            known_us: it.known_us,
+            until_us: u64::MAX,
+        });
         open.chain(self.gaps.closed.iter().copied())
     }
 

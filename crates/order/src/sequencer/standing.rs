@@ -89,14 +89,14 @@ impl<T> Sequencer<T> {
             let first = self.holds.queue(switch).next()?;
             return first_us.filter(|_| self.waits_for(switch, first.change.seq).is_none());
         };
-        Some(first_us.map_or(reported_us, |first_us| first_us.min(reported_us)))
+        [Some(reported_us), first_us, self.gap_begins_us(switch)].into_iter().flatten().min()
     }
 
     /// The switches that are too far behind to be waited for, each with its `known_until_us`. One whose
     /// late report has come is stale until that has a position, even if it has signed off.
     pub fn stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
         let patience_us = self.settings.unwrap_or_default().patience_us();
-        let due_us = self.sources.now_us().saturating_sub(patience_us);
+        let due_us = self.present_us().saturating_sub(patience_us);
         // A prompt change is on its way for up to that long, and may then wait as long for the others.
         let is_prompt = move |switch, known_us: u64| {
             self.holds.next_awaits_its_time(switch)
@@ -155,6 +155,12 @@ impl<T> Sequencer<T> {
         self.sources.now_us()
     }
 
+    /// The same, but reports that all run late don't set it back. What is said of the network as it
+    /// is now goes by this.
+    pub fn present_us(&self) -> u64 {
+        self.sources.present_us()
+    }
+
     /// The latest time that has been stamped, and not taken back.
     pub(crate) fn frontier_us(&self) -> u64 {
         self.stamper.frontier_us()
@@ -172,7 +178,7 @@ impl<T> Sequencer<T> {
 
     pub fn status(&self, network: &Network) -> Status {
         let name = |switch| network.switch_name(switch).clone();
-        let now_us = self.sources.now_us();
+        let now_us = self.present_us();
         let mut stale = Vec::from_iter(self.stale().map(|it| (self.stale_since_us(it.0), it.0)));
         stale.sort_unstable();
         let (sources, rewind_us) = (self.sources.count(), self.sources.rewind_us());

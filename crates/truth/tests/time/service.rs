@@ -52,6 +52,8 @@ pub struct Trace {
     pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
     pub sign_off_us: Option<u64>,
+    /// From this time on, the switch's progress tells of a first report that never comes.
+    pub lost_us: BTreeMap<SwitchId, u64>,
     /// Steps with no changes, each with when it is placed, in that order.
     pub edits: Vec<(Step, u64)>,
     /// In these times, these switches' progress reports are lost.
@@ -428,10 +430,11 @@ impl Trace {
                     let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))
                 });
+                let has_lost_one = self.lost_us.get(&switch).is_some_and(|&it| it <= trace_us);
                 Progress {
                     switch,
                     time_us,
-                    last_seq: last_seqs[index],
+                    last_seq: last_seqs[index].max(Seq(has_lost_one.into())),
                     sign_off: now_us >= sign_off_us,
                 }
             };

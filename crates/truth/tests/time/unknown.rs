@@ -129,6 +129,18 @@ fn nor_does_a_new_leader_that_is_slow_to_recall_it_raise_an_alarm() {
 }
 
 #[test]
+fn nor_does_one_that_takes_the_seq_of_a_lost_report_settle_any() {
+    for at_ms in (1400..1800).step_by(13).chain([10_000]) {
+        let (lost_us, failovers_us) = ([(A, 100_000)].into(), vec![at_ms * 1000]);
+        let mut trace = Trace { lost_us, failovers_us, silences_us: Vec::new(), ..resynced("out") };
+        trace.changes[1].0.seq = Seq(1);
+        let told = run(&trace, 60);
+        assert!(told.starts_with("stale safe expired:b1"), "{at_ms}: {told}");
+        assert!(!told.contains("withdrawn") && !told.contains(":loop"), "{at_ms}: {told}");
+    }
+}
+
+#[test]
 fn it_leaves_the_time_before_the_last_report_known() {
     let mut trace = resynced("out");
     (trace.changes[0].0.at_us, trace.silences_us) = (Some(2_000_000), silent(1..2, 700..1501));

@@ -176,12 +176,13 @@ impl Fleet {
         fleet
     }
 
-    /// Whether steps can be routed.
-    /// Whether most verifiers' clocks show that the leader's isn't fast.
+    /// Whether the clocks of most verifiers that are up show that the leader's isn't fast.
     pub fn seconds_the_clock(&self) -> bool {
-        2 * self.verifiers.values().filter(|it| it.is_abreast).count() > self.verifiers.len()
+        let up = || self.verifiers.values().filter(|it| it.link.is_some());
+        2 * up().filter(|it| it.is_abreast).count() > up().count()
     }
 
+    /// Whether steps can be routed.
     pub fn has_shards(&self) -> bool {
         !self.shards.is_empty()
     }

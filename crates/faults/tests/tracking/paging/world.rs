@@ -164,6 +164,7 @@ impl World {
             granted_by: None,
             withdrawn_by: None,
             is_for_unmodelled: false,
+            has_ended: false,
         };
         self.waivers.push(waiver.clone());
         self.granted.push(waiver);

@@ -148,7 +148,7 @@ impl Sender {
         let known = tracking.latest().zip(tracking.alarms.borrow().clone());
         if let Some((register, alarms)) = known.filter(|_| !urls.is_empty()) {
             let accepted = serving.office.call(|leader| {
-                let active = leader.waivers().iter().filter(|it| leader.now_us() < it.expires_us);
+                let active = leader.waivers().iter().filter(|it| it.is_in_force(leader.now_us()));
                 Vec::from_iter(
                     active.filter(|it| it.is_for_unmodelled).map(|it| it.expect.matching),
                 )
