@@ -10,6 +10,8 @@
 
 **Test.** `a_gateway_with_arp_filter_needs_a_route_back_by_the_same_port` in `crates/feeds/tests/feeds/gateways.rs`.
 
+It was later [widened](next-hops-that-cannot-be-found.md) to all checks of an asker's address.
+
 **Cost.** `unknown` even while the neighbour's entry is still good.
 
 **Still open.** A route back that an `ip rule` picks from another table, and hosts on edge ports.

@@ -10,7 +10,7 @@ use netlink_sys::Socket;
 use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
 
 use crate::dumps::Dumps;
-use crate::gateways::Gateways;
+use crate::gateways::{Gateways, Poll};
 use crate::neighbours::{Neighbours, News};
 use crate::observer::Observations;
 use crate::{bpf, fpm, netlink};
@@ -122,9 +122,10 @@ impl Inputs {
         let mut links = bpf::Links::default();
         let polled = Dumps::of_unannounced(&mut links);
         inputs.poll(polled.clone(), links);
-        let gateways = Gateways::default().read_again()?;
+        let mut poll = Poll::default();
+        let gateways = poll.read()?;
         inputs.send(Input::Gateways(gateways.clone()));
-        inputs.poll_gateways(gateways);
+        inputs.poll_gateways(poll, gateways);
         Ok((inputs, queue, polled))
     }
 
@@ -161,12 +162,12 @@ impl Inputs {
         });
     }
 
-    fn poll_gateways(&self, mut last: Gateways) {
+    fn poll_gateways(&self, mut poll: Poll, mut last: Gateways) {
         let inputs = self.clone();
         std::thread::spawn(move || {
             loop {
                 let began = Instant::now();
-                let gateways = last.read_again().inspect_err(|error| tracing::warn!("{error:#}"));
+                let gateways = poll.read().inspect_err(|error| tracing::warn!("{error:#}"));
                 let took = began.elapsed();
                 if let Some(gateways) = gateways.ok().filter(|it| *it != last) {
                     last = gateways.clone();

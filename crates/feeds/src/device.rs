@@ -75,6 +75,10 @@ pub struct Interface {
     pub arp: Arp,
     /// It answers ARP only if the route back to the asker leaves by it.
     pub has_arp_filter: bool,
+    /// IPv6's neighbour discovery may not get in or out.
+    pub may_drop_discovery: bool,
+    /// It has no link-local address, from which to ask for IPv6 neighbours for a forwarded packet.
+    pub cannot_solicit: bool,
 }
 
 /// The requests that an interface is sure to answer. Each is fewer than the last.
@@ -93,13 +97,15 @@ pub enum Arp {
 pub enum Resolution {
     /// It was asked, and didn't answer.
     Failed,
-    /// An administrator has set it.
-    Fixed(Vec<u8>),
-    /// A routing daemon has set it, so it doesn't follow the neighbour.
-    Learned(Vec<u8>),
-    /// A routing daemon has set it, and no forwarding entry takes its frames through a tunnel to this
-    /// address, with the device's VNI and UDP port.
-    NoTunnelEnd,
+    /// It doesn't follow the neighbour.
+    Fixed {
+        mac: Vec<u8>,
+        /// Otherwise a routing daemon has set it.
+        is_by_hand: bool,
+        /// The VXLAN devices that send its frames to the neighbour's address, with their own VNI and
+        /// UDP port. `None` if the dumps don't say.
+        tunnels: Option<BTreeSet<Name>>,
+    },
 }
 
 /// An IPv4 packet is dropped unless its source has a route.
@@ -273,6 +279,10 @@ impl Interface {
         self.vrf.clone().unwrap_or(DEFAULT_VRF)
     }
 
+    pub fn mac(&self) -> Option<Vec<u8>> {
+        self.aliases.iter().map(|it| octets(it)).find(|it| it.len() == 6)
+    }
+
     /// Whether routed packets come and go by it.
     pub fn is_port(&self) -> bool {
         matches!(self.kind, InterfaceKind::Port | InterfaceKind::Management)
@@ -341,11 +351,12 @@ impl Device {
 
     /// Declares that a port and its neighbours may not find each other's link-layer addresses in a family.
     pub fn doubt_neighbours(&mut self, port: &Name, family: Family, id: &str, why: &str) {
-        let interface = &self.interfaces[port];
+        let interface = self.interface(port);
+        interface.may_drop_discovery |= family == Family::V6;
         let has_ipv4_subnet =
             interface.addresses.iter().any(|it| it.ip.is_ipv4() && !is_host(it.subnet));
         let dst = match family {
-            // With none, IPv4's next hops may be IPv6 addresses.
+            // With one, the IPv4 routes to IPv6 next hops are few, and are doubted one by one.
             Family::V6 if !has_ipv4_subnet => None,
             Family::V6 if interface.does_not_forward.contains(&family) => return,
             _ => Some(Prefix::all(family).into()),
@@ -362,6 +373,16 @@ impl Device {
         members
             .chain(parent)
             .any(|it| matches!(self.kind_of(it), InterfaceKind::Vxlan | InterfaceKind::OtherTunnel))
+    }
+
+    /// The tunnels on this interface, on a bridge that it is, or on the bridge beneath it.
+    pub fn tunnels_beneath(&self, interface: &Name) -> impl Iterator<Item = &Tunnel> {
+        let parent = self.interfaces.get(interface).and_then(|it| it.parent.as_ref());
+        self.tunnels.iter().filter(move |tunnel| {
+            let master = self.interfaces.get(&tunnel.interface).and_then(|it| it.master.as_ref());
+            tunnel.interface == *interface
+                || master.is_some() && [Some(interface), parent].contains(&master)
+        })
     }
 
     /// Whether its interface is down, or the bridge that has it.
@@ -382,10 +403,7 @@ impl Device {
                 open.extend(above.map(|it| it.0));
             }
         }
-        let address = |name: &Name| {
-            let aliases = &self.interfaces.get(name)?.aliases;
-            aliases.iter().map(|it| octets(it)).find(|it| it.len() == 6)
-        };
+        let address = |name: &Name| self.interfaces.get(name)?.mac();
         names.into_iter().map(address).collect::<Option<_>>().unwrap_or_default()
     }
 
@@ -447,6 +465,15 @@ pub fn is_dead(port: &str) -> bool {
 /// Of a link-layer address, as `ip` prints it.
 pub fn octets(mac: &str) -> Vec<u8> {
     mac.split(':').filter_map(|it| u8::from_str_radix(it, 16).ok()).collect()
+}
+
+/// The MAC address that a link-local address was made from.
+pub fn mac_in(ip: IpAddr) -> Option<Vec<u8>> {
+    let IpAddr::V6(ip) = ip else { return None };
+    let [0xfe, 0x80, 0, 0, 0, 0, 0, 0, a, b, c, 0xff, 0xfe, d, e, f] = ip.octets() else {
+        return None;
+    };
+    Some(vec![a ^ 2, b, c, d, e, f])
 }
 
 pub fn host(ip: IpAddr) -> Prefix {

@@ -1,6 +1,6 @@
 //! The neighbour entries that may send a route's packets astray, from `ip -j neigh` and `bridge -j fdb`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use hopcheck_model::Name;
@@ -22,6 +22,11 @@ struct Entry {
 #[derive(Deserialize)]
 struct Forwarding {
     mac: String,
+    /// `bridge fdb show dev …` leaves it out.
+    #[serde(default, alias = "dev")]
+    ifname: Name,
+    #[serde(rename = "viaIf")]
+    exit: Option<Name>,
     dst: Option<IpAddr>,
     port: Option<u16>,
     vni: Option<u32>,
@@ -30,36 +35,52 @@ struct Forwarding {
 
 /// What a forwarding entry says of its frames' outer headers. The kernel lists a port or a VNI only
 /// if it isn't the device's.
+#[derive(Default)]
 pub struct OuterHeaders {
     pub has_port: bool,
+    /// It names the port that they leave by.
+    pub has_exit: bool,
     pub vni: Option<u32>,
     /// On a device for many VNIs, the one that the entry is for.
     pub src_vni: Option<u32>,
 }
 
-/// The link-layer addresses that VXLAN devices have entries for, each with a tunnel end, and
-/// whether the entry has a VNI or a UDP port of its own.
-pub struct ForwardingEntries(BTreeSet<(Vec<u8>, IpAddr, bool)>);
+/// A VXLAN device's entry: the device, a link-layer address, and a tunnel end.
+pub type ForwardingEntry = (Name, Vec<u8>, IpAddr, OuterHeaders);
 
-impl FromIterator<(Vec<u8>, IpAddr, OuterHeaders)> for ForwardingEntries {
-    fn from_iter<T: IntoIterator<Item = (Vec<u8>, IpAddr, OuterHeaders)>>(all: T) -> Self {
-        let differ = |it: OuterHeaders| it.has_port || it.vni.is_some() && it.vni != it.src_vni;
-        Self(all.into_iter().map(|(mac, end, outer)| (mac, end, differ(outer))).collect())
+pub struct ForwardingEntries(BTreeMap<Name, DevicesEntries>);
+
+/// By link-layer address, each tunnel end, and whether its packets are unlike the device's others.
+type DevicesEntries = BTreeMap<Vec<u8>, Vec<(IpAddr, bool)>>;
+
+/// It stands for any other.
+const ANY_MAC: &[u8] = &[0; 6];
+
+impl FromIterator<ForwardingEntry> for ForwardingEntries {
+    fn from_iter<T: IntoIterator<Item = ForwardingEntry>>(entries: T) -> Self {
+        let mut all = Self(BTreeMap::new());
+        for (device, mac, end, outer) in entries {
+            // The entry for any address has the port that the device itself was given.
+            let differs = outer.has_port
+                || outer.vni.is_some() && outer.vni != outer.src_vni
+                || outer.has_exit && mac != ANY_MAC;
+            all.0.entry(device).or_default().entry(mac).or_default().push((end, differs));
+        }
+        all
     }
 }
 
 impl ForwardingEntries {
-    /// Whether frames for this link-layer address go to this tunnel end, with their device's VNI and UDP
-    /// port. The address of all zeros stands for any other.
-    pub fn lead_to(&self, mac: &[u8], end: IpAddr) -> bool {
-        let ends = |mac: &[u8]| {
-            let later = self.0.range((mac.to_vec(), IpAddr::from([0; 4]), false)..);
-            Vec::from_iter(later.take_while(|it| it.0 == mac).map(|it| (it.1, it.2)))
+    /// The devices that send frames for this link-layer address to this tunnel end, with their own VNI
+    /// and UDP port, and by its route.
+    pub fn leading_to(&self, mac: &[u8], end: IpAddr) -> BTreeSet<Name> {
+        let leads = |entries: &DevicesEntries| {
+            let ends = entries.get(mac).or(entries.get(ANY_MAC)).into_iter().flatten();
+            let mut ends =
+                ends.filter(|it| it.0 == end.to_canonical() || it.0.is_multicast()).peekable();
+            ends.peek().is_some() && ends.all(|&(_, differs)| !differs)
         };
-        let ends = Some(ends(mac)).filter(|it| !it.is_empty()).unwrap_or_else(|| ends(&[0; 6]));
-        let reaching =
-            || ends.iter().filter(|it| it.0 == end.to_canonical() || it.0.is_multicast());
-        reaching().next().is_some() && reaching().all(|&(_, differs)| !differs)
+        self.0.iter().filter(|it| leads(it.1)).map(|it| it.0.clone()).collect()
     }
 }
 
@@ -68,8 +89,9 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let mut forwarding = None;
     dumps.each(&["fdb.json"], |text| {
         let all = files::json::<Vec<Forwarding>>(text)?.into_iter();
-        let all = all.filter_map(|Forwarding { mac, dst, port, vni, src_vni }| {
-            Some((octets(&mac), dst?, OuterHeaders { has_port: port.is_some(), vni, src_vni }))
+        let all = all.filter_map(|Forwarding { mac, ifname, exit, dst, port, vni, src_vni }| {
+            let (has_port, has_exit) = (port.is_some(), exit.is_some());
+            Some((ifname, octets(&mac), dst?, OuterHeaders { has_port, has_exit, vni, src_vni }))
         });
         forwarding = Some(ForwardingEntries::from_iter(all));
         Ok(())
@@ -84,12 +106,13 @@ fn add(
 ) -> anyhow::Result<()> {
     for Entry { dst, dev, lladdr, state } in files::json::<Vec<Entry>>(text)? {
         let resolution = match state.first().map(String::as_str) {
-            Some("FAILED") => Resolution::Failed,
-            Some("PERMANENT") => Resolution::Fixed(octets(&lladdr)),
-            Some("NOARP") if forwarding.is_some_and(|it| !it.lead_to(&octets(&lladdr), dst)) => {
-                Resolution::NoTunnelEnd
+            // Under traffic an entry is `FAILED` only until the next packet. An answer takes no time.
+            Some("FAILED" | "INCOMPLETE") => Resolution::Failed,
+            Some(state @ ("PERMANENT" | "NOARP")) if state == "PERMANENT" || !lladdr.is_empty() => {
+                let mac = octets(&lladdr);
+                let tunnels = forwarding.map(|it| it.leading_to(&mac, dst));
+                Resolution::Fixed { mac, is_by_hand: state == "PERMANENT", tunnels }
             }
-            Some("NOARP") if !lladdr.is_empty() => Resolution::Learned(octets(&lladdr)),
             _ => continue,
         };
         if let Some(interface) = device.interfaces.get_mut(&dev) {

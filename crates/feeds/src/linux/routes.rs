@@ -244,15 +244,7 @@ pub(crate) fn tunnel_or_forward(
     protocol: &str,
     are_on_link: bool,
 ) -> Target {
-    let tunnels_of = |hop: &NextHop| {
-        let parent = device.interfaces.get(&hop.interface).and_then(|it| it.parent.as_ref());
-        let is_beneath = |tunnel: &&Tunnel| {
-            let master = device.interfaces.get(&tunnel.interface).and_then(|it| it.master.as_ref());
-            tunnel.interface == hop.interface
-                || master.is_some() && [Some(&hop.interface), parent].contains(&master)
-        };
-        Vec::from_iter(device.tunnels.iter().filter(is_beneath))
-    };
+    let tunnels_of = |hop: &NextHop| Vec::from_iter(device.tunnels_beneath(&hop.interface));
     let tunnels = Vec::from_iter(hops.iter().map(tunnels_of));
     let Some(first) = tunnels.iter().flatten().next().filter(|_| are_on_link) else {
         return Target::Forward(hops);

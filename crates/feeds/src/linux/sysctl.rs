@@ -13,6 +13,12 @@ pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow:
     if !dumps.each(&["sysctl6.txt"], |text| add(device, text, Family::V6))? {
         doubt_ports_without_ipv6(device, links);
     }
+    let lists_link_local = device.addresses().any(is_link_local);
+    for (name, port) in device.interfaces.iter_mut().filter(|it| lists_link_local && !it.1.is_down)
+    {
+        port.cannot_solicit = links.makes_link_local_address(name)
+            && !port.addresses.iter().any(|it| is_link_local(it.ip));
+    }
     Ok(())
 }
 

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use hopcheck_model::{Action, Family, Match, Prefix};
 
-use super::nft::{CT_STATUS, DNAT, MARK, SNAT};
-use crate::device::{Device, Target};
+use super::nft::{CT_STATUS, DNAT, MARK, SNAT, discovery_headers};
+use crate::device::{Device, Interface, InterfaceKind, Target};
 use crate::policy::ranges::{Number, masked_number, protocol};
-use crate::policy::{self, Case, Hooks, OWN, Rule, Step, Test, both};
+use crate::policy::{self, Case, Condition, Hooks, OWN, Rule, Step, Test, both};
 
 #[derive(Default)]
 pub struct Policies(Vec<Policy>);
@@ -62,6 +62,7 @@ impl Policies {
         if self.0.is_empty() {
             return;
         }
+        self.doubt_discovery(device);
         let exempt = &Family::ALL.map(|it| maybe_exempt(device, it)).concat();
         let nat =
             |bit, is_set| Case::from(Test::equals(CT_STATUS, bit, if is_set { bit } else { 0 }));
@@ -94,6 +95,37 @@ impl Policies {
             hooks.forwarding.splice(0..0, passing.iter().chain([&forwarded]).cloned());
             hooks.leaving.insert(0, sent.clone());
             hooks.leaving.push(translated.clone());
+        }
+    }
+
+    /// IPv6's neighbour discovery meets the policies like any packet that the router takes or sends.
+    fn doubt_discovery(&self, device: &mut Device) {
+        let ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port && !it.is_down);
+        let stops = |port: &Interface, policy: &Policy| {
+            let is_passed = |it: &Policy| {
+                (&it.direction, it.blocks, it.templates) == (&policy.direction, false, 0)
+                    && it.priority < policy.priority
+            };
+            let headers = discovery_headers(port, policy.direction == "in").into_iter();
+            headers.map(Condition::from).any(|header| {
+                let meets =
+                    |it: &Policy| it.cases.iter().any(|it| it.condition.and(&header).is_some());
+                // One that names ICMP's types is taken to name these.
+                let exempts = |it: &Policy| it.cases.iter().any(|it| it.condition.covers(&header));
+                meets(policy) && !self.0.iter().any(|it| is_passed(it) && exempts(it))
+            })
+        };
+        let acting = self.0.iter().filter(|it| it.direction != "fwd");
+        let acting = Vec::from_iter(acting.filter(|it| it.blocks || it.templates > it.optional));
+        let stopped = ports.filter(|(_, port)| acting.iter().any(|it| stops(port, it)));
+        for port in Vec::from_iter(stopped.map(|it| it.0.clone())) {
+            let why = "an IPsec policy may drop it, and then no packet crosses the port";
+            device.doubt_neighbours(
+                &port,
+                Family::V6,
+                &format!("neighbour discovery on {port}"),
+                why,
+            );
         }
     }
 

@@ -12,7 +12,7 @@ use hopcheck_model::{SwitchId, TunnelEnd};
 
 use crate::cabling;
 use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel};
-use crate::device::{host, is_link_local, octets};
+use crate::device::{host, is_link_local, mac_in, octets};
 
 /// Each switch's interfaces, by its name.
 pub type Declarations = BTreeMap<Name, Arc<[Declared]>>;
@@ -26,14 +26,19 @@ pub(crate) struct Peer {
     /// Those of all its device's interfaces.
     pub all_addresses: BTreeSet<IpAddr>,
     pub arp: Arp,
+    pub may_drop_discovery: bool,
+    /// As declared, or else as its link-local addresses have it.
+    pub macs: Vec<Vec<u8>>,
 }
 
 /// A port that answers only some ARP requests is declared a second time, with one of these after its name.
 const ARP_LIMITS: [(Arp, &str); 2] =
     [(Arp::ForItsOwn, " (ARP for its own)"), (Arp::InItsSubnets, " (ARP in its subnets)")];
 
+/// Likewise.
+const DROPS_DISCOVERY: &str = " (may drop neighbour discovery)";
 /// A tunnel's interface is declared again for each link-layer address that it takes frames for, as in
-/// `vx (at 02:00:00:00:00:01)`.
+/// `vx (at 02:00:00:00:00:01)`. So is a port whose link-local address was made from another.
 const AT: &str = " (at ";
 
 /// A tunnel's end, as a sender sees it.
@@ -49,7 +54,7 @@ impl FarEnd {
     }
 }
 
-/// By the name of a tunnel's interface.
+/// By the name of an interface.
 fn link_addresses(interfaces: &[Declared]) -> BTreeMap<&str, Vec<Vec<u8>>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
     for (name, mac) in interfaces.iter().filter_map(|it| it.name.strip_suffix(')')?.split_once(AT))
@@ -136,10 +141,14 @@ impl Directory {
         let (all, whole) = (self.interfaces(switch), port.split_once(TO).map_or(port, |it| it.0));
         let interface = all.iter().find(|it| it.name == whole);
         let has = |mark| all.iter().any(|it| it.name.strip_prefix(whole) == Some(mark));
+        let own = || addresses(interface.map_or(&[], std::slice::from_ref));
+        let made = || own().filter_map(mac_in).collect();
         Peer {
+            may_drop_discovery: has(DROPS_DISCOVERY),
+            macs: link_addresses(all).remove(whole).unwrap_or_else(made),
             arp: ARP_LIMITS.into_iter().find(|it| has(it.1)).map_or(Arp::ForAny, |it| it.0),
             vrf: interface.map(|it| it.vrf.clone()),
-            addresses: addresses(interface.map_or(&[], std::slice::from_ref)).collect(),
+            addresses: own().collect(),
             all_addresses: addresses(all).collect(),
         }
     }
@@ -235,12 +244,13 @@ impl Device {
             addresses: Vec::new(),
             tunnels: Vec::new(),
         };
+        let at = |name: &Name, mac: &[u8]| {
+            let mac = Vec::from_iter(mac.iter().map(|it| format!("{it:02x}"))).join(":");
+            remark(format!("{name}{AT}{mac})"), DEFAULT_VRF)
+        };
         let mut remarks = Vec::new();
         for tunnel @ Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
-            for mac in self.link_addresses(tunnel) {
-                let mac = Vec::from_iter(mac.iter().map(|it| format!("{it:02x}"))).join(":");
-                remarks.push(remark(format!("{interface}{AT}{mac})"), DEFAULT_VRF));
-            }
+            remarks.extend(self.link_addresses(tunnel).iter().map(|it| at(interface, it)));
             let unlisted = || Declared {
                 name: if interface.is_empty() { "vxlan".into() } else { interface.clone() },
                 role: Role::Vxlan,
@@ -254,6 +264,12 @@ impl Device {
         }
         let mut all = Vec::from_iter(all.into_values().chain(remarks));
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
+            let made = || port.addresses.iter().filter_map(|it| mac_in(it.ip));
+            all.extend(
+                port.mac().filter(|mac| made().any(|it| it != *mac)).map(|it| at(name, &it)),
+            );
+            let drops = || remark(format!("{name}{DROPS_DISCOVERY}"), port.vrf());
+            all.extend(port.may_drop_discovery.then(drops));
             let limit = ARP_LIMITS.iter().find(|it| it.0 == port.arp);
             all.extend(limit.map(|(_, mark)| remark(format!("{name}{mark}"), port.vrf())));
         }

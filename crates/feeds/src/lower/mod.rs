@@ -5,7 +5,7 @@
 //! device's policy, through `lookup`, its policy routing, and on to their `departures`. `emit` writes them down,
 //! and `premises` what they take for granted.
 
-mod arp_filter;
+mod arp;
 mod departures;
 mod directory;
 mod emit;
@@ -55,7 +55,7 @@ impl Device {
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
             add_unmodelled(&mut tables, self.with_parts(rule.clone()));
         }
-        for rule in arp_filter::doubts(self, around) {
+        for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
         let all = self.interfaces.iter();

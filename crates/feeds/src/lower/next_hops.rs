@@ -48,13 +48,6 @@ fn lacks_gateway(port: &str) -> String {
 }
 
 impl Peer {
-    /// Whether it has the link-local address that is made from this MAC address.
-    fn is_at(&self, mac: &[u8]) -> bool {
-        let &[a, b, c, d, e, f] = mac else { return false };
-        let made = [0xfe, 0x80, 0, 0, 0, 0, 0, 0, a ^ 2, b, c, 0xff, 0xfe, d, e, f];
-        self.addresses.contains(&made.into())
-    }
-
     fn may_be(&self, dst: Prefix) -> bool {
         is_host(dst) && self.may_have(dst.family().address(dst.bits()))
     }
@@ -86,7 +79,9 @@ impl Peer {
         };
         let is_known = self.all_addresses.iter().any(|it| is_alike(it) && !it.is_loopback());
         let is_listed = self.all_addresses.iter().any(|it| it.is_loopback() && is_alike(it));
-        self.all_addresses.contains(&address) || !is_known && !is_listed
+        let is_elsewhere =
+            address.is_ipv6() && self.vrf.is_some() && !self.addresses.contains(&address);
+        self.all_addresses.contains(&address) && !is_elsewhere || !is_known && !is_listed
     }
 }
 
@@ -205,6 +200,7 @@ impl<'a> NextHops<'a> {
     fn connected(&self, dst: Prefix, port: &Name) -> Result<Action, String> {
         let hop = NextHop { interface: port.clone(), gateway: None };
         let Some(peer) = self.around.peers.get(port) else {
+            self.must_discover(dst, &hop)?;
             return self.forward([self.port(&hop)?]);
         };
         let own = self.device.interfaces.get(port);
@@ -231,9 +227,39 @@ impl<'a> NextHops<'a> {
             false if hop.gateway.is_none() && is_a_stranger(&hop.interface) => {
                 Err(lacks_gateway(&hop.interface))
             }
-            false => self.port(hop),
+            false => self.must_discover(dst, hop).and_then(|()| self.port(hop)),
         };
         self.forward(hops.iter().map(port).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// Fails if the next hop is found by IPv6's neighbour discovery, and that may not work.
+    fn must_discover(
+        &self,
+        dst: Prefix,
+        NextHop { interface, gateway }: &NextHop,
+    ) -> Result<(), String> {
+        let needs_it = gateway.map_or(dst.family() == Family::V6, |it| it.is_ipv6());
+        let own = self.device.interfaces.get(interface).filter(|it| needs_it && !it.is_down);
+        let is_fixed = |own: &&Interface| {
+            matches!(
+                gateway.and_then(|it| own.resolutions.get(&it)),
+                Some(Resolution::Fixed { .. })
+            )
+        };
+        let Some(own) = own.filter(|it| it.kind == InterfaceKind::Port && !is_fixed(it)) else {
+            return Ok(());
+        };
+        // For IPv6's own packets the port itself is in doubt.
+        let may_drop = dst.family() == Family::V4
+            && (own.may_drop_discovery
+                || self.links_of(interface).any(|it| it.1.may_drop_discovery));
+        match () {
+            () if own.cannot_solicit => {
+                Err(format!("{interface} has no link-local address, so it asks for no neighbour"))
+            }
+            () if may_drop => Err(format!("neighbour discovery may be dropped on {interface}")),
+            () => Ok(()),
+        }
     }
 
     /// The model's port for a next hop.
@@ -268,16 +294,18 @@ impl<'a> NextHops<'a> {
             Some(Resolution::Failed) if !link.is_some_and(|it| it.1.surely_answers(gateway)) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
-            Some(Resolution::Fixed(address))
-                if gateway != UNNUMBERED && !link.is_some_and(|it| it.1.is_at(address)) =>
+            Some(Resolution::Fixed { mac, is_by_hand, .. })
+                if gateway != UNNUMBERED
+                    && match link.map(|it| &it.1.macs).filter(|it| !it.is_empty()) {
+                        Some(macs) => !macs.contains(mac),
+                        None => *is_by_hand,
+                    } =>
             {
                 return Err(format!(
                     "its gateway, {gateway}, has a static entry that may be wrong"
                 ));
             }
-            None | Some(Resolution::NoTunnelEnd | Resolution::Learned(_))
-                if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) =>
-            {
+            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
                 return Err(format!(
                     "the neighbour on {interface} may not answer ARP for {gateway}"
                 ));
@@ -340,10 +368,14 @@ impl<'a> NextHops<'a> {
             let entries = self.device.interfaces.get(&from.interface).map(|it| &it.resolutions);
             let spellings = [end].into_iter().chain(mapped(end));
             let entries = Vec::from_iter(spellings.filter_map(|it| entries?.get(&it)));
+            let is_sent = |tunnels: &BTreeSet<Name>| {
+                let mut own = self.device.tunnels_beneath(&from.interface);
+                tunnels.contains("") || own.any(|it| tunnels.contains(&it.interface))
+            };
             let lacks = entries.iter().find_map(|it| match it {
                 Resolution::Failed => Some("neighbour entry"),
-                Resolution::NoTunnelEnd => Some("forwarding entry with its VNI and UDP port"),
-                _ => None,
+                Resolution::Fixed { tunnels, .. } => (!tunnels.as_ref().is_none_or(is_sent))
+                    .then_some("forwarding entry with its VNI and UDP port"),
             });
             if let Some(what) = lacks {
                 return Err(format!("its tunnel's end, {end}, has no {what}"));
@@ -364,7 +396,7 @@ impl<'a> NextHops<'a> {
                     ));
                 }
                 let is_astray = |entry: &&Resolution| match entry {
-                    Resolution::Fixed(mac) | Resolution::Learned(mac) => {
+                    Resolution::Fixed { mac, .. } => {
                         !fitting.iter().any(|it| it.may_take_frames_for(mac))
                     }
                     _ => false,

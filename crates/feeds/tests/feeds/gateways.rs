@@ -121,3 +121,115 @@ fn a_gateway_with_arp_filter_needs_a_route_back_by_the_same_port() {
             .expect(&[(ACROSS, wanted)]);
     }
 }
+
+#[test]
+fn a_gateway_that_the_kernel_is_still_asking_for_has_failed() {
+    let asking = format!(r#"[{{"dst": "{LOOPBACK}", "dev": "up", "state": ["INCOMPLETE"]}}]"#);
+    pair(LOOPBACK, &[("a/neigh.json", &asking)]).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+fn a_gateway_checks_the_source_of_an_arp_request_like_any_other() {
+    let packet = "a 10.9.2.7 src=10.8.0.1";
+    for (mode, route, wanted) in [
+        ("strict", "", "delivered b:lan"),
+        ("strict", "10.2.0.1 via 10.9.2.9 dev lan", "unknown"),
+        ("loose", "10.2.0.1 via 10.9.2.9 dev lan", "delivered b:lan"),
+        ("loose", "blackhole 10.2.0.1", "unknown"),
+        ("off", "blackhole 10.2.0.1", "delivered b:lan"),
+    ] {
+        let setting =
+            format!(r#"[{{"family": "inet", "interface": "all", "rp_filter": "{mode}"}}]"#);
+        let routes = format!("\n10.2.0.0/30 dev up\n10.8.0.0/16 via 10.2.0.1 dev up\n{route}");
+        with_routes(&routes, &[("b/netconf.json", &setting)]).expect(&[(packet, wanted)]);
+    }
+    let more = [
+        ("b/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"),
+        (
+            "b/rules.txt",
+            "0:\tfrom all lookup local\n10:\tfrom all lookup 7\n32766:\tfrom all lookup main",
+        ),
+    ];
+    with_routes("\n10.2.0.0/30 dev up\n10.2.0.0/24 via 10.9.2.9 dev lan table 7", &more)
+        .expect(&[(ACROSS, "unknown")]);
+    edited(&[["b/interfaces.txt", " inet 10.0.0.2/32", " inet 10.2.0.1/32"]], &[])
+        .expect(&[(ACROSS, "unknown")]);
+}
+
+/// Each edit is a file, a text in it and what replaces that.
+fn edited(edits: &[[&str; 3]], more: &[(&str, &str)]) -> Model {
+    let mut files = files(LINK, more);
+    for [name, old, new] in edits {
+        let (_, text) = files.iter_mut().find(|it| it.0 == *name).unwrap();
+        assert!(text.contains(old), "{old}");
+        *text = text.replace(old, new);
+    }
+    Model::of_folder(Format::Linux, crate::folder(&files).path()).unwrap()
+}
+
+/// a's route goes to b's link-local address, which b also has on `lan`.
+fn by_ipv6(edit: &[[&str; 3]], more: &[(&str, &str)]) -> Model {
+    let edits = [
+        ["a/routes.txt", LINK, "inet6 fe80::2"],
+        [
+            "a/interfaces.txt",
+            "2: up: <",
+            "3: lan: <UP,LOWER_UP>\n inet6 fe80::7/64\n2: up: <BROADCAST,",
+        ],
+        ["a/interfaces.txt", " inet 10.2", " inet6 fe80::1/64\n inet 10.2"],
+        ["b/interfaces.txt", "3: up", " inet 10.9.2.1/24\n inet6 fe80::2/64\n3: up"],
+        ["b/interfaces.txt", " inet 10.3", " inet6 fe80::2/64\n inet 10.3"],
+    ];
+    edited(&[&edits, edit].concat(), more)
+}
+
+#[test]
+fn an_ipv6_next_hop_needs_neighbour_discovery_at_both_ends() {
+    by_ipv6(&[], &[]).expect(&[(ACROSS, "delivered b:lan")]);
+    for edit in [
+        ["a/interfaces.txt", " inet6 fe80::1/64\n", ""],
+        ["b/interfaces.txt", " inet6 fe80::2/64\n inet 10.3", " inet 10.3"],
+    ] {
+        by_ipv6(&[edit], &[]).expect(&[(ACROSS, "unknown")]);
+    }
+    let firewall = "*filter\n:INPUT DROP [0:0]\nCOMMIT";
+    let blocked = "src ::/0 dst ::/0\n\tdir in action block priority 5\n";
+    let exempted =
+        format!("{blocked}src ::/0 dst ::/0 proto ipv6-icmp type 135\n\tdir in priority 1");
+    for (dump, wanted) in [
+        (("a/ip6tables.txt", firewall), "unknown"),
+        (("b/ip6tables.txt", firewall), "unknown"),
+        (("b/xfrm.txt", blocked), "unknown"),
+        (("b/xfrm.txt", &exempted), "delivered b:lan"),
+        (("b/xfrm.txt", &blocked.replace("dst ::/0", "dst fd07::/16")), "delivered b:lan"),
+    ] {
+        by_ipv6(&[], &[dump]).expect(&[(ACROSS, wanted)]);
+        by_ipv6(&[["a/routes.txt", "inet6 fe80::2", LINK]], &[dump])
+            .expect(&[(ACROSS, "delivered b:lan")]);
+    }
+}
+
+#[test]
+fn a_link_local_address_vouches_for_no_mac_address_that_its_port_has_given_up() {
+    let (old, new) = ("02:00:00:00:00:01", "02:00:00:00:00:09");
+    for (own, named, wanted) in
+        [(old, old, "delivered b:lan"), (new, old, "unknown"), (new, new, "delivered b:lan")]
+    {
+        let port = format!(" link/ether {own}\n inet6 fe80::ff:fe00:1/64\n inet 10.3");
+        let entry = format!(
+            r#"[{{"dst": "{LINK}", "dev": "up", "lladdr": "{named}", "state": ["PERMANENT"]}}]"#
+        );
+        edited(&[["b/interfaces.txt", " inet 10.3", &port]], &[("a/neigh.json", &entry)])
+            .expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_arp_filter_finds_the_route_back_by_a_rule_for_some_sources() {
+    let rules =
+        "0:\tfrom all lookup local\n10:\tfrom 10.2.0.2 lookup 7\n32766:\tfrom all lookup main";
+    let more = [("b/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"), ("b/rules.txt", rules)];
+    with_routes("\n10.2.0.0/30 dev up\n10.2.0.0/24 via 10.9.2.9 dev lan table 7", &more)
+        .expect(&[(ACROSS, "unknown")]);
+}

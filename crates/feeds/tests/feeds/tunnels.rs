@@ -182,3 +182,44 @@ fn a_tunnel_end_must_have_the_mac_address_that_its_frames_are_sent_to() {
         }
     }
 }
+
+#[test]
+fn the_forwarding_entry_must_be_the_routes_own_devices_whoever_has_set_the_neighbour() {
+    let (mac, dst) = ("02:00:00:00:00:02", "10.0.0.2");
+    for (entries, wanted) in [
+        (json!([{"mac": mac, "ifname": "vx", "dst": dst}]), "delivered b:lan"),
+        (
+            json!([{"mac": mac, "ifname": "vx", "dst": dst}, {"mac": mac, "ifname": "vy", "dst": dst, "vni": 8}]),
+            "delivered b:lan",
+        ),
+        (
+            json!([{"mac": "00:00:00:00:00:00", "ifname": "vx", "dst": dst, "viaIf": "up"}]),
+            "delivered b:lan",
+        ),
+        (json!([{"mac": mac, "ifname": "vy", "dst": dst}]), "unknown"),
+        (json!([{"mac": mac, "ifname": "vx", "dst": dst, "viaIf": "lan"}]), "unknown"),
+        (json!([]), "unknown"),
+    ] {
+        for state in ["NOARP", "PERMANENT"] {
+            let neighbours = json!([{"dst": dst, "dev": "br", "lladdr": mac, "state": [state]}]);
+            let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
+            overlay([""; 3], &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)])
+                .expect(&[(ACROSS, wanted)]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_a_forwarding_entry_is_needed_on_the_right_one_of_a_bridges_vxlan_devices() {
+    let (mac, dst) = ("02:00:00:00:00:02", "10.0.0.2");
+    let neighbours = json!([{"dst": dst, "dev": "br", "lladdr": mac, "state": ["NOARP"]}]);
+    let entries = json!([{"mac": mac, "ifname": "vx", "master": "br"}, {"mac": mac, "ifname": "vy", "dst": dst}]);
+    let second = "6: vy: <UP,LOWER_UP> master br\n vxlan id 8 local 10.0.0.1 srcport 0 0 dstport 4789\n5: vx";
+    let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
+    overlay(
+        ["a/interfaces.txt", "5: vx", second],
+        &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)],
+    )
+    .expect(&[(ACROSS, "unknown")]);
+}

@@ -114,6 +114,12 @@ impl Message {
     }
 }
 
+/// Those of IPv6's questions and answers that arrive by a port, or that the router sends by it.
+pub fn discovery_headers(port: &Interface, arrives: bool) -> Vec<Match> {
+    let headers = |is_question| Message { family: Family::V6, is_question }.headers(port, arrives);
+    [true, false].map(headers).concat()
+}
+
 fn solicited_nodes() -> Prefix {
     Prefix::new(Family::V6, 0xff02 << 112 | 0x1_ff00_0000, 104)
 }

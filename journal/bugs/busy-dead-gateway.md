@@ -1,0 +1,8 @@
+# A gateway that died under traffic went unnoticed
+
+- **Found by** the model tester `caller` (`busy-dead-gateway`).
+- **It showed** as `delivered` by a gateway outside the network that answered no more. Without traffic, the doubt ended once the kernel had collected the entry.
+- **Cause.** Each packet turns a `FAILED` entry back to `INCOMPLETE`, so neither a poll nor a dump saw it fail.
+- **Fix.** An entry that is `INCOMPLETE` in a dump, or at two polls in a row, has failed. For the agent it stays so until it answers, even once its entry is gone (`agent/src/gateways.rs`).
+- **Tests.** The one in that file, and `a_gateway_that_the_kernel_is_still_asking_for_has_failed` in `crates/feeds/tests/feeds/gateways.rs`.
+- **Cost.** A gateway that takes over 200 ms to answer is `unknown` meanwhile. One that has come back stays so until a packet is sent to it. At most 4,096 collected entries are remembered.
