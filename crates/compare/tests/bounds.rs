@@ -317,39 +317,3 @@ fn an_edit_that_adds_many_vrfs_is_judged() {
         assert_eq!(engine.judge(&step), Judgement::default());
     });
 }
-
-/// `m0` sends the host's packets down a row of switches, each of which sets a field by the link that they came by.
-/// One step alters its route for that host, and discards another prefix.
-#[test]
-fn a_graph_that_is_too_large_hides_no_fault_of_another_class() {
-    const HOST: &str = "10.1.2.9";
-    let (mut links, mut base) = (Vec::new(), Vec::new());
-    let ways = ["w1", "w2", "w3", "w4"];
-    for (place, field) in (1..).zip(["sport", "dport", "dscp", "proto"]) {
-        let (from, to) = (format!("m{}", place - 1), format!("m{place}"));
-        let onward = if place == 4 { json!("deliver") } else { out(&ways) };
-        let mut ops = vec![route(HOST, onward)];
-        for (way, value) in ways.into_iter().zip(1..) {
-            let port = format!("from {way}");
-            links.push(json!([from, way, to, port]));
-            ops.push(filter(&port, 1, json!({"dst": HOST}), json!({"set": {field: value}})));
-            ops.last_mut().unwrap()["ports"] = json!([port]);
-        }
-        base.push((to, ops));
-    }
-    let marked = route("10.7.0.0/24", json!({"set": {"dscp": 46}, "ports": ["h"]}));
-    base.push(("m0".into(), vec![marked, route(HOST, out(&ways[..3]))]));
-    let row = (1..5).map(|it| json!({"name": format!("m{it}"), "transit": true}));
-    let switches = Vec::from_iter(row.chain([json!({"name": "m0", "edge_ports": ["h"]})]));
-    let network = json!({"switches": switches, "links": links}).to_string();
-    let network = Arc::new(json::parse_network(network.as_bytes()).unwrap());
-    let settings = Settings { graph_limit: 8000, ..Settings::default() };
-    let mut engine = Engine::with_settings(network, Scope::everything(), settings);
-    engine.finish_load();
-    base.into_iter().for_each(|(switch, ops)| engine.apply(&step(&engine, &switch, ops)));
-    let ops = vec![route(HOST, out(&ways)), route("10.7.0.0/24", json!("discard"))];
-    let judgement = engine.judge(&step(&engine, "m0", ops));
-    assert_eq!(judgement.doubt, Some(Reason::TooComplex));
-    let shown = judgement.violations.iter().chain(&judgement.suspected);
-    assert_eq!(Vec::from_iter(shown.map(|it| it.kind)), [Kind::BlackHole]);
-}

@@ -21,6 +21,11 @@ const SWITCHES_PER_ALLOWANCE: usize = 1000;
 /// What a stack of headers takes up, in arcs.
 pub(crate) const STACK_SIZE: usize = 32;
 
+/// Caches alter the counts by some percent. The margin is far wider, since it costs little.
+pub(crate) fn is_near(used: u64, limit: u64) -> bool {
+    used > limit / 4
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Job {
     Step,
@@ -62,22 +67,35 @@ impl Budget {
         limit != 0 && self.0.used.load(Relaxed) > self.0.start.load(Relaxed).midpoint(limit)
     }
 
-    /// Gives some work half of what is left, so that it can't starve what comes after it. Says whether
-    /// that sufficed.
-    pub fn share(&self, work: impl FnOnce()) -> bool {
-        let (whole, used) = (self.0.limit.load(Relaxed), self.0.used.load(Relaxed));
-        self.0.start.store(used, Relaxed);
-        self.0.limit.store(used.midpoint(whole).min(whole).max(1), Relaxed);
-        work();
-        let sufficed = !self.is_spent();
-        self.0.limit.store(whole, Relaxed);
-        sufficed
+    /// For so many pieces of work, which are done in turn.
+    pub fn shares(&self, count: usize) -> Shares<'_> {
+        Shares { count: &self.0, own: self.0.limit.load(Relaxed) / 2 / count.max(1) as u64 }
     }
 
     fn renew(&self, limit: u64) {
         self.0.used.store(0, Relaxed);
         self.0.start.store(0, Relaxed);
         self.0.limit.store(limit, Relaxed);
+    }
+}
+
+/// Half as much again as the budget, in equal parts that no other piece of work can use up.
+pub(crate) struct Shares<'a> {
+    count: &'a Count,
+    own: u64,
+}
+
+impl Shares<'_> {
+    /// Gives some work its own part, and half of what the earlier ones have left. Says whether that sufficed.
+    pub fn spend(&self, work: impl FnOnce()) -> bool {
+        let Count { used, limit, start } = self.count;
+        let (whole, before) = (limit.load(Relaxed), used.load(Relaxed));
+        let allowed = before.midpoint(whole).min(whole).saturating_add(self.own).max(1);
+        start.store(before, Relaxed);
+        limit.store(allowed, Relaxed);
+        work();
+        limit.store(whole.saturating_add(self.own), Relaxed);
+        used.load(Relaxed) <= allowed
     }
 }
 
@@ -96,8 +114,13 @@ impl Job {
         let own = plane.settings.step_work;
         let more = own.saturating_mul(plane.size() as u64) / RULES_PER_ALLOWANCE;
         walker.bdd.settle_up();
-        plane.budget.renew(own.saturating_mul(first).saturating_add(more * others).max(1));
+        let limit = own.saturating_mul(first).saturating_add(more * others).max(1);
+        plane.budget.renew(limit);
         let done = work(plane, walker);
+        let is_close = is_near(plane.budget.0.used.load(Relaxed), limit)
+            || is_near(walker.bdd.take_longest_run(), plane.settings.work_limit)
+            || is_near(plane.stacks.len() as u64, plane.most_stacks() as u64);
+        walker.close_calls += u64::from(is_close);
         plane.budget.renew(0);
         done
     }
@@ -116,8 +139,12 @@ impl Plane {
     }
 
     /// Stacks last until the step ends, so they are bounded for all graphs together.
+    fn most_stacks(&self) -> usize {
+        2 * self.graph_limit() / STACK_SIZE + self.size()
+    }
+
     pub(crate) fn check_stacks(&self) {
-        if self.stacks.len() > 2 * self.graph_limit() / STACK_SIZE + self.size() {
+        if self.stacks.len() > self.most_stacks() {
             self.budget.forfeit();
         }
     }

@@ -2,7 +2,8 @@
 
 use hopcheck_model::{Judgement, Reason};
 
-use crate::{Engine, Hits};
+use crate::Engine;
+use crate::walk::Walker;
 
 /// The costliest way of deciding that a step needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,11 +55,13 @@ pub struct Odometer {
     exact_classes: u64,
     intent_classes: u64,
     rewritten_classes: u64,
+    close_calls: u64,
 }
 
 impl Odometer {
-    fn of(hits: &Hits) -> Self {
+    fn of(&Walker { ref hits, close_calls, .. }: &Walker) -> Self {
         Self {
+            close_calls,
             charts_drawn: hits.chart_redrawn,
             sketches: hits.sketches,
             exact_classes: hits.exact_classes,
@@ -71,7 +74,12 @@ impl Odometer {
 impl Engine {
     /// Read it just before a step is judged.
     pub fn odometer(&self) -> Odometer {
-        Odometer::of(&self.walker.hits)
+        Odometer::of(&self.walker)
+    }
+
+    /// Whether any work since `before` came so near a limit that it might pass it with other caches.
+    pub fn came_near_a_limit(&self, before: Odometer) -> bool {
+        self.walker.close_calls > before.close_calls
     }
 
     /// How the one step that was judged since `before` came to its judgement.

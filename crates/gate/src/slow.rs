@@ -49,6 +49,7 @@ impl Overtaken {
 pub struct Proof {
     /// Each with where its header is.
     witnesses: Vec<(Option<Key>, Violation)>,
+    was_near_a_limit: bool,
     pub overtaken: Overtaken,
 }
 
@@ -56,7 +57,7 @@ impl Proof {
     fn new(judgement: Judgement, overtaken: Overtaken, network: &Network) -> Self {
         let key = |witness: &Violation| witness.header.resolve(network).map(|it| Key::of(&it));
         let witnesses = judgement.violations.into_iter().map(|it| (key(&it), it)).collect();
-        Self { witnesses, overtaken }
+        Self { witnesses, was_near_a_limit: judgement.was_near_a_limit, overtaken }
     }
 
     /// Whether the header is handled as it was then.
@@ -72,7 +73,8 @@ impl Proof {
     /// The whole judgement, given the one for what was overtaken. There is none if a kind had its
     /// witness there and has lost it, since it may have another elsewhere.
     pub fn updated(&self, mut latest: Judgement) -> Option<Judgement> {
-        let mut kept = Judgement::default();
+        let mut kept =
+            Judgement { was_near_a_limit: self.was_near_a_limit, ..Judgement::default() };
         for (key, witness) in &self.witnesses {
             if latest.violations.iter().all(|it| it.topic() != witness.topic()) {
                 kept.violations.push(self.lasts(*key).then(|| witness.clone())?);
@@ -162,7 +164,11 @@ mod tests {
     #[test]
     fn those_behind_a_step_that_came_back_are_judged_again_if_it_drops_out() {
         let (mut line, mut trial) = (Line::new(), Trial::default());
-        let proof = Proof { witnesses: Vec::new(), overtaken: Overtaken::default() };
+        let proof = Proof {
+            witnesses: Vec::new(),
+            was_near_a_limit: false,
+            overtaken: Overtaken::default(),
+        };
         line.begin_with(candidate(0), proof);
         line.push(candidate(1));
         trial.wants_reaches = true;

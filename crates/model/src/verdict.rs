@@ -39,6 +39,9 @@ pub struct Judgement {
     pub suspected: Vec<Violation>,
     /// Why the step can't be called safe, even if it has no violation.
     pub doubt: Option<Reason>,
+    /// It came near a limit on work, so another replica may find the step too complex. Only replicas
+    /// say so, and only to the leader.
+    pub was_near_a_limit: bool,
 }
 json_even_in_binary!(Judgement);
 
@@ -58,20 +61,25 @@ struct Stored {
     /// didn't, and such a verdict keeps its result.
     #[serde(skip_serializing_if = "is_default")]
     may_hide: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    was_near_a_limit: bool,
 }
 
 impl From<Judgement> for Stored {
-    fn from(Judgement { violations, unexpected, suspected, doubt }: Judgement) -> Self {
+    fn from(judgement: Judgement) -> Self {
+        let Judgement { violations, unexpected, suspected, doubt, was_near_a_limit } = judgement;
         let may_hide = doubt == Some(Reason::Unmodelled);
-        Stored { violations, unexpected, suspected, doubt, may_hide }
+        Stored { violations, unexpected, suspected, doubt, may_hide, was_near_a_limit }
     }
 }
 
 impl From<Stored> for Judgement {
-    fn from(Stored { violations, unexpected, suspected, doubt, may_hide }: Stored) -> Self {
+    fn from(stored: Stored) -> Self {
+        let Stored { violations, unexpected, suspected, doubt, may_hide, was_near_a_limit } =
+            stored;
         let counts = |&it: &Reason| it != Reason::Unmodelled || may_hide || violations.is_empty();
         let doubt = doubt.filter(counts);
-        Judgement { violations, unexpected, suspected, doubt }
+        Judgement { violations, unexpected, suspected, doubt, was_near_a_limit }
     }
 }
 
@@ -113,6 +121,7 @@ impl Judgement {
             std::mem::swap(self, &mut other);
         }
         self.doubt = self.doubt.into_iter().chain(other.doubt).min();
+        self.was_near_a_limit |= other.was_near_a_limit;
         add_topics(&mut self.violations, other.violations);
         add_topics(&mut self.suspected, other.suspected);
         let sure = &self.violations;

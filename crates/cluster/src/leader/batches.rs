@@ -130,8 +130,8 @@ impl Leader {
         self.gating.blind.agents.handle_placed(&placed.step, self.now_us);
         self.log_agents();
         self.route(&placed, waiters, judged.is_some());
-        if let Some(found) = judged.filter(|it| *it != Judgement::default()) {
-            self.window.slot_mut(placed.position).judgement = Some(found.into());
+        if let Some(found) = judged {
+            self.window.slot_mut(placed.position).add(found);
         }
         self.add_to_batch(placed.step.sender());
     }

@@ -43,7 +43,7 @@ pub fn note_answer(
 ) {
     let slot = window.slot_mut(position);
     if let Some(found) = found {
-        slot.judgement.get_or_insert_default().merge(found);
+        slot.add(found);
     }
     slot.needs -= 1;
     if slot.needs > 0 {

@@ -31,17 +31,27 @@ pub struct Slot {
     pub judgement: Option<Box<Judgement>>,
     /// The shards found it unsafe, and the reviewer has the last word.
     pub weighed: bool,
+    was_near_a_limit: bool,
     pub waiters: Waiters,
     /// Where the step's encoding ends, counted over all that the window has ever held.
     end: u64,
 }
 
 impl Slot {
-    /// A search that gave up might succeed on other shards, and a weighing depends on what was
-    /// known at the time, so those answers are given only once they are stored. Every other one
-    /// comes out the same whoever decides it again.
+    /// Adds to what has been found.
+    pub fn add(&mut self, mut found: Judgement) {
+        self.was_near_a_limit |= std::mem::take(&mut found.was_near_a_limit);
+        if found != Judgement::default() {
+            self.judgement.get_or_insert_default().merge(found);
+        }
+    }
+
+    /// With other caches or shards, a search that gave up might succeed, and one that came near a
+    /// limit might give up. A weighing depends on what was known at the time. So those answers are
+    /// given only once they are stored. Every other one comes out the same whoever decides it again.
     pub fn must_be_stored_first(&self) -> bool {
         self.weighed
+            || self.was_near_a_limit
             || self.judgement.as_ref().is_some_and(|it| it.doubt == Some(Reason::TooComplex))
     }
 }
@@ -160,6 +170,7 @@ impl Window {
             needs,
             judgement: None,
             weighed: false,
+            was_near_a_limit: false,
             waiters,
             end: self.encoded_start + self.encoded.len() as u64,
         });

@@ -1,4 +1,4 @@
-//! Counts how a replica's steps were decided, and keeps the slowest. No answer depends on it.
+//! Counts how a replica's steps were decided, and keeps the slowest. No result depends on it.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -67,7 +67,8 @@ impl Decisions {
         judge: impl FnOnce(&mut Engine) -> Option<Judgement>,
     ) -> Option<Judgement> {
         let (began, before) = ((self.clock)(), engine.odometer());
-        let judgement = judge(engine)?;
+        let mut judgement = judge(engine)?;
+        judgement.was_near_a_limit = engine.came_near_a_limit(before);
         let (ended, decision) = ((self.clock)(), engine.decision(before, &judgement));
         let first_change = step.changes.first().map(|change| (change.switch, change.seq));
         self.note(Slow { first_change, position, ended, took: ended - began, decision });

@@ -12,6 +12,7 @@ mod gate_turns;
 mod holding;
 mod lines;
 mod lone_leader;
+mod near_limits;
 mod orders;
 mod past_retention;
 mod refusals;

@@ -58,9 +58,11 @@ fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> 
 /// All but the broken intents.
 fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
     let mut auditor = Auditor { excuses, ..Auditor::new(plane, walker) };
-    for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
+    let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+    let shares = plane.budget.shares(areas.len());
+    for area in areas {
         let known = auditor.too_complex.len();
-        let is_whole = plane.budget.share(|| auditor.area(&area));
+        let is_whole = shares.spend(|| auditor.area(&area));
         if !is_whole || auditor.too_complex.len() - known > MOST_UNFINISHED {
             auditor.too_complex.truncate(known);
             auditor.too_complex.push(unfinished(plane, area.dest));

@@ -159,22 +159,35 @@ impl Auditor<'_> {
         }
     }
 
-    /// Records the causes of one header of the class.
+    /// Records the causes of one header of the class. Where even that is too complex, or work is
+    /// running short, it records those that a sample of the header's paths shows.
     pub(super) fn probe(&mut self, class: &Class) {
         if self.is_hopeless(class) {
             return;
         }
+        let is_hurried = self.plane.budget.is_half_spent();
+        if !is_hurried && self.one_header(class) {
+            return;
+        }
+        let mut sufficed = false;
+        let lacks_some =
+            Walker::sampling(self, |it| it.walker, |it| sufficed = it.one_header(class));
+        if !is_hurried || lacks_some || !sufficed {
+            self.give_up_on(class);
+            self.hopeless = Some((class.dest, class.focus));
+        }
+    }
+
+    /// Says whether the limits on work allowed it.
+    fn one_header(&mut self, class: &Class) -> bool {
         self.begin();
-        let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return };
+        let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return true };
         let (shown, only) =
             (class.addresses(&self.walker.bdd, Set::ALL, &header), class.only(&header));
         let standing = Standing::new(self.walker, &only);
         let causes = standing.causes(self.walker);
         self.record(&standing, causes, Some(&shown));
-        if self.walker.bdd.exhausted() {
-            self.give_up_on(class);
-            self.hopeless = Some((class.dest, class.focus));
-        }
+        !self.walker.bdd.exhausted()
     }
 }
 

@@ -43,13 +43,16 @@ fn broken(
 ) -> BTreeMap<Name, Violation> {
     let mut witnesses = BTreeMap::new();
     let areas = Area::of(plane, &Match::ANY).take_while(|_| !plane.intents.is_empty());
-    for area in clip(plane, areas.collect()) {
+    let areas = clip(plane, areas.collect());
+    let shares =
+        plane.budget.shares(areas.iter().map(|&it| plane.intents.within(it).count()).sum());
+    for area in areas {
         for (watched, part) in plane.intents.within(area) {
             let id = &watched.intent.id;
             let Some(excused) = excused(id).filter(|_| !witnesses.contains_key(id)) else {
                 continue;
             };
-            let is_whole = plane.budget.share(|| {
+            let is_whole = shares.spend(|| {
                 if !plane.budget.is_spent() && may_be_broken(plane, walker, watched, part) {
                     let found = in_part(plane, walker, (watched, &excused), part, too_complex);
                     witnesses.extend(found.map(|it| (id.clone(), it)));

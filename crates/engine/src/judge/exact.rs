@@ -3,7 +3,7 @@
 //! It starts from a few entries near the change, which usually give the witnesses, and widens
 //! only while some kind is neither shown nor ruled out.
 
-use hopcheck_model::{Kind, SwitchId, Violation};
+use hopcheck_model::{Kind, Row, SwitchId, Violation};
 
 use super::Judge;
 use super::gains::{self, Suspects};
@@ -240,7 +240,9 @@ impl Judge<'_> {
         let comparison = Comparison::new(self.walker, class, switches);
         for (place, kind) in KINDS.into_iter().enumerate() {
             let among = &mut suspects.from_entries[place];
-            let found = comparison.new_from_entries(&mut self.walker.bdd, kind, *among);
+            let mut found = comparison.new_from_entries(&mut self.walker.bdd, kind, *among);
+            // A path that a sample lacks may deliver.
+            found.retain(|it| !self.walker.nesting.is_sampling || it.0.row() != Row::CutsOff);
             let unwanted = self.take(&comparison, found);
             if extent != Extent::SomeUpstream {
                 // A start that isn't among these may yet deliver them.

@@ -223,6 +223,20 @@ impl<'a> Judge<'a> {
         flow
     }
 
+    /// Shows what to suspect in a class that is too complex. It rules nothing out.
+    fn sample(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) {
+        let shown = self.shown.take();
+        for kind in kinds.members() {
+            let _ = self.with_one_header(class, kind, |judge, one, kinds| {
+                judge.shown = shown.clone().or(judge.shown.take());
+                let look = |it: &mut Self| _ = it.as_a_last_resort(one, changed, kinds);
+                Walker::sampling(judge, |it| it.walker, look);
+                Continue(())
+            });
+        }
+        self.shown = shown;
+    }
+
     /// Runs the exact core for these kinds. Breaks off when no other class can alter the judgement.
     pub(super) fn class(&mut self, class: &Class, kinds: Kinds) -> ControlFlow<()> {
         self.class_at(class, &changed_switches(class), kinds)
@@ -253,7 +267,11 @@ impl<'a> Judge<'a> {
         let tries_again =
             cuts.is_none() && self.plane.settings.shortcuts && !self.plane.budget.is_spent();
         let again = tries_again && self.as_a_last_resort(class, changed, kinds);
-        match cuts.or(again.then_some(0)) {
+        let cuts = cuts.or(again.then_some(0));
+        if cuts.is_none() && !self.plane.budget.is_spent() {
+            self.sample(class, changed, kinds);
+        }
+        match cuts {
             Some(cuts) => {
                 self.walker.hits.judged_in_halves += cuts as u64;
                 // Each takes about a second, and a step mustn't hold up its shard for minutes.

@@ -10,10 +10,11 @@ use super::acting::Acting;
 use super::cycles::Components;
 use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
+use super::sample::Sample;
 use super::{
     Class, Ending, FanId, Graph, GuardId, Landing, STACK_WORK, Spot, Target, Vertex, Walker,
 };
-use crate::budget::STACK_SIZE;
+use crate::budget::{STACK_SIZE, is_near};
 use crate::sets::Set;
 use crate::store::{ActionId, Door, StackId, View};
 
@@ -49,10 +50,12 @@ impl Graph {
         goes_on: impl Fn(Vertex) -> bool,
     ) -> Self {
         let (graph, packets) = Default::default();
+        let sample = walker.nesting.is_sampling.then(Sample::default);
         let mut builder =
-            Builder { graph, walker, view, class, packets, nested_work: 0, new_stacks: 0 };
+            Builder { graph, walker, view, class, packets, sample, nested_work: 0, new_stacks: 0 };
         roots.into_iter().for_each(|root| _ = builder.enter(root));
         let roots = builder.graph.len();
+        builder.sample.iter_mut().for_each(|it| it.begin(view, &builder.graph.vertices));
         let (mut charged, cached, limit) =
             (0, builder.walker.guards.items(), class.plane.graph_limit());
         while let Some(&vertex) = builder.graph.vertices.get(builder.graph.arc_starts.len()) {
@@ -60,6 +63,7 @@ impl Graph {
             if goes_on(vertex) && !builder.walker.bdd.exhausted() {
                 builder.expand(vertex);
             }
+            builder.sample.iter_mut().for_each(|it| it.go_on(builder.graph.len()));
             let size = builder.size(cached);
             builder.walker.bdd.spend(size.saturating_sub(replace(&mut charged, size)));
             let is_too_large = size > limit && !builder.walker.bdd.exhausted();
@@ -68,11 +72,15 @@ impl Graph {
                 (builder.nested_work, builder.new_stacks) = (0, 0);
                 builder.packets.clear();
                 builder.graph.keep_only_roots(roots);
+                builder.sample.iter_mut().for_each(|it| it.begin(view, &builder.graph.vertices));
             } else if is_too_large {
                 builder.walker.bdd.give_up();
                 builder.walker.graphs_given_up += 1;
             }
         }
+        let is_close = is_near(charged as u64, limit as u64)
+            || is_near(builder.nested_work, class.plane.settings.nesting_limit);
+        builder.walker.close_calls += u64::from(is_close);
         let mut graph = builder.graph;
         graph.arc_starts.push(graph.arcs.len() as u32);
         graph.components = Components::of(&graph);
@@ -93,6 +101,7 @@ struct Builder<'a, 'p> {
     view: View<'p>,
     class: &'a Class<'p>,
     packets: HashMap<StackId, Rc<Packet<'p>>>,
+    sample: Option<Sample>,
     /// On packets with more than one outer header.
     nested_work: u64,
     new_stacks: usize,
@@ -259,7 +268,12 @@ impl<'p> Builder<'_, 'p> {
             (Spot::Fan(fan), Some(packet)) if self.abridge(stack, packet, fan).is_some() => {}
             (Spot::Fan(fan), _) => {
                 let places = self.walker.fans.span(fan);
-                let ways = self.walker.nesting.ways(stack.depth(), places.len());
+                let nesting = &mut self.walker.nesting;
+                let sample = self.sample.as_mut().filter(|_| packet.is_some());
+                let ways = match sample.is_none_or(|it| it.is_first_at(fan)) {
+                    true => nesting.ways(stack.depth(), places.len()),
+                    false => nesting.one_of(places.len()),
+                };
                 for place in places.take(ways) {
                     let spoke = self.walker.fans.spoke(place);
                     let permitted = self.walker.permitted(view, class, packet, spoke);

@@ -29,6 +29,7 @@ mod nesting;
 mod onward;
 mod ports;
 mod rewrite;
+mod sample;
 mod spokes;
 mod trace;
 mod tunnel;
@@ -72,6 +73,8 @@ pub(crate) struct Walker {
     pub hits: Hits,
     /// How many graphs have been too large so far.
     pub graphs_given_up: u64,
+    /// How often work has been [near](crate::budget::is_near) a limit so far.
+    pub close_calls: u64,
     room: Room,
 }
 
@@ -116,6 +119,7 @@ impl Walker {
             charts: Charts::default(),
             hits: Hits::default(),
             graphs_given_up: 0,
+            close_calls: 0,
             room: Room::default(),
         }
     }

@@ -5,6 +5,8 @@
 //! [`Settings::nesting_limit`](crate::Settings::nesting_limit), such a packet takes only one way out
 //! of each choice, for the rest of the step. The paths that remain are true paths, but no finding is
 //! known to be absent, and so none to be new.
+//!
+//! A class that is too large even so is [sampled](super::sample), for the faults that it shows.
 
 use hopcheck_model::Header;
 
@@ -17,9 +19,13 @@ pub(crate) struct Nesting {
     one_way_from: Option<u32>,
     /// How often paths were left out. Whoever concludes that there is no finding asks this first.
     pub omissions: u64,
+    pub is_sampling: bool,
 }
 
 impl Nesting {
+    pub(super) const SAMPLING: Self =
+        Self { one_way_from: Some(2), omissions: 0, is_sampling: true };
+
     /// Leaves more out: at first in nested tunnels, and then in all. False if there is no more.
     pub fn narrow(&mut self) -> bool {
         let next = Some(if self.one_way_from.is_none() { 2 } else { 1 });
@@ -28,11 +34,12 @@ impl Nesting {
 
     /// How many of its ways are followed for a packet that has this many outer headers on them.
     pub fn ways(&mut self, depth: u32, ways: usize) -> usize {
-        if ways < 2 || self.one_way_from.is_none_or(|least| depth < least) {
-            return ways;
-        }
-        self.omissions += 1;
-        1
+        if self.one_way_from.is_some_and(|least| depth >= least) { self.one_of(ways) } else { ways }
+    }
+
+    pub(super) fn one_of(&mut self, ways: usize) -> usize {
+        self.omissions += u64::from(ways > 1);
+        ways.min(1)
     }
 
     /// Those of a rewrite's outer headers that are followed, for a packet that has these.

@@ -92,3 +92,18 @@ fn an_alert_goes_on_when_its_header_becomes_too_complex() {
     pager.until("firing", "10.1.1.7");
     assert!(pager.alerts.iter().all(|it| it["status"] == "firing"), "{:#?}", pager.alerts);
 }
+
+#[test]
+fn a_null_route_for_a_header_that_is_too_complex_already_is_suspected_and_pages() {
+    let dir = maze();
+    let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    cluster.run("load", &["-"], &(base + &change("m2", 0, &[onward()]))).exits(0);
+    let mut pager = Pager::of(&cluster, "0s");
+    let verdict = &cluster.submit(&null("spine1", 1, HOST)).exits(3).json()[0];
+    assert_eq!(
+        [&verdict["reason"], &verdict["suspected"][0]["kind"]],
+        ["too_complex", "black_hole"]
+    );
+    pager.until("firing", HOST);
+}

@@ -95,8 +95,9 @@ impl Weighing {
         };
         let is_ready = |accused: &Accused| {
             let as_of_us = accused.stamp.as_of_us();
-            let is_timed = accused.stamp.is_timed();
-            let near_us = if is_timed { settings.near_us() } else { 0 };
+            // An edit may come after changes that are stamped just later.
+            let has_close_ones = accused.stamp.is_timed() || accused.switch.is_none();
+            let near_us = if has_close_ones { settings.near_us() } else { 0 };
             // The switch that sent a late report is likely to be catching up right now.
             let own_us = accused
                 .switch
@@ -161,7 +162,7 @@ impl Weighing {
                 return None;
             }
             // Whatever no shard could weigh stays a suspicion. No kind is ever dropped here.
-            let Judgement { violations, unexpected, mut suspected, doubt } = accused.judgement;
+            let Judgement { violations, unexpected, mut suspected, doubt, .. } = accused.judgement;
             suspected.extend(violations);
             ruling.judgement.merge(Judgement { suspected, doubt, ..Judgement::default() });
             ruling.judgement.unexpected = unexpected;
