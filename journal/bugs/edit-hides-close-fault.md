@@ -13,6 +13,17 @@ Beside a new VRF, a change was `unchecked` if any close one had a rewrite.
 
 **Cost.** A few more walks for a finding within three times the clock error of an edit.
 
-**Left.** An edit has no clock, and counts as made between the changes stamped before and after it. Where the clocks have swapped two of those there is no such moment, and the test
-skips the trace. With the edit put after both, 7% of all traces failed, mostly in the edit's own findings. Both orders of the two changes are judged, but each change only on the
-network of its stamp, and no line says `unchecked`. Judging the edit in other places wasn't tried. The last test in `harmful_edits.rs` is expected to fail.
+## Between two changes that the clocks have swapped
+
+**Cause.** An edit counted as made between the changes stamped before and after it. Where the clocks have swapped two of those there is no such moment, and each was judged only on the network of its stamp.
+
+**Fix.** If two such changes touch the same headers, the edit may come after both. It is judged with the later one, which also bears on its witnesses, and that one is judged without the edit.
+For other headers the moment exists, so a wave beside an edit costs little more. The search for how long a finding stood now knows that an entry which an edit adds is new.
+
+**Test.** The random test no longer skips these traces. It skips only a header whose order is a matter of definition. Of 9,000 traces, 6 had a miss of this kind.
+
+**Tried first.** Without that care for new entries, 6 traces in 2,500 lost a finding that the old code had.
+
+**Cost.** Such an edit's verdict may be `unknown` (`clock`), with a late finding or a withdrawal to follow. An edit's alarm waits twice the clock error longer.
+
+**Left.** An untimed change between two such changes still keeps its place. That is by reading, and wasn't tried.

@@ -17,6 +17,7 @@ use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
 use crate::history::Past;
+use crate::reach;
 use crate::replay::Order;
 
 #[derive(Default)]
@@ -81,6 +82,10 @@ impl Doubts {
             };
             list.extend(touched_by(past));
         }
+        if let Some(own) = own.filter(|it| it.is_edit()) {
+            let overtakers = overtakers(own, steps[..done].iter(), steps[done..].iter(), review);
+            doubts.unordered.extend(overtakers.into_iter().flat_map(touched_by));
+        }
         let since_us = time_us.saturating_sub(near_us + own.map_or(0, blur_us));
         let may_be_near = |past: &&Past| order == Order::Positions || past.stamp.at_us >= since_us;
         for past in steps[..done]
@@ -135,6 +140,32 @@ impl Doubts {
             either.iter().map(|more| [&self.stale, &self.unordered, *more].concat()).collect();
         lists.into_iter()
     }
+}
+
+/// An edit comes after the changes that are stamped before it. So it may come after these later ones
+/// too, each of which may have been installed before one of those on the same headers. For any other
+/// header there is a moment between the two sides.
+pub(crate) fn overtakers<'a>(
+    edit: &Past,
+    earlier: impl Iterator<Item = &'a Past>,
+    later: impl Iterator<Item = &'a Past>,
+    review: &Review,
+) -> Vec<&'a Past> {
+    let is_close = |it: &&Past| {
+        it.stamp.is_timed()
+            && !it.stamp.unchecked
+            && it.position <= review.through
+            && it.stamp.at_us.abs_diff(edit.stamp.at_us) <= review.near_us
+    };
+    let earlier = Vec::from_iter(earlier.filter(is_close));
+    let may_be_swapped = |later: &&Past| {
+        earlier.iter().any(|earlier| {
+            earlier.stamp.at_us + review.near_us >= later.stamp.at_us
+                && !follows(&later.step, &earlier.step)
+                && reach::overlap(&earlier.reach, &later.reach)
+        })
+    };
+    later.filter(is_close).filter(may_be_swapped).collect()
 }
 
 /// Whether it [`follows`], or does by the clocks. `after` can bring two stamps nearer than the clocks are.

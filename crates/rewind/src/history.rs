@@ -68,6 +68,11 @@ impl Deref for Past {
 }
 
 impl Past {
+    /// Whether it only edits the topology or sets intents.
+    pub fn is_edit(&self) -> bool {
+        self.step.changes.is_empty()
+    }
+
     /// As rewritten headers see it.
     pub fn widened(mut self) -> Self {
         if self.is_local {

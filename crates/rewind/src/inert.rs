@@ -36,6 +36,7 @@ pub(crate) struct Mix<'a> {
     steps: &'a [Past],
     /// The indexes of the late ones.
     late: Vec<usize>,
+    pub edits: Vec<&'a Past>,
     network: &'a Network,
     /// `None` if a step may alter the paths of headers that its rules don't match.
     flow: Option<Flow<'a>>,
@@ -61,6 +62,7 @@ impl<'a> Mix<'a> {
         Self {
             steps,
             late: (0..steps.len()).filter(|&index| steps[index].stamp.is_late()).collect(),
+            edits: steps.iter().filter(|past| past.is_edit()).collect(),
             network: engine.network(),
             flow: is_local.then(|| engine.flow(versions)),
             stirred: Stirred::new(),

@@ -11,7 +11,7 @@ use hopcheck_model::{Match, Network, Position, Scope, Violation};
 use hopcheck_order::review::Review;
 
 use crate::budget::Budget;
-use crate::doubts::follows;
+use crate::doubts::{follows, overtakers};
 use crate::history::Past;
 use crate::inert::Mix;
 use crate::reach::{self, Part};
@@ -79,6 +79,12 @@ impl<'a> Planner<'a, '_> {
         if let Some(only) = only {
             parts = parts.into_iter().flat_map(|part| reach::parts_within(only, part)).collect();
         }
+        // The step may have come before an edit that is stamped earlier.
+        let times_us = own.stamp.at_us.saturating_sub(self.review.near_us)..=own.stamp.at_us;
+        let is_close = |it: &&Past| own.stamp.is_timed() && times_us.contains(&it.stamp.at_us);
+        for edit in Vec::from_iter(self.mix.edits.iter().copied().filter(is_close)) {
+            parts.iter().for_each(|&part| self.add(edit, Ground::Fresh, part));
+        }
         let parts = parts.into_iter();
         if ground == Ground::Late {
             let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();
@@ -132,7 +138,7 @@ impl<'a> Planner<'a, '_> {
             }
             stirring.push(part);
             let mut rivals = rivals(own, &close.steps, self.review);
-            if rivals.len() > self.budget.most_rivals() && !own.is_local {
+            if rivals.len() > self.budget.most_rivals() && !own.is_local && !own.is_edit() {
                 // With rewrites, any step may bear on any other. In a crowd, keep the likely ones.
                 let rules = |it: &Past| reach::of(&it.step, &it.undo, Spread::Rules);
                 let (own, count) = (rules(own), rivals.len());
@@ -192,6 +198,11 @@ impl<'a> Planner<'a, '_> {
 
 /// Those of the steps that may have come on either side of `own`.
 fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> {
+    if own.is_edit() {
+        let place = |it: &Past| (it.stamp.at_us, it.position);
+        let (earlier, later) = steps.split_at(steps.partition_point(|it| place(it) <= place(own)));
+        return overtakers(own, earlier.iter().copied(), later.iter().copied(), review);
+    }
     let is_timed = |it: &Past| it.stamp.is_timed() && !it.stamp.unchecked;
     let is_rival = |it: &&Past| {
         is_timed(own)

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use hopcheck_model::{Key, Kind, Match, Name, Op, Scope, Step, SwitchId, Violation};
+use hopcheck_model::{Edit, Key, Kind, Match, Name, Op, Scope, Step, SwitchId, Violation};
 
 use super::firm::{all_switches, entry_finding};
 use super::prior::Prior;
@@ -71,7 +71,7 @@ struct Query {
     doubts: Mask,
     /// The unmodelled rules among them.
     rules: Mask,
-    /// The switches whose filters may change, so that none of their entries stands for another.
+    /// The switches whose filters or edge ports may change, so that none of their entries stands for another.
     detailed: Vec<SwitchId>,
     /// Only the findings that name one of this switch's entries are wanted.
     only: Option<SwitchId>,
@@ -88,12 +88,18 @@ impl Engine {
         close: impl Iterator<Item = &'s Step>,
     ) -> (NewFindings, Standing) {
         let (mut detailed, mut written) = (Vec::new(), Vec::new());
-        for (switch, op) in close.flat_map(Step::ops) {
-            match op.route() {
-                Some((vrf, prefix)) => written.push(Dest { vrf, prefix }),
-                None if matches!(op, Op::SetPort { .. }) => {}
-                None => detailed.push(switch),
+        for step in close {
+            for (switch, op) in step.ops() {
+                match op.route() {
+                    Some((vrf, prefix)) => written.push(Dest { vrf, prefix }),
+                    None if matches!(op, Op::SetPort { .. }) => {}
+                    None => detailed.push(switch),
+                }
             }
+            detailed.extend(step.edits.iter().filter_map(|edit| match edit {
+                Edit::AddEdgePort(switch, _) | Edit::RemoveEdgePort(switch, _) => Some(switch),
+                _ => None,
+            }));
         }
         detailed.sort_unstable();
         written.sort_unstable();
@@ -192,7 +198,7 @@ fn classes<'p>(
     let areas = areas(plane);
     let mut classes = areas.iter().flat_map(|area| area.classes(plane));
     let may_have = |class: &Class| match witness.kind {
-        Kind::Intent => !changed_switches(class).is_empty(),
+        Kind::Intent => plane.delta.edited || !changed_switches(class).is_empty(),
         kind => may_gain(walker, class, &[kind]),
     };
     let compared = BRIEF_COMPARED.div_ceil(plane.network().switch_slots());

@@ -39,7 +39,13 @@ impl<'a> Breaches<'a> {
                 _ => view.entry_ports(switch).collect(),
             };
             for arrival in arrivals.into_iter().filter(|&it| from.holds(view.network, switch, it)) {
-                let doors = Sided::from_fn(|side| Some(plane.view(side).door(switch, arrival)));
+                // An edit may be adding the entry.
+                let doors = Sided::from_fn(|side| {
+                    let view = plane.view(side);
+                    let exists = view.network.has_switch(switch)
+                        && view.entry_ports(switch).any(|it| it == arrival);
+                    exists.then(|| view.door(switch, arrival))
+                });
                 entries.push((State { switch, arrival: arrival.cloned() }, doors));
             }
         }
@@ -51,7 +57,8 @@ impl<'a> Breaches<'a> {
         let Case { class, watched, .. } = self.case;
         let mut found = Vec::new();
         if watched.intent.must == Must::Spread {
-            for switch in watched.from.switches() {
+            let network = class.plane.view(side).network;
+            for switch in watched.from.switches().filter(|&it| network.has_switch(it)) {
                 let sets = spread::too_few(self.case, walker, side, switch).into_iter();
                 found.extend(sets.enumerate().map(|(n, set)| (Breach::Spread(switch, n), set)));
             }

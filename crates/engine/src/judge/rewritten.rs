@@ -118,7 +118,10 @@ impl Judge<'_> {
         changed: Option<&[SwitchId]>,
         kinds: Kinds,
     ) -> ControlFlow<()> {
-        if changed.is_some_and(<[_]>::is_empty) && !self.plane.delta.edited {
+        let Self { plane, .. } = self;
+        // A narrowed scope's areas reach past it.
+        let is_outside = plane.narrowed && !plane.scope.touches(class.dest.vrf, class.dest.prefix);
+        if is_outside || changed.is_some_and(<[_]>::is_empty) && !plane.delta.edited {
             return self.walker.sketcher.pace.allow(0);
         }
         self.walker.sketcher.stirred += 1;

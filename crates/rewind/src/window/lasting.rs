@@ -25,7 +25,7 @@ impl Window<'_> {
     /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle goes to [`Self::unsure`].
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = self.steps[self.own];
-        let near_us = if own.stamp.is_timed() { self.review.near_us } else { 0 };
+        let near_us = if own.stamp.is_timed() || own.is_edit() { self.review.near_us } else { 0 };
         let until_us = self.steps[last_of(cut)].stamp.at_us + near_us;
         let unsure = self.review.unknown_in(own.stamp.at_us..until_us);
         let stale: Vec<Doubt> = unsure.map(|(switch, _)| Doubt::all_of(switch)).collect();
@@ -137,9 +137,11 @@ impl Window<'_> {
                 continue;
             }
             let lacking = || movers.iter().copied().filter(|&index| !cut[index]);
-            // No clock says when an edit was made, so a way may go without it.
-            let can_wait = |it: &Past| it.stamp.at_us > until_us || it.step.changes.is_empty();
-            if lacking().all(|index| can_wait(steps[index])) {
+            // No clock says when a later edit was made, so a way may go without it.
+            let can_wait = |it: usize| {
+                steps[it].stamp.at_us > until_us || it > self.own && steps[it].is_edit()
+            };
+            if lacking().all(can_wait) {
                 self.go_before(start);
                 let Some(witness) = self.engine.witness_of(own, &mut new, &standing) else {
                     continue;

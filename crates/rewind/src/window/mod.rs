@@ -5,7 +5,7 @@ mod lasting;
 mod rivals;
 
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Network, Scope, Step, Violation};
+use hopcheck_model::{Edit, Scope, Step, Violation, VrfId};
 use hopcheck_order::review::{Review, Swap};
 
 use crate::budget::Budget;
@@ -24,9 +24,9 @@ pub(crate) struct Window<'a> {
     scope: &'a Scope,
     /// The whole replay, in time order.
     all: &'a [Past],
-    /// Those of it that a cut around `steps[own]` may hold or lack. Earlier edits and new
-    /// intents aren't among them, and later ones never come before the step. So it is judged on the
-    /// network and the intents that it had, but they can change while its findings stand.
+    /// Those of it that a cut around `steps[own]` may hold or lack. An edit, or a set of intents,
+    /// comes after all the steps that are stamped before it. So a later one never comes before the step,
+    /// and a cut lacks an earlier one only along with a change before that.
     steps: Vec<&'a Past>,
     own: usize,
     /// For each of them, how many of the first it can't come before, because of an edit.
@@ -62,24 +62,38 @@ impl<'a> Window<'a> {
         let earlier = &all[own - all[..own].iter().rev().take_while(is_close).count()..own];
         let later = &all[own + 1..][..all[own + 1..].iter().take_while(is_close).count()];
         let network = engine.network();
-        let can_pass = |past: &&Past| !is_global(&past.step) || past.step.changes.is_empty();
+        let can_pass = |past: &&Past| !is_global(&past.step) || past.is_edit();
         let before = earlier.iter().rev().take_while(can_pass).count();
         // A switch that the network lacks bears on nothing.
         let counts = |past: &&Past| {
             !is_global(&past.step)
                 && past.step.changes.iter().all(|it| network.has_switch(it.switch))
         };
-        let mut steps: Vec<_> = all[own - before..own].iter().filter(counts).collect();
         let (span, own_step) = (&all[own - before..=own + later.len()], &all[own]);
+        // Edits stay where they are if the step can't be judged without them.
+        let moves_edits = own_step.stamp.is_timed()
+            && span[..before].iter().all(|it| !needs(&own_step.step, &it.step));
+        let is_moved = |past: &&Past| counts(past) || moves_edits && past.is_edit();
+        let mut steps: Vec<_> = span[..before].iter().filter(is_moved).collect();
         let own = steps.len();
         steps.push(own_step);
-        let (mut barriers, mut edited) = (vec![0; steps.len()], 0);
+        let edits =
+            Vec::from_iter((0..=own).filter(|&it| steps[it].is_edit()).map(|it| (it, steps[it])));
+        let barrier_of = |index: usize, past: &Past| match past.is_edit() {
+            true => index,
+            false => {
+                let needed = edits.iter().rfind(|it| it.0 < index && needs(&past.step, &it.1.step));
+                needed.map_or(0, |it| it.0 + 1)
+            }
+        };
+        let mut barriers = Vec::from_iter((0..).zip(&steps).map(|(at, it)| barrier_of(at, it)));
+        let mut edited = 0;
         for past in later {
             if is_global(&past.step) {
                 barriers.push(steps.len());
                 edited = steps.len() + 1;
-            } else if counts(&past) && !names_a_missing_vrf(&past.step, network) {
-                barriers.push(0);
+            } else if counts(&past) && !names_a_vrf(&past.step, |it| !network.has_vrf(it)) {
+                barriers.push(barrier_of(steps.len(), past));
             } else if edited > 0 || counts(&past) {
                 barriers.push(edited);
             } else {
@@ -189,11 +203,20 @@ impl Drop for Window<'_> {
     }
 }
 
-fn names_a_missing_vrf(step: &Step, network: &Network) -> bool {
+/// Whether the step names a switch or a VRF that the earlier one adds.
+fn needs(step: &Step, earlier: &Step) -> bool {
+    earlier.edits.iter().any(|edit| match *edit {
+        Edit::AddSwitch { id, .. } => step.changes.iter().any(|it| it.switch == id),
+        Edit::AddVrf { id, .. } => names_a_vrf(step, |it| it == id),
+        _ => false,
+    })
+}
+
+fn names_a_vrf(step: &Step, is_sought: impl Fn(VrfId) -> bool) -> bool {
     step.ops().any(|(_, op)| {
         let own = reach::of_op(op).and_then(|matching| matching.vrf);
         let targets = op.targets().into_iter().filter_map(|it| it.0.vrf);
-        targets.chain(own).any(|vrf| !network.has_vrf(vrf))
+        targets.chain(own).any(&is_sought)
     })
 }
 

@@ -106,7 +106,12 @@ fn nor_beside_thousands_of_rewrites() {
 }
 
 #[test]
-#[should_panic = "left: (false, true)"]
+fn one_rewritten_address_hides_no_fault_of_the_prefix_around_it() {
+    assert!(told(&with_rewrites(crowd(3, 40, true), [10, 64, 0, 0], 1)).0);
+}
+
+#[test]
+#[should_panic = "left: (true, true)"]
 fn known_issue_nor_should_they_on_addresses_that_are_rewritten() {
     assert_eq!(told(&with_rewrites(crowd(3, 40, true), [10, 64, 0, 0], 1)), (true, false));
 }
