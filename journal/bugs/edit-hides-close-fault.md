@@ -26,4 +26,4 @@ For other headers the moment exists, so a wave beside an edit costs little more.
 
 **Cost.** Such an edit's verdict may be `unknown` (`clock`), with a late finding or a withdrawal to follow. An edit's alarm waits twice the clock error longer.
 
-**Left.** An untimed change between two such changes still keeps its place. That is by reading, and wasn't tried.
+**Left.** An untimed change between two such changes still keeps its place, so a fault that clears and returns there is missed with no `unchecked` line. The same fix should suit it, but makes such verdicts `unknown` too, and wasn't tried. `crates/rewind/tests/untimed.rs` has the expected failure.
