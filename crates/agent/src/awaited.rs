@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use hopcheck_model::{Name, Op, Tables};
 
-use crate::inheritance::Standing;
-use crate::names::stands_for;
+use crate::inheritance::Earlier;
+use crate::names::{View, stands_for};
 use crate::undone::Undone;
 
 #[derive(Default)]
@@ -19,7 +19,6 @@ pub struct Awaited {
     /// sent. Unless it installs a recorded one, it is reported, whatever a controller has recorded.
     unreported: HashMap<u64, u64>,
     hasher: RandomState,
-    /// No key has steps both here and in `ops`.
     pub undone: Undone,
 }
 
@@ -32,7 +31,6 @@ impl Awaited {
     pub fn handle_written(&mut self, mut ops: Vec<Op>) -> Vec<Op> {
         let keys = HashSet::<_>::from_iter(self.ops().map(|it| self.key_of(it)));
         ops.retain(|op| {
-            self.undone.handle_written(op);
             if keys.is_empty() || !keys.contains(&self.key_of(op)) {
                 return true;
             }
@@ -43,28 +41,31 @@ impl Awaited {
         ops
     }
 
-    /// An agent has reported this, which has replaced all steps for its keys in the record.
+    /// An earlier agent has reported this, so it didn't take it for an installation.
     pub fn handle_reported(&mut self, ops: &[Op]) {
-        let keys = HashSet::<_>::from_iter(ops.iter().map(Op::written));
-        self.ops.retain(|it| !keys.contains(&it.0.written()));
+        if !self.ops.is_empty() {
+            let keys = HashSet::<_>::from_iter(ops.iter().map(Op::written));
+            let ended = self.ops.extract_if(.., |it| keys.contains(&it.0.written())).collect();
+            self.keep_as_undone(ended);
+        }
     }
 
     /// The switch has been read for the first time. That is no write: a key stands at the last step that
-    /// it shows, or `before` them all. A route that does neither was written while no agent ran.
-    pub fn handle_first_reading(&mut self, actual: &Tables, before: &Standing) {
-        let is_shown = |op: &Op| match op {
-            Op::SetRoute { vrf, dst, action } => actual.routes.get(&(*vrf, *dst)) == Some(action),
-            Op::DeleteRoute { vrf, dst } => !actual.routes.contains_key(&(*vrf, *dst)),
-            Op::SetPort { port, up } => actual.down.contains(port) != *up,
-            _ => false,
-        };
-        let shown =
-            HashSet::<_>::from_iter(self.ops().filter(|it| is_shown(it)).filter_map(Op::route));
+    /// it shows, or before them all. Only a route that is neither has been written meanwhile.
+    pub fn handle_first_reading(&mut self, switch: View, earlier: Option<&Earlier>) {
         let has_moved =
-            |key| before.get(&key).is_some_and(|it| it.as_ref() != actual.routes.get(&key));
+            |op: &Op| earlier.and_then(|it| it.stood(op)).is_some_and(|it| !switch.shows(&it));
+        let mut ended =
+            self.end_up_to_each(|op| !matches!(op, Op::SetGroup { .. }) && switch.shows(op));
+        let reached = HashSet::<_>::from_iter(ended.iter().filter_map(|it| it.0.route()));
         self.ops
-            .retain(|it| it.0.route().is_none_or(|key| shown.contains(&key) || !has_moved(key)));
-        self.end_up_to_each(is_shown);
+            .retain(|(op, _)| op.route().is_none_or(|it| reached.contains(&it) || !has_moved(op)));
+        // With later steps to come, those that seem to be passed can stay in their place.
+        ended.retain(|it| !has_moved(&it.0));
+        let keys = HashSet::<_>::from_iter(self.ops().map(|it| self.key_of(it)));
+        let before = Vec::from_iter(ended.extract_if(.., |it| keys.contains(&self.key_of(&it.0))));
+        self.ops.splice(0..0, before);
+        self.keep_as_undone(ended);
     }
 
     pub fn handle_unreported(&mut self, ops: &[Op]) {
@@ -85,7 +86,11 @@ impl Awaited {
     }
 
     pub fn handle_recorded(&mut self, ops: Vec<Op>, now: Instant) {
-        ops.iter().for_each(|op| self.ops.append(&mut self.undone.take_before(op)));
+        // The switch may still go through undone steps on its way to these.
+        let keys = HashSet::<_>::from_iter(ops.iter().map(Op::written));
+        let mut all = self.undone.take(|it| keys.contains(&it.written()));
+        all.extend(ops);
+        let ops = all;
         // By key, how many of these the switch has passed.
         let mut passed = HashMap::<u64, usize>::new();
         for (op, count) in ops.iter().zip(1..) {
@@ -118,32 +123,46 @@ impl Awaited {
             return;
         }
         let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
-        self.undone.extend(self.ops.extract_if(.., |(op, _)| match op {
+        let is_reached = |(op, _): &mut (Op, _)| match &*op {
             Op::SetGroup { id, .. } => !is_behind(id),
-            _ => !keys.contains(&op.written()),
-        }));
+            op => !keys.contains(&op.written()),
+        };
+        let mut ended = Vec::from_iter(self.ops.extract_if(.., is_reached));
         let is_shown = |op: &Op| match op {
             Op::SetFilter(it) => {
                 named.filters.get(&it.id).is_some_and(|own| stands_for(own, it, ports))
             }
             _ => false,
         };
-        self.end_up_to_each(is_shown);
+        ended.extend(self.end_up_to_each(is_shown));
+        self.keep_as_undone(ended);
     }
 
-    fn end_up_to_each(&mut self, is_shown: impl Fn(&Op) -> bool) {
-        let (mut ended, hasher) = (HashSet::new(), &self.hasher);
+    /// Returns what has ended, in its order.
+    fn end_up_to_each(&mut self, is_shown: impl Fn(&Op) -> bool) -> Vec<(Op, Instant)> {
+        let (mut keys, hasher) = (HashSet::new(), &self.hasher);
         self.ops.reverse();
-        self.ops.retain(|(op, _)| {
+        let mut ended = Vec::from_iter(self.ops.extract_if(.., |(op, _)| {
             let key = hasher.hash_one(op.written());
-            ended.extend(is_shown(op).then_some(key));
-            !ended.contains(&key)
-        });
+            keys.extend(is_shown(op).then_some(key));
+            keys.contains(&key)
+        }));
         self.ops.reverse();
+        ended.reverse();
+        ended
+    }
+
+    fn keep_as_undone(&mut self, mut ended: Vec<(Op, Instant)>) {
+        ended.sort_by_cached_key(|it| self.key_of(&it.0));
+        for steps in ended.chunk_by(|a, b| a.0.written() == b.0.written()) {
+            self.undone
+                .add(steps.iter().map(|it| it.0.clone()).collect(), steps[steps.len() - 1].1);
+        }
     }
 
     /// Gives up on what has been awaited for this long. Says whether there was any.
     pub fn give_up(&mut self, patience: Duration, now: Instant) -> bool {
+        self.undone.give_up(patience, now);
         let overdue = self.ops.extract_if(.., |(_, since)| now - *since >= patience);
         let log = |(op, _): &(Op, _)| {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");

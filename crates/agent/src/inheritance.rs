@@ -1,13 +1,6 @@
 //! What an agent takes over from the record at its start, since it keeps nothing on disk.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-
-use hopcheck_feeds::is_a_lowered_filter;
-use hopcheck_model::{Action, Change, Filter, Op, Prefix, Tables, VrfId};
-
-/// What the switch has had for each of some routes.
-pub type Standing = BTreeMap<(VrfId, Prefix), Option<Action>>;
+use hopcheck_model::{Action, Change, Op, Tables};
 
 #[derive(Default)]
 pub struct Inheritance {
@@ -31,37 +24,45 @@ impl Inheritance {
             matches!(op, Op::SetGroup { .. } | Op::SetRoute { action: Action::Group(_), .. })
         })
     }
+}
 
-    /// The filters that have a controller's ids. The switch may still have those that it has replaced.
-    pub fn filters(&self) -> impl Iterator<Item = &Arc<Filter>> {
-        let written = gated_ops(&self.latest).filter_map(|op| match op {
-            Op::SetFilter(it) => Some(&it.id),
-            Op::DeleteFilter { id } => Some(id),
-            _ => None,
-        });
-        let replaced = written.filter_map(|id| self.earlier.as_ref()?.filters.get(id));
-        replaced.chain(self.tables.filters.values()).filter(|it| !is_a_lowered_filter(&it.id))
+/// Follows the latest changes, to tell what the switch last reported.
+pub struct Earlier {
+    recorded: Tables,
+    /// Without the latest gated changes.
+    reported: Tables,
+}
+
+impl Earlier {
+    /// From the tables before the switch's latest changes.
+    pub fn new(tables: Tables) -> Earlier {
+        Earlier { recorded: tables.clone(), reported: tables }
     }
 
-    /// For each route with gated steps, what the switch had before the first. Those by a group are left
-    /// out, since the switch shows them otherwise.
-    pub fn before_gated_steps(&self) -> Standing {
-        let Some(mut tables) = self.earlier.clone() else { return Standing::new() };
-        let (mut standing, mut by_group) = (Standing::new(), BTreeSet::new());
-        for Change { ops, time_us, resync, .. } in &self.latest {
-            for (key, op) in ops.iter().filter_map(|op| Some((op.route()?, op))) {
-                if time_us.is_none() {
-                    standing.entry(key).or_insert_with(|| tables.routes.get(&key).cloned());
-                } else if !resync {
-                    standing.remove(&key);
-                }
-                if matches!(op, Op::SetRoute { action: Action::Group(_), .. }) {
-                    by_group.insert(key);
-                }
-            }
-            ops.iter().for_each(|op| tables.apply(op));
+    /// Takes one of those. Returns what it altered, if it is an agent's resync.
+    pub fn handle_change(&mut self, change: &Change) -> Option<Vec<Op>> {
+        let is_reported = change.time_us.is_some();
+        let before = (is_reported && change.resync).then(|| self.recorded.clone());
+        change.ops.iter().for_each(|op| self.recorded.apply(op));
+        let altered = before.map(|it| it.ops_to_reach(&self.recorded));
+        if is_reported {
+            altered.as_ref().unwrap_or(&change.ops).iter().for_each(|op| self.reported.apply(op));
         }
-        standing.retain(|key, it| !by_group.contains(key) && !matches!(it, Some(Action::Group(_))));
-        standing
+        altered
+    }
+
+    /// What the switch has for this step's route or port, if it has done nothing since its last report.
+    pub fn stood(&self, step: &Op) -> Option<Op> {
+        if let Op::SetPort { port, .. } = step {
+            return Some(Op::SetPort {
+                port: port.clone(),
+                up: !self.reported.down.contains(port),
+            });
+        }
+        let (vrf, dst) = step.route()?;
+        Some(match self.reported.routes.get(&(vrf, dst)).cloned() {
+            Some(action) => Op::SetRoute { vrf, dst, action },
+            None => Op::DeleteRoute { vrf, dst },
+        })
     }
 }

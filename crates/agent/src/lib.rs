@@ -181,7 +181,7 @@ async fn report(
     session.mark(mark(reporter.progress().unwrap_or((clock.time_us(began), last_seq)), false));
     let look = |pause, had| Box::pin(look_later(client, &settings.switch, pause, had));
     let (mut fetch, mut measurement) = (None, look(MEASURE_EVERY, last_seq));
-    let (mut is_periodic, mut held) = (false, None);
+    let (mut is_periodic, mut held, mut lookup) = (false, None, None);
     let mut first_comparison = Some(Box::pin(tokio::time::sleep(FIRST_COMPARISON)));
     loop {
         tokio::select! {
@@ -215,6 +215,12 @@ async fn report(
             () = async { first_comparison.as_mut().expect("it is set").await }, if first_comparison.is_some() => {
                 (first_comparison, is_periodic) = (None, true);
                 reporter.handle_comparison_due();
+            }
+            looked_up = async { lookup.as_mut().expect("it is set").await }, if lookup.is_some() => {
+                lookup = None;
+                if let Some((id, last_seq)) = looked_up {
+                    reporter.handle_lookup(id, last_seq);
+                }
             }
             Some(event) = events.recv() => match event {
                 Event::Acked { id, .. } => reporter.handle_recorded(id),
@@ -276,6 +282,10 @@ async fn report(
         }
         while let Some((id, change)) = reporter.poll_change() {
             session.send(id, Json(&network, change).to_string().into());
+        }
+        if let Some(id) = reporter.poll_lookup() {
+            let answer = client.changes(&settings.switch, None);
+            lookup = Some(Box::pin(async move { Some((id, answer.await.ok()?.0)) }));
         }
         if let Some(mut reading) = reporter.poll_fetch() {
             let is_periodic = std::mem::take(&mut is_periodic);

@@ -4,10 +4,10 @@
 //! record keeps the controller's names, or its next change under one would alter nothing, and pass.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
+use hopcheck_model::{Action, Filter, Hook, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
 
 /// For each name, what the switch may have under it: the recorded value, last, and those before it
 /// while that is awaited. `None` stands for a deletion.
@@ -19,6 +19,65 @@ pub struct Names {
     filters: Values<Arc<Filter>>,
     /// The routes that are recorded as going by a group.
     routes: BTreeMap<(VrfId, Prefix), Name>,
+    /// Until the switch has been read, the filters that were recorded, under whose ids ever.
+    inherited: Vec<Arc<Filter>>,
+    /// The ids of those that still are.
+    standing: BTreeSet<Name>,
+}
+
+/// The switch's tables, to be held against a controller's operations.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub actual: &'a Tables,
+    pub names: &'a Names,
+    pub ports: &'a [Name],
+}
+
+impl View<'_> {
+    /// A filter counts as shown whatever its priority.
+    pub fn shows(self, op: &Op) -> bool {
+        let View { actual, names, ports } = self;
+        let has = |it: &Filter| actual.filters.values().any(|own| stands_for(own, it, ports));
+        match op {
+            Op::SetRoute { vrf, dst, action: Action::Group(id) } => {
+                names.value_shown(&(*vrf, *dst), id, actual).is_some()
+            }
+            Op::SetRoute { vrf, dst, action } => actual.routes.get(&(*vrf, *dst)) == Some(action),
+            Op::DeleteRoute { vrf, dst } => !actual.routes.contains_key(&(*vrf, *dst)),
+            Op::SetPort { port, up } => actual.down.contains(port) != *up,
+            Op::SetGroup { id, ports } => self.routes_by(id, ports).next().is_some(),
+            Op::SetFilter(it) => has(it),
+            Op::DeleteFilter { id } => {
+                let mut values = names.filters.get(id).into_iter().flatten().flatten();
+                !actual.filters.contains_key(id) && !values.any(|it| has(it))
+            }
+            _ => false,
+        }
+    }
+
+    /// The packets whose fate these steps for one key may alter, while the switch shows the first.
+    pub fn packets_of(self, steps: &[Op]) -> Vec<(Match, Option<Hook>)> {
+        let routed = |(vrf, dst): (VrfId, Prefix)| {
+            (Match::route(vrf, dst), Some(Hook::Route { length: dst.length() }))
+        };
+        let filtered =
+            |op: &Op| if let Op::SetFilter(it) = op { Some((it.matching, None)) } else { None };
+        match &steps[0] {
+            Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {
+                vec![routed((*vrf, *dst))]
+            }
+            Op::SetGroup { id, ports } => self.routes_by(id, ports).map(routed).collect(),
+            Op::SetFilter(_) | Op::DeleteFilter { .. } => {
+                steps.iter().filter_map(filtered).collect()
+            }
+            _ => vec![(Match::ANY, None)],
+        }
+    }
+
+    fn routes_by(self, group: &Name, ports: &PortSet) -> impl Iterator<Item = (VrfId, Prefix)> {
+        let has_them = move |key| matches!(self.actual.routes.get(key), Some(Action::Ports(own)) if own == ports);
+        self.names.routes.iter().filter(move |it| it.1 == group && has_them(it.0)).map(|it| *it.0)
+    }
 }
 
 impl Names {
@@ -36,17 +95,34 @@ impl Names {
         }
     }
 
-    /// Forgets the filters that the switch has under no id, but for those that `is_awaited`. Says whether any are left.
-    pub fn keep_filters_in(
-        &mut self,
-        actual: &Tables,
-        ports: &[Name],
-        is_awaited: impl Fn(&Name) -> bool,
-    ) -> bool {
-        let is_shown =
-            |it: &Arc<Filter>| actual.filters.values().any(|own| stands_for(own, it, ports));
-        self.filters.retain(|id, values| is_awaited(id) || values.iter().flatten().any(is_shown));
+    /// The record has this filter at the agent's start, or had it a little earlier.
+    pub fn handle_inherited(&mut self, filter: &Arc<Filter>, still_stands: bool) {
+        self.standing.extend(still_stands.then(|| filter.id.clone()));
+        self.inherited.push(filter.clone());
+    }
+
+    /// The record doesn't say whose an id is. It is kept if it stands for a filter whose own id isn't
+    /// recorded, unless it is that id but for its numbers, as after a reload of the rules.
+    pub fn handle_first_reading(&mut self, actual: &Tables, ports: &[Name]) {
+        let standing = std::mem::take(&mut self.standing);
+        let unnamed =
+            Vec::from_iter(actual.filters.values().filter(|it| !standing.contains(&it.id)));
+        let letters = |id: &str| String::from_iter(id.chars().filter(|it| it.is_alphabetic()));
+        for filter in std::mem::take(&mut self.inherited) {
+            if actual.filters.contains_key(&filter.id) {
+                continue;
+            }
+            let own = unnamed.iter().find(|own| stands_for(own, &filter, ports));
+            if own.is_some_and(|own| letters(&own.id) != letters(&filter.id)) {
+                self.filters.entry(filter.id.clone()).or_default().insert(0, Some(filter));
+            }
+        }
+    }
+
+    /// Whether some of these may have to be reported under other ids.
+    pub fn bears_on(&self, ops: &[Op]) -> bool {
         !self.filters.is_empty()
+            && ops.iter().any(|op| matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. }))
     }
 
     /// The switch's tables in the controller's names.

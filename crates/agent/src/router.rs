@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use hopcheck_feeds::linux::{Configuration, IpRoute};
-use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_a_lowered_filter, is_forwarded};
+use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_forwarded};
 use hopcheck_model::{Family, Name, Op, Prefix, Switch, Tables};
 use netlink_packet_route::route::RouteType;
 
@@ -131,7 +131,6 @@ impl Router {
         let device =
             self.placed(self.configuration.device(self.described(self.routes.prefixes()))?, around);
         let lowered = device.tables(around);
-        debug_assert_eq!(lowered.tables.filters.keys().find(|it| !is_a_lowered_filter(it)), None);
         self.is_interdependent.set(lowered.is_interdependent);
         Ok((lowered.tables, device.local_prefixes(&around.network, around.switch)))
     }

@@ -1,80 +1,87 @@
-//! Gated steps for a route that end where the switch stands.
+//! Gated steps that end where the switch stands.
 //!
 //! They may be a plan that is yet to be installed, or a change that was taken back, and nothing tells
-//! which. So a write that is one of them is reported like any other. The steps after it may then
-//! follow or not, and the route is unmodelled until they have, or are given up.
+//! which. So if the switch takes one, that is reported like any other write. The steps after it may
+//! then follow or not, and their packets are unmodelled until they have, or are given up.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Hook, Match, Op, Prefix, Tables, Unmodelled, VrfId};
+use hopcheck_model::{Op, Tables, Unmodelled};
 
-const ID_BEGINS: &str = "gated steps for ";
+use crate::names::View;
+
+const ID_BEGINS: &str = "gated steps ";
+const WHY: &str = "the switch has taken one, and the rest may follow or have been taken back";
 
 #[derive(Default)]
-pub struct Undone(BTreeMap<(VrfId, Prefix), Steps>);
+pub struct Undone {
+    all: Vec<Steps>,
+    last_number: u64,
+}
 
-#[derive(Default)]
 struct Steps {
-    /// Each with the time since which it is known.
-    left: Vec<(Op, Instant)>,
-    /// The switch has taken the one before those.
-    have_begun: bool,
+    /// Two or more, for one key.
+    steps: Vec<Op>,
+    since: Instant,
+    /// For the ids of their rules.
+    number: u64,
+    /// The switch stands at the first.
+    is_amid: bool,
 }
 
 impl Undone {
-    /// Takes them in the order of the record. Those that aren't for a route are dropped.
-    pub fn extend(&mut self, steps: impl Iterator<Item = (Op, Instant)>) {
-        for step in steps {
-            if let Some(key) = step.0.route() {
-                self.0.entry(key).or_default().left.push(step);
-            }
+    pub fn ops(&self) -> impl Iterator<Item = &Op> {
+        self.all.iter().flat_map(|it| &it.steps)
+    }
+
+    pub fn add(&mut self, steps: Vec<Op>, since: Instant) {
+        if steps.len() > 1 {
+            self.last_number += 1;
+            self.all.push(Steps { steps, since, number: self.last_number, is_amid: false });
         }
     }
 
-    /// Gives back those that come before this one, since they no longer end where the switch stands.
-    pub fn take_before(&mut self, op: &Op) -> Vec<(Op, Instant)> {
-        op.route().and_then(|key| self.0.remove(&key)).unwrap_or_default().left
-    }
-
-    pub fn handle_written(&mut self, op: &Op) {
-        let mut left = self.take_before(op);
-        let taken = left.iter().position(|it| it.0 == *op);
-        left.drain(..taken.map_or(left.len(), |it| it + 1));
-        let key = op.route().filter(|_| !left.is_empty());
-        self.0.extend(key.map(|key| (key, Steps { left, have_begun: true })));
+    /// Gives back the steps for some keys.
+    pub fn take(&mut self, is_wanted: impl Fn(&Op) -> bool) -> Vec<Op> {
+        self.all.extract_if(.., |it| is_wanted(&it.steps[0])).flat_map(|it| it.steps).collect()
     }
 
     pub fn give_up(&mut self, patience: Duration, now: Instant) {
-        self.0.retain(|_, steps| steps.left.last().is_some_and(|it| now - it.1 < patience));
+        self.all.retain(|it| now - it.since < patience);
     }
 
     /// Says whether there were any.
     pub fn give_up_those_begun(&mut self) -> bool {
-        self.0.extract_if(.., |_, steps| steps.have_begun).count() > 0
+        self.all.extract_if(.., |it| it.is_amid).count() > 0
     }
 
-    /// Adds a rule for each route whose steps have begun.
-    pub fn doubted<'a>(&self, mut tables: Cow<'a, Tables>) -> Cow<'a, Tables> {
-        for (&(vrf, dst), _) in self.0.iter().filter(|it| it.1.have_begun) {
-            tables.to_mut().apply(&Op::SetUnmodelled(Arc::new(Unmodelled {
-                id: format!("{ID_BEGINS}{dst} in VRF number {}", vrf.0).into(),
-                matching: Match::route(vrf, dst),
-                hook: Some(Hook::Route { length: dst.length() }),
-                why: "the switch has taken one, and the rest may follow or have been taken back"
-                    .into(),
-            })));
+    /// Forgets the steps that the switch has passed, and returns the rules that must stand now.
+    pub fn follow(&mut self, switch: View) -> Tables {
+        self.all.retain_mut(|Steps { steps, is_amid, .. }| {
+            let Some(at) = steps.iter().position(|it| switch.shows(it)) else { return false };
+            let is_at_the_end = steps.last().is_some_and(|it| switch.shows(it));
+            match (is_at_the_end, std::mem::replace(is_amid, !is_at_the_end)) {
+                (false, _) => drop(steps.drain(..at)),
+                (true, true) => drop(steps.drain(..=at)),
+                (true, false) => {}
+            }
+            steps.len() > 1
+        });
+        let mut rules = Tables::default();
+        for Steps { steps, number, .. } in self.all.iter().filter(|it| it.is_amid) {
+            for ((matching, hook), part) in switch.packets_of(steps).into_iter().zip(1..) {
+                let (id, why) = (format!("{ID_BEGINS}{number}.{part}").into(), WHY.into());
+                rules.apply(&Op::SetUnmodelled(Arc::new(Unmodelled { id, matching, hook, why })));
+            }
         }
-        tables
+        rules
     }
 }
 
-pub fn begins_a_doubt(op: &Op) -> bool {
-    matches!(op, Op::SetUnmodelled(rule) if rule.id.starts_with(ID_BEGINS))
-}
-
-pub fn ends_a_doubt(op: &Op) -> bool {
-    matches!(op, Op::DeleteUnmodelled { id } if id.starts_with(ID_BEGINS))
+/// Those of the rules that [`Undone::follow`] has made.
+pub fn rules_in(tables: &Tables) -> Tables {
+    let own = tables.unmodelled.iter().filter(|it| it.0.starts_with(ID_BEGINS));
+    let unmodelled = own.map(|(id, rule)| (id.clone(), rule.clone())).collect();
+    Tables { unmodelled, ..Tables::default() }
 }

@@ -20,6 +20,4 @@ mod sonic;
 pub use device::{Device, Interface, InterfaceKind, Resolution};
 pub use import::{Format, Import, import};
 pub use local::local_id;
-pub use lower::{
-    Declarations, Directory, Lowered, Surroundings, is_a_lowered_filter, is_forwarded,
-};
+pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};

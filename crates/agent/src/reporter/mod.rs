@@ -8,18 +8,17 @@
 //! A `seq` is never taken back, so that after a restore no progress report vouches for the backup's
 //! tables, and the resync skips what was lost. No sockets and no clock.
 
-use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Change, Local, Meta, Name, Op, Seq, SwitchId, Tables, Written, limits};
+use hopcheck_model::{Change, Local, Meta, Name, Op, Seq, SwitchId, Tables, limits};
 
 use crate::awaited::Awaited;
 use crate::doubts::Doubt;
-use crate::inheritance::{Inheritance, Standing};
-use crate::names::Names;
-use crate::undone::{begins_a_doubt, ends_a_doubt};
+use crate::inheritance::{Earlier, Inheritance};
+use crate::names::{Names, View};
+use crate::undone;
 
 /// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
@@ -70,14 +69,16 @@ pub struct Reporter {
     /// The time before a rule ended, until the tables that lay under it have been taken too.
     before_end_us: Option<i64>,
     awaited: Awaited,
-    /// What the switch had before the steps that were awaited at the start, until it has been read.
-    before_gated: Standing,
+    /// Until the switch has been read.
+    earlier: Option<Earlier>,
     names: Names,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
     is_shared: bool,
-    /// A report has been recorded since the switch was last quiet. Until then the others wait behind it,
-    /// since a controller may have taken its `seq`, and they would be recorded without it.
+    /// Since the switch was last quiet, a report has been recorded, or its `seq` was found free. Until then
+    /// the others wait behind it: a controller may have taken that, and they would be recorded without it.
     has_led: bool,
+    /// The last report whose `seq` was looked up.
+    looked_up: u64,
     is_flagged: bool,
     fetch: Fetch,
     /// Where it stood at the last refusal.
@@ -148,10 +149,11 @@ impl Reporter {
             unseen_us: None,
             before_end_us: None,
             awaited: Awaited::default(),
-            before_gated: Standing::new(),
+            earlier: None,
             names: Names::default(),
             is_shared: false,
             has_led: false,
+            looked_up: 0,
             is_flagged: false,
             fetch: Fetch::Idle,
             refused_seq: None,
@@ -177,13 +179,34 @@ impl Reporter {
         }
     }
 
+    /// Whether all that has been taken is recorded or under way, and no reading is due.
+    fn is_level(&self) -> bool {
+        self.recorded.is_some() && self.fetch == Fetch::Idle && self.behind_us.is_none()
+    }
+
     /// Whether a change can be sent as it is, behind those that are under way.
     fn flows(&self) -> bool {
-        self.recorded.is_some()
-            && self.fetch == Fetch::Idle
+        self.is_level()
             && !self.is_shared
-            && self.behind_us.is_none()
             && self.under_way.len() < if self.has_led { MOST_UNDER_WAY } else { 1 }
+    }
+
+    /// Other switches' reports wait for this one's progress, so that waits for no report.
+    fn only_time_has_passed(&self) -> bool {
+        self.is_level() && self.waiting.front().is_some_and(|it| it.1.is_empty())
+    }
+
+    /// A report that holds up others, for which the switch's last `seq` is to be looked up. Its own answer
+    /// would come only after that of every switch with an earlier burst, one by one.
+    pub fn poll_lookup(&mut self) -> Option<u64> {
+        let id = *self.under_way.keys().next()?;
+        let holds_up = self.is_level() && !self.is_shared && !self.has_led && self.waiting_ops > 0;
+        (holds_up && std::mem::replace(&mut self.looked_up, id) != id).then_some(id)
+    }
+
+    /// If the `seq` is taken, the report's answer is on its way, and will tell by whom.
+    pub fn handle_lookup(&mut self, id: u64, last_seq: Seq) {
+        self.has_led |= self.under_way.get(&id).is_some_and(|it| last_seq < it.seq);
     }
 
     fn take_waiting(&mut self) {
@@ -221,13 +244,11 @@ impl Reporter {
         }
         let ops = if had_tables { self.awaited.handle_written(ops) } else { Vec::new() };
         if self.has_tables && !had_tables {
-            self.awaited
-                .handle_first_reading(&self.actual, &std::mem::take(&mut self.before_gated));
-            let awaited = HashSet::<_>::from_iter(self.awaited.ops().filter_map(Op::written));
-            let is_awaited = |id: &Name| awaited.contains(&Written::Filter(id));
-            self.is_shared |= self.names.keep_filters_in(&self.actual, &self.ports, is_awaited);
+            self.names.handle_first_reading(&self.actual, &self.ports);
+            let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
+            self.awaited.handle_first_reading(switch, self.earlier.take().as_ref());
         }
-        if self.flows() {
+        if self.flows() && !self.names.bears_on(&ops) {
             self.send(ops, false);
         } else {
             self.awaited.handle_unreported(&ops);
@@ -337,18 +358,19 @@ impl Reporter {
 
     /// Call it first.
     pub fn handle_inheritance(&mut self, inheritance: Inheritance, now: Instant) {
+        if let Some(earlier) = &inheritance.earlier {
+            for (id, ports) in earlier.groups.clone() {
+                self.names.handle_recorded(&Op::SetGroup { id, ports });
+            }
+            earlier.filters.values().for_each(|it| self.names.handle_inherited(it, false));
+        }
         for op in inheritance.groups() {
             self.is_shared = true;
             self.names.handle_recorded(&op);
         }
-        inheritance.filters().for_each(|it| self.names.handle_recorded(&Op::SetFilter(it.clone())));
-        self.before_gated = inheritance.before_gated_steps();
+        inheritance.tables.filters.values().for_each(|it| self.names.handle_inherited(it, true));
+        self.earlier = inheritance.earlier.map(Earlier::new);
         self.handle_latest_changes(inheritance.latest, now);
-    }
-
-    /// What the record is to have, but for what is awaited.
-    fn wanted(&self) -> Cow<'_, Tables> {
-        self.awaited.undone.doubted(self.names.applied_to(&self.actual, &self.ports))
     }
 
     fn handle_foreign(&mut self, mut ops: Vec<Op>, now: Instant) {
@@ -362,13 +384,15 @@ impl Reporter {
     /// Some of the switch's last changes, on top of tables that aren't known here. A resync must keep
     /// what a controller has recorded in them.
     pub fn handle_latest_changes(&mut self, changes: Vec<Change>, now: Instant) {
-        for Change { ops, time_us, resync, .. } in changes {
+        for change in changes {
+            let altered = self.earlier.as_mut().and_then(|it| it.handle_change(&change));
+            let Change { ops, time_us, resync, .. } = change;
             if time_us.is_none() {
                 let ops =
                     Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
                 self.handle_foreign(ops, now);
-            } else if !resync {
-                self.awaited.handle_reported(&ops);
+            } else if let Some(written) = if resync { altered } else { Some(ops) } {
+                self.awaited.handle_reported(&written);
             }
         }
     }
@@ -397,13 +421,13 @@ impl Reporter {
             foreign.extend(before.into_iter().flat_map(|it| it.ops_to_reach(recorded)));
         }
         self.handle_foreign(foreign, now);
-        self.awaited.undone.give_up(self.install_within, now);
         let (actual, names) = (&self.actual, &mut self.names);
-        let named = self.awaited.undone.doubted(names.applied_to(actual, &self.ports));
+        let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, &self.ports, |it| names.is_behind(it, actual));
         let has_given_up = self.awaited.give_up(self.install_within, now);
-        names.keep_for(self.awaited.ops());
+        let is_filter = |op: &&Op| matches!(op, Op::SetFilter(_));
+        names.keep_for(self.awaited.ops().chain(self.awaited.undone.ops().filter(is_filter)));
         self.is_flagged |= has_given_up;
         if has_given_up || !unlike.is_empty() {
             self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
@@ -421,7 +445,9 @@ impl Reporter {
                 self.catch_up(since_us);
             } else if is_idle && self.recorded.is_some() && std::mem::take(&mut self.may_be_blind) {
                 self.fetch = Fetch::Wanted(Why::Mended);
-            } else if (is_idle || self.flows()) && !self.waiting.is_empty() {
+            } else if (is_idle || self.flows()) && !self.waiting.is_empty()
+                || self.only_time_has_passed()
+            {
                 self.take_waiting();
             } else {
                 break;
@@ -456,6 +482,11 @@ impl Reporter {
             self.send_gap(since_us);
         }
         self.awaited.handle_caught_up();
+        let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
+        let rules = match self.has_tables {
+            true => self.awaited.undone.follow(switch),
+            false => Tables::default(),
+        };
         let end = |id: &Name| Op::DeleteLocal { id: id.clone() };
         let Some(recorded) = &self.recorded else {
             if self.time_us.is_none() {
@@ -473,22 +504,38 @@ impl Reporter {
             let up = self.ports.iter().filter(|port| !self.actual.down.contains(*port));
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.ops().cloned();
-            let named = self.wanted().to_ops();
+            let named = self.names.applied_to(&self.actual, &self.ports).to_ops();
             let ops = [Op::Clear].into_iter().chain(up).chain(named).chain(awaited);
             let ops =
                 ops.chain(self.ended_local.iter().map(end)).chain([self.claim.clone()]).collect();
-            return self.send(ops, true);
+            self.send(ops, true);
+            return self.send_aside(rules.to_ops());
         };
-        let mut ops = recorded.ops_to_reach(&self.wanted());
+        let mut ops = recorded.ops_to_reach(&self.names.applied_to(&self.actual, &self.ports));
         ops.extend(Vec::from_iter(
             self.ending_local.keys().map(end).filter(|op| !ops.contains(op)),
         ));
         self.awaited.spare(&mut ops);
         // The switch's own write gets a firm verdict, so no rule that is about gated steps goes with it.
-        let [ends, begins] = [ends_a_doubt, begins_a_doubt]
-            .map(|is_it| Vec::from_iter(ops.extract_if(.., |op| is_it(op))));
-        for ops in [ends, ops, begins].into_iter().filter(|it| !it.is_empty()) {
+        let standing = undone::rules_in(recorded);
+        ops.retain(
+            |op| !matches!(op, Op::DeleteUnmodelled { id } if standing.unmodelled.contains_key(id)),
+        );
+        let (ending, beginning) = (standing.ops_to_reach(&rules).into_iter())
+            .partition(|op| matches!(op, Op::DeleteUnmodelled { .. }));
+        self.send_aside(ending);
+        if !ops.is_empty() {
             self.send(ops, false);
+        }
+        self.send_aside(beginning);
+    }
+
+    /// For what corrects no recorded change.
+    fn send_aside(&mut self, ops: Vec<Op>) {
+        if !ops.is_empty() {
+            let is_flagged = std::mem::take(&mut self.is_flagged);
+            self.send(ops, false);
+            self.is_flagged = is_flagged;
         }
     }
 
@@ -555,5 +602,7 @@ fn can_show(op: &Op) -> bool {
     !matches!(op, Op::SetLocal(_) | Op::DeleteLocal { .. })
 }
 
+#[cfg(test)]
+mod gated_tests;
 #[cfg(test)]
 mod tests;

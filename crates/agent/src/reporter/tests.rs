@@ -3,7 +3,7 @@ use hopcheck_model::{Action, Family, Filter, Prefix, Stage, VrfId};
 use super::*;
 use crate::names::stands_for;
 
-fn route(number: u32, is_there: bool) -> Vec<Op> {
+pub(super) fn route(number: u32, is_there: bool) -> Vec<Op> {
     let (vrf, dst) = (VrfId(0), Prefix::host(Family::V4, u128::from(number) << 96));
     vec![if is_there {
         Op::SetRoute { vrf, dst, action: Action::Deliver }
@@ -16,7 +16,7 @@ fn unchecked() -> [Op; 2] {
     [Doubt::Unseen.begin(), Doubt::Unseen.end()]
 }
 
-fn claim() -> Op {
+pub(super) fn claim() -> Op {
     Op::DeleteUnmodelled { id: "this agent".into() }
 }
 
@@ -225,6 +225,57 @@ fn no_report_overtakes_the_first_whose_seq_a_controller_may_have_taken() {
         let rest = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
         assert_eq!(rest.len(), 2, "the others don't wait for each other");
         rest.into_iter().for_each(|id| reporter.handle_recorded(id));
+    }
+}
+
+/// The first of three changes is under way. Returns its id too.
+fn in_a_burst() -> (Reporter, u64) {
+    let mut reporter = comparing();
+    handle_gated(&mut reporter, &[]);
+    sent(&mut reporter);
+    reporter.handle_observed(100, route(1, true));
+    let first = reporter.poll_change().unwrap().0;
+    assert_eq!(reporter.poll_lookup(), None, "a lone report needs none");
+    (2..4).for_each(|it| reporter.handle_observed(100, route(it, true)));
+    assert!(reporter.poll_change().is_none());
+    assert_eq!([reporter.poll_lookup(), reporter.poll_lookup()], [Some(first), None]);
+    (reporter, first)
+}
+
+#[test]
+fn a_burst_goes_on_once_its_first_seq_is_found_free() {
+    for (last_seq, followers) in [(1, 2), (2, 0)] {
+        let (mut reporter, first) = in_a_burst();
+        reporter.handle_lookup(first, Seq(last_seq));
+        assert_eq!(sent(&mut reporter).len(), followers);
+    }
+}
+
+#[test]
+#[should_panic = "it is recorded without the one before"]
+fn known_issue_no_report_overtakes_one_whose_seq_a_controller_takes_amid_a_burst() {
+    let (mut reporter, first) = in_a_burst();
+    reporter.handle_recorded(first);
+    // The controller takes this one's `seq`, and its refusal has yet to come.
+    reporter.poll_change().unwrap();
+    assert!(reporter.poll_change().is_none(), "it is recorded without the one before");
+}
+
+#[test]
+fn progress_goes_on_while_a_report_is_under_way() {
+    for gated in [Vec::new(), vec![route(9, true)]] {
+        let mut reporter = comparing();
+        handle_gated(&mut reporter, &gated);
+        sent(&mut reporter);
+        reporter.handle_observed(100, route(1, true));
+        if !gated.is_empty() {
+            assert!(reporter.poll_change().is_none() && reporter.poll_fetch().is_some());
+            handle_gated(&mut reporter, &[]);
+        }
+        assert!(reporter.poll_change().is_some());
+        reporter.handle_observed(5000, Vec::new());
+        assert!(reporter.poll_change().is_none());
+        assert_eq!(reporter.progress().unwrap().0, 5000, "all other switches wait for it");
     }
 }
 

@@ -12,23 +12,6 @@ use crate::device::{DEFAULT_VRF, Device, InterfaceKind};
 use crate::policy::list::{self, Entry, Outcomes};
 use crate::policy::{Case, Condition, OWN};
 
-/// Whether a Linux router's filter may have this id, which otherwise someone else has given it.
-pub fn is_a_lowered_filter(id: &str) -> bool {
-    const SOURCES: [&str; 9] = [
-        "nft",
-        "xfrm",
-        "accepted",
-        "route",
-        "ip rule",
-        "rp_filter",
-        "IPv6 is off",
-        "forwarding is off",
-        "management port",
-    ];
-    let mut rests = SOURCES.iter().filter_map(|it| id.strip_prefix(it));
-    rests.any(|it| it.is_empty() || it.starts_with([' ', ',']))
-}
-
 /// The first entry gets the highest priority, and one in doubt becomes an unmodelled rule.
 pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mut Tables) {
     let ports = Vec::from_iter(

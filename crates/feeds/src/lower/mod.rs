@@ -23,7 +23,6 @@ use hopcheck_model::{Unmodelled, VrfId};
 
 use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
-pub use self::emit::is_a_lowered_filter;
 use self::fib::{Effect, Fibs};
 pub(crate) use self::next_hops::UNNUMBERED;
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};

@@ -255,6 +255,29 @@ fn the_gate_is_unsure_of_a_route_between_steps_that_end_where_the_router_stood()
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn the_gate_is_unsure_of_a_filter_between_such_steps_and_through_a_restart() {
+    let mut pair = Pair::imported(
+        "nft 'add table inet t; add chain inet t c { type filter hook prerouting priority 0; }'",
+    );
+    pair.start_agent(PATIENT);
+    gate(
+        &pair,
+        json!({"op": "set_filter", "id": "route guard", "priority": 0, "match": {"dst": H2}, "action": "deny"}),
+    );
+    gate(&pair, json!({"op": "delete_filter", "id": "route guard"}));
+    pair.stop("r1", "agent");
+    pair.start_agent(PATIENT);
+    pair.until_traced(H2, "delivered");
+    pair.sh("r1", &format!("nft add rule inet t c ip daddr {H2} drop"));
+    eventually("it is in doubt", || pair.shown().contains("gated steps").then_some(()));
+    assert!(pair.shown().contains("route guard"));
+    pair.until_traced("10.1.2.1", "delivered");
+    pair.sh("r1", "nft flush chain inet t c");
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn an_agent_that_starts_afresh_after_an_edit_marks_the_time_between() {
     let mut pair = Pair::imported("");
     pair.start_agent(&["--compare-every-s", "1"]);

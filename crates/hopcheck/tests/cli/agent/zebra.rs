@@ -112,6 +112,17 @@ fn a_zebra_that_stalls_has_not_sent_all_while_the_kernel_has_more_of_its_routes(
 
 #[needs("root", "nft", "ping")]
 #[test]
+#[should_panic(expected = "the route counts as lost")]
+fn known_issue_a_stall_is_noticed_although_zebra_has_no_route_in_the_kernel() {
+    let pair = started();
+    let mut zebra = connect(&pair);
+    zebra.write_all(&to_r2(&pair, 1)).unwrap();
+    until_resynced(&pair);
+    assert!(pair.shown().contains("10.1.2.0/24"), "the route counts as lost");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_route_stays_as_it_was_until_its_next_hop_has_come() {
     let pair = started();
     let mut zebra = connect(&pair);
