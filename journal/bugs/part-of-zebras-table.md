@@ -7,4 +7,4 @@
 - **Tests.** `agent::zebra::the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own`.
 - **Cost.** An agent with `--fpm` is blind for 3 s after zebra connects, and its first verdict is `unknown`. FPM has no end mark.
 - **A zebra that stalled for longer** still misled it. The agent now also waits, for up to two minutes, for the routes of FRR's protocols that the kernel has and zebra hasn't sent. The test is `a_zebra_that_stalls_has_not_sent_all_while_the_kernel_has_more_of_its_routes`.
-  A route that was added by hand as `proto bgp` costs that wait. Where zebra installs nothing in the kernel, nothing can tell a stall from the end.
+  A route that was added by hand as `proto bgp` costs that wait. Where zebra installs nothing in the kernel, nothing can tell a stall from the end (`known_issue_a_stall_is_noticed…`).
