@@ -12,8 +12,8 @@ also on the cut before its step, which covers a prefix that is lost everywhere. 
 
 **Not chosen.** Ignoring a declaration wherever another switch delivers: a border's route for a whole /8 would then make every dead link page.
 
-**Left.** A change that loses a falsely declared prefix everywhere, and a true link's too, pages nobody if the link is its witness. The retrial passes over all declared links, and only the shards could tell the
-false ones (`known_issue_so_it_does_if_it_is_lost_everywhere_together_with_a_true_link`). The unused `core` has the old rule.
+**Left.** A retrial passes over all declared links, so the change's own routes are tried after it (`so_it_does_if_it_is_lost_everywhere_together_with_a_true_link`).
+That isn't done while a black hole is waived, and finds no loss that a port or a filter made. The unused `core` has the old rule.
 
 **Tests.** `a_blanket_local_prefix_needs_the_right_to_expect_anything` and `a_narrow_local_prefix_hides_no_outage_of_another_switch` in `cli/upkeep/rights.rs`,
 `an_outage_pages_although_another_switch_calls_its_prefix_a_link`, `cli/quiet.rs`, and `compare/tests/local.rs`.

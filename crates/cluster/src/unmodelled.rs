@@ -76,7 +76,7 @@ impl UnmodelledIndex {
             let dated = own.values().map(|rule| {
                 let at = earlier.binary_search_by_key(&&rule.id, |it| &it.rule.id);
                 let (since_ms, is_inherited) = at.map_or((now_ms, old.is_none()), |at| {
-                    (earlier[at].since_ms, earlier[at].is_inherited)
+                    (earlier[at].since_ms.min(now_ms), earlier[at].is_inherited)
                 });
                 Standing { rule: rule.clone(), since_ms, is_inherited }
             });

@@ -79,6 +79,19 @@ impl Listed {
 }
 
 impl Register {
+    /// What a clock that was ahead has dated after this time counts from now.
+    pub(crate) fn take_back(&mut self, now_ms: u64) {
+        for record in self.open.values_mut() {
+            record.answer.take_if(|it| it.unix_ms > now_ms);
+            let ages = record.age.iter_mut().map(|it| &mut it.unix_ms);
+            let listed = record.listed.0.iter_mut().map(|it| &mut it.1.1);
+            let added = record.additions.iter_mut().map(|it| &mut it.opened.unix_ms);
+            let delivered = record.delivered.iter_mut().map(|it| &mut it.unix_ms);
+            let all = ages.chain(listed).chain(added).chain(delivered);
+            all.for_each(|it| *it = now_ms.min(*it));
+        }
+    }
+
     /// Brings the open faults' ages up to their witnesses. Returns those whose destination has left the list.
     pub(crate) fn note_ages(&mut self, network: &Network) -> Vec<(Name, Age)> {
         let mut unlisted = Vec::new();
@@ -87,7 +100,7 @@ impl Register {
             let Some(header) = witness.header.resolve(network) else { continue };
             let now = match age {
                 Some(_) => (self.through, self.through_ms),
-                None => (tracked.opened.position, tracked.opened.unix_ms),
+                None => (tracked.opened.position, tracked.opened.unix_ms.min(self.through_ms)),
             };
             listed.note(witness, now);
             let since = listed.since(&header, meant.as_deref().unwrap_or_default());

@@ -65,8 +65,10 @@ impl Tracker {
         self.register.audited != Some(self.register.through)
     }
 
-    pub fn is_behind(&self, head: &Head) -> bool {
-        self.register.base != head.base || self.register.through < head.stored || !self.has_begun
+    /// Whether the log has gone on since its last round, or the clock has gone back.
+    pub fn is_behind(&self, head: &Head, now_ms: u64) -> bool {
+        let Register { base, through, through_ms, .. } = self.register;
+        base != head.base || through < head.stored || !self.has_begun || now_ms < through_ms
     }
 
     /// Follows the steps through `to`, whose verdicts must be stored. In small tables it does so
@@ -87,6 +89,7 @@ impl Tracker {
             self.register.through = ledger.oldest();
             (self.exact, self.probes) = Default::default();
         }
+        self.register.take_back(now_ms);
         recall_meant(ledger, &mut self.register, self.limits.looks, now_ms)?;
         let (to, listing) = (to.max(self.register.through), Listing::of(&self.register));
         (self.has_begun, self.register.through_ms) = (true, now_ms);

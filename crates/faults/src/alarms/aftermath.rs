@@ -4,7 +4,7 @@
 //! audit lists that. The outage is still the doing of the step that cut it off.
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Footprint, Kind, Moment, Position, Row, Step, Violation};
+use hopcheck_model::{End, Footprint, Kind, Moment, Position, Row, Step, Violation};
 use hopcheck_oracle::{Finding, Site};
 
 use super::alarm::{Alarm, Evidence, Phase};
@@ -29,8 +29,14 @@ impl Alarm {
             _ => return Ok(None),
         };
         let is_own = (self.is_aftermath || !self.is_late) && self.findings.is_empty();
-        let Some(before) = at.get(&self.before()).filter(|_| is_own) else { return Ok(None) };
-        let Some(header) = self.header().resolve(now.oracle.network()) else { return Ok(None) };
+        let header = self.header().resolve(now.oracle.network());
+        let Some(header) = header.filter(|_| is_own) else { return Ok(None) };
+        // Once its step has been dropped, the latest cut stands in for those around that.
+        let kept = self.kept.as_ref().filter(|_| self.before() < evidence.oldest);
+        let sequel = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
+        let stand_in = kept.map(|it| it.around(now).1.after(&sequel));
+        let Some(before) = stand_in.as_ref().or(at.get(&self.before())) else { return Ok(None) };
+        let after = if kept.is_some() { now } else { &at[&self.opened.position] };
         let findings = |Cut { oracle, .. }: &Cut| {
             let starts =
                 Vec::from_iter(self.starts.iter().filter_map(|it| oracle.network().switch_id(it)));
@@ -38,12 +44,19 @@ impl Alarm {
         };
         let cuts_off = |it: &Finding| it.row == Row::CutsOff;
         let is_cut_off = |cut: &Cut| findings(cut).iter().any(cuts_off);
-        let mut lulls = due.lulls.iter().chain([&self.opened.position]).map(|it| &at[it]);
+        let mut lulls = due.lulls.iter().map(|it| &at[it]).chain([after]);
+        // A stand-in has what other switches have done since, so the step's own may deliver it alone.
+        let began_it = || {
+            let own = Vec::from_iter(due.step.changes.iter().map(|it| it.switch));
+            let delivers =
+                || before.oracle.ends_from(&header, &own).iter().any(|it| it.1 == End::Delivered);
+            !is_cut_off(before) || kept.is_some() && delivers()
+        };
         let standing = findings(now);
         let is_by = |kind| standing.iter().any(|it| cuts_off(it) && it.kind == kind);
         if !is_by(kind)
             || is_by(self.witness.kind)
-            || !self.is_aftermath && is_cut_off(before)
+            || !self.is_aftermath && !began_it()
             || !lulls.all(is_cut_off)
         {
             return Ok(None);
@@ -59,7 +72,7 @@ impl Alarm {
             return Ok(None);
         }
         // What a port or a filter elsewhere expects says nothing of this header.
-        let sites = standing.into_iter().chain(findings(&at[&self.opened.position]));
+        let sites = standing.into_iter().chain(findings(after));
         let sites = Vec::from_iter(sites.filter_map(|it| match it.site {
             Site::Switch(switch) | Site::Step(switch, _) => Some(switch),
             _ => None,
@@ -71,21 +84,28 @@ impl Alarm {
             footprint => meets(&footprint, &header),
         };
         let after = self.before().max(Position(evidence.at.0.saturating_sub(MOST_REPLAYED)));
+        let (after, mut is_told) = (after.max(evidence.oldest), false);
         for verdict in ledger.verdicts(after).take((evidence.at.0 - after.0) as usize) {
             let (placed, judgement) = verdict?;
-            // A later verdict that shows this very loss has an alarm of its own.
-            let is_told = kind == Kind::BlackHole
-                && placed.position > self.opened.position
-                && judgement
-                    .violations
-                    .iter()
-                    .any(|it| it.kind == kind && it.header == loss.header);
-            if is_told
-                || is_near(&placed.step)
-                    && covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header))
-            {
+            if !is_near(&placed.step) {
+                continue;
+            }
+            if covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header)) {
                 return Ok(None);
             }
+            // A dead end's alarm ends with that, however the header is lost then.
+            let shows_it = |it: &Violation| {
+                (it.kind, &it.header) == (Kind::BlackHole, &loss.header)
+                    && it.finding != Some(Row::DeadEnd)
+            };
+            is_told =
+                placed.position > self.opened.position && judgement.violations.iter().any(shows_it);
+        }
+        // The last step that bears on the loss has an alarm of its own for it.
+        if is_told && kind == Kind::BlackHole
+            || kept.is_some_and(|it| covers(it.expect.iter(), &loss, Some(header)))
+        {
+            return Ok(None);
         }
         let opened = Moment { position: evidence.at, or_before: true, ..self.opened.clone() };
         let mut alarm = Alarm::new(opened, &Violation { kind, ..loss }, true);

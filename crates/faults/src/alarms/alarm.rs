@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_model::{
-    End, Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row,
+    End, Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Step,
     Violation, Waiver,
 };
 use hopcheck_oracle::{Finding, Site};
@@ -67,6 +67,9 @@ pub(crate) struct Alarm {
     /// It carries on an outage that an alarm of the other kind began.
     #[serde(default)]
     pub(super) is_aftermath: bool,
+    /// Another alarm carries on its witness's outage so.
+    #[serde(default)]
+    pub(super) has_an_aftermath: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) kept: Option<Arc<Kept>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -167,6 +170,7 @@ impl Alarm {
             retried_at: Position(0),
             is_silent: false,
             is_aftermath: false,
+            has_an_aftermath: false,
             kept: None,
             sequel: None,
             search: None,
@@ -263,6 +267,7 @@ impl Alarm {
         let has_sequel = !sequel[0].is_empty();
         let (is_left, standing) = (has_sequel || !is_undone(now), self.findings_at(now));
         if !is_left && standing.is_empty() {
+            self.kept = None;
             return self.end(Phase::Over);
         }
         // A link's declaration ends with its addresses, which may be before its loss falls due.
@@ -382,27 +387,46 @@ impl Alarm {
                 (self.phase, self.findings) = (Phase::Due, Vec::new());
             }
             None if is_too_complex => self.phase = Phase::Unsettled,
+            None if self.may_have_been_misjudged(retrial) => _ = self.end(Phase::Unsettled),
             None if is_excused => _ = self.excuse(&retrial.waivers),
             None => _ = self.end(Phase::Over),
         }
     }
 
-    /// Whoever waives a prefix that has paged for being gone means it to be. What earlier waivers
-    /// have kept from paging is still followed.
+    /// Whether a retrial that found no loss may have missed one that matters. It passes over all declared
+    /// links, and the tables may have changed since it was made up. Waivers have it made again.
+    fn may_have_been_misjudged(&self, retrial: &Retrial) -> bool {
+        self.witness.kind == Kind::BlackHole
+            && (self.alert.is_some() || self.is_meant)
+            && retrial.waivers.iter().all(|it| it.expect.kind != Kind::BlackHole)
+    }
+
+    /// Whoever waives just a prefix that has paged for being gone means it to be. What earlier or wider
+    /// waivers keep from paging is still followed.
     pub(super) fn retire(&mut self, waivers: &[Waiver]) {
         let own = waivers.iter().filter(|it| is_about(&it.expect, &self.witness));
-        let (earlier, later): (Vec<_>, Vec<_>) =
-            own.partition(|it| self.spared_by.contains(&it.id));
-        self.retired.extend(later.into_iter().map(|it| it.expect.clone()));
-        (self.is_waived, self.is_meant) = (true, true);
-        if earlier.is_empty() {
+        let undos =
+            self.kept.iter().map(|it| it.undo()).chain(self.sequel.iter().map(|it| it.undo()));
+        let undos = Vec::from_iter(undos);
+        let routes = undos.iter().flat_map(Step::ops).filter_map(|it| Some(it.1.route()?.1));
+        let lost = Vec::from_iter(routes.chain(listed_prefixes(&self.witness)));
+        let (retiring, others): (Vec<_>, Vec<_>) = own.partition(|it| {
+            let dst = it.expect.matching.dst.map(|dst| dst.enclosing());
+            !self.spared_by.contains(&it.id)
+                && dst.is_some_and(|dst| lost.iter().any(|own| own.covers(dst)))
+        });
+        self.is_waived = true;
+        self.is_meant |= !retiring.is_empty();
+        self.retired.extend(retiring.into_iter().map(|it| it.expect.clone()));
+        if others.is_empty() {
             self.phase = Phase::Over;
         }
     }
 
     fn end(&mut self, phase: Phase) -> Option<Retrial> {
-        // Retrials that have left its sequel out can't tell that it is over.
-        let is_unsettled = phase == Phase::Over && self.reach == Reach::Nothing;
+        // Retrials that have left its sequel out can't tell that it is over, and nor can a loop's.
+        let is_unsettled =
+            phase == Phase::Over && (self.reach == Reach::Nothing || self.may_leave_losses());
         let phase = if is_unsettled { Phase::Unsettled } else { phase };
         (self.retrials, self.misled, self.reach) = Default::default();
         self.search.take_if(|_| phase != Phase::Unsettled);

@@ -33,6 +33,10 @@ impl Arrears {
         self.0.iter().find_map(|it| it.unix_ms)
     }
 
+    pub fn take_back(&mut self, now_ms: u64) {
+        self.0.iter_mut().flat_map(|it| &mut it.unix_ms).for_each(|it| *it = now_ms.min(*it));
+    }
+
     pub fn push(&mut self, after: Position, through: Position, unix_ms: Option<u64>) {
         let is_full = self.0.len() >= MOST_MARKS;
         match self.0.last_mut() {

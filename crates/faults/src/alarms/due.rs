@@ -46,6 +46,10 @@ impl Alarms {
         let (mut chosen, network) = (Vec::new(), network_of(ledger)?);
         for ((_, position), number) in due {
             let alarm = self.alarm(number);
+            // An aftermath has no step to go back to.
+            if alarm.is_aftermath && alarm.before() < oldest {
+                alarm.opened.position = now;
+            }
             let (given, step) = match &alarm.kept {
                 Some(kept) if alarm.before() < oldest => {
                     (Given { own: kept.expect.clone(), waived: Vec::new() }, kept.undo().into())

@@ -133,6 +133,10 @@ impl Alarms {
                 ..Self::default()
             };
         }
+        // A later time is by a clock that was ahead of this one, and would hold up all that follows.
+        let marks = self.marks.iter_mut().chain(&mut self.unread_notices);
+        marks.for_each(|it| it.unix_ms = it.unix_ms.min(now_ms));
+        self.arrears.take_back(now_ms);
         if self.is_off {
             self.began = head.stored;
         }
@@ -231,10 +235,11 @@ impl Alarms {
             let mut kept: usize = self.alarms.values().map(Alarm::size).sum();
             for due in in_time(due.iter(), spent) {
                 self.unseen.retain(|&number| number != due.number);
-                if let Some(next) = self.alarms[&due.number].aftermath(ledger, due, &evidence)?
-                    && !self.alarms.values().any(|it| it.is_same_aftermath(&next))
-                {
-                    self.add(next);
+                if let Some(next) = self.alarms[&due.number].aftermath(ledger, due, &evidence)? {
+                    self.alarm(due.number).has_an_aftermath = true;
+                    if !self.alarms.values().any(|it| it.is_same_aftermath(&next)) {
+                        self.add(next);
+                    }
                 }
                 let alarm = self.alarm(due.number);
                 kept -= alarm.size();
@@ -247,9 +252,13 @@ impl Alarms {
                 self.retrials.extend(retrial.map(|it| (due.number, it.into())));
             }
         }
-        for alarm in in_time(self.alarms.values_mut().rev().filter(|it| it.is_searching()), spent) {
-            alarm.search_routes(ledger, now.max(oldest), waivers)?;
+        let searching = self.alarms.values_mut().rev().filter(|it| it.is_searching());
+        let mut guesses = Vec::new();
+        for alarm in in_time(searching, spent) {
+            guesses.append(&mut alarm.search_routes(ledger, now.max(oldest), waivers)?);
         }
+        guesses.truncate(MOST_ALARMS.saturating_sub(self.alarms.len()));
+        guesses.into_iter().for_each(|it| self.add(it));
         if !self.is_off {
             naming::name(ledger, (now, spent), &mut self.alarms, &mut self.unseen, waivers)?;
         }

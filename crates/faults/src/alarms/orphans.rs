@@ -34,7 +34,7 @@ impl Alarms {
         let headers = Vec::from_iter(losses.iter().map(|it| it.0));
         let mut engine = engine_for(ledger, now, headers.clone())?.0;
         let cuts = Cuts::read(ledger, &[now].into(), headers, std::iter::empty())?;
-        for (header, (alert, Loss { header: named, from })) in losses {
+        for (header, (alert, Loss { header: named, from, destinations })) in losses {
             let starts = Vec::from_iter(from.iter().filter_map(|it| network.switch_id(it)));
             let findings = cuts.at[&now].oracle.findings_from(&header, &starts);
             let is_lost = findings.is_none_or(|all| {
@@ -46,13 +46,13 @@ impl Alarms {
             }
             let mut witness = Violation::new(Kind::BlackHole, named.clone(), Vec::new());
             witness.finding = Some(Row::CutsOff);
-            witness.addresses = vec![named.dst.to_string()];
+            witness.addresses.clone_from(destinations);
             let unix_ms = alert.starts_ms;
             let opened = Moment { position: now, or_before: true, unix_ms, ..Moment::default() };
             let mut alarm = Alarm::new(opened, &witness, true);
             let labelled = alert.labels.get("position").and_then(|it| it.parse().ok());
             let position = labelled.or(alert.position).or(Some(now.0));
-            alarm.starts.clone_from(from);
+            (alarm.starts, alarm.is_aftermath) = (from.clone(), true);
             alarm.alert = Some(Alert { position, losses: Vec::new(), ..alert.clone() });
             self.add(alarm);
         }
@@ -67,7 +67,8 @@ impl Alarms {
             let Some(alert) = alarm.alert.as_ref().filter(|_| !alarm.is_waived) else { continue };
             let own = all.entry((alert.position, alert.fault())).or_default();
             if own.len() < SHOWN_ADDRESSES && own.iter().all(|it| it.header != *alarm.header()) {
-                own.push(Loss { header: alarm.header().clone(), from: alarm.starts.clone() });
+                let (header, from) = (alarm.header().clone(), alarm.starts.clone());
+                own.push(Loss { header, from, destinations: alarm.witness.addresses.clone() });
             }
         }
         all

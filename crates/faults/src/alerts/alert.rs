@@ -33,6 +33,8 @@ pub(crate) struct Alert {
 pub(crate) struct Loss {
     pub header: NamedHeader,
     pub from: Vec<Name>,
+    /// As its witness lists them.
+    pub destinations: Vec<String>,
 }
 
 pub(crate) fn is_of_an_unlinked_port(fault: &Fault) -> bool {

@@ -28,6 +28,10 @@ impl Sightings {
         self.lasting != older.lasting
     }
 
+    pub fn times_ms(&mut self) -> impl Iterator<Item = &mut u64> {
+        self.lasting.values_mut().chain(self.brief.values_mut())
+    }
+
     /// The alerts that are to fire, given those that do. This leader began at `led_ms`.
     pub fn update<'a>(
         &mut self,

@@ -143,6 +143,7 @@ impl Outbox {
     /// Begins and ends alerts.
     pub fn update(&mut self, situation: &Situation) {
         let Situation { register, alarms, stored, now_ms, .. } = *situation;
+        self.take_back(now_ms);
         let mut firing = BTreeSet::new();
         let additions = situation.of_additions(&self.alerts);
         let of_alarms: BTreeMap<_, _> = additions
@@ -243,6 +244,16 @@ impl Outbox {
     /// Whether an alert waits for an audit, to begin or to end, as of the last update.
     pub fn awaits_an_audit(&self) -> bool {
         self.awaits_an_audit
+    }
+
+    /// What a clock that was ahead has dated after this time counts from now.
+    fn take_back(&mut self, now_ms: u64) {
+        let entries = self.alerts.values_mut().flat_map(|Entry { alert, over, .. }| {
+            over.iter_mut().map(|it| &mut it.0).chain([&mut alert.starts_ms])
+        });
+        let resync = self.resync.iter_mut().flat_map(|it| &mut it.done).map(|it| &mut it.0);
+        let all = entries.chain(resync).chain(self.blind.times_ms()).chain(&mut self.led_ms);
+        all.for_each(|it| *it = now_ms.min(*it));
     }
 
     fn fire(&mut self, alert: Alert) -> String {

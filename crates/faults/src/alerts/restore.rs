@@ -25,7 +25,7 @@ pub struct Home {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Resync {
     /// When the last switch had sent its tables, and where.
-    done: Option<(u64, Position)>,
+    pub done: Option<(u64, Position)>,
     /// Whatever they brought has had its time to fire.
     #[serde(skip)]
     is_settled: bool,

@@ -166,10 +166,8 @@ fn an_outage_pages_although_another_switch_calls_its_prefix_a_link() {
     }
 }
 
-/// A retrial passes over all declared links, since only a witness's header is followed to its ends.
 #[test]
-#[should_panic = "the outage is hidden"]
-fn known_issue_so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
+fn so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
     let cluster = fabric_with(&[
         change("tor2", 0, &[link("10.1.2.0/31")]),
@@ -177,7 +175,7 @@ fn known_issue_so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     ]);
     let mut pager = Pager::of(&cluster, "0s");
     cluster.submit(&null("tor2", 1, "10.1.2.0/24")).exits(1);
-    assert!(!others_that_paged(&cluster, &mut pager).is_empty(), "the outage is hidden");
+    assert_eq!(pager.until("firing", "by tor2 #1")["annotations"]["destinations"], "10.1.2.0/24");
 }
 
 #[test]
@@ -205,10 +203,12 @@ fn a_waiver_that_retires_one_prefix_of_a_change_leaves_the_other_to_page_at_its_
     cluster.submit(&change("tor1", 1, &ops)).exits(1);
     pager.until("firing", "tor1 has lost a destination");
     cluster.run("waivers", &["--withdraw", &first], "").exits(0);
-    let waiver = waive_black_hole(&cluster, "10.1.0.0/16");
+    let waivers = ["10.1.1.0/24", "10.1.0.0/16"].map(|dst| waive_black_hole(&cluster, dst));
     pager.until("resolved", "by tor1 #1");
     pager.alerts.clear();
-    cluster.run("waivers", &["--withdraw", &waiver], "").exits(0);
+    for waiver in waivers.iter().rev() {
+        cluster.run("waivers", &["--withdraw", waiver], "").exits(0);
+    }
     pager.until("firing", "tor1 has a null route for 10.1.2.9/32");
 }
 

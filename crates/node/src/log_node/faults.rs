@@ -134,7 +134,7 @@ async fn track(serving: &Background<'_>) {
         (Default::default(), Instant::now(), Instant::now());
     loop {
         sleep(pause).await;
-        let Ok((waivers, _)) = in_force(serving).await else { continue };
+        let Ok((waivers, now_ms)) = in_force(serving).await else { continue };
         let mut state = lock(serving).await;
         let (head, started) = (serving.node.ledger.head(), Instant::now());
         let (base, position) = std::mem::replace(&mut last, (head.base, head.position));
@@ -161,7 +161,8 @@ async fn track(serving: &Background<'_>) {
         let is_due = is_urgent
             || started - audited_at
                 >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
-        let round = match tracker.is_behind(&head) || lacks_an_answer && tracker.holds_the_tables()
+        let round = match tracker.is_behind(&head, now_ms)
+            || lacks_an_answer && tracker.holds_the_tables()
         {
             _ if head.is_loading() => Ok(Duration::ZERO),
             _ if needs_the_shards && is_due => audit(serving, &mut state).await.map(|it| {

@@ -73,3 +73,24 @@ fn findings_that_take_long_to_look_at_hold_up_no_later_page() {
     assert_eq!(scene.settle(), 2);
     assert!(scene.leader.longest_round < Duration::from_secs(6));
 }
+
+#[test]
+fn times_by_a_clock_that_was_ahead_hold_up_no_page() {
+    for fails_over in [false, true] {
+        let mut scene = Scene::new(Settings::default());
+        scene.settle();
+        scene.now_ms += 3_600_000;
+        scene.lead("spine1", "10.0.0.5", &[]);
+        scene.round();
+        // Its mark is stored with the first alert. No verdict reports this one.
+        scene.lead("tor2", "10.7.0.0/24", &["h"]);
+        scene.round();
+        assert_eq!(scene.leader.paged.len(), 1);
+        scene.now_ms -= 3_600_000;
+        if fails_over {
+            scene.leader.fail_over();
+        }
+        scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+        assert_eq!(scene.settle(), 3);
+    }
+}

@@ -137,3 +137,16 @@ fn a_prefix_that_a_waiver_spared_pages_when_that_ends_although_its_sibling_is_re
     scene.world.waivers.clear();
     assert_eq!(scene.settle(), 0);
 }
+
+#[test]
+fn a_lost_prefix_pages_again_after_a_waiver_for_more_than_that() {
+    for (waived, pages) in [("0.0.0.0/0", 1), ("10.0.0.4/30", 1), (HOSTS[0], 0)] {
+        let mut scene = Scene::new(Settings::default());
+        scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+        assert_eq!(scene.settle(), 1);
+        scene.waive(waived);
+        assert_eq!(scene.settle(), 0);
+        scene.world.waivers.clear();
+        assert_eq!(scene.settle(), pages, "{waived}");
+    }
+}

@@ -7,6 +7,7 @@ mod excuses;
 mod flaps;
 mod leader;
 mod links;
+mod loops;
 mod outages;
 mod truth;
 mod world;
@@ -171,6 +172,24 @@ fn a_cause_keeps_its_age_when_its_witness_moves_to_another_of_its_destinations()
 }
 
 #[test]
+fn a_step_between_a_round_and_its_retrial_ends_no_alert() {
+    check_in_every_way(&[3198]);
+}
+
+#[test]
 fn an_excused_or_young_loss_pages_no_one_beside_a_link_a_flap_or_a_second_entry() {
-    check_in_every_way(&[574, 629, 805, 1079, 1193, 1371]);
+    check_in_every_way(&[574, 629, 805, 1079, 1193, 1371, 3586]);
+}
+
+/// An outage that goes on by another change's root cause waits out that one's time.
+#[test]
+#[should_panic = "its kind stands"]
+fn known_issue_an_alert_ends_a_moment_before_the_next_for_its_outage_begins() {
+    check_in_every_way(&[2256]);
+}
+
+#[test]
+#[should_panic = "pages, but only"]
+fn known_issue_a_loss_that_an_old_change_has_a_part_in_pages_before_its_time() {
+    check_in_every_way(&[2907]);
 }

@@ -1,0 +1,74 @@
+//! A prefix that loops and is then dropped pages until it is back, whatever comes between.
+
+use serde_json::{Value, json};
+
+use super::cases::{HOSTS, Scene};
+use super::world::{port, route};
+
+fn each(hosts: &[&str], action: Value) -> Vec<Value> {
+    Vec::from_iter(hosts.iter().map(|it| route(it, action.clone())))
+}
+
+/// tor2 sends these hosts' packets back, and that pages.
+fn make_a_loop(scene: &mut Scene, hosts: &[&str]) {
+    scene.world.submit("tor2", each(hosts, json!({"ports": ["up1"]})));
+    assert_eq!(scene.settle(), 1);
+}
+
+#[test]
+fn a_dead_end_in_between_ends_no_outage() {
+    let astray = ("tor2", each(&HOSTS[..1], json!({"ports": ["eth9"]})));
+    let flap = [false, true].map(|up| ("spine1", port("t2", up)));
+    for (steps, is_slow) in
+        [&flap[..], &[astray]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut scene = Scene::new(Default::default());
+        make_a_loop(&mut scene, &HOSTS[..1]);
+        for (switch, ops) in steps {
+            scene.world.submit(switch, ops.clone());
+            assert!(!is_slow || scene.settle() > 0);
+        }
+        scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
+        assert_ne!(scene.settle(), 0, "{steps:?} {is_slow}");
+        scene.lead("tor2", HOSTS[0], &["h"]);
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
+fn nor_does_the_end_of_the_history() {
+    for switch in ["tor2", "spine1"] {
+        let mut scene = Scene::forgetful();
+        make_a_loop(&mut scene, &HOSTS[..1]);
+        let back = if switch == "tor2" { "up1" } else { "t2" };
+        for action in ["discard".into(), json!({"ports": [back]}), "discard".into()] {
+            scene.age();
+            scene.leader.fail_over();
+            scene.world.submit(switch, each(&HOSTS[..1], action));
+            assert_ne!(scene.settle(), 0, "{switch}");
+        }
+        scene.lead("spine1", HOSTS[0], &["t2"]);
+        scene.lead("tor2", HOSTS[0], &["h"]);
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
+fn each_prefix_of_a_loop_pages_until_it_is_back_unless_its_null_route_is_expected() {
+    for ([first, last], is_meant) in
+        [HOSTS, [HOSTS[1], HOSTS[0]]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut scene = Scene::new(Default::default());
+        make_a_loop(&mut scene, &HOSTS);
+        let null = each(&HOSTS, "discard".into());
+        match is_meant {
+            true => _ = scene.world.submit_with_expect("tor2", null, json!({"dst": last})),
+            false => _ = scene.world.submit("tor2", null),
+        }
+        assert_eq!(scene.settle(), 1);
+        scene.lead("tor2", first, &["h"]);
+        assert_eq!(scene.settle(), usize::from(!is_meant), "{first}");
+        scene.lead("tor2", last, &["h"]);
+        assert_eq!(scene.settle(), 0);
+    }
+}
