@@ -177,7 +177,7 @@ impl World {
         for waiver in self.granted.iter_mut().filter(|it| !self.waivers.contains(it)) {
             waiver.expires_us = waiver.expires_us.min(now_us);
         }
-        self.log(Entry::value("waivers", 3, &self.granted));
+        self.log(Entry::value("waivers", 4, &self.granted));
     }
 
     /// Records a step. It returns that without the waivers, and its verdict.
