@@ -7,3 +7,4 @@
   Meanwhile the two clients that don't wait for verdicts hold back. One fault is made and mended on the idle cluster at the end.
 - **Test:** `every_promise_holds_under_every_fault_and_every_check_can_fail`. Its report counts what it went on for.
 - **Left:** on one core that others share, the cluster never catches up with the deck's load. That fails `OnlyTime`, as it did before.
+  Of two runs that were starved for three or four minutes and then given their cores back, both went on and got all that they lacked. One passed. The other didn't settle within two minutes, for a cause that isn't known.
