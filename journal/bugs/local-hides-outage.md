@@ -6,11 +6,9 @@
 
 **Cause.** A local prefix excuses its addresses at every switch, and only `expect` had a limit on breadth.
 
-**Fix.** The `set_local`s of a change have the limit that its `expect` has. And a declaration speaks for its own switch: it excuses that switch's losses, and another's only if every switch that
-delivers the header declares it. Adding the route too gains an attacker nothing, since the owner still delivers without declaring. Audits apply that to every header. An alarm applies it to its witness,
+**Fix.** The `set_local`s of a change have the limit that its `expect` has. And a declaration counts only if every switch that
+[claims](link-null-route-pages-after-upgrade.md) the header declares it. Adding the route too gains an attacker nothing, since the owner still delivers without declaring. Audits apply that to every header. An alarm applies it to its witness,
 also on the cut before its step, which covers a prefix that is lost everywhere. No credential needs a list of addresses.
-
-**Not chosen.** Ignoring a declaration wherever another switch delivers: a border's route for a whole /8 would then make every dead link page.
 
 **Left.** A retrial passes over all declared links, so the change's own routes are tried after it (`so_it_does_if_it_is_lost_everywhere_together_with_a_true_link`).
 That isn't done while a black hole is waived, and finds no loss that a port or a filter made. The unused `core` has the old rule.

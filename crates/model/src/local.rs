@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{End, Expect, Header, Kind, Match, Name, Op, Prefix, SwitchId, Tables, VrfId};
+use crate::{End, Expect, Family, Header, Kind, Match, Name, Op, Prefix, SwitchId, Tables, VrfId};
 
 /// A switch's own prefix, to which other switches need no route: a loopback, or a subnet that
 /// isn't announced. It outlasts a `clear`, as a port's state does.
@@ -28,6 +28,12 @@ impl Local {
     /// Whether it is no fault that its packets are lost in this way, short of a dead end.
     pub fn excuses(&self, end: End) -> bool {
         self.is_link || end == End::NoRoute
+    }
+
+    /// Whether a switch that delivers an address, and has this route to it, has the address as its own.
+    /// A default route or a summary also holds the links and loopbacks of others.
+    pub fn is_claimed_by(route: Prefix) -> bool {
+        route.length() > if route.family() == Family::V4 { 16 } else { 48 }
     }
 
     /// The black holes that a link's going leaves for its own addresses.

@@ -28,7 +28,7 @@ pub(crate) fn causes(graph: &Graph, sets: &mut Sets) -> Vec<(String, Bdd)> {
     for (id, node) in graph.nodes.iter().enumerate() {
         let name = graph.cut.network.switch_name(node.state.switch);
         for (way, end) in node.moves.iter().filter_map(|it| Some((it, it.to.err()?))) {
-            let excused = if end == End::NoRoute { unrouted[id] } else { dropped[id] };
+            let excused = if end == End::NoRoute { unrouted } else { dropped };
             let missed = sets.minus(wanted, excused);
             let missed = sets.and(missed, entered[id]);
             let denies = |rule| format!("{name} has {rule} that denies what other paths deliver");

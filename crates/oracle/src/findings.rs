@@ -141,7 +141,7 @@ fn counted_losses(graph: &Graph, sets: &mut Sets, may_excuse: bool) -> PerNode {
     for way in [End::NoRoute, End::Discard, End::NoLivePort, End::UnlinkedPort] {
         let (lost, excused) =
             (graph.ending(sets, |_, end, _| end == way), excused(graph, sets, way));
-        for (all, (lost, excused)) in counted.iter_mut().zip(lost.into_iter().zip(excused)) {
+        for (all, lost) in counted.iter_mut().zip(lost) {
             let lost = sets.minus(lost, excused);
             *all = sets.or(*all, lost);
         }

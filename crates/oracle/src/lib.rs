@@ -40,7 +40,7 @@ use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
     Change, End, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Prefix, Row, Scope,
-    Step, SwitchId, Unmodelled, Violation, VrfId,
+    Step, SwitchId, Violation, VrfId,
 };
 use limits::Meter;
 use parts::Effort;
@@ -97,11 +97,6 @@ impl Oracle {
 
     pub fn network(&self) -> &Arc<Network> {
         &self.cut.network
-    }
-
-    /// The switch's rules that the model can't express.
-    pub fn unmodelled_at(&self, switch: SwitchId) -> impl Iterator<Item = &Unmodelled> {
-        self.cut.table(switch).unmodelled.values().map(|rule| &**rule)
     }
 
     /// How many switches have rules that the model can't express. No answer allows for them.
@@ -262,6 +257,12 @@ impl Oracle {
             ends.collect()
         });
         ends.unwrap_or_default()
+    }
+
+    /// The prefix of a switch's longest route for the header.
+    pub fn route_of(&self, switch: SwitchId, header: &Header) -> Option<Prefix> {
+        let host = Prefix::host(header.family, header.dst);
+        Some(self.cut.table(switch).routes.longest(header.vrf, host)?.0)
     }
 
     fn downstream<T>(

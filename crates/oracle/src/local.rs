@@ -3,26 +3,37 @@
 use crate::bdd::Bdd;
 use crate::graph::{Graph, PerNode};
 use crate::sets::Sets;
-use hopcheck_model::End;
+use hopcheck_model::{End, Local};
 
-/// The headers whose loss in this way a local prefix excuses, at each node. Either the node's switch
-/// declares them, or some switch does, and none that doesn't delivers them.
-pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> PerNode {
+/// The headers whose loss in this way a local prefix excuses: some switch declares them, and none that
+/// doesn't both delivers and claims them.
+pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
     let declared = graph.cut.tables.iter().map(|table| {
         let excusing = table.local.values().filter(|it| it.excuses(end));
         sets.first_match(excusing.map(|it| (it.matching(), true)))
     });
     let declared = Vec::from_iter(declared);
-    let mut everywhere = sets.any(declared.iter().copied());
-    if everywhere == Bdd::FALSE {
-        return graph.nothing();
+    let mut excused = sets.any(declared.iter().copied());
+    if excused == Bdd::FALSE {
+        return excused;
     }
-    let own = Vec::from_iter(graph.nodes.iter().map(|it| declared[it.state.switch.index()]));
-    for (delivered, &own) in deliveries(graph, sets).into_iter().zip(&own) {
+    let mut delivered = vec![Bdd::FALSE; declared.len()];
+    for (node, here) in graph.nodes.iter().zip(deliveries(graph, sets)) {
+        let all = &mut delivered[node.state.switch.index()];
+        *all = sets.or(*all, here);
+    }
+    for ((table, delivered), own) in graph.cut.tables.iter().zip(delivered).zip(declared) {
         let undeclared = sets.minus(delivered, own);
-        everywhere = sets.minus(everywhere, undeclared);
+        if sets.and(undeclared, excused) == Bdd::FALSE {
+            continue;
+        }
+        let routes = table.routes.overlapping(sets.block.range);
+        let longest = sets.longest_match(routes.map(|it| (it.0, Local::is_claimed_by(it.0))));
+        let claimed = sets.any(longest.into_iter().filter(|it| it.1 == Some(true)).map(|it| it.0));
+        let anothers = sets.and(undeclared, claimed);
+        excused = sets.minus(excused, anothers);
     }
-    own.into_iter().map(|own| sets.or(own, everywhere)).collect()
+    excused
 }
 
 /// The headers that come to each node from some start, and are delivered right there.

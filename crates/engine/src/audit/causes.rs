@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{End, Header, Kind, Network, Port, Row, Stage, SwitchId, Violation};
 
-use super::local::Excused;
+use super::local::excused;
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
 use crate::walk::{
@@ -88,7 +88,7 @@ pub(crate) struct Standing<'a> {
     start_vertices: Vec<VertexId>,
     entry_count: usize,
     /// For no route, and for other losses. [`Self::causes`] works them out, if anything is lost.
-    excused: OnceCell<[Excused; 2]>,
+    excused: OnceCell<[Set; 2]>,
 }
 
 impl<'a> Standing<'a> {
@@ -157,11 +157,10 @@ impl<'a> Standing<'a> {
             let wanted = !analysis.undelivered(bdd, &self.start_vertices, Set::ALL);
             self.excused.get_or_init(|| {
                 [End::NoRoute, End::Discard]
-                    .map(|end| Excused::new(bdd, analysis, &self.start_vertices, end))
+                    .map(|end| excused(bdd, analysis, &self.start_vertices, end))
             });
             for ending in endings().filter(|ending| ending.end.is_lost()) {
-                let excused = self.excused(ending.switch, ending.end);
-                let wanted = excused.into_iter().fold(wanted, |left, it| bdd.minus(left, it));
+                let wanted = bdd.minus(wanted, self.excused(ending.end));
                 let mut counted = bdd.and(reach.any[ending.vertex], wanted);
                 bdd.grow_by(
                     &mut counted,
@@ -184,10 +183,9 @@ impl<'a> Standing<'a> {
         causes
     }
 
-    /// Two sets of headers whose loss there counts only at a dead end, since their prefix is local.
-    pub fn excused(&self, switch: SwitchId, end: End) -> [Set; 2] {
-        let excused = self.excused.get().map(|it| &it[usize::from(end != End::NoRoute)]);
-        excused.map_or([Set::NONE; 2], |it| it.at(switch))
+    /// The headers whose loss in this way counts only at a dead end, since their prefix is local.
+    pub fn excused(&self, end: End) -> Set {
+        self.excused.get().map_or(Set::NONE, |it| it[usize::from(end != End::NoRoute)])
     }
 
     /// Just the causes that are cycles.
@@ -271,10 +269,9 @@ impl<'a> Standing<'a> {
                 });
                 steps.into_iter().find_map(|step| tracer.witness(&step, entries, &self.starts))
             }
-            Cause::Loss(switch, ..) | Cause::LeakedLoss(switch) => {
-                let excused = self.excused(*switch, cause.end());
+            Cause::Loss(..) | Cause::LeakedLoss(_) => {
                 let wanted = self.start_vertices.iter().any(delivered)
-                    && !excused.into_iter().any(|it| bdd.holds(it, &header));
+                    && !bdd.holds(self.excused(cause.end()), &header);
                 let path = tracer
                     .path_to(entries, |ending, crossed| is_cause(ending) && (wanted || crossed));
                 let row = if wanted { Row::At } else { Row::DeadEnd };

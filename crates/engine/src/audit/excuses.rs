@@ -95,14 +95,12 @@ impl Auditor<'_> {
         let Some(matches) = self.excuses_of(cause) else { return set };
         let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
         let mut excused = class.set_of(bdd, &matches);
-        if let Cause::Loss(switch, ..) | Cause::LeakedLoss(switch) = cause {
+        if matches!(cause, Cause::Loss(..) | Cause::LeakedLoss(_)) {
             let local = self.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
             let links = Vec::from_iter(local.filter(|it| it.is_link).map(Local::matching));
             let links = class.set_of(bdd, &links);
-            for rightful in standing.excused(*switch, cause.end()) {
-                let rightful = bdd.and(links, rightful);
-                bdd.grow_by(&mut excused, rightful);
-            }
+            let rightful = bdd.and(links, standing.excused(cause.end()));
+            bdd.grow_by(&mut excused, rightful);
         }
         bdd.minus(set, excused)
     }

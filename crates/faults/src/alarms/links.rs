@@ -1,14 +1,13 @@
 //! A switch's word that some addresses number its link doesn't hide an outage of another's.
 
-use hopcheck_model::{End, Expect};
+use hopcheck_model::{End, Expect, Local};
 
 use super::alarm::{Alarm, Evidence};
 use crate::cuts::Cut;
 
 impl Alarm {
     /// What declared links excuse, now or since the step. As in an audit, they don't excuse the witness
-    /// if its starts' packets are or were delivered by a switch that doesn't declare them, unless the
-    /// switch that loses them does.
+    /// if its starts' packets are or were delivered by a switch that claims them and doesn't declare them.
     pub(super) fn rightful_links(
         &self,
         links: impl Iterator<Item = Expect>,
@@ -21,15 +20,18 @@ impl Alarm {
         else {
             return links;
         };
-        let [earlier, ends] = [before, evidence.now].map(|Cut { oracle, .. }| {
+        let [(_, former), (ends, owners)] = [before, evidence.now].map(|Cut { oracle, .. }| {
             let starts = self.starts.iter().filter_map(|it| oracle.network().switch_id(it));
-            oracle.ends_from(&header, &Vec::from_iter(starts))
+            let ends = oracle.ends_from(&header, &Vec::from_iter(starts));
+            let delivering = ends.iter().filter(|it| it.1 == End::Delivered).map(|it| it.0);
+            let claims = |&it: &_| oracle.route_of(it, &header).is_some_and(Local::is_claimed_by);
+            let owners = Vec::from_iter(delivering.filter(claims));
+            (ends, owners)
         });
         let is_anothers = |way: End| {
             let declaring = evidence.cuts.declaring(&header, way, self.before());
-            let mut others = ends.iter().filter(|it| !declaring.contains(&it.0));
-            let delivers = |it: &(_, End)| it.1 == End::Delivered && !declaring.contains(&it.0);
-            others.any(|it| it.1 == way) && earlier.iter().chain(&ends).any(delivers)
+            ends.iter().any(|it| it.1 == way)
+                && former.iter().chain(&owners).any(|it| !declaring.contains(it))
         };
         let losses = [End::NoRoute, End::Discard, End::NoLivePort, End::UnlinkedPort];
         if losses.into_iter().any(is_anothers) {

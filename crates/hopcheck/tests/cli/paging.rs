@@ -157,7 +157,7 @@ fn an_outage_pages_although_many_link_subnets_are_among_what_it_loses() {
 fn an_outage_pages_although_another_switch_calls_its_prefix_a_link() {
     let link = json!({"op": "set_local", "id": "up9", "dst": "10.1.2.0/24", "link": true});
     // In the second case nothing delivers the prefix any more, so no audit lists it.
-    for loser in ["tor1", "tor2"] {
+    for loser in ["tor1", "tor2", "spine1"] {
         let cluster = fabric_with(&[change("spine1", 0, std::slice::from_ref(&link))]);
         let mut pager = Pager::of(&cluster, "0s");
         cluster.submit(&null(loser, 1, "10.1.2.0/24")).exits(1);
@@ -176,6 +176,21 @@ fn so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     let mut pager = Pager::of(&cluster, "0s");
     cluster.submit(&null("tor2", 1, "10.1.2.0/24")).exits(1);
     assert_eq!(pager.until("firing", "by tor2 #1")["annotations"]["destinations"], "10.1.2.0/24");
+}
+
+#[test]
+fn the_loss_of_a_link_pages_nobody_although_a_border_has_a_summary_of_it() {
+    let link = json!({"op": "set_local", "id": "up1", "dst": "10.2.0.0/31", "link": true});
+    let cluster = fabric_with(&[
+        change("tor1", 0, &[set("10.2.0.0/16", "deny"), set("10.2.0.0/31", "deliver"), link]),
+        change("tor2", 0, &[set("10.2.0.0/16", "deny"), route("10.2.0.0/31", &["up1", "up2"])]),
+        change("spine1", 0, &[route("10.2.0.0/31", &["t1"])]),
+        change("spine2", 0, &[set("10.2.0.0/16", "deliver")]),
+    ]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine1", 1, "10.2.0.0/31")).exits(1);
+    cluster.run("audit", &[], "").exits(0);
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
 }
 
 #[test]

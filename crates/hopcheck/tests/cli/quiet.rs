@@ -71,15 +71,33 @@ fn a_local_prefix_needs_no_route_but_can_still_loop_or_end_dead() {
     assert_eq!(causes(&[up, back]), ["packets go round spine1, tor2"]);
     let undeclared = change("tor1", 1, &[json!({"op": "delete_local", "id": "10.0.0.1"})]);
     assert_eq!(causes(&[undeclared]), ["tor2 has no route"]);
-    // A switch speaks for what it loses itself, and for others' losses only if it alone delivers.
+    // No switch speaks for what another delivers, even where it loses that itself.
     let deliver = json!({"op": "set_route", "dst": "10.2.0.0/31", "action": "deliver"});
     let anothers = change("spine2", 1, &[deliver]);
     assert_eq!(causes(std::slice::from_ref(&anothers)), ["tor2 has no route"]);
     let link = json!({"op": "set_local", "id": "l", "dst": "10.2.0.0/31", "link": true});
-    for switch in [("spine2", 2), ("tor2", 1)] {
-        let declared = change(switch.0, switch.1, std::slice::from_ref(&link));
-        assert!(causes(&[anothers.clone(), declared]).is_empty(), "{switch:?}");
+    let declared = |switch, seq| change(switch, seq, std::slice::from_ref(&link));
+    assert!(causes(&[anothers.clone(), declared("spine2", 2)]).is_empty());
+    assert_eq!(causes(&[anothers, declared("tor2", 1)]), ["tor2 has no route"]);
+    // A default route or a summary doesn't make the addresses its switch's own.
+    for (dst, count) in [("10.2.0.0/16", 0), ("10.2.0.0/17", 1)] {
+        let wide =
+            change("spine2", 1, &[json!({"op": "set_route", "dst": dst, "action": "deliver"})]);
+        let rest = change("tor1", 1, &[json!({"op": "set_route", "dst": dst, "action": "deny"})]);
+        let null = json!({"op": "set_route", "dst": "10.2.0.0/31", "action": "discard"});
+        let ops = [json!({"op": "set_route", "dst": dst, "action": "deny"}), null];
+        assert_eq!(causes(&[wide, rest, change("tor2", 1, &ops)]).len(), count, "{dst}");
     }
+}
+
+/// The tables don't tell such a subnet from a border's summary.
+#[test]
+#[should_panic = "the outage is hidden"]
+fn known_issue_a_false_link_hides_no_outage_of_a_very_wide_subnet() {
+    let link = json!({"op": "set_local", "id": "l", "dst": "10.2.0.0/16", "link": true});
+    let changes =
+        change("tor1", 1, &[route("10.2.0.0/16", &["h"])]) + &change("spine1", 1, &[link]);
+    assert!(run(&fabric(), "audit", &["-"], &changes).code == 1, "the outage is hidden");
 }
 
 #[test]

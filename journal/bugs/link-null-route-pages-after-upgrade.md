@@ -1,0 +1,10 @@
+# A border's default route made every link's null route page
+
+- **Found by** the model tester `warden`. [An earlier fix](local-hides-outage.md) made it.
+- **It showed** as two pages and a failing `audit` in a healthy network, whose spines null-route the links' range.
+- **Cause.** A declaration counted only if every switch that delivers the address declares it, and a default route out of an edge port delivers every address.
+- **Fix.** Only a switch that claims the address counts: it delivers it, and has a route to it longer than /16 or /48 (`Local::is_claimed_by`).
+- **Not chosen.** The most specific delivering route, since a dead link has none but the border's. A route as long as the declaration, since two /25s would then hide another's /24.
+- **Tests.** `the_loss_of_a_link_pages_nobody_although_a_border_has_a_summary_of_it`, and the end of `a_local_prefix_needs_no_route_but_can_still_loop_or_end_dead`.
+- **Cost.** The tables can't tell a summary from a subnet that is as wide. So a false declaration can still hide the loss of a /16 or wider, or of an address that its switch delivers with no route of its own, as behind a NAT
+  (`known_issue_a_false_link_hides_no_outage_of_a_very_wide_subnet`).
