@@ -5,16 +5,14 @@
 //! a packet into a tunnel, and any switch's route lookup counts too. What its last known tables deliver or
 //! deny counts as one more path beside those. So a header's tunnel may be in use, and mustn't end elsewhere.
 
-use std::collections::BTreeSet;
-
-use hopcheck_model::{End, Kind, Port, Step, SwitchId};
+use hopcheck_model::{Action, End, Kind, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::intents::broken_for_blind;
 use crate::judge::Expectations;
 use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, Sided};
-use crate::walk::{Class, Ending, Graph, Vertex, Walker};
+use crate::walk::{Class, Graph, Vertex, VertexId, Walker};
 
 /// For each vertex of a graph, the headers with a path from it that ends so.
 struct Fates {
@@ -22,6 +20,13 @@ struct Fates {
     looping: Vec<Set>,
     denied: Vec<Set>,
     delivered: Vec<Set>,
+    tunnel_ends: Vec<TunnelEnd>,
+}
+
+/// A route or a filter that decapsulates, with the headers that it acts on at each vertex.
+struct TunnelEnd {
+    rule: (SwitchId, Action),
+    seeds: Vec<(VertexId, Set)>,
 }
 
 /// The headers that fare worse from some root after the step, unexpectedly.
@@ -38,13 +43,37 @@ struct Harm {
 }
 
 impl Fates {
-    fn of(bdd: &mut Bdd, graph: &Graph) -> Self {
+    fn of(walker: &mut Walker, class: &Class, side: Side, graph: &Graph) -> Self {
+        let tunnel_ends = TunnelEnd::all(walker, class, side, graph);
+        let bdd = &mut walker.bdd;
         Self {
+            tunnel_ends,
             lost: graph.ending_in(bdd, |it| it.end.is_lost()),
             looping: graph.looping(bdd),
             denied: graph.ending_in(bdd, |it| it.end == End::Denied),
             delivered: graph.ending_in(bdd, |it| it.end == End::Delivered),
         }
+    }
+}
+
+impl TunnelEnd {
+    fn all(walker: &mut Walker, class: &Class, side: Side, graph: &Graph) -> Vec<Self> {
+        let deliveries = graph.endings().iter().filter(|it| it.end == End::Delivered);
+        let mut vertices = Vec::from_iter(deliveries.map(|it| it.vertex));
+        vertices.dedup();
+        let mut all = Vec::<Self>::new();
+        for (id, vertex) in vertices.into_iter().map(|id| (id, graph.vertex(id))) {
+            let Some(switch) = vertex.switch().filter(|_| vertex.depth() == 0) else { continue };
+            let actions = walker.actions_at(class.plane.view(side), class, vertex).0.into_iter();
+            for (action, set) in actions.filter(|it| it.0.rewrite().is_some_and(|it| it.decap)) {
+                let rule = (switch, action);
+                match all.iter_mut().find(|it| it.rule == rule) {
+                    Some(end) => end.seeds.push((id, set)),
+                    None => all.push(Self { rule, seeds: vec![(id, set)] }),
+                }
+            }
+        }
+        all
     }
 }
 
@@ -151,7 +180,7 @@ impl<'a> BlindSenders<'a> {
         (changed, graphs): (&[Sided<Vertex>], &Sided<Graph>),
         visits: &mut usize,
     ) -> Option<SwitchId> {
-        let fates = Sided::from_fn(|side| Fates::of(&mut walker.bdd, &graphs[side]));
+        let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
         let Harm { faulty, denied, newly_delivered, diverted, .. } =
             self.harm(&mut walker.bdd, class, changed, graphs, &fates);
         let worse = walker.bdd.union(&[faulty, denied, newly_delivered, diverted]);
@@ -168,13 +197,22 @@ impl<'a> BlindSenders<'a> {
             Graph::explore(walker, class.plane.view(side), class, roots)
         });
         *visits += graphs.before.len() + graphs.after.len();
-        let bdd = &mut walker.bdd;
-        let fates = Sided::from_fn(|side| Fates::of(bdd, &graphs[side]));
+        let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
+        // An `in` filter that ends one path of a state ends all of them.
+        let [delivered, denied] = [End::Delivered, End::Denied].map(|end| {
+            graphs.after.ending_in(&mut walker.bdd, |it| {
+                it.end == end && !(it.by_filter && self.arrivals.is_blind(it.switch))
+            })
+        });
         self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
+            // No link takes the rest, so those too are denied on all paths.
+            let sendable = walker.permitted_on_some_link(view, class, switch);
+            let bdd = &mut walker.bdd;
             let mut harm = self.harm(bdd, class, &roots, &graphs, &fates);
             for start in own_starts(switch).map(|it| graphs.after.id(it)) {
-                bdd.grow_by(&mut harm.delivered, fates.after.delivered[start]);
-                bdd.grow_by(&mut harm.still_denied, fates.after.denied[start]);
+                bdd.grow_by(&mut harm.delivered, delivered[start]);
+                let denied = bdd.and(denied[start], sendable);
+                bdd.grow_by(&mut harm.still_denied, denied);
             }
             let closed = bdd.and(harm.denied, harm.delivered);
             let mut harmed = bdd.or(harm.faulty, closed);
@@ -216,7 +254,7 @@ impl<'a> BlindSenders<'a> {
             (looping, Kind::Loop),
             (denied, Kind::Inconsistent),
             (newly_delivered, Kind::Inconsistent),
-            (diverted(bdd, class, roots, graphs, before), Kind::BlackHole),
+            (diverted(bdd, roots, graphs, (before, after)), Kind::BlackHole),
         ];
         let [lost, looping, denied, newly_delivered, diverted] = kinds.map(|(set, kind)| {
             if set.is_empty() {
@@ -230,26 +268,20 @@ impl<'a> BlindSenders<'a> {
     }
 }
 
-/// The headers that were delivered from some root, and from there newly reach a route that decapsulates.
+/// The headers that were delivered from some root, and from there newly reach a rule that decapsulates.
 /// Other shards have the packets that may be inside, so none can tell how those would fare.
 fn diverted(
     bdd: &mut Bdd,
-    class: &Class,
     roots: &[Sided<Vertex>],
     graphs: &Sided<Graph>,
-    before: &Fates,
+    (before, after): (&Fates, &Fates),
 ) -> Set {
-    let tunnel_end = |side: Side, ending: &Ending| {
-        let is_route = matches!(graphs[side].vertex(ending.vertex), Vertex::Routes(_));
-        (is_route && ending.end == End::Delivered).then_some(())?;
-        let action = class.action(side, ending.switch)?;
-        class.plane.actions.get(action).rewrite()?.decap.then_some((ending.switch, action))
-    };
-    let ends = graphs.after.endings().iter().filter_map(|it| tunnel_end(Side::After, it));
     let mut diverted = Set::NONE;
-    for end in BTreeSet::from_iter(ends) {
+    for end in &after.tunnel_ends {
+        let former = before.tunnel_ends.iter().find(|it| it.rule == end.rule);
+        let seeds = Sided { before: former.map_or(&[][..], |it| &it.seeds), after: &end.seeds };
         let leading = Sided::from_fn(|side| {
-            graphs[side].ending_in(bdd, |it| tunnel_end(side, it) == Some(end))
+            graphs[side].backward(bdd, seeds[side].iter().copied(), |_| true)
         });
         for root in roots {
             let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));

@@ -140,6 +140,21 @@ fn so_is_differing_from_what_it_was_last_known_to_do_by_itself() {
 }
 
 #[test]
+fn a_blind_switchs_acl_holds_up_a_new_route_only_if_it_could_deny_just_some_paths() {
+    let delivers = proposal("mid", "10.1.9.0/24", json!("deliver"));
+    for (stage, ports, code) in
+        [("in", json!(["h"]), 0), ("out", json!(["leaf2", "mid"]), 0), ("out", json!(["leaf2"]), 3)]
+    {
+        let acl = json!({
+            "op": "set_filter", "id": "no-telnet", "priority": 1, "stage": stage, "ports": ports,
+            "match": {"proto": 6, "dport": 23}, "action": "deny",
+        });
+        let cluster = chain(&line("leaf1", json!({}), &[acl, route("10.1.9.0/24", &["leaf2"])]));
+        both_exit(&cluster, &delivers, code);
+    }
+}
+
+#[test]
 fn a_blind_switchs_entries_must_agree_with_each_other() {
     let intent = json!({
         "id": "same", "must": "agree", "from": [{"switch": "leaf1"}], "match": {"dst": "10.1.9.0/24"},
@@ -157,6 +172,12 @@ fn the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move() {
     let cluster =
         chain(&[to("leaf2", json!("decap")), via("mid", "leaf2"), via("far", "leaf2")].concat());
     both_exit(&cluster, &to("mid", json!("decap")), 3);
+    let filter = json!({
+        "op": "set_filter", "id": "vtep", "priority": 1,
+        "match": {"dst": "10.255.0.2", "proto": 17, "dport": 4789}, "action": "decap",
+    });
+    both_exit(&cluster, &line("mid", json!({}), std::slice::from_ref(&filter)), 3);
+    both_exit(&cluster, &line("leaf2", json!({}), &[filter]), 0);
     // Another way to the same end is no harm, and nor is a new end.
     both_exit(&cluster, &via("mid", "far"), 0);
     both_exit(&cluster, &to("far", json!("decap")), 3);
