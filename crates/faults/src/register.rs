@@ -21,6 +21,8 @@ const MOST_CLEARED: usize = 1000;
 const MOST_OPEN: usize = 10_000;
 /// A list that is this far behind the verdicts still counts as whole.
 const FRESH_MS: u64 = 2000;
+/// Rises with each release whose audit lists other faults for the same tables.
+pub(crate) const AUDIT_RULES: u32 = 1;
 /// As many as an audit of a small network lists.
 pub(crate) const STORED_ADDRESSES: usize = 32;
 
@@ -36,6 +38,8 @@ pub struct Register {
     pub(crate) through_ms: u64,
     /// Where it last agreed with an audit.
     pub audited: Option<Position>,
+    /// The [`AUDIT_RULES`] of that audit.
+    pub(crate) audit_rules: u32,
     /// The destinations that were too complex for the last audit.
     pub too_complex: Vec<String>,
     pub(crate) open: BTreeMap<Name, Record>,
@@ -129,6 +133,7 @@ impl Register {
         }
         let [own, stored] = [self, older].map(|it| it.open.values().chain(&it.cleared).map(key));
         (self.base, self.audited.is_some()) != (older.base, older.audited.is_some())
+            || self.audit_rules != older.audit_rules
             || self.too_complex != older.too_complex
             || !own.eq(stored)
     }
@@ -138,10 +143,15 @@ impl Register {
         self.base == base && self.audited.is_some()
     }
 
+    /// Whether some step, or the base, hasn't been looked at in full by this release's rules.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.audited != Some(self.through) || self.audit_rules != AUDIT_RULES
+    }
+
     /// Whether a fault may stand that it doesn't list, with the verdicts stored through `stored`: some
     /// step hasn't been looked at in full, or it is more than a moment behind, or full.
     pub fn may_lack_a_fault(&self, stored: Position, behind_ms: u64) -> bool {
-        self.audited != Some(self.through)
+        self.is_in_doubt()
             || self.through < stored && behind_ms > FRESH_MS
             || self.open.len() >= MOST_OPEN
     }

@@ -11,7 +11,7 @@ use crate::growth::Listing;
 use crate::moments::before;
 use crate::network_of;
 use crate::probes::{Probes, date_faults, recall_meant};
-use crate::register::{Record, Register, id_of};
+use crate::register::{AUDIT_RULES, Record, Register, id_of};
 
 /// Small tables are audited after each step only if there are no more steps to follow than this.
 const MOST_EXACT_STEPS: u64 = 20_000;
@@ -60,9 +60,9 @@ impl Tracker {
         self.is_large
     }
 
-    /// Whether an audit could correct it: some step, or the base, hasn't been looked at in full.
+    /// Whether an audit could correct it.
     pub fn is_in_doubt(&self) -> bool {
-        self.register.audited != Some(self.register.through)
+        self.register.is_in_doubt()
     }
 
     /// Whether the log has gone on since its last round, or the clock has gone back.
@@ -178,7 +178,7 @@ impl Tracker {
         };
         let unseen: BTreeSet<Name> = audit.faults.iter().filter(is_unseen).map(id_of).collect();
         self.register.take_audit(&audit.faults, &audit.too_complex, &before(to, now_ms), None);
-        self.register.audited = Some(to);
+        (self.register.audited, self.register.audit_rules) = (Some(to), AUDIT_RULES);
         self.register.too_complex.clone_from(&audit.too_complex);
         date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;
         self.register.review_ages(ledger)
