@@ -6,3 +6,5 @@
 - **Fix.** Under the same key or attempt, numbered lines go by `seq`.
 - **Test.** `a_file_that_is_not_in_seq_order_passes_again_under_its_key`.
 - **Cost.** None.
+- **Left,** found by the model tester `warden`: with no key, the lower `seq` is still called `undone` (`known_issue_a_file_that_is_not_in_seq_order_passes_again_with_no_key`). No fix was built.
+  The higher one has had its answer by then, so whoever installs lines as they pass would put the lower one on top. It errs on the safe side, and a key or a sorted file avoids it.

@@ -14,7 +14,7 @@ use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
-use crate::missing::{self, Aftermath, Lack, Missing};
+use crate::missing::{self, Aftermath, Lack, Missing, Report};
 use crate::spots::{Moment, Spot, Spots};
 
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
@@ -101,17 +101,17 @@ impl BlindSpots {
     }
 
     /// A report was refused, and leaves a gap. If its `seq` is unreadable or used up, the switch is
-    /// blind until its next change.
-    pub fn handle_refused(&mut self, switch: SwitchId, seq: Seq, received: Seq, now_us: u64) {
-        self.note(switch, now_us).note_refused(seq, received);
+    /// blind until one more change than had come.
+    pub fn handle_refused(&mut self, switch: SwitchId, report: Report, received: Seq, now_us: u64) {
+        self.note(switch, now_us).note_refused(report, received);
         self.next_log_us = 0;
     }
 
     /// The same for a switch that the network has never had. It is blind if it is added.
-    pub fn handle_refused_unadded(&mut self, name: Name, seq: Seq, now_us: u64) {
+    pub fn handle_refused_unadded(&mut self, name: Name, report: Report, now_us: u64) {
         let missing = self.unadded.entry(name).or_insert_with(|| Missing::new(now_us));
         let before = missing.gap();
-        missing.note_refused(seq, Seq(0));
+        missing.note_refused(report, Seq(0));
         self.has_news |= missing.gap() != before;
         self.next_log_us = 0;
         if self.unadded.len() > MOST_UNADDED {

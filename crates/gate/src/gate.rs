@@ -120,6 +120,11 @@ impl<T: Clone> Gate<T> {
         }
     }
 
+    /// A line that was refused before it could come here holds up no later one.
+    pub fn handle_refused(&mut self, attempt: Attempt) {
+        self.queue.given_up.remove(attempt);
+    }
+
     /// A dry run of a plan's changes, in its order.
     pub fn handle_plan(&mut self, id: EditId, changes: Vec<Change>, view: &View<T>) {
         let (asker, step) = (Asker::Edit(id), Step { changes: changes.into(), ..Step::default() });

@@ -58,6 +58,7 @@ pub use gate::{Gate, attempt_of_step};
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
 pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Sequel, Undoing};
 pub use memory::Memory;
+pub use missing::Report;
 pub use names::stray;
 pub use refused::{FORGOTTEN, Ground};
 pub use shelves::{Shelving, decode as decode_shelved};

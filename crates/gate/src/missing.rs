@@ -1,6 +1,6 @@
 //! What the log lacks of one switch. Each cause is kept apart, and ends only by its own cure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_messages::BlindCause;
 use hopcheck_model::{Change, Name, Position, Seq, SwitchId};
@@ -16,6 +16,8 @@ const ONE_GAP_BLOB: &str = "gate.missing";
 const OLD_BLOBS: [&str; 2] = ["gate.blind", "gate.clashes"];
 /// A switch with more reports than this missing needs a resync.
 const MOST_CLASHES: usize = 64;
+/// Past this many, a garbled report counts anew each time that it is sent.
+const MOST_GARBLED: usize = 1024;
 /// No switch has this many reports on their way, and a resync can skip them at no cost. A refused `seq`
 /// that is further ahead is itself malformed, and mustn't force the switch's numbers towards their limit.
 const MOST_OVERTAKEN: u64 = 1_000_000_000;
@@ -56,6 +58,17 @@ pub struct Missing {
     refused_in_turn: Seq,
     /// The log has been restored, and may have lost any of its changes.
     pub is_restored: bool,
+    /// The digests of the garbled reports that this leader has counted.
+    #[serde(skip)]
+    garbled: BTreeSet<u64>,
+}
+
+/// What a refused report is known by.
+#[derive(Clone, Copy)]
+pub enum Report {
+    Seq(Seq),
+    /// Its `seq` can't be read, so it has only a digest.
+    Garbled(u64),
 }
 
 /// Reports that another change has taken the `seq` of. They leave no gap, so later changes of the
@@ -101,10 +114,18 @@ impl Missing {
     }
 
     /// `received` is the switch's last `seq` that had come before it.
-    pub fn note_refused(&mut self, seq: Seq, received: Seq) {
+    pub fn note_refused(&mut self, report: Report, received: Seq) {
         let last = received.max(self.held.unwrap_or_default());
         // Without a usable `seq`, it may be later than every report that has come.
-        let needed = if seq > received { seq } else { last.max(self.refused_in_turn).next() };
+        let next = last.max(self.refused_in_turn).next();
+        let (seq, needed) = match report {
+            Report::Seq(seq) => (seq, if seq > received { seq } else { next }),
+            Report::Garbled(digest) if self.garbled.contains(&digest) => (Seq(0), last.next()),
+            Report::Garbled(digest) => {
+                self.garbled.extend((self.garbled.len() < MOST_GARBLED).then_some(digest));
+                (next, next)
+            }
+        };
         self.refused = self.refused.max(Some(needed));
         self.refused_after = self.refused_after.max(last);
         if may_follow(seq, self.refused_after.max(self.refused_in_turn)) {
@@ -145,6 +166,7 @@ impl Missing {
         }
         if self.refused.is_none() {
             self.refused_in_turn = Seq(0);
+            self.garbled.clear();
         }
         is_news
     }
@@ -219,7 +241,7 @@ mod tests {
         // The refused `seq` is unreadable, used up, or the one that the held report waits for.
         for (seq, needed) in [(0, 4), (1, 4), (2, 3)] {
             let mut missing = Missing { held: Some(Seq(3)), ..Missing::default() };
-            missing.note_refused(Seq(seq), Seq(1));
+            missing.note_refused(Report::Seq(Seq(seq)), Seq(1));
             missing.fill_through(Seq(needed - 1));
             assert!(!missing.is_nothing(), "{seq}");
             missing.fill_through(Seq(needed));
@@ -230,8 +252,8 @@ mod tests {
     #[test]
     fn nor_does_one_that_was_refused() {
         let mut missing = Missing::default();
-        missing.note_refused(Seq(1), Seq(0));
-        missing.note_refused(Seq(0), Seq(0));
+        missing.note_refused(Report::Seq(Seq(1)), Seq(0));
+        missing.note_refused(Report::Garbled(7), Seq(0));
         missing.fill_through(Seq(1));
         assert_eq!(missing.cause(), (BlindCause::Refused, Some(Seq(2))));
     }

@@ -2,7 +2,7 @@
 //! are still on their way, so it is answered only once both are committed. They are logged in one entry,
 //! so a copy that finds the refusal leaves the blind spots as they are.
 
-use hopcheck_gate::{Asker, FORGOTTEN, Ground, Repeat, attempt_of_step};
+use hopcheck_gate::{Asker, FORGOTTEN, Ground, Repeat, Report, attempt_of_step};
 use hopcheck_model::{Change, Reason, Seq, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
@@ -19,14 +19,14 @@ impl Leader {
         Some(Verdict::refused(None, None, reason))
     }
 
-    /// The refusal, if a gated step or a dry run is not to reach the gate. A dry run has no `attempt`.
+    /// The refusal, if a gated step or a dry run is not to reach the gate. A dry run has no `origin`.
     pub(super) fn refuse_step(
         &mut self,
         lines: &[((Ticket, Sending), Change)],
-        attempt: Option<Attempt>,
+        origin: Option<Attempt>,
         atomic: bool,
     ) -> Option<Verdict> {
-        let attempt = attempt.map(|it| attempt_of_step(it, lines.iter().map(|it| &it.1)));
+        let attempt = origin.map(|it| attempt_of_step(it, lines.iter().map(|it| &it.1)));
         // It gets its first verdict, whatever an edit has removed since.
         if attempt.is_some_and(|it| self.gating.gate.memory.is_decided(it)) {
             return None;
@@ -42,6 +42,7 @@ impl Leader {
         };
         let (sending, (ground, why)) = lines.iter().find_map(problem)?;
         let refusal = Verdict::refused(None, None, why);
+        origin.into_iter().for_each(|it| self.gating.gate.handle_refused(it));
         if let Some(attempt) = attempt {
             self.gating.gate.memory.refuse(sending, ground);
             self.gating.gate.memory.refuse_undecided(attempt, &refusal);
@@ -50,14 +51,16 @@ impl Leader {
     }
 
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
-        let Refused { ticket, reporter, others, sending, verdict } = line;
+        let Refused { ticket, reporter, others, sending, digest, attempt, verdict } = line;
+        attempt.into_iter().for_each(|it| self.gating.gate.handle_refused(it));
         let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
         let reports = reporter.map(|it| (it, verdict.seq)).into_iter().chain(others);
         for (name, seq) in reports.filter(|_| !is_copy) {
-            let seq = seq.unwrap_or_default();
+            let report =
+                seq.filter(|&it| it != Seq(0)).map_or(Report::Garbled(digest), Report::Seq);
             match self.network.past_switch_id(&name) {
-                Some(switch) => self.note_gap(switch, seq),
-                None => self.gating.blind.handle_refused_unadded(name, seq, self.now_us),
+                Some(switch) => self.note_gap(switch, report),
+                None => self.gating.blind.handle_refused_unadded(name, report, self.now_us),
             }
         }
         self.answer_once_logged(Tag { link, ticket }, *verdict);
@@ -74,15 +77,15 @@ impl Leader {
 
     /// Refuses a report that leaves a gap.
     pub(super) fn refuse_report(&mut self, tag: Tag, switch: SwitchId, why: Verdict) {
-        self.note_gap(switch, why.seq.unwrap_or_default());
+        self.note_gap(switch, Report::Seq(why.seq.unwrap_or_default()));
         self.answer_once_logged(tag, why);
     }
 
-    fn note_gap(&mut self, switch: SwitchId, seq: Seq) {
+    fn note_gap(&mut self, switch: SwitchId, report: Report) {
         // A switch that has been removed may be added again.
         if switch.index() < self.network.switch_slots() {
             let received = self.sequencer.received_seq(switch);
-            self.gating.blind.handle_refused(switch, seq, received, self.now_us);
+            self.gating.blind.handle_refused(switch, report, received, self.now_us);
         }
     }
 

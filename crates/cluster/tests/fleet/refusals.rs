@@ -117,7 +117,15 @@ fn a_late_copy_of_a_refused_report_leaves_a_resynced_switch_known() {
     let malformed = |ticket| {
         let verdict = Verdict::refused(Some("s1".into()), Some(Seq(2)), "malformed").into();
         let (reporter, sending) = (Some("s1".into()), Some(77));
-        ToLeader::Refuse(vec![Refused { ticket, reporter, others: Vec::new(), sending, verdict }])
+        ToLeader::Refuse(vec![Refused {
+            ticket,
+            reporter,
+            others: Vec::new(),
+            sending,
+            digest: 0,
+            attempt: None,
+            verdict,
+        }])
     };
     let copies: [&dyn Fn(u64) -> ToLeader; 2] = [&clash, &malformed];
     // After a failover only the ledger has the report that it clashes with.

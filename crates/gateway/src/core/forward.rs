@@ -241,6 +241,8 @@ impl Core {
                     reporter: None,
                     others: Vec::new(),
                     sending: is_for_rights.then_some(sending),
+                    digest: 0,
+                    attempt: None,
                     verdict,
                 }
             }));

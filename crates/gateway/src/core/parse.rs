@@ -1,10 +1,12 @@
 //! Reads a line, and says what the leader is to know of a bad one.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
+use foldhash::quality::FixedState;
 use hopcheck_api::Key;
-use hopcheck_messages::{Refused, Ticket};
+use hopcheck_messages::{Attempt, Refused, Ticket};
 use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere, reporters_of};
 use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Verdict, VrfId, limits};
 
@@ -91,7 +93,10 @@ impl Core {
         let sending = could_pass
             .then(own)
             .or_else(|| (reporter.is_some() || !others.is_empty()).then(malformed));
-        Refused { ticket, reporter, others, sending, verdict }
+        let digest = FixedState::default().hash_one((entry.line.id, entry.line.json.trim_ascii()));
+        let attempt = (settings.mode == Mode::IfSafe)
+            .then_some(Attempt { line: entry.line.id, ..settings.attempt });
+        Refused { ticket, reporter, others, sending, digest, attempt, verdict }
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.

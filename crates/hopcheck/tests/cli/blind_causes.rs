@@ -133,11 +133,31 @@ fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
         cluster.change_leader();
         cluster.submit(&older).exits(0);
         assert_eq!(blind(&cluster), ["spine1"], "{refused}");
+        let next = good(older.parse::<Value>().unwrap()["seq"].as_u64().unwrap() + 1);
+        // In the first case that is the missing report itself.
+        let proposal = if next == mend { line("spine1", json!({}), &[]) } else { next };
+        both_exit(&cluster, &proposal, 3);
         cluster.submit(&mend).exits(0);
         assert!(blind(&cluster).is_empty(), "{refused}");
     }
     cluster.submit(&bad("spine1", GARBLED)).exits(2);
     cluster.submit(&at(3_000_002)).exits(0);
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
+fn each_report_with_an_unreadable_seq_needs_one_of_its_own_however_often_it_is_sent() {
+    let mut cluster = Cluster::fabric(&[]);
+    let quoted = |seq: u64| line("spine1", json!({"seq": seq.to_string()}), &[]);
+    for _ in 0..2 {
+        cluster.submit(&(quoted(1) + &quoted(2))).exits(2);
+    }
+    cluster.submit(&(good(1) + &quoted(2))).exits(2);
+    cluster.submit(&quoted(3)).exits(2);
+    cluster.change_leader();
+    cluster.submit(&good(2)).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
+    cluster.submit(&good(3)).exits(0);
     assert!(blind(&cluster).is_empty());
 }
 

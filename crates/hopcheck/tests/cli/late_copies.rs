@@ -351,6 +351,32 @@ async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
     assert_eq!(cluster.status()["position"], 3);
 }
 
+/// With no key, only a line that comes behind a copy excuses it.
+#[test]
+#[should_panic = "it is called undone"]
+fn known_issue_a_file_that_is_not_in_seq_order_passes_again_with_no_key() {
+    let cluster = Cluster::fabric(&[]);
+    let submit = || cluster.run("submit", &["--if-safe", "-"], &(via(2, "up2") + &via(1, "up1")));
+    submit().exits(0);
+    assert!(submit().json().iter().all(|it| it["undone"] != true), "it is called undone");
+}
+
+#[test]
+fn a_held_line_that_comes_again_and_is_refused_holds_up_no_later_one() {
+    let cluster = Cluster::fabric(&[]);
+    let submit = |awaited: &str| {
+        let after = format!(r#"{{"after": {{"{awaited}": 1}}, "#);
+        // The last line is refused, so the command doesn't wait for those that are held.
+        let file = via(0, "up1").replacen('{', &after, 1) + &via(0, "up2") + "{}\n";
+        cluster.run("submit", &["--if-safe", "--key", "k", "-"], &file)
+    };
+    let first = submit("spine1").exits(2).json();
+    assert_eq!(first.iter().filter(|it| it["reason"] == "held").count(), 2);
+    eventually("they are dropped", || (cluster.status()["held_count"] == 0).then_some(()));
+    let again = submit("typo").exits(2).json();
+    assert!(again.iter().any(|it| it["recorded"] == true), "{again:?}");
+}
+
 #[tokio::test]
 async fn a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out() {
     assert_eq!(crate::open_bugs::seqs_if_a_held_line_is_left_out(|_| {}).await, [1, 2]);
