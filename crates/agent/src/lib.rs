@@ -181,7 +181,7 @@ async fn report(
     session.mark(mark(reporter.progress().unwrap_or((clock.time_us(began), last_seq)), false));
     let look = |pause, had| Box::pin(look_later(client, &settings.switch, pause, had));
     let (mut fetch, mut measurement) = (None, look(MEASURE_EVERY, last_seq));
-    let (mut is_periodic, mut held, mut lookup) = (false, None, None);
+    let (mut held, mut lookup) = (None, None);
     let mut first_comparison = Some(Box::pin(tokio::time::sleep(FIRST_COMPARISON)));
     loop {
         tokio::select! {
@@ -213,8 +213,8 @@ async fn report(
                 measurement = look(MEASURE_EVERY, reporter.acknowledged_seq());
             }
             () = async { first_comparison.as_mut().expect("it is set").await }, if first_comparison.is_some() => {
-                (first_comparison, is_periodic) = (None, true);
-                reporter.handle_comparison_due();
+                first_comparison = None;
+                reporter.handle_review_due();
             }
             looked_up = async { lookup.as_mut().expect("it is set").await }, if lookup.is_some() => {
                 lookup = None;
@@ -248,8 +248,7 @@ async fn report(
                 if held.take().is_some_and(|id| reporter.is_under_way(id)) {
                     reporter.handle_resync_needed();
                 }
-                reporter.handle_comparison_due();
-                is_periodic = true;
+                reporter.handle_review_due();
                 inputs.offer(Input::Compare);
             }
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
@@ -287,10 +286,8 @@ async fn report(
             let answer = client.changes(&settings.switch, None);
             lookup = Some(Box::pin(async move { Some((id, answer.await.ok()?.0)) }));
         }
-        if let Some(mut reading) = reporter.poll_fetch() {
-            let is_periodic = std::mem::take(&mut is_periodic);
-            let wants_network = std::mem::take(&mut wants_network) || is_periodic;
-            reading.asks_if_blind |= is_periodic;
+        if let Some(reading) = reporter.poll_fetch() {
+            let wants_network = std::mem::take(&mut wants_network) || reading.asks_if_blind;
             let own = (settings.switch.as_str(), network.clone());
             fetch = Some(Box::pin(record::fetch(client, own, reading, wants_network)));
         }

@@ -85,6 +85,8 @@ pub struct Reporter {
     refused_seq: Option<Seq>,
     /// A refusal may have made the switch a blind spot, and the reports since may not have mended that.
     may_be_blind: bool,
+    /// The next reading is to ask about blind spots. It may have to wait for a resync to be recorded.
+    owes_a_review: bool,
     /// How many of the switch's changes have been observed, how many of those have left `waiting`, and
     /// how many had been observed when the record was last read.
     observed: u64,
@@ -158,6 +160,7 @@ impl Reporter {
             fetch: Fetch::Idle,
             refused_seq: None,
             may_be_blind: false,
+            owes_a_review: false,
             observed: 0,
             taken: 0,
             read: 0,
@@ -306,6 +309,11 @@ impl Reporter {
         }
     }
 
+    /// Has it compare, and find out whether the switch is a blind spot, as soon as it can.
+    pub fn handle_review_due(&mut self) {
+        self.owes_a_review = true;
+    }
+
     /// The log has come to this `seq`, perhaps by another's change.
     pub fn handle_last_seq(&mut self, seq: Seq) {
         if seq > self.last_sent() {
@@ -347,12 +355,16 @@ impl Reporter {
     }
 
     pub fn poll_fetch(&mut self) -> Option<Reading> {
+        if self.owes_a_review {
+            self.handle_comparison_due();
+        }
         let Fetch::Wanted(why) = self.fetch else { return None };
         self.under_way.is_empty().then(|| {
             (self.fetch, self.read) = (Fetch::Started, self.observed);
             let is_retry =
                 why == Why::Refusal && self.refused_seq.replace(self.seq) == Some(self.seq);
-            Reading { after: self.seq, is_retry, asks_if_blind: why == Why::Mended }
+            let asks_if_blind = std::mem::take(&mut self.owes_a_review) || why == Why::Mended;
+            Reading { after: self.seq, is_retry, asks_if_blind }
         })
     }
 

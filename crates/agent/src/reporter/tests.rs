@@ -75,6 +75,19 @@ fn a_resync_skips_a_report_that_is_held() {
 }
 
 #[test]
+fn a_review_that_falls_due_before_the_first_resync_is_recorded_follows_it() {
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim(), Box::new(|_| 64));
+    reporter.handle_review_due();
+    assert!(reporter.poll_fetch().is_none());
+    reporter.handle_observed(10, route(0, true));
+    assert!(sent(&mut reporter)[0].resync);
+    assert!(reporter.poll_fetch().is_some_and(|it| it.asks_if_blind));
+    reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+    assert!(reporter.poll_fetch().is_none());
+}
+
+#[test]
 fn changes_that_had_to_be_merged_are_called_unchecked() {
     let mut reporter = comparing();
     for number in 0..MOST_WAITING_OPS as u32 + 2 {
