@@ -43,7 +43,6 @@ pub struct ReplayOptions {
     /// With `if_safe`, only one switch in this many is gated.
     pub gate_one_in: std::num::NonZeroUsize,
     /// Send a line that the gate turns down as unsafe again, with an `expect` for what it found.
-    /// Its first verdict is then reported too, just before the second.
     pub insist: bool,
 }
 
@@ -205,13 +204,11 @@ impl Replay {
                 biased;
                 1.. = self.events.recv_many(&mut batch, 4096) => for (instant, event) in batch.drain(..) {
                     let now_us = clock.at_us(instant).max(0) as u64;
-                    let handled = match &mut insister {
+                    let event = match &mut insister {
                         Some(insister) => insister.handle(event, now_us, &sessions),
-                        None => Some((event, None)),
+                        None => Some(event),
                     };
-                    let Some((event, first)) = handled else { continue };
-                    if let Some((id, verdict)) = tally.handle(event, now_us) {
-                        first.map(|first| report(id, first)).transpose()?;
+                    if let Some((id, verdict)) = event.and_then(|it| tally.handle(it, now_us)) {
                         report(id, verdict)?;
                     }
                 },

@@ -131,3 +131,19 @@ fn a_line_with_no_seq_is_not_resent_without_an_earlier_one_of_its_switch_that_wa
     let [_, Event::Answered { id: 3, verdict }] = &events[..] else { panic!("{events:?}") };
     assert_eq!(*verdict, held);
 }
+
+#[test]
+fn a_call_that_breaks_before_it_hears_of_a_hold_does_not_undo_giving_up() {
+    let mut outbox = outbox(&Vec::from_iter((2..2000).map(|seq| ("a", seq))), None);
+    let gives_up = |outbox: &mut Outbox| {
+        outbox.restart();
+        outbox.poll_request().unwrap().give_up_held
+    };
+    outbox.finish(true);
+    assert!(!gives_up(&mut outbox), "a later line may release the first");
+    let holds = vec![hopcheck_api::Hold { id: 1, waits_for: "seq 1".into() }];
+    outbox
+        .handle_response(SubmitResponse { holds, ..Default::default() }, &mut Vec::new())
+        .unwrap();
+    assert!(gives_up(&mut outbox) && gives_up(&mut outbox));
+}

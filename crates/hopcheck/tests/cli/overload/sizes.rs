@@ -75,5 +75,8 @@ fn more_lines_behind_a_typo_than_a_gateway_holds_are_all_answered() {
     let deadline_ms = PATIENCE.as_millis().to_string();
     let verdicts = cluster.run("submit", &["--deadline-ms", &deadline_ms, "-"], &file).exits(2);
     let held = (2..=count).map(|seq| format!("tor1 {seq} unknown held"));
-    assert!(verdicts.verdicts().into_iter().eq(["tor1 1 refused".into()].into_iter().chain(held)));
+    let verdicts = verdicts.verdicts();
+    let due = ["tor1 1 refused".into()].into_iter().chain(held);
+    assert_eq!(verdicts.iter().zip(due).find(|(got, due)| *got != due), None);
+    assert_eq!(verdicts.len() as u64, count);
 }

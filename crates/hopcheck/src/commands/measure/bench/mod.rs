@@ -10,10 +10,8 @@ mod overdue;
 mod recheck;
 mod report;
 mod rig;
-mod samples;
 mod timed;
 mod trouble;
-mod unmodelled;
 mod usage;
 
 use super::files::Files;
