@@ -83,6 +83,10 @@ impl Awaited {
     /// All that the switch has done is in reports again.
     pub fn handle_caught_up(&mut self) {
         self.unreported = HashMap::new();
+        // Nobody installs a premise. It stays with the rules that came with it, and then the router's own is back.
+        let rules = self.ops.iter().filter(|it| !it.0.is_of_a_premise());
+        let times = HashSet::<_>::from_iter(rules.map(|it| it.1));
+        self.ops.retain(|it| times.contains(&it.1));
     }
 
     pub fn handle_recorded(&mut self, ops: Vec<Op>, now: Instant) {
@@ -167,7 +171,7 @@ impl Awaited {
         let log = |(op, _): &(Op, _)| {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         };
-        overdue.inspect(log).count() > 0
+        overdue.filter(|it| !it.0.is_of_a_premise()).inspect(log).count() > 0
     }
 
     fn key_of(&self, op: &Op) -> u64 {

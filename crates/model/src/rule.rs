@@ -155,6 +155,10 @@ impl Op {
         !ops.is_empty() && ops.iter().all(|op| matches!(op, Op::DeleteUnmodelled { .. }))
     }
 
+    pub fn is_of_a_premise(&self) -> bool {
+        matches!(self, Op::SetPremise(_) | Op::DeletePremise { .. })
+    }
+
     /// The key of the route that this sets or deletes.
     pub fn route(&self) -> Option<(VrfId, Prefix)> {
         match *self {

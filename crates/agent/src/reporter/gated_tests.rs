@@ -231,3 +231,46 @@ fn the_gated_deletion_of_a_filter_outlasts_a_restart_but_hides_no_new_filter() {
     scene.restart(old, Vec::new());
     assert_eq!(scene.ids(), ["nft 2"]);
 }
+
+fn premise(why: &str) -> Vec<Op> {
+    let claim = hopcheck_model::Claim::Port { port: "p".into(), up: true };
+    vec![Op::SetPremise(hopcheck_model::Premise { id: "p".into(), claim, why: why.into() }.into())]
+}
+
+#[test]
+fn a_gated_premise_stays_for_as_long_as_its_route_is_awaited() {
+    for gated in [premise("new"), vec![Op::DeletePremise { id: "p".into() }]] {
+        let gated = [route(1, true), gated].concat();
+        let begin = |restarts| {
+            let mut scene = Scene::new();
+            scene.write(premise("old"));
+            scene.gate(gated.clone());
+            if restarts {
+                scene.restart(1, Vec::new());
+            }
+            scene.write(route(2, true));
+            assert_eq!(scene.cut().premises, Tables::from_iter(&gated).premises);
+            scene
+        };
+        for restarts in [false, true] {
+            assert!(begin(restarts).write(gated.clone()).is_empty(), "it is installed");
+
+            let other = set(1, Action::Deny);
+            assert_eq!(begin(restarts).write(other.clone()), [[other, premise("old")].concat()]);
+
+            let mut scene = begin(restarts);
+            scene.wait(PATIENCE);
+            assert_eq!(scene.log.last().unwrap().ops, [route(1, false), premise("old")].concat());
+        }
+    }
+}
+
+#[test]
+fn a_gated_premise_that_the_switch_never_has_is_put_right_with_no_complaint() {
+    let mut scene = Scene::new();
+    scene.gate([route(1, true), premise("new")].concat());
+    scene.write(route(1, true));
+    assert_eq!(scene.cut(), scene.switch);
+    scene.wait(PATIENCE);
+    assert!(scene.log.iter().all(|it| it.meta.is_none()));
+}

@@ -385,10 +385,8 @@ impl Reporter {
         self.handle_latest_changes(inheritance.latest, now);
     }
 
-    fn handle_foreign(&mut self, mut ops: Vec<Op>, now: Instant) {
+    fn handle_foreign(&mut self, ops: Vec<Op>, now: Instant) {
         self.is_shared |= !ops.is_empty();
-        // Nobody installs a premise, so the next report puts the router's own back.
-        ops.retain(|op| !matches!(op, Op::SetPremise(_) | Op::DeletePremise { .. }));
         ops.iter().for_each(|op| self.names.handle_recorded(op));
         self.awaited.handle_recorded(ops, now);
     }
@@ -430,7 +428,10 @@ impl Reporter {
             let before = change.time_us.is_none().then(|| recorded.clone());
             let ops = change.ops.iter().filter(|op| before.is_none() || can_show(op));
             ops.for_each(|op| recorded.apply(op));
-            foreign.extend(before.into_iter().flat_map(|it| it.ops_to_reach(recorded)));
+            // A controller that knows nothing of premises doesn't mean its `clear` to end them.
+            let names_premises = change.ops.iter().any(Op::is_of_a_premise);
+            let altered = before.into_iter().flat_map(|it| it.ops_to_reach(recorded));
+            foreign.extend(altered.filter(|op| names_premises || !op.is_of_a_premise()));
         }
         self.handle_foreign(foreign, now);
         let (actual, names) = (&self.actual, &mut self.names);
