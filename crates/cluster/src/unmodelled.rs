@@ -17,6 +17,7 @@ pub struct UnmodelledIndex {
     rules: Rules,
     /// Those for broken premises, as they were when the routes were last read.
     outdated: Rules,
+    routes_read: Position,
     /// By the names of the switches, in the order of the rules' ids.
     pub standing: BTreeMap<Name, Vec<Standing>>,
 }
@@ -31,8 +32,9 @@ pub struct Standing {
 
 impl UnmodelledIndex {
     /// Whether the routes are worth reading, if the shards know of so many switches with such rules.
+    /// They don't say whether a switch's are declared, or stand for broken premises.
     pub fn may_lack_outdated(&self, switches: u64) -> bool {
-        !self.outdated.is_empty() || switches > self.rules.len() as u64
+        self.routes_read != self.position && (switches > 0 || !self.outdated.is_empty())
     }
 
     /// It blocks on files. Without `reads_routes`, the broken premises are taken to be as they were.
@@ -59,7 +61,9 @@ impl UnmodelledIndex {
         let network = head.setup.ok_or(Error::NoNetwork)?.network;
         rules.retain(|_, own| !own.is_empty());
         let by_id = |it: Unmodelled| (it.id.clone(), Arc::new(it));
-        let outdated = match old.filter(|it| !reads_routes && it.base == head.base) {
+        let kept = old.filter(|it| !reads_routes && it.base == head.base);
+        let routes_read = kept.map_or(head.position, |it| it.routes_read);
+        let outdated = match kept {
             Some(old) => old.outdated.clone(),
             None => (crate::outdated(ledger, head.position, &Scope::everything())?.into_iter())
                 .map(|(switch, own)| (switch, own.into_iter().map(by_id).collect()))
@@ -83,7 +87,14 @@ impl UnmodelledIndex {
             (name.clone(), dated.collect())
         });
         let standing = standing.collect();
-        Ok(Self { base: head.base, position: head.position, rules, outdated, standing })
+        Ok(Self {
+            base: head.base,
+            position: head.position,
+            rules,
+            outdated,
+            routes_read,
+            standing,
+        })
     }
 }
 
