@@ -12,6 +12,7 @@ use crate::cabling::{self, End};
 use crate::device::{DEFAULT_VRF, Device};
 use crate::files::{self, Dumps};
 use crate::lower::{Declarations, Directory, Lowered, Surroundings};
+use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises};
 use crate::{eos, frr, linux, ovs, sonic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +65,11 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         ensure!(state.keys().eq(last.keys()), "the folders must have dumps of the same switches");
         for (switch, tables) in &mut state {
             tables.local = last[switch].local.clone();
-            let ops = last[switch].ops_to_reach(tables);
+            let mut ops = last[switch].ops_to_reach(tables);
+            restate_inner_premises(tables, &mut ops);
+            if format == Format::Ovs {
+                end_premises_of_repaired_ports(tables, &mut ops);
+            }
             if !ops.is_empty() {
                 let seq: &mut Seq = seqs.entry(*switch).or_default();
                 *seq = seq.next();

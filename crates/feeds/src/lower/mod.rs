@@ -25,6 +25,7 @@ use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};
 pub(crate) use self::next_hops::UNNUMBERED;
+pub(crate) use self::premises::{end_premises_of_repaired_ports, restate_inner_premises};
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};
 
 pub struct Lowered {

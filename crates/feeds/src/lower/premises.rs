@@ -116,9 +116,43 @@ pub(super) fn of_ports(device: &Device, tables: &mut Tables) {
     for port in &device.watched_ports {
         let claim = Claim::Port { port: port.clone(), up: !tables.down.contains(port) };
         let why = "its groups were worked out for another state of this port".into();
-        let premise = Premise { id: format!("port {port}").into(), claim, why };
+        let premise = Premise { id: id_of(port), claim, why };
         tables.apply(&Op::SetPremise(premise.into()));
     }
+}
+
+fn id_of(port: &Name) -> Name {
+    format!("port {port}").into()
+}
+
+/// For the difference of two dumps, the second of which has these tables. An import of earlier dumps
+/// may have claimed that a port is down, for a group that neither of these has any more.
+pub(crate) fn end_premises_of_repaired_ports(tables: &Tables, ops: &mut Vec<Op>) {
+    let repaired = ops.iter().filter_map(|op| match op {
+        Op::SetPort { port, up: true } => Some(id_of(port)),
+        _ => None,
+    });
+    let ended = repaired.filter(|id| !tables.premises.by_id().contains_key(id));
+    let ends = ended.map(|id| Op::DeletePremise { id }).filter(|op| !ops.contains(op));
+    ops.extend(Vec::from_iter(ends));
+}
+
+/// Likewise. A premise is true only beside the longer ones inside it, and a base may have none of them.
+pub(crate) fn restate_inner_premises(tables: &Tables, ops: &mut Vec<Op>) {
+    let place = |premise: &Premise| match premise.claim {
+        Claim::Routes { subject, vrf, dst, .. } => Some(((subject as u8, vrf), dst)),
+        Claim::Port { .. } => None,
+    };
+    let set = BTreeSet::from_iter(ops.iter().filter_map(|op| match op {
+        Op::SetPremise(it) => place(it),
+        _ => None,
+    }));
+    let is_inner = |own @ (topic, dst): (_, Prefix)| {
+        let around = |length| (topic, Prefix::new(dst.family(), dst.bits(), length));
+        !set.contains(&own) && (0..dst.length()).any(|it| set.contains(&around(it)))
+    };
+    let all = tables.premises.by_id().values().take_while(|_| !set.is_empty());
+    ops.extend(all.filter(|it| place(it).is_some_and(is_inner)).cloned().map(Op::SetPremise));
 }
 
 /// A premise's subject, arrivals and reason.

@@ -114,26 +114,29 @@ fn a_cluster_keeps_the_doubt_through_a_restart_until_the_route_is_mended() {
     cluster.submit(&line(4, "lan")).exits(0);
 }
 
+/// `a` sends all to a group. `state` is that of its link to `b`.
+fn write_bridges(dir: &Path, group: &str, state: &str) {
+    let ports = format!(" 1(host): addr:0\n 2(link): addr:0{state}");
+    std::fs::create_dir(dir).unwrap();
+    for (name, text) in [
+        ("a.ports.txt", &format!("{ports}\n 3(other): addr:0")[..]),
+        ("a.flows.txt", " ip actions=group:1"),
+        ("a.groups.txt", &format!(" group_id=1,type={group}")),
+        ("b.ports.txt", &ports),
+        ("b.flows.txt", " ip actions=output:1"),
+        ("cabling.json", r#"{"links": [["a", "link", "b", "link"]]}"#),
+    ] {
+        std::fs::write(dir.join(name), text).unwrap();
+    }
+}
+
 /// `a` spreads its packets over `b` and an edge port, and goes on doing so when the link fails.
 #[test]
 fn a_link_under_a_group_is_unknown_if_shut_by_hand_and_firm_from_a_second_dump() {
     let dir = tempfile::tempdir().unwrap();
     for (day, state) in [("up", ""), ("down", "\n state: LINK_DOWN")] {
-        let ports = format!(" 1(host): addr:0\n 2(link): addr:0{state}");
-        std::fs::create_dir(dir.path().join(day)).unwrap();
-        for (name, text) in [
-            ("a.ports.txt", &format!("{ports}\n 3(other): addr:0")[..]),
-            ("a.flows.txt", " ip actions=group:1"),
-            (
-                "a.groups.txt",
-                " group_id=1,type=select,bucket=actions=output:2,bucket=actions=output:3",
-            ),
-            ("b.ports.txt", &ports),
-            ("b.flows.txt", " ip actions=output:1"),
-            ("cabling.json", r#"{"links": [["a", "link", "b", "link"]]}"#),
-        ] {
-            std::fs::write(dir.path().join(day).join(name), text).unwrap();
-        }
+        let group = "select,bucket=actions=output:2,bucket=actions=output:3";
+        write_bridges(&dir.path().join(day), group, state);
     }
     Run::new(dir.path(), &["import", "ovs", "up", "down", "up", "--out", "."], "").exits(0);
     for switch in ["a", "b"] {
@@ -146,4 +149,66 @@ fn a_link_under_a_group_is_unknown_if_shut_by_hand_and_firm_from_a_second_dump()
         offline(dir.path(), "check", &changes).verdicts(),
         ["a 1 unsafe black_hole", "b 1 safe", "a 2 safe", "b 2 safe"]
     );
+}
+
+/// An earlier release wrote no premises.
+#[test]
+fn a_second_dump_has_a_firm_verdict_on_a_base_with_no_premises() {
+    let inner = "192.0.2.0/25 via 10.2.0.9 dev up1\n192.0.2.0/24 via 10.3.0.9 dev up2\n";
+    let dir = import(&[inner, &format!("{inner}192.0.2.0/23 via 10.3.0.9 dev up2")]);
+    let path = |name| dir.path().join(name);
+    let base = std::fs::read_to_string(path("base.jsonl")).unwrap();
+    let without = base.lines().map(|line| {
+        let mut line: Value = serde_json::from_str(line).unwrap();
+        line["ops"].as_array_mut().unwrap().retain(|it| it["op"] != "set_premise");
+        format!("{line}\n")
+    });
+    std::fs::write(path("base.jsonl"), String::from_iter(without)).unwrap();
+    let changes = std::fs::read_to_string(path("changes.jsonl")).unwrap();
+    assert_eq!(offline(dir.path(), "check", &changes).verdicts(), ["r 1 safe"]);
+    offline(dir.path(), "audit", &changes).exits(0);
+}
+
+/// A link fails, its bucket is taken out, and the link is repaired.
+#[test]
+fn each_days_dump_against_the_day_before_leaves_no_premise_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    let (first, down) = ("bucket=watch_port:2,actions=output:2,", "\n state: LINK_DOWN");
+    for (day, bucket, state) in
+        [("1", first, ""), ("2", first, down), ("3", "", down), ("4", "", "")]
+    {
+        let group = format!("ff,{bucket}bucket=watch_port:3,actions=output:3");
+        write_bridges(&dir.path().join(day), &group, state);
+    }
+    let mut lines = Vec::new();
+    for [from, to] in [["1", "2"], ["2", "3"], ["3", "4"]] {
+        let out = if from == "1" { "." } else { "later" };
+        Run::new(dir.path(), &["import", "ovs", from, to, "--out", out], "").exits(0);
+        let text = std::fs::read_to_string(dir.path().join(out).join("changes.jsonl")).unwrap();
+        for line in text.lines() {
+            let mut line: Value = serde_json::from_str(line).unwrap();
+            let own = lines.iter().filter(|it: &&Value| it["switch"] == line["switch"]);
+            line["seq"] = (own.count() + 1).into();
+            lines.push(line);
+        }
+        std::fs::remove_dir_all(dir.path().join("later")).ok();
+    }
+    let changes = String::from_iter(lines.iter().map(|it| format!("{it}\n")));
+    let verdicts = offline(dir.path(), "check", &changes).verdicts();
+    // What comes in by the spare port can't go back out of it.
+    assert_eq!(verdicts, ["a 1 unsafe black_hole", "b 1 safe", "a 2 safe", "b 2 safe"]);
+    let faults = offline(dir.path(), "audit", &changes).exits(1).json();
+    assert!(faults.iter().all(|it| it["kind"] == "black_hole"), "{faults:?}");
+}
+
+#[test]
+fn a_broken_premise_pages_beside_another_unmodelled_rule() {
+    let dir = import(&["198.51.100.0/24 encap mpls 100 via 10.2.0.9 dev up1"]);
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+    cluster.run("load", &["-"], &base).exits(0);
+    let mut pager = Pager::of(&cluster, "0s");
+    pager.until("firing", "198.51.100.0/24");
+    cluster.submit(&change("r", 1, &[route(FAR, &["oob"])])).exits(3);
+    assert_eq!(pager.until("firing", FAR)["labels"]["alertname"], "HopcheckUnmodelled");
 }
