@@ -49,6 +49,9 @@ pub enum Leads {
     By { each: Vec<PortSet>, never: PortSet, unrouted: bool },
     /// The route is for this very prefix and has this action, or there is none.
     Exactly(Option<Action>),
+    /// No route ends packets at the switch itself. With `subnet`, one for this very prefix may
+    /// deliver, as a link's does for its spare addresses.
+    Onward { subnet: bool },
 }
 
 /// The longest route that holds some addresses.
@@ -69,7 +72,7 @@ impl Claim {
     pub fn admits(&self, route: Longest, groups: &Groups) -> bool {
         let Claim::Routes { subject, dst, leads, .. } = self else { return true };
         let Some((prefix, action)) = route else {
-            return matches!(leads, Leads::Exactly(None) | Leads::By { unrouted: true, .. });
+            return !matches!(leads, Leads::Exactly(Some(_)) | Leads::By { unrouted: false, .. });
         };
         let ports = match action.forwarding() {
             Action::Ports(ports) => Some(ports),
@@ -82,6 +85,8 @@ impl Claim {
                 prefix == *dst && ports == Some(own)
             }
             (Leads::Exactly(own), _) => prefix == *dst && own.as_ref() == Some(action),
+            (Leads::Onward { subnet }, Action::Deliver) => *subnet && prefix == *dst,
+            (Leads::Onward { .. }, _) => !matches!(action, Action::Rewrite(it) if it.decap),
             // A real filter sees the port that the packet leaves by in the end.
             (Leads::By { .. }, Action::Rewrite(_)) if *subject != Subject::Route => false,
             (Leads::By { each, never, .. }, _) => each.iter().all(meets) && !meets(never),

@@ -86,6 +86,8 @@ class SetPremise(TypedDict):
     each: NotRequired[list[list[str]]]
     never: NotRequired[list[str]]
     unrouted: NotRequired[bool]
+    onward: NotRequired[bool]
+    subnet: NotRequired[bool]
     action: NotRequired[Action]
     why: str
 

@@ -9,11 +9,11 @@ use hopcheck_model::{Subject, Tables, VrfId};
 
 use super::Surroundings;
 use super::departures::{Departures, rewriting};
-use super::fib::{Exits, Fib, Fibs};
+use super::fib::{Effect, Exits, Fib, Fibs};
 use super::lookup::longest_first;
 use super::next_hops::has_data_ports;
 use crate::device::{Device, InterfaceKind, ReversePath};
-use crate::policy::{Case, Packet, list};
+use crate::policy::{Case, Condition, Packet, list};
 
 /// What a policy does differently by the interface that a family's packets leave by.
 #[derive(Default)]
@@ -21,6 +21,10 @@ pub(super) struct Leaving {
     /// By interface: each time that some rule acts there, and which class it was in then.
     marks: BTreeMap<Name, Vec<(usize, usize)>>,
     times: usize,
+    /// If not, the filters tell only the router's own addresses from the others.
+    tells_ports_apart: bool,
+    /// The longest prefix that holds every destination that those rules act on.
+    destinations: Option<Prefix>,
     /// The interfaces by which the packets come that those rules act on.
     arrivals: BTreeSet<Name>,
     acts_on_any: bool,
@@ -32,13 +36,17 @@ impl Leaving {
     pub fn note(&mut self, family: Family, packet: &Packet, departures: &Departures) {
         let Departures { class_of, outcomes } = departures;
         let untouched = rewriting(packet).ok();
-        for (class, own) in outcomes.iter().enumerate().filter(|_| outcomes.len() > 1) {
+        for (class, own) in outcomes.iter().enumerate() {
             let mut acting = list::within(own, &Case::from(family).condition);
             acting.retain(|it| it.doubt.is_some() || it.then != untouched);
             for (name, _) in class_of.iter().filter(|it| *it.1 == class && !acting.is_empty()) {
                 self.marks.entry(name.clone()).or_default().push((self.times, class));
             }
-            for arrivals in acting.into_iter().map(|it| it.condition.arrivals) {
+            self.tells_ports_apart |= outcomes.len() > 1 && !acting.is_empty();
+            for Condition { arrivals, matching, .. } in acting.into_iter().map(|it| it.condition) {
+                let dst = matching.dst.filter(|_| packet.set.dst.is_none());
+                let dst = dst.and_then(|it| it.as_prefix()).unwrap_or(Prefix::all(family));
+                self.destinations = Some(self.destinations.map_or(dst, |it| around(it, dst)));
                 // A rewritten packet gets its new destination only after it has arrived.
                 self.acts_on_any |= arrivals.is_none() || packet.set.dst.is_some();
                 self.arrivals.extend(arrivals.iter().flat_map(|it| it.iter().cloned()));
@@ -46,6 +54,12 @@ impl Leaving {
         }
         self.times += 1;
     }
+}
+
+/// The longest prefix that holds both.
+fn around(one: Prefix, other: Prefix) -> Prefix {
+    let common = (one.bits() ^ other.bits()).leading_zeros() as u8;
+    Prefix::new(one.family(), one.bits(), common.min(one.length()).min(other.length()))
 }
 
 /// The model's routes for one VRF and family, with what they were made from.
@@ -80,7 +94,14 @@ pub(super) fn of_filters(
             let why = "its policy routing was worked out from another route";
             routes.declare((Subject::Destinations, None, why), |_| None, tables);
         } else if let Some(leaving) = leaving.get(&routes.family) {
-            routes.declare_leaving(leaving, tables);
+            match leaving.tells_ports_apart || !leaving.subnets.is_empty() {
+                true => routes.declare_leaving(leaving, tables),
+                false if tables.filters.is_empty() => {}
+                false => {
+                    let is_steered = !fibs.rules(routes.family).iter().all(|it| it.is_for_all());
+                    routes.declare_own_addresses(leaving, is_steered, tables);
+                }
+            }
         }
         if routes.family == Family::V4 {
             routes.declare_reverse_paths(tables);
@@ -190,9 +211,6 @@ impl Routes<'_> {
             }
             return;
         }
-        let is_port = |name| self.device.interfaces.get(name).is_some_and(|it| it.is_port());
-        let arrivals = (!leaving.acts_on_any && leaving.arrivals.iter().all(is_port))
-            .then(|| self.ports(|it| leaving.arrivals.contains(it)));
         let ports = |exits: &Exits| {
             let used = match exits {
                 Exits::By(all) => BTreeSet::from_iter(all.iter().map(|it| leaving.marks.get(it))),
@@ -206,7 +224,51 @@ impl Routes<'_> {
             let each = used.iter().map(|&marks| self.ports(|it| leaving.marks.get(it) == marks));
             Some((each.collect(), self.ports(|it| !used.contains(&leaving.marks.get(it)))))
         };
-        self.declare((Subject::Destinations, arrivals, why), ports, tables);
+        self.declare((Subject::Destinations, self.arrivals(leaving), why), ports, tables);
+    }
+
+    fn arrivals(&self, leaving: &Leaving) -> Option<PortSet> {
+        let is_port = |name| self.device.interfaces.get(name).is_some_and(|it| it.is_port());
+        (!leaving.acts_on_any && leaving.arrivals.iter().all(is_port))
+            .then(|| self.ports(|it| leaving.arrivals.contains(it)))
+    }
+
+    /// Packets for the router itself pass by the rules that follow the lookup, and by policy routing.
+    fn declare_own_addresses(&self, leaving: &Leaving, is_steered: bool, tables: &mut Tables) {
+        // Most routers forward nothing from such a port, and none of the network's traffic comes by it.
+        let is_management = |it: &Name| self.device.kind_of(it) == InterfaceKind::Management;
+        let acts = leaving.acts_on_any || !leaving.arrivals.iter().all(is_management);
+        let (whole, arrivals) = match leaving.destinations {
+            _ if is_steered => (Prefix::all(self.family), None),
+            Some(whole) if acts => (whole, self.arrivals(leaving)),
+            _ => return,
+        };
+        let why = "its filters were worked out for other addresses of its own";
+        let topic = (Subject::Destinations, arrivals, why);
+        let onward = Leads::Onward { subnet: false };
+        let is_inside_own =
+            |all: &[(Prefix, Leads)]| matches!(all.last(), Some((_, Leads::Exactly(_))));
+        let (mut all, mut outer) = (BTreeMap::new(), Vec::<(Prefix, Leads)>::new());
+        for (dst, action) in self.of(tables).filter(|it| whole.covers(it.0) || it.0.covers(whole)) {
+            while outer.pop_if(|it| !it.0.covers(dst)).is_some() {}
+            let fits = self.claim(dst, onward.clone(), &topic);
+            let fits = fits.admits(Some((dst, action)), &tables.groups);
+            let is_forwarded = self.fib.routes.get(&dst).is_some_and(|it| {
+                matches!((&it.exits, &it.effect), (Exits::By(_), Effect::Act(Action::Deliver)))
+            });
+            let leads = match fits {
+                true if is_inside_own(&outer) => onward.clone(),
+                true => continue,
+                false if is_forwarded => Leads::Onward { subnet: true },
+                false => Leads::Exactly(Some(action.clone())),
+            };
+            outer.push((dst, leads.clone()));
+            all.insert(dst, leads);
+        }
+        if !all.keys().any(|it| it.covers(whole)) {
+            all.insert(whole, onward);
+        }
+        all.into_iter().for_each(|(dst, leads)| self.add(dst, leads, &topic, tables));
     }
 
     fn declare_reverse_paths(&self, tables: &mut Tables) {
@@ -246,18 +308,23 @@ impl Routes<'_> {
         let has_default = tables.routes.contains_key(&(self.vrf, root));
         // A default by a management port is no route in the model, and is one to the kernel.
         let unrouted = ports(if has_default { &Exits::None } else { exits(root) });
-        let mut known = BTreeMap::new();
+        let (mut known, mut subnet) = (BTreeMap::new(), None::<Prefix>);
         let routes = self.of(tables).map(|(dst, action)| (dst, Some(action)));
         let all = (!has_default).then_some((root, None)).into_iter().chain(routes);
         let all = all.map(|(dst, action)| {
             let own = known.entry(exits(dst)).or_insert_with_key(|it| ports(it)).clone();
             let unrouted = own == unrouted;
+            subnet = subnet.filter(|it| it.covers(dst));
             let fits = |leads: &Leads| {
                 let claim = self.claim(dst, leads.clone(), &topic);
-                claim.admits(action.map(|it| (dst, it)), &tables.groups)
+                let admits = |route| claim.admits(route, &tables.groups);
+                // Without the route, its addresses would fall to the `deliver` of a subnet that a rule acts on.
+                admits(action.map(|it| (dst, it)))
+                    && !subnet.is_some_and(|it| admits(Some((it, &Action::Deliver))))
             };
             let leads = own.map(|(each, never)| Leads::By { each, never, unrouted }).filter(fits);
             let exact = leads.is_none().then_some(dst);
+            subnet = subnet.or(exact.filter(|_| action == Some(&Action::Deliver)));
             (dst, Some((leads.unwrap_or_else(|| Leads::Exactly(action.cloned())), exact)))
         });
         for (dst, value) in longest_first(all, None) {

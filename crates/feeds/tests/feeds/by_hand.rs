@@ -61,16 +61,73 @@ fn a_check_of_sources_is_in_doubt_where_a_route_would_alter_it() {
         .expect(&[(packet, "unknown"), ("r:wan 10.1.0.7 src=192.0.3.1", "delivered r:lan")]);
 }
 
-#[test]
-fn the_filter_for_a_links_spare_addresses_is_in_doubt_once_they_have_another_route() {
+fn route_to(dst: &str, action: Action) -> Op {
+    Op::SetRoute { vrf: VrfId(0), dst: dst.parse().unwrap(), action }
+}
+
+fn unroute(dst: &str) -> Op {
+    Op::DeleteRoute { vrf: VrfId(0), dst: dst.parse().unwrap() }
+}
+
+/// `r`, with a link on `dmz`, and a rule in its forward chain.
+fn linked(routes: &str, rule: &str) -> Model {
     let files = [
-        (TWO_PORTS.0, &TWO_PORTS.1.replace("-i lan ", "")[..]),
+        (TWO_PORTS.0, &TWO_PORTS.1.replace("-i lan -o dmz", rule)[..]),
         ("s/interfaces.txt", "2: in: <UP,LOWER_UP>\n    inet 10.3.0.9/24\n"),
         ("s/routes.txt", "10.3.0.0/24 dev in\n"),
         ("cabling.json", r#"{"links": [["r", "dmz", "s", "in"]]}"#),
     ];
-    router("", &files).expect(&[("r:lan 10.3.0.7", "denied r")]);
-    router("", &files).after(&[via("10.3.0.7", &["wan"]), via("192.0.2.1", &["dmz"])]).expect(&[
+    router(routes, &files)
+}
+
+#[test]
+fn a_forward_chain_is_in_doubt_for_an_address_that_the_router_takes_or_gives_up() {
+    let after = |ops: &[Op]| linked("blackhole 10.3.0.77", "-s 10.1.0.7").after(ops);
+    let ask = |ops: &[Op], dst: &str, wanted| {
+        after(ops).expect(&[(&format!("r:lan {dst} src=10.1.0.7"), wanted)])
+    };
+    for dst in ["192.0.2.1", "10.3.0.7", "10.3.0.77"] {
+        ask(&[], dst, "denied r");
+        ask(&[route_to(dst, Action::Deliver)], dst, "unknown");
+        for harmless in [via(dst, &["wan"]), route_to(dst, Action::Discard), unroute(dst)] {
+            ask(&[harmless], dst, "denied r");
+        }
+    }
+    ask(&[], "10.2.0.1", "delivered r");
+    ask(&[unroute("10.2.0.1")], "10.2.0.1", "unknown");
+    ask(&[route_to("2001:db8::1", Action::Deliver)], "10.2.0.7", "denied r");
+
+    let ops = ["192.0.2.1", "192.0.3.1"].map(|it| route_to(it, Action::Deliver));
+    linked("", "-d 192.0.2.0/24")
+        .after(&ops)
+        .expect(&[("r:lan 192.0.2.1", "unknown"), ("r:lan 192.0.3.1", "delivered r")]);
+}
+
+#[test]
+fn policy_routing_is_in_doubt_for_an_address_that_the_router_takes() {
+    let rules =
+        "0:\tfrom all lookup local\n20:\tfrom 10.1.0.0/24 lookup 7\n32766:\tfrom all lookup main";
+    router("default via 10.3.0.9 dev dmz table 7", &[("r/rules.txt", rules)])
+        .after(&[route_to("192.0.2.1", Action::Deliver)])
+        .expect(&[
+            ("r:lan 192.0.2.1 src=10.1.0.7", "unknown"),
+            ("r:lan 192.0.2.2 src=10.1.0.7", "delivered r:dmz"),
+        ]);
+}
+
+#[test]
+fn a_filter_for_two_ports_is_in_doubt_for_an_address_that_falls_to_a_links_subnet() {
+    for route in ["blackhole 10.3.0.77", "10.3.0.77 via 10.2.0.9 dev wan"] {
+        linked(route, "-i lan -o dmz")
+            .after(&[unroute("10.3.0.77")])
+            .expect(&[("r:lan 10.3.0.77", "unknown"), ("r:lan 10.3.0.7", "denied r")]);
+    }
+}
+
+#[test]
+fn the_filter_for_a_links_spare_addresses_is_in_doubt_once_they_have_another_route() {
+    linked("", "-o dmz").expect(&[("r:lan 10.3.0.7", "denied r")]);
+    linked("", "-o dmz").after(&[via("10.3.0.7", &["wan"]), via("192.0.2.1", &["dmz"])]).expect(&[
         ("r:lan 10.3.0.7", "unknown"),
         ("r:lan 10.3.0.6", "denied r"),
         ("r:lan 192.0.2.1", "denied r:dmz"),

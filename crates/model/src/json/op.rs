@@ -60,6 +60,8 @@ pub struct RawOp<'a> {
     each: Field<Vec<Vec<Text<'a>>>>,
     never: Field<Vec<Text<'a>>>,
     unrouted: Field<bool>,
+    onward: Field<bool>,
+    subnet: Field<bool>,
 }
 
 impl RawOp<'_> {
@@ -130,6 +132,8 @@ impl RawOp<'_> {
             ("each", self.each.0.is_some()),
             ("never", self.never.0.is_some()),
             ("unrouted", self.unrouted.0.is_some()),
+            ("onward", self.onward.0.is_some()),
+            ("subnet", self.subnet.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
@@ -186,6 +190,9 @@ impl RawOp<'_> {
                 }
             }
             None if self.action.0.is_some() => Leads::Exactly(Some(self.action(network)?)),
+            None if self.onward.0.take() == Some(true) => {
+                Leads::Onward { subnet: self.subnet.0.take().unwrap_or_default() }
+            }
             None => Leads::Exactly(None),
         };
         Ok(Claim::Routes { subject, vrf, dst, arrivals, leads })

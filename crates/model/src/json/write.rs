@@ -210,6 +210,10 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
                     map.serialize_entry("never", never)?;
                     optional(map, "unrouted", unrouted.then_some(true))
                 }
+                Leads::Onward { subnet } => {
+                    map.serialize_entry("onward", &true)?;
+                    optional(map, "subnet", subnet.then_some(true))
+                }
                 Leads::Exactly(action) => {
                     optional(map, "action", action.as_ref().map(|it| Json(network, it)))
                 }
