@@ -32,7 +32,7 @@ pub enum Claim {
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Subject {
     /// Those for these addresses, whatever the filters say.
@@ -41,6 +41,9 @@ pub enum Subject {
     Sources,
     /// Those that take the route.
     Route,
+    /// Those for these other addresses. No longer premise takes its place, and a route around its
+    /// prefix counts as one for that very prefix.
+    Prefix(Prefix),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,12 +83,13 @@ impl Claim {
             _ => None,
         };
         let meets = |set: &PortSet| ports.is_some_and(|it| it.iter().any(|it| set.contains(it)));
+        let is_own = prefix == *dst || matches!(subject, Subject::Prefix(_));
         match (leads, action) {
             (Leads::Exactly(Some(Action::Ports(own))), Action::Group(_)) => {
-                prefix == *dst && ports == Some(own)
+                is_own && ports == Some(own)
             }
-            (Leads::Exactly(own), _) => prefix == *dst && own.as_ref() == Some(action),
-            (Leads::Onward { subnet }, Action::Deliver) => *subnet && prefix == *dst,
+            (Leads::Exactly(own), _) => is_own && own.as_ref() == Some(action),
+            (Leads::Onward { subnet }, Action::Deliver) => *subnet && is_own,
             (Leads::Onward { .. }, _) => !matches!(action, Action::Rewrite(it) if it.decap),
             // A real filter sees the port that the packet leaves by in the end.
             (Leads::By { .. }, Action::Rewrite(_)) if *subject != Subject::Route => false,
@@ -114,6 +118,16 @@ impl Premises {
     pub fn bear_on_sources(&self) -> bool {
         let mut claims = self.by_id.values().map(|it| &it.claim);
         claims.any(|it| matches!(it, Claim::Routes { subject: Subject::Sources, .. }))
+    }
+
+    /// The other prefixes whose routes have a say in what becomes of packets for this one.
+    pub fn keys_for(&self, vrf: VrfId, host: Prefix) -> impl Iterator<Item = (VrfId, Prefix)> {
+        self.by_id.values().filter_map(move |it| match it.claim {
+            Claim::Routes { subject: Subject::Prefix(other), .. } if other.covers(host) => {
+                it.claim.key().filter(|key| key.0 == vrf)
+            }
+            _ => None,
+        })
     }
 
     /// Sets or deletes one, and says whether that made a difference.
@@ -160,12 +174,19 @@ impl Premises {
         let (mut rules, mut lengths) = (Vec::new(), [None; 3]);
         for premise in self.around(vrf, at) {
             let Claim::Routes { subject, dst, ref arrivals, .. } = premise.claim else { continue };
-            let is_longest = *lengths[subject as usize].get_or_insert(dst.length()) == dst.length();
+            let mut is_first = |at: usize| *lengths[at].get_or_insert(dst.length()) == dst.length();
+            let is_longest = match subject {
+                Subject::Destinations => is_first(0),
+                Subject::Sources => is_first(1),
+                Subject::Route => is_first(2),
+                Subject::Prefix(_) => true,
+            };
             if !is_longest || premise.claim.admits(route, groups) {
                 continue;
             }
             let matching = match subject {
                 Subject::Sources => Match { vrf: Some(vrf), src: Some(at.into()), ..Match::ANY },
+                Subject::Prefix(other) => Match::route(vrf, other),
                 _ => Match::route(vrf, at),
             };
             let hook = match arrivals.clone() {
@@ -217,7 +238,7 @@ impl Premises {
     }
 
     /// Those whose prefixes cover this one, the longest first.
-    fn around(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Arc<Premise>> {
+    pub fn around(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Arc<Premise>> {
         let root = Bound::Included(Some((vrf, Prefix::all(dst.family()))));
         let mut last = Bound::Included(Some((vrf, dst)));
         let next = move || loop {

@@ -25,6 +25,7 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "set_premise", "id": "r", "subject": "destinations", "dst": "10.0.0.0/8", "action": "deliver", "why": "a rule"},
   {"op": "set_premise", "id": "s", "subject": "route", "dst": "::/0", "why": "a rule"},
   {"op": "set_premise", "id": "t", "subject": "destinations", "dst": "10.0.0.0/24", "onward": true, "subnet": true, "why": "a chain"},
+  {"op": "set_premise", "id": "u", "subject": "11.0.0.0/8", "dst": "10.0.0.1", "never": ["h1"], "why": "NAT"},
   {"op": "delete_premise", "id": "s"},
   {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
   {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},
@@ -50,7 +51,7 @@ fn with_op(op: &str) -> String {
 #[test]
 fn a_change_survives_json_and_binary() {
     let change = parse(CHANGE);
-    assert_eq!(change.ops.len(), 22);
+    assert_eq!(change.ops.len(), 23);
     assert_eq!(parse(&Json(&network(), &change).to_string()), change);
     let step = Step::from(change);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&step).unwrap()), Ok(step));

@@ -117,7 +117,10 @@ impl States {
             }
             let hosts =
                 [outer.dst, outer.src].map(|it| (outer.vrf, Prefix::host(outer.family, it)));
-            let outdated = Vec::from_iter(cut.outdated(state.switch, hosts));
+            let others = Vec::from_iter(table.premises.keys_for(outer.vrf, hosts[0].1));
+            states.looked_up.extend(others.iter().map(|it| Key::first_of(it.0, it.1)));
+            let outdated =
+                Vec::from_iter(cut.outdated(state.switch, others.into_iter().chain(hosts)));
             let rules = table.unmodelled.values().map(|it| &**it).chain(&outdated);
             let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states

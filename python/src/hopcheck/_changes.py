@@ -79,7 +79,7 @@ class SetPremise(TypedDict):
     id: str
     port: NotRequired[str]
     up: NotRequired[bool]
-    subject: NotRequired[Literal["destinations", "sources", "route"]]
+    subject: NotRequired[str]
     vrf: NotRequired[str]
     dst: NotRequired[str]
     ports: NotRequired[list[str]]

@@ -215,6 +215,13 @@ impl Filters<'_> {
                     }
                     known.insert(packet.clone(), departures);
                 }
+                if let Some(target) = packet.set.dst.map(host) {
+                    let mut leaving = self.leaving.borrow_mut();
+                    leaving
+                        .entry(target.family())
+                        .or_default()
+                        .note_mapped(&entry.condition, target);
+                }
                 self.routed(&entry.condition, packet, &known[packet])
             })?);
         }

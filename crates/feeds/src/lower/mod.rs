@@ -61,6 +61,7 @@ impl Device {
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
+        premises::of_arp_filters(self, around, &fibs, &mut tables);
         premises::of_ports(self, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_tunnels

@@ -12,7 +12,7 @@ use super::departures::{Departures, rewriting};
 use super::fib::{Effect, Exits, Fib, Fibs};
 use super::lookup::longest_first;
 use super::next_hops::has_data_ports;
-use crate::device::{Device, InterfaceKind, ReversePath};
+use crate::device::{Device, InterfaceKind, ReversePath, host};
 use crate::policy::{Case, Condition, Packet, list};
 
 /// What a policy does differently by the interface that a family's packets leave by.
@@ -28,11 +28,21 @@ pub(super) struct Leaving {
     /// The interfaces by which the packets come that those rules act on.
     arrivals: BTreeSet<Name>,
     acts_on_any: bool,
+    /// For each address that is written as a destination, a prefix that holds those which it replaces.
+    mapped: BTreeMap<Prefix, Prefix>,
     /// Where it has become `out` filters, the links' subnets for which `in` filters stand in.
     pub subnets: BTreeSet<Prefix>,
 }
 
 impl Leaving {
+    /// These packets come to the lookup like that.
+    pub fn note_mapped(&mut self, packets: &Condition, target: Prefix) {
+        let dst = packets.matching.dst.and_then(|it| it.as_prefix());
+        let dst = dst.filter(|it| it.family() == target.family());
+        let dst = dst.unwrap_or(Prefix::all(target.family()));
+        self.mapped.entry(target).and_modify(|it| *it = around(*it, dst)).or_insert(dst);
+    }
+
     pub fn note(&mut self, family: Family, packet: &Packet, departures: &Departures) {
         let Departures { class_of, outcomes } = departures;
         let untouched = rewriting(packet).ok();
@@ -103,6 +113,9 @@ pub(super) fn of_filters(
                 }
             }
         }
+        if let Some(leaving) = leaving.get(&routes.family) {
+            routes.declare_mapped(leaving, tables);
+        }
         if routes.family == Family::V4 {
             routes.declare_reverse_paths(tables);
         }
@@ -129,6 +142,38 @@ pub(super) fn of_management(
             let leads = Leads::By { each: Vec::new(), never, unrouted: true };
             let why = "its route leaves by a management port, which reaches only its own subnet";
             routes.add(dst, leads, &(Subject::Route, None, why), tables);
+        }
+    }
+}
+
+/// With `arp_filter`, a port answers a neighbour only while the route to that leaves by no other.
+pub(super) fn of_arp_filters(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) {
+    for routes in each_table(device, around, fibs).filter(|it| it.family == Family::V4) {
+        for (port, peer) in &around.peers {
+            let name =
+                device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
+            let own = device.interfaces.get(name).filter(|it| it.has_arp_filter && !it.is_down);
+            let Some(own) = own.filter(|it| it.vrf() == *routes.name) else { continue };
+            let why = "whether it answers this neighbour's ARP was worked out from another route";
+            let topic =
+                (Subject::Prefix(Prefix::all(Family::V4)), Some([port].into_iter().collect()), why);
+            let askers = peer.addresses.iter().filter(|it| it.is_ipv4()).map(|&it| host(it));
+            for asker in askers.filter(|&it| own.addresses.iter().any(|own| own.subnet.covers(it)))
+            {
+                let (each, never) = (routes.ports(|it| it == name), routes.ports(|it| it != name));
+                let leads = Leads::By { each: vec![each], never, unrouted: false };
+                let claim = routes.claim(asker, leads, &topic);
+                let route = tables.routes.get(&(routes.vrf, asker)).map(|it| (asker, it));
+                if claim.admits(route, &tables.groups) {
+                    let (id, why) = (format!("ARP from {asker} on {port}").into(), why.into());
+                    tables.apply(&Op::SetPremise(Premise { id, claim, why }.into()));
+                }
+            }
         }
     }
 }
@@ -161,7 +206,7 @@ pub(crate) fn end_premises_of_repaired_ports(tables: &Tables, ops: &mut Vec<Op>)
 /// Likewise. A premise is true only beside the longer ones inside it, and a base may have none of them.
 pub(crate) fn restate_inner_premises(tables: &Tables, ops: &mut Vec<Op>) {
     let place = |premise: &Premise| match premise.claim {
-        Claim::Routes { subject, vrf, dst, .. } => Some(((subject as u8, vrf), dst)),
+        Claim::Routes { subject, vrf, dst, .. } => Some(((subject, vrf), dst)),
         Claim::Port { .. } => None,
     };
     let set = BTreeSet::from_iter(ops.iter().filter_map(|op| match op {
@@ -271,6 +316,19 @@ impl Routes<'_> {
         all.into_iter().for_each(|(dst, leads)| self.add(dst, leads, &topic, tables));
     }
 
+    /// A filter denies a packet before it is rewritten, so the doubt about its target doesn't reach it.
+    fn declare_mapped(&self, leaving: &Leaving, tables: &mut Tables) {
+        for (&target, &mapped) in &leaving.mapped {
+            let leads = tables.premises.around(self.vrf, target).find_map(|it| match &it.claim {
+                Claim::Routes { subject: Subject::Destinations, leads, .. } => Some(leads.clone()),
+                _ => None,
+            });
+            let why = "its filters for a mapped address were worked out from another route";
+            let topic = (Subject::Prefix(mapped), None, why);
+            leads.into_iter().for_each(|it| self.add(target, it, &topic, tables));
+        }
+    }
+
     fn declare_reverse_paths(&self, tables: &mut Tables) {
         let mode = |name: &Name| {
             let own = self.device.interfaces.get(name).filter(|it| it.master.is_none());
@@ -341,6 +399,7 @@ impl Routes<'_> {
             Subject::Destinations => "to",
             Subject::Sources => "from",
             Subject::Route => "route",
+            Subject::Prefix(_) => "mapped to",
         };
         let (id, why) = (format!("{word} {} {dst}", self.name).into(), topic.2.into());
         let premise = Premise { id, claim: self.claim(dst, leads, topic), why };

@@ -125,6 +125,23 @@ fn a_filter_for_two_ports_is_in_doubt_for_an_address_that_falls_to_a_links_subne
 }
 
 #[test]
+fn a_mapped_address_is_in_doubt_once_the_route_to_its_target_moves() {
+    let nat = "*nat\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -d 198.51.100.1/32 -j DNAT --to-destination 192.0.2.7\nCOMMIT";
+    let after = |op| {
+        router(
+            "192.0.2.0/24 via 10.3.0.9 dev dmz",
+            &[(TWO_PORTS.0, &[TWO_PORTS.1, nat].join("\n"))],
+        )
+        .after(&[op])
+    };
+    after(via("192.0.2.0/24", &["wan"]))
+        .expect(&[("r:lan 198.51.100.1", "unknown"), ("r:lan 198.51.100.2", "delivered r:wan")]);
+    for harmless in [via("192.0.2.8", &["wan"]), via("192.0.2.7", &["dmz"])] {
+        after(harmless).expect(&[("r:lan 198.51.100.1", "denied r")]);
+    }
+}
+
+#[test]
 fn the_filter_for_a_links_spare_addresses_is_in_doubt_once_they_have_another_route() {
     linked("", "-o dmz").expect(&[("r:lan 10.3.0.7", "denied r")]);
     linked("", "-o dmz").after(&[via("10.3.0.7", &["wan"]), via("192.0.2.1", &["dmz"])]).expect(&[
@@ -261,8 +278,7 @@ fn routes_by_hand_give_what_a_fresh_import_gives_or_no_answer() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered r:wan\"")]
-fn known_issue_arp_filter_follows_a_route_to_the_neighbour() {
+fn arp_filter_is_in_doubt_once_the_route_to_the_neighbour_moves() {
     let files = [
         ("r/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"),
         ("s/interfaces.txt", "2: in: <UP,LOWER_UP>\n    inet 10.3.0.9/24\n"),
@@ -273,4 +289,7 @@ fn known_issue_arp_filter_follows_a_route_to_the_neighbour() {
     let dumped = router("10.3.0.9 via 10.2.0.9 dev wan", &files);
     assert!(!dumped.tables().unmodelled.is_empty());
     router("", &files).after(&[via("10.3.0.9", &["wan"])]).expect(&wanted);
+    router("", &files)
+        .after(&[via("10.3.0.8", &["wan"]), via("0.0.0.0/0", &["lan"])])
+        .expect(&[("r:dmz 192.0.2.1", "delivered r:lan")]);
 }

@@ -5,7 +5,7 @@ use super::action::RawAction;
 use super::field::{Field, Names, Object, Text, forbid, port_set};
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Claim, Leads, Premise};
+use crate::{Claim, Leads, Premise, Subject};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -177,7 +177,9 @@ impl RawOp<'_> {
                 up: self.up.require("up", "true")?,
             });
         }
-        let subject = self.subject.require("subject", "\"destinations\"")?.word("subject")?;
+        let subject = self.subject.require("subject", "\"destinations\"")?;
+        let subject =
+            subject.0.parse().map(Subject::Prefix).or_else(|_| subject.word("subject"))?;
         let (vrf, dst) = self.route_key(network)?;
         let arrivals = self.ports.0.take().map(|ports| port_set(&ports)).transpose()?;
         let leads = match self.never.0.take() {

@@ -1,7 +1,7 @@
 //! Writes the model in the formats that the parsers read.
 
 use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Must, Network, Op, Place};
-use crate::{Claim, Fields, Hook, Leads, Prefix, Rewrite, Seq, Stage, Switch, VrfId};
+use crate::{Claim, Fields, Hook, Leads, Prefix, Rewrite, Seq, Stage, Subject, Switch, VrfId};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use std::fmt;
 
@@ -201,7 +201,10 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
             map.serialize_entry("up", up)
         }
         Claim::Routes { subject, vrf, dst, arrivals, leads } => {
-            map.serialize_entry("subject", subject)?;
+            match subject {
+                Subject::Prefix(other) => map.serialize_entry("subject", other)?,
+                word => map.serialize_entry("subject", word)?,
+            }
             route_key(map, network, (*vrf, *dst))?;
             optional(map, "ports", arrivals.as_ref())?;
             match leads {
