@@ -16,7 +16,7 @@ That depends on the tables alone, so it comes out the same after a restart, an u
 - On paper, an exact answer: `out` filters that know the arrival port, and ordered groups. Every shortcut of the engine would have had to learn both.
 
 **Still open.** A shard isn't sent routes outside its range. So once a recorded route has broken a premise of `rp_filter`, other shards judge later changes by the old filters. The change itself is `unknown`,
-and audits and alerts say so. To close that, every shard would have to hold all of such a switch's routes. The doubt for `arp_filter` has no premise, so a route by hand to a neighbour's own address doesn't raise it.
+and audits and alerts say so. To close that, every shard would have to hold all of such a switch's routes. See [its own file](source-doubt-lost-across-shards.md).
 
 **Tests.** `by_hand.rs` in the tests of `feeds` and of the command. One of them holds 49 pairs of dumps under ten policies against a fresh import. `crates/engine/tests/premises.rs` has random steps, and the first open case.
 
