@@ -17,5 +17,7 @@ It also showed that a slow leader's time fell with any majority's delay.
 
 **Tried first.** One remembered time for all sources. It outlived the majority that had set it. Forgetting it once the sources agreed with the leader failed too: a growing backlog passes through that point.
 
-**Left.** Until 2 s after it is outvoted, a fast leader dates untimed changes by its own clock. With under three sources it always does. It hears just what a right leader
-hears from a backlog, and the two need different dates, so the reports can't settle it. The last test in that file is expected to fail.
+**Later.** A fast leader still dated untimed changes by its own clock until 2 s after it was outvoted, and always with under three sources. The verifiers' clocks now have one vote together, which bounds how far the time goes back in both cases.
+A first draft counted verifiers that hadn't connected yet as agreeing, which would have kept a fast leader's time for 90 s. `fleet/backlogs.rs` tests that.
+
+**Left.** Nodes that are all fast hear just what right ones hear from a backlog, and the two need different dates, so the reports can't settle it. The last test in `cluster_time.rs` is expected to fail.

@@ -6,11 +6,14 @@
 //! Delay can only make a clock look slow. So a source is held to its best vote, and a majority of
 //! those moves the time forward. To move it back takes nine in ten of the latest votes, from most
 //! sources. Even that may be a backlog, so the time by the best votes is kept beside it.
+//!
+//! The cluster's other clocks have one vote together. It never moves the time, but says how far
+//! sources can move it back that are too few, or have been heard too briefly, to do so alone.
 
 /// A vote is among the latest for one to two of these.
 const EPOCH_US: u64 = 1_000_000;
 const COUNT_EVERY_US: u64 = 20_000;
-/// Fewer sources than this can't prove that the caller's clock is fast.
+/// Fewer sources than this can't prove by themselves that the caller's clock is fast.
 const QUORUM: usize = 3;
 /// A source that reports from behind its best vote for longer than this has a slow clock after all.
 const LONGEST_BACKLOG_EPOCHS: u8 = 90;
@@ -27,12 +30,15 @@ pub(crate) struct Clock {
     agreed_offset_us: Option<i64>,
     /// The same by their best votes alone. `None` if they bear the wall clock out.
     prompt_offset_us: Option<i64>,
-    /// The wall clock isn't doubted until then, for the first votes may come out of a backlog.
+    /// Until then only the other clocks can cast doubt on the wall clock, for the first votes may
+    /// come out of a backlog.
     wall_stands_until_us: u64,
     /// A new leader has no best votes, so until then it may have taken over in a backlog.
     inherited_backlog_until_us: u64,
-    /// The cluster's other clocks, which no backlog delays, show that the wall clock isn't fast.
-    pub is_seconded: bool,
+    /// The cluster's other clocks, which no backlog delays.
+    others: Voter,
+    /// There are such clocks, heard or not.
+    has_others: bool,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -110,6 +116,12 @@ impl Clock {
         }
     }
 
+    pub fn handle_other_clocks(&mut self, ahead_us: Option<i64>) {
+        let own = difference(self.wall_us, self.steady_us);
+        ahead_us.inspect(|&it| self.others.handle_vote(own.saturating_add(it.min(0)), own));
+        self.has_others = true;
+    }
+
     /// The switch is no longer a source. Its vote lapses once its last changes have had their turn.
     pub fn handle_leaving(&mut self, switch: usize) {
         self.voters.get_mut(switch).into_iter().for_each(|it| it.has_left = true);
@@ -140,9 +152,10 @@ impl Clock {
     fn count_votes(&mut self) {
         let mut best = Vec::from_iter(self.voters.iter().filter_map(|it| it.best));
         let mut latest = Vec::from_iter(self.voters.iter().filter_map(Voter::latest_vote));
+        let others_latest = self.others.latest_vote();
         if self.steady_us >= self.epoch_began_us + EPOCH_US {
             self.epoch_began_us = self.steady_us;
-            self.voters.iter_mut().for_each(Voter::begin_epoch);
+            self.voters.iter_mut().chain([&mut self.others]).for_each(Voter::begin_epoch);
         }
         let own = difference(self.wall_us, self.steady_us);
         let (sources, voters, reporting) = (self.sources.max(best.len()), best.len(), latest.len());
@@ -150,18 +163,24 @@ impl Clock {
         // What most sources have reached, and also most clocks that are known, our own among them.
         let most = highest(&mut best, sources / 2 + 1);
         let ahead = most.min(highest(&mut best, voters.div_ceil(2) + 1)).filter(|&it| it > own);
+        let is_behind = |&it: &i64| it + JITTER_US < own;
+        let proven = |it: i64| match sources >= QUORUM {
+            true => Some(it),
+            false => others_latest.map(|others| others.max(it)).filter(is_behind),
+        };
         let behind = match 2 * reporting > sources {
-            true => highest(&mut latest, reporting.div_ceil(10)).filter(|_| sources >= QUORUM),
+            true => highest(&mut latest, reporting.div_ceil(10)).and_then(proven),
             false => self.agreed_offset_us.filter(|_| voters > 0),
         };
         self.agreed_offset_us = behind.filter(|&it| it < ahead.unwrap_or(own)).or(ahead);
         if self.agreed_offset_us.is_none_or(|it| it + JITTER_US >= own) {
             self.wall_stands_until_us = self.steady_us + 2 * EPOCH_US;
         }
-        let stands = self.steady_us < self.wall_stands_until_us
-            || self.is_seconded && self.steady_us < self.inherited_backlog_until_us;
-        let is_denied = |&it: &i64| it + JITTER_US < own && !stands;
-        self.prompt_offset_us = ahead.or(most.or(self.agreed_offset_us).filter(is_denied));
+        let may_be_backlog = self.steady_us < self.wall_stands_until_us
+            || self.has_others && self.steady_us < self.inherited_backlog_until_us;
+        let least = if may_be_backlog { self.others.best.unwrap_or(own) } else { i64::MIN };
+        let denied = most.or(self.agreed_offset_us).map(|it| it.max(least)).filter(is_behind);
+        self.prompt_offset_us = ahead.or(denied);
     }
 }
 

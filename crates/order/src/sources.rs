@@ -123,8 +123,8 @@ impl Sources {
         self.grace_until_us = self.clock.steady_us() + TAKEOVER_GRACE_US;
     }
 
-    pub fn set_clock_is_seconded(&mut self, is_seconded: bool) {
-        self.clock.is_seconded = is_seconded;
+    pub fn handle_other_clocks(&mut self, ahead_us: Option<i64>) {
+        self.clock.handle_other_clocks(ahead_us);
     }
 
     /// Keeps steps stamped for a rewind window from now.

@@ -26,6 +26,8 @@ struct Scene {
     sequencer: Sequencer<()>,
     switches: Vec<Switch>,
     leader_skew_us: i64,
+    /// That of the cluster's other nodes, if the leader hears of their clocks.
+    others_skew_us: Option<i64>,
     true_us: u64,
 }
 
@@ -40,6 +42,9 @@ impl Scene {
         for _ in 0..us / TICK_US {
             self.true_us += TICK_US;
             let wall_us = self.wall_us();
+            if let Some(skew_us) = self.others_skew_us {
+                self.sequencer.handle_other_clocks(Some(skew_us - self.leader_skew_us));
+            }
             for (switch, it) in (0..).map(SwitchId).zip(&mut self.switches) {
                 let Some(delay_us) = it.delay_us else { continue };
                 // A report that is held up comes after the one before it.
@@ -90,7 +95,7 @@ impl Scene {
     }
 }
 
-fn play(seed: u64) -> Result<(), String> {
+fn play(seed: u64, others_skew_us: Option<i64>) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let skews_us = [0, 300_000, -300_000, 8_000_000, -8_000_000, HOUR_US, -HOUR_US];
     let (count, leader_skew_us) = (rng.random_range(3..=12), *skews_us.choose(&mut rng).unwrap());
@@ -104,7 +109,8 @@ fn play(seed: u64) -> Result<(), String> {
         switch.skew_us = if leader_skew_us > 0 { -skew_us.abs() } else { skew_us };
     }
     let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
-    let mut scene = Scene { sequencer, switches, leader_skew_us, true_us: START_US };
+    let mut scene =
+        Scene { sequencer, switches, leader_skew_us, others_skew_us, true_us: START_US };
     let (live, is_heir) = (count - dead, dead > 0 || rng.random());
     let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
     scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
@@ -137,7 +143,8 @@ fn play(seed: u64) -> Result<(), String> {
 
 #[test]
 fn the_time_is_that_of_most_sources_through_silences_and_backlogs() {
-    let failures = Vec::from_iter((0..2000).filter_map(|seed| play(seed).err()));
+    let plays = (0..2000).flat_map(|seed| [None, Some(0)].map(|others| play(seed, others)));
+    let failures = Vec::from_iter(plays.filter_map(Result::err));
     assert!(
         failures.is_empty(),
         "{} fail: {:#?}",
@@ -146,14 +153,44 @@ fn the_time_is_that_of_most_sources_through_silences_and_backlogs() {
     );
 }
 
-/// A new leader that is 8 s fast hears just what a right one does from a backlog of 8 s.
+/// A new leader, which has heard its sources for a fifth of a second.
+fn takeover(sources: u32, delay_us: u64, [leader_skew_us, others_skew_us]: [i64; 2]) -> Scene {
+    let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; sources as usize];
+    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); switches.len()], Position(0));
+    let others_skew_us = Some(others_skew_us);
+    let mut scene =
+        Scene { sequencer, switches, leader_skew_us, others_skew_us, true_us: START_US };
+    scene.sequencer.resume(Roster::new((0..sources).map(SwitchId), []), None, scene.wall_us());
+    scene.pass(SECOND_US / 5);
+    scene
+}
+
+fn check_for_two_minutes(mut scene: Scene) {
+    for _ in 0..120 {
+        scene.check().unwrap();
+        scene.pass(SECOND_US);
+    }
+}
+
+#[test]
+fn a_fast_leader_dates_no_untimed_step_ahead_however_few_the_sources() {
+    [1, 2, 5].into_iter().for_each(|it| check_for_two_minutes(takeover(it, 0, [8_000_000, 0])));
+}
+
+#[test]
+fn a_few_sources_that_are_behind_set_the_time_back_no_further_than_the_other_nodes() {
+    check_for_two_minutes(takeover(2, LONGEST_DELAY_US, [0, 0]));
+    check_for_two_minutes(takeover(2, LONGEST_DELAY_US, [8_000_000, 0]));
+}
+
+#[test]
+fn slow_clocks_of_the_other_nodes_do_not_move_the_time() {
+    [1, 2, 5].into_iter().for_each(|it| check_for_two_minutes(takeover(it, 0, [0, -HOUR_US])));
+}
+
+/// Nodes that are all 8 s fast hear just what right ones do from a backlog of 8 s.
 #[test]
 #[should_panic = "an untimed step is dated"]
-fn known_issue_a_fast_leader_dates_untimed_steps_ahead_until_it_is_outvoted() {
-    let switches = vec![Switch { delay_us: Some(0), ..Switch::default() }; 5];
-    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); 5], Position(0));
-    let mut scene = Scene { sequencer, switches, leader_skew_us: 8_000_000, true_us: START_US };
-    scene.sequencer.resume(Roster::new((0..5).map(SwitchId), []), None, scene.wall_us());
-    scene.pass(SECOND_US);
-    scene.check().unwrap();
+fn known_issue_nodes_that_are_all_fast_date_untimed_steps_ahead() {
+    takeover(5, 0, [8_000_000; 2]).check().unwrap();
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopcheck_model::{Kind, Outcome, Position};
 use hopcheck_order::Settings;
 
+use crate::THREE;
 use crate::gate_queue::ring_world;
 use crate::lines::out_of;
 use crate::world::World;
@@ -52,8 +53,25 @@ fn a_new_leader_that_is_ahead_of_the_verifiers_too_goes_by_the_sources() {
 
 #[test]
 fn verifiers_that_are_down_have_no_say_on_the_leaders_clock() {
-    let back_us = dated_back_us(|world| ["b", "c"].iter().for_each(|it| world.kill_verifier(it)));
-    assert!(back_us <= Settings::default().patience_us(), "it is dated {back_us} µs back");
+    for down in [&["b", "c"][..], &["a", "b", "c"]] {
+        let back_us = dated_back_us(|world| down.iter().for_each(|it| world.kill_verifier(it)));
+        assert!(back_us <= Settings::default().patience_us(), "it is dated {back_us} µs back");
+    }
+}
+
+#[test]
+fn verifiers_that_find_a_fast_leader_only_after_a_while_still_have_theirs() {
+    let mut world = ring_world();
+    world.stop_for(Duration::from_secs(60));
+    report(&mut world, 0..4, DELAY_US, 1_000_000);
+    THREE.iter().for_each(|it| world.kill_verifier(it.0));
+    world.replace_leader();
+    report(&mut world, 0..4, DELAY_US, 300_000);
+    THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+    world.verifiers.values_mut().for_each(|it| it.behind_us = DELAY_US);
+    report(&mut world, 0..4, DELAY_US, 700_000);
+    let stale = world.leader.status().stale;
+    assert!(stale.iter().all(|it| it.behind_us < Some(DELAY_US / 10)), "{stale:?}");
 }
 
 const PREFIX: &str = "10.0.0.128/25";

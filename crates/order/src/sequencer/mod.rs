@@ -130,10 +130,10 @@ impl<T> Sequencer<T> {
         }
     }
 
-    /// Whether the cluster's other clocks show that the caller's isn't fast. Sources that a new leader
-    /// finds behind are then taken to be in a backlog.
-    pub fn set_clock_is_seconded(&mut self, is_seconded: bool) {
-        self.sources.set_clock_is_seconded(is_seconded);
+    /// The cluster's other clocks are at least so far ahead of the caller's. No backlog of the sources
+    /// delays those, so they tell one from a fast clock of the caller's. `None` while none has been heard.
+    pub fn handle_other_clocks(&mut self, ahead_us: Option<i64>) {
+        self.sources.handle_other_clocks(ahead_us);
     }
 
     /// The log's last step has no stamp, so it may be as late as this. [`Self::handle_recall`] will tell.

@@ -33,6 +33,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hopcheck_model::{Footprint, Judgement, Name, Position};
+use smallvec::SmallVec;
 
 use self::cursor::Cursor;
 pub use self::lanes::Lane;
@@ -56,8 +57,6 @@ const IDLE_FEED_US: u64 = 15_000;
 const UPKEEP_US: u64 = 200_000;
 /// A verifier that has been silent this long is given no new work.
 const QUIET_US: u64 = 1_000_000;
-/// The quickest of a verifier's reports takes no longer than this.
-const ABREAST_US: u64 = 20_000;
 /// One that has been silent this long is replaced. A restart takes less, and then nothing moves.
 const LOST_US: u64 = 4_000_000;
 
@@ -65,8 +64,8 @@ struct Verifier {
     link: Option<LinkId>,
     report: Report,
     heard_us: u64,
-    /// A report has shown that its clock isn't behind the leader's.
-    is_abreast: bool,
+    /// How far its last report was ahead of the leader's clock on arrival, if one has come.
+    ahead_us: Option<i64>,
     /// Against that of the average verifier.
     speed: f32,
     /// What it was last told to run.
@@ -166,7 +165,7 @@ impl Fleet {
                 link: None,
                 report: Report::default(),
                 heard_us: now_us,
-                is_abreast: false,
+                ahead_us: None,
                 speed: 1.0,
                 assigned: None,
             };
@@ -176,10 +175,13 @@ impl Fleet {
         fleet
     }
 
-    /// Whether the clocks of most verifiers that are up show that the leader's isn't fast.
-    pub fn seconds_the_clock(&self) -> bool {
-        let up = || self.verifiers.values().filter(|it| it.link.is_some());
-        2 * up().filter(|it| it.is_abreast).count() > up().count()
+    /// How far ahead of the leader's clock most of the verifiers that it has heard are. One that
+    /// is down says nothing against it.
+    pub fn clocks_ahead_us(&self) -> Option<i64> {
+        let mut heard: SmallVec<[i64; 32]> =
+            self.verifiers.values().filter_map(|it| it.ahead_us).collect();
+        let last = heard.len().checked_sub(1)?;
+        Some(*heard.select_nth_unstable(last / 2).1)
     }
 
     /// Whether steps can be routed.
@@ -229,7 +231,7 @@ impl Fleet {
         verifier.heard_us = self.now_us;
         let (id, message) = match message {
             FromVerifier::Report(report) => {
-                verifier.is_abreast |= self.now_us <= report.sent_us + ABREAST_US;
+                verifier.ahead_us = report.sent_us.checked_signed_diff(self.now_us);
                 return verifier.report = report;
             }
             FromVerifier::Replica(id, message) => (id, message),
@@ -281,9 +283,9 @@ impl Fleet {
         self.links.insert(link, name.clone());
         let verifier = Verifier {
             link: Some(link),
+            ahead_us: None,
             report,
             heard_us: self.now_us,
-            is_abreast: false,
             speed: 1.0,
             assigned: None,
         };

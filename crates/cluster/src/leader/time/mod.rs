@@ -54,7 +54,7 @@ impl Leader {
     /// Call this once the sequencer has nothing more to give.
     pub(super) fn review(&mut self) {
         self.sequencer.set_has_room(self.wants_changes());
-        self.sequencer.set_clock_is_seconded(self.fleet.seconds_the_clock());
+        self.sequencer.handle_other_clocks(self.fleet.clocks_ahead_us());
         self.log_roster();
         if !self.can_place() {
             return;
