@@ -74,10 +74,9 @@ fn a_healthy_fabric_is_quiet_a_loop_is_stopped_or_pages_and_a_silent_switch_stay
     for (end, dst) in
         [(Nodes::kill as fn(&mut Nodes, &str, &str), "10.9.0.66"), (Nodes::stop, "10.9.0.67")]
     {
-        pager.alerts.clear();
         end(&mut lab, "leaf2", "agent");
         lab.sh("leaf2", &format!("ip route add {dst} via 10.2.21.0"));
-        pager.until("firing", "the tables of leaf2 aren't known");
+        pager.until_it_stands("firing", "the tables of leaf2 aren't known");
         lab.cluster.stop();
         lab.cluster.resume();
         until_blind(&lab, "spine1", false);
@@ -89,9 +88,10 @@ fn a_healthy_fabric_is_quiet_a_loop_is_stopped_or_pages_and_a_silent_switch_stay
             (&json!(false), &json!("blind_spot"))
         );
         until_blind(&lab, "leaf2", true);
+        pager.until_it_stands("firing", "the tables of leaf2 aren't known");
 
         lab.start_agent("leaf2");
-        pager.until("resolved", "the tables of leaf2 aren't known");
+        pager.until_it_stands("resolved", "the tables of leaf2 aren't known");
         pager.until("firing", dst);
     }
 }

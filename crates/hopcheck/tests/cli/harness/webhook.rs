@@ -80,12 +80,36 @@ impl Pager {
             if let Some(alert) = self.alerts.iter().find(is_it) {
                 return alert.clone();
             }
-            let Ok(post) = self.posts.recv_timeout(PATIENCE) else {
-                panic!("no {status} alert has {text:?}: {:#?}", self.alerts)
-            };
-            self.alerts.extend(post["alerts"].as_array().unwrap().iter().cloned());
-            self.last = post;
+            self.await_post(status, text);
         }
+    }
+
+    /// Waits until the latest word on such an alert is this status. Earlier ones don't count.
+    #[track_caller]
+    pub fn until_it_stands(&mut self, status: &str, text: &str) {
+        loop {
+            while let Ok(post) = self.posts.try_recv() {
+                self.take(post);
+            }
+            let latest = self.alerts.iter().rfind(|it| it.to_string().contains(text));
+            if latest.is_some_and(|it| it["status"] == status) {
+                return;
+            }
+            self.await_post(status, text);
+        }
+    }
+
+    #[track_caller]
+    fn await_post(&mut self, status: &str, text: &str) {
+        let Ok(post) = self.posts.recv_timeout(PATIENCE) else {
+            panic!("no {status} alert has {text:?}: {:#?}", self.alerts)
+        };
+        self.take(post);
+    }
+
+    fn take(&mut self, post: Value) {
+        self.alerts.extend(post["alerts"].as_array().unwrap().iter().cloned());
+        self.last = post;
     }
 
     /// The summaries of all that have fired so far, in order of text. A repeat counts once.

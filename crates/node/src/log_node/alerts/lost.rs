@@ -125,6 +125,9 @@ fn whereabouts(node: &LogNode) -> Option<(PathBuf, u64)> {
 
 /// It has the webhooks' URLs, which other users may not read.
 fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    // The last copy at a stop may overlap a routine one.
+    static DRAFT: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _turn = DRAFT.lock();
     let draft = path.with_file_name("outbox.new");
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
@@ -143,4 +146,17 @@ fn others(folder: &Path, own: u64) -> io::Result<Vec<(PathBuf, Bytes)>> {
         }
     }
     Ok(found)
+}
+
+#[test]
+fn two_copies_at_once_leave_one_of_them_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = &folder.path().join("copy");
+    std::thread::scope(|scope| {
+        for copy in [vec![1; 1 << 16], vec![2; 1 << 8]] {
+            scope.spawn(move || (0..100).for_each(|_| write(path, &copy).unwrap()));
+        }
+    });
+    let bytes = fs::read(path).unwrap();
+    assert!(bytes == [1; 1 << 16] || bytes == [2; 1 << 8]);
 }
