@@ -19,6 +19,8 @@ const QUORUM: usize = 3;
 const LONGEST_BACKLOG_EPOCHS: u8 = 90;
 /// Delays vary by this much with no backlog.
 const JITTER_US: i64 = 20_000;
+/// A smaller change of the lead isn't stored.
+const LEAD_STEP_US: u64 = 5_000;
 
 /// Votes and offsets are times less `steady_us`.
 #[derive(Debug, Default)]
@@ -39,6 +41,9 @@ pub(crate) struct Clock {
     others: Voter,
     /// There are such clocks, heard or not.
     has_others: bool,
+    /// How far they are ahead of the sources when there is no backlog, as it is now and as it is stored.
+    lead_us: u64,
+    stored_lead_us: Option<u64>,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -66,7 +71,9 @@ impl Voter {
     }
 
     fn handle_vote(&mut self, vote: i64, own: i64) {
-        let is_put_right = self.has_stepped_back && vote.abs_diff(own) <= JITTER_US as u64;
+        // Reports that overtake each other step back too, but don't land near our own time.
+        let near_us = self.best.map_or(0, |it| it.abs_diff(vote) / 4).max(JITTER_US as u64);
+        let is_put_right = self.has_stepped_back && vote.abs_diff(own) <= near_us;
         if self.has_left || is_put_right {
             *self = Self::default();
         }
@@ -100,6 +107,20 @@ impl Clock {
     pub fn handle_takeover(&mut self) {
         let longest_us = u64::from(LONGEST_BACKLOG_EPOCHS) * EPOCH_US;
         self.inherited_backlog_until_us = self.steady_us + longest_us;
+    }
+
+    /// With none stored, a backlog can't be told from fast nodes, and the sources are believed.
+    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
+        (self.lead_us, self.stored_lead_us) = (lead_us.unwrap_or(0), lead_us);
+        if lead_us.is_none() {
+            self.inherited_backlog_until_us = 0;
+        }
+    }
+
+    pub fn poll_lead(&mut self) -> Option<u64> {
+        let is_stored =
+            self.stored_lead_us.is_some_and(|it| it.abs_diff(self.lead_us) < LEAD_STEP_US);
+        (!is_stored && self.sources > 0).then(|| *self.stored_lead_us.insert(self.lead_us))
     }
 
     /// Notes a progress report that has just arrived, and the time in the switch's last, or 0.
@@ -178,9 +199,14 @@ impl Clock {
         }
         let may_be_backlog = self.steady_us < self.wall_stands_until_us
             || self.has_others && self.steady_us < self.inherited_backlog_until_us;
-        let least = if may_be_backlog { self.others.best.unwrap_or(own) } else { i64::MIN };
+        let others = self.others.best.unwrap_or(own);
+        let least =
+            if may_be_backlog { others.saturating_sub_unsigned(self.lead_us) } else { i64::MIN };
         let denied = most.or(self.agreed_offset_us).map(|it| it.max(least)).filter(is_behind);
         self.prompt_offset_us = ahead.or(denied);
+        if self.is_confirmed && self.others.best.is_some() && most.is_some() {
+            self.lead_us = denied.map_or(0, |it| others.saturating_sub(it).max(0).unsigned_abs());
+        }
     }
 }
 

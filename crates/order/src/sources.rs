@@ -127,6 +127,14 @@ impl Sources {
         self.clock.handle_other_clocks(ahead_us);
     }
 
+    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
+        self.clock.resume_lead(lead_us);
+    }
+
+    pub fn poll_lead(&mut self) -> Option<u64> {
+        self.clock.poll_lead()
+    }
+
     /// Keeps steps stamped for a rewind window from now.
     pub fn stay_active(&mut self) {
         self.active_until_us = self.clock.steady_us() + self.settings.rewind_us + SWEEP_EVERY_US;
@@ -232,13 +240,18 @@ impl Sources {
         }
     }
 
-    /// Whether the switch may have told of another change with this `seq`, which never came: to this
-    /// leader, as of before this time, or to an earlier one.
-    pub fn may_have_told_of(&self, switch: SwitchId, seq: Seq, time_us: u64) -> bool {
+    /// Whether the switch may have had another change with this `seq` before this time: its progress
+    /// has told of one, or has broken off.
+    pub fn may_have_lost(&self, switch: SwitchId, seq: Seq, time_us: u64) -> bool {
         let Some(source) = self.sources.get(switch.index()) else { return false };
         let tells = |it: &Progress| it.last_seq >= seq && it.time_us < time_us;
+        let has_broken_off = |&known_us: &u64| {
+            (known_us > 0 || source.is_inherited)
+                && known_us + self.settings.patience_us() < time_us.min(self.horizon_us())
+        };
         source.early.iter().flatten().any(tells)
-            || source.is_inherited && self.reported_us[switch.index()] == 0
+            || self.roster.reports_progress(switch)
+                && self.sure_until_us(switch).filter(has_broken_off).is_some()
     }
 
     /// A change of this time is missing again.

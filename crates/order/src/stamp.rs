@@ -32,6 +32,8 @@ pub enum Timing {
     /// The switch's own clock, but the cut has later steps that can't be taken back: they had no
     /// stamp, or a shorter rewind window let them go. The step's own past can't be judged again.
     BeforeHistory,
+    /// The switch's own clock, for a resync that may have taken the `seq` of a lost report.
+    AfterGap,
 }
 
 impl Stamp {
@@ -46,7 +48,7 @@ impl Stamp {
     }
 
     pub fn is_timed(&self) -> bool {
-        matches!(self.timing, Timing::Reported | Timing::Guessed | Timing::BeforeHistory)
+        !matches!(self.timing, Timing::Untimed | Timing::Gated)
     }
 
     /// Whether the state that the step was installed in can be had again.

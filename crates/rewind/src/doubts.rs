@@ -174,7 +174,9 @@ fn surely_follows(later: &Past, earlier: &Past, near_us: u64) -> bool {
     // A clock that is further behind the stamp than this is wrong.
     let clock_us = clock_us.filter(|it: &u64| it + near_us >= earlier.stamp.at_us);
     follows(&later.step, &earlier.step)
-        || [later, earlier].iter().all(|it| it.stamp.timing == Timing::Reported)
+        || [later, earlier]
+            .iter()
+            .all(|it| matches!(it.stamp.timing, Timing::Reported | Timing::AfterGap))
             && clock_us.is_some_and(|it| it + near_us < later.stamp.at_us)
 }
 

@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hopcheck_model::{Kind, Outcome, Position};
-use hopcheck_order::Settings;
+use hopcheck_cluster::message::ToLeader;
+use hopcheck_model::{Kind, Outcome, Position, Seq, SwitchId};
+use hopcheck_order::{Progress, Settings};
 
 use crate::THREE;
 use crate::gate_queue::ring_world;
 use crate::lines::out_of;
-use crate::world::World;
+use crate::world::{GATEWAY, World};
 
 const DELAY_US: u64 = 5_000_000;
 
@@ -112,16 +113,88 @@ fn the_gate_waits_for_reports_that_all_run_late_together() {
     assert_turned_down_as_a_loop(&mut world, ticket);
 }
 
-#[test]
-fn the_gate_waits_until_a_resync_that_skips_a_lost_report_has_its_position() {
+/// s0 has been silent for a second, and comes back with a resync.
+fn wait_for_resync(seq: u64, signs_off: bool) {
     let mut world = with_two_owners();
     report(&mut world, 0..4, 0, 1_000_000);
     report(&mut world, 1..4, 0, 500_000);
     let ticket = gate_the_other_half_of_a_loop(&mut world);
     report(&mut world, 1..4, 0, 500_000);
-    let more = format!(r#""seq": 2, "resync": true, "time_us": {},"#, world.leader.now_us());
-    world.submit(world.change("s0", &more, &[r#"{"op": "clear"}"#, &out_of(PREFIX, "right")]));
+    let time_us = world.leader.now_us();
+    let more = format!(r#""seq": {seq}, "resync": true, "time_us": {time_us},"#);
+    let resync = world.change("s0", &more, &[r#"{"op": "clear"}"#, &out_of(PREFIX, "right")]);
+    world.submit(resync);
+    world.tick();
+    if signs_off {
+        let last = Progress { switch: SwitchId(0), time_us, last_seq: Seq(seq), sign_off: true };
+        world.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![last]));
+    }
     world.ticks(30);
-    report(&mut world, 0..4, 0, 500_000);
+    report(&mut world, 1..4, 0, 500_000);
     assert_turned_down_as_a_loop(&mut world, ticket);
+}
+
+#[test]
+fn the_gate_waits_until_a_resync_that_skips_a_lost_report_has_its_position() {
+    wait_for_resync(2, false);
+}
+
+#[test]
+fn or_one_that_takes_its_seq() {
+    wait_for_resync(1, false);
+}
+
+#[test]
+fn also_if_the_switch_then_signs_off() {
+    wait_for_resync(2, true);
+}
+
+/// How far behind the sources are said to be, beyond the 100 ms between their reports.
+fn most_behind_us(world: &World) -> u64 {
+    let stale = world.leader.status().stale;
+    stale.iter().map(|it| it.behind_us.unwrap()).max().unwrap_or(0).saturating_sub(100_000)
+}
+
+#[test]
+fn a_new_leader_knows_that_all_the_nodes_clocks_are_fast() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, DELAY_US, 4_000_000);
+    world.replace_leader();
+    report(&mut world, 0..4, DELAY_US, 1_000_000);
+    assert!(most_behind_us(&world) < 50_000);
+    report(&mut world, 0..0, 0, DELAY_US);
+    world.replace_leader();
+    report(&mut world, 0..4, 2 * DELAY_US, 4_000_000);
+    assert!(most_behind_us(&world).abs_diff(DELAY_US) < 50_000, "a backlog still shows");
+}
+
+#[test]
+fn fast_switches_that_are_put_right_are_not_stale_for_it() {
+    let mut world = with_two_owners();
+    for _ in 0..30 {
+        let time_us = world.leader.now_us() + 60_000_000;
+        (0..4).for_each(|switch| world.report_progress(switch, time_us));
+        world.ticks(10);
+    }
+    report(&mut world, 0..4, 30_000, 4_000_000);
+    assert!(most_behind_us(&world) < 50_000);
+}
+
+/// Nodes that are all 5 s fast hear the same.
+#[test]
+#[should_panic = "the backlog doesn't show"]
+fn known_issue_a_backlog_shows_although_no_prompt_report_came_before_it() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, DELAY_US, 4_000_000);
+    assert!(most_behind_us(&world) > DELAY_US / 2, "the backlog doesn't show");
+}
+
+#[test]
+#[should_panic = "the backlog doesn't show"]
+fn known_issue_and_for_as_long_as_it_lasts() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, 0, 3_000_000);
+    report(&mut world, 0..0, 0, DELAY_US);
+    report(&mut world, 0..4, DELAY_US, 100_000_000);
+    assert!(most_behind_us(&world) > DELAY_US / 2, "the backlog doesn't show");
 }

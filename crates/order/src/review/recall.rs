@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::cases::Cases;
 use super::timeline::Timeline;
 use super::{Found, Gap};
-use crate::Stamp;
 use crate::stamper::Recent;
+use crate::{Stamp, Timing};
 
 /// An older one is as good as a newer one: it only costs repeated work. This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +28,7 @@ pub struct Recall {
     /// The last step that needs no more review, and the latest time of those.
     pub(super) reviewed: (Position, u64),
     pub(crate) recent: Recent,
-    /// Each resync, with the gap that it may have left if its switch was a source. The log doesn't say
-    /// whether it took a lost report's `seq`.
+    /// Each resync in the place of lost reports, with the gap that it left if its switch was a source.
     pub(crate) gaps: Vec<(Seq, Gap)>,
     pub(crate) history_begins_us: u64,
     resume_from: Position,
@@ -88,9 +87,12 @@ impl Recall {
         judgement: Option<&Judgement>,
     ) {
         stamp.inspect(|it| self.take_back(it.as_of_us()));
+        let is_marked = stamp.is_some_and(|it| it.timing == Timing::AfterGap);
+        let resyncs = step.changes.iter().filter(|it| it.resync);
+        let resyncs = Vec::from_iter(resyncs.filter(|it| is_marked || self.timeline.skips(it)));
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
-        for &Change { switch, seq, .. } in step.changes.iter().filter(|it| it.resync) {
+        for &Change { switch, seq, .. } in resyncs {
             // How far its progress reports had got isn't stored.
             let known_us = self.recent.of(switch).back().map_or(0, |it| it.1);
             self.gaps.push((seq, Gap { switch, known_us, until_us: stamp.at_us }));

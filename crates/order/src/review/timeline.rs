@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Position, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Position, Seq, Step, SwitchId};
 
 use crate::Stamp;
 
@@ -48,6 +48,11 @@ impl Timeline {
                 None => self.entries.clear(),
             }
         }
+    }
+
+    /// Whether the change would skip numbers, if it came next.
+    pub fn skips(&self, change: &Change) -> bool {
+        change.seq > self.seqs.get(change.switch.index()).copied().unwrap_or_default().next()
     }
 
     pub fn push_unstamped(&mut self, switch: SwitchId, seq: Seq) {

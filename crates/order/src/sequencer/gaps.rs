@@ -8,6 +8,7 @@ use hopcheck_model::{Change, Seq, SwitchId};
 
 use super::Sequencer;
 use crate::review::Gap;
+use crate::{Stamp, Timing};
 
 #[derive(Debug, Default)]
 pub(super) struct Gaps {
@@ -31,14 +32,22 @@ impl<T> Sequencer<T> {
         if !change.may_skip() {
             return;
         }
-        let time_us = change.time_us.map_or(u64::MAX, |it| it.max(0).unsigned_abs());
-        let replaces_a_report = self.sources.may_have_told_of(switch, change.seq, time_us);
+        let time_us = change.time_us.map_or(self.present_us(), |it| it.max(0).unsigned_abs());
+        let replaces_a_report = self.sources.may_have_lost(switch, change.seq, time_us);
         if (replaces_a_report
             || previous > self.holds.received(switch)
             || self.waits_for(switch, previous).is_some())
             && let Some(known_us) = self.last_known_us(switch)
         {
             self.gaps.open.insert((switch, change.seq), Opening { known_us, replaces_a_report });
+        }
+    }
+
+    /// Tells later leaders of a gap that the numbers don't show.
+    pub(super) fn mark_gap(&self, switch: SwitchId, seq: Seq, stamp: &mut Stamp) {
+        let opening = self.gaps.open.get(&(switch, seq));
+        if stamp.timing == Timing::Reported && opening.is_some_and(|it| it.replaces_a_report) {
+            stamp.timing = Timing::AfterGap;
         }
     }
 

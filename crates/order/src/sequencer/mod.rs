@@ -136,6 +136,17 @@ impl<T> Sequencer<T> {
         self.sources.handle_other_clocks(ahead_us);
     }
 
+    /// Call this after [`Self::resume`], with the last that an earlier leader had from [`Self::poll_lead`].
+    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
+        self.sources.resume_lead(lead_us);
+    }
+
+    /// How far the cluster's other clocks are ahead of the sources', if that is news. It is to be stored,
+    /// so that the next leader doesn't take it for a backlog.
+    pub fn poll_lead(&mut self) -> Option<u64> {
+        self.sources.poll_lead()
+    }
+
     /// The log's last step has no stamp, so it may be as late as this. [`Self::handle_recall`] will tell.
     pub fn resume_unstamped(&mut self, now_us: u64) {
         self.stamper.resume_unstamped(now_us);
@@ -423,12 +434,13 @@ impl<T> Sequencer<T> {
     fn place_change(&mut self, change: Change, moment: Option<Moment>, tag: T, twins: Vec<T>) {
         self.position = self.position.next();
         let (switch, seq) = (change.switch, change.seq);
-        let stamp = self.stamper.stamp(
+        let mut stamp = self.stamper.stamp(
             std::slice::from_ref(&change),
             moment.map(|it| self.sources.correct(it)),
             self.placed_until_us(),
             &self.sources,
         );
+        stamp.iter_mut().for_each(|it| self.mark_gap(switch, seq, it));
         let repeats: Vec<_> =
             twins.into_iter().map(|tag| Event::Repeat { change: change.clone(), tag }).collect();
         self.events.push_back(Event::Placed { position: self.position, change, stamp, tag });

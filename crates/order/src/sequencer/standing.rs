@@ -87,7 +87,8 @@ impl<T> Sequencer<T> {
             .map(|it| it.time_us.saturating_sub(1));
         let Some(reported_us) = self.sources.sure_until_us(switch) else {
             let first = self.holds.queue(switch).next()?;
-            return first_us.filter(|_| self.waits_for(switch, first.change.seq).is_none());
+            let first_us = first_us.filter(|_| self.waits_for(switch, first.change.seq).is_none());
+            return first_us.into_iter().chain(self.gap_begins_us(switch)).min();
         };
         [Some(reported_us), first_us, self.gap_begins_us(switch)].into_iter().flatten().min()
     }

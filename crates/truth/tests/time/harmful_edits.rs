@@ -89,8 +89,11 @@ fn check(seed: u64) -> Result<usize, String> {
             return fail("phantom", it);
         }
         let soon = Vec::from_iter(order[index..].iter().take_while(|it| it.0 <= true_us + 4000));
-        let stood =
-            |it: &&Violation| states[index..][..soon.len()].iter().all(|s| stands_as_shown(it, s));
+        let stood = |it: &&Violation| {
+            let is_old = index.checked_sub(1).is_none_or(|before| stands(it, &states[before]));
+            let lasts = if is_old { stands_as_shown } else { stands };
+            states[index..][..soon.len()].iter().all(|s| lasts(it, s))
+        };
         for witness in judgements[index].violations.iter().filter(is_due).filter(stood) {
             if late.clone().chain(sure).all(|it| it.topic() != witness.topic()) {
                 return fail("missed", witness);
@@ -116,7 +119,7 @@ fn a_fault_that_lasts_only_because_of_an_edit_is_found() {
 
 #[test]
 fn an_edit_may_come_after_both_of_two_changes_that_the_clocks_have_swapped() {
-    for seed in [1392, 2250, 3025, 3832, 4889, 7594] {
+    for seed in [1017, 1392, 2250, 3025, 3832, 4889, 7594] {
         check(seed).unwrap();
     }
 }

@@ -141,6 +141,29 @@ fn nor_does_one_that_takes_the_seq_of_a_lost_report_settle_any() {
 }
 
 #[test]
+fn even_if_no_progress_report_has_told_of_that() {
+    for at_ms in (1400..1800).step_by(13).chain([10_000]) {
+        let mut trace = Trace { failovers_us: vec![at_ms * 1000], ..resynced("out") };
+        trace.changes[1].0.seq = Seq(1);
+        let told = run(&trace, 60);
+        assert!(told.starts_with("stale safe expired:b1"), "{at_ms}: {told}");
+    }
+}
+
+#[test]
+fn a_prompt_sources_routine_resync_leaves_its_past_known_to_the_next_leader_too() {
+    let changes =
+        [("b", "a", 300.0, 3000.0), ("b", "out", 600.0, 3000.0), ("a", "b", 1500.0, 1501.0)];
+    for failovers_us in [vec![], vec![2_000_000]] {
+        let mut trace = Trace { failovers_us, ..trace(&[], &changes) };
+        let resync = &mut trace.changes[2].0;
+        resync.resync = true;
+        resync.ops.insert(0, Op::Clear);
+        assert_eq!(run(&trace, 60), "stale safe safe late:b1:loop");
+    }
+}
+
+#[test]
 fn it_leaves_the_time_before_the_last_report_known() {
     let mut trace = resynced("out");
     (trace.changes[0].0.at_us, trace.silences_us) = (Some(2_000_000), silent(1..2, 700..1501));
