@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Kind, Name, NamedHeader, Row, TrackedFault, Unmodelled, Violation};
+use hopcheck_model::{Fault, Kind, Name, NamedHeader, Prefix, Row, TrackedFault, Unmodelled, Violation};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+
+use crate::probes::prefix_of;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
 const SHOWN_RULES: usize = 8;
@@ -156,6 +158,12 @@ impl Alert {
     pub fn is_about(&self, witness: &Violation) -> bool {
         self.labels.get("kind") == Some(&witness.kind.to_string())
             && self.labels.get("intent").map(String::as_str) == witness.intent.as_deref()
+    }
+
+    /// The prefixes that it names.
+    pub fn destinations(&self) -> impl Iterator<Item = Prefix> {
+        let named = self.annotations.get("destinations").into_iter();
+        named.flat_map(|it| it.split(", ")).filter_map(prefix_of)
     }
 
     /// The id of its root cause.

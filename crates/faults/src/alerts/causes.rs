@@ -152,14 +152,13 @@ fn goes_on(alert: &Alert, register: &Register, untold: &[(&TrackedFault, Vec<Pre
     let last = cleared.clone().find(|it| Some(it.id.as_str()) == alert.fault());
     let last = last.filter(|it| !register.open.contains_key(&it.id));
     let all = cleared.chain(register.open.values().map(|it| &it.tracked));
-    let mut earlier = last.into_iter().chain(all.filter(|it| is_of_its_step(it)));
-    earlier.any(|TrackedFault { fault: Fault { witness: old, .. }, .. }| {
-        let prefixes = Vec::from_iter(listed_prefixes(old));
-        let overlaps = |new: &Prefix| prefixes.iter().any(|it| it.covers(*new) || new.covers(*it));
-        untold.iter().any(|(new, listed)| {
-            new.fault.witness.topic() == old.topic()
-                && (is_of_its_step(new) || listed.iter().any(overlaps))
-        })
+    let earlier = last.into_iter().chain(all.filter(|it| is_of_its_step(it)));
+    // A cause that stays open for what is excused no longer lists what the alert named.
+    let prefixes = earlier.flat_map(|it| listed_prefixes(&it.fault.witness));
+    let prefixes = Vec::from_iter(prefixes.chain(alert.destinations()));
+    let overlaps = |new: &Prefix| prefixes.iter().any(|it| it.overlaps(*new));
+    untold.iter().any(|(new, listed)| {
+        alert.is_about(&new.fault.witness) && (is_of_its_step(new) || listed.iter().any(overlaps))
     })
 }
 

@@ -29,7 +29,7 @@ pub(crate) fn listed_prefixes(witness: &Violation) -> impl Iterator<Item = Prefi
     witness.addresses.iter().filter_map(|it| prefix_of(it))
 }
 
-fn prefix_of(listed: &str) -> Option<Prefix> {
+pub(crate) fn prefix_of(listed: &str) -> Option<Prefix> {
     listed.split(' ').next()?.parse().ok()
 }
 

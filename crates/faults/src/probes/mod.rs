@@ -13,7 +13,7 @@ use crate::network_of;
 use crate::register::{Register, id_of};
 use headers::{PROBES_PER_FAULT, headers_like};
 pub(crate) use headers::{
-    causes_behind, headers_of, listed_headers, listed_prefixes, meets, spread_over,
+    causes_behind, headers_of, listed_headers, listed_prefixes, meets, prefix_of, spread_over,
 };
 use replay::{Replay, Seen};
 
