@@ -9,6 +9,7 @@ use hopcheck_oracle::{Finding, Site};
 
 use super::alarm::{Alarm, Evidence, Phase};
 use super::due::Due;
+use super::retirements::{narrowest, routes_alone};
 use crate::cuts::{Cut, MOST_REPLAYED};
 use crate::probes::meets;
 use crate::waivers::{Given, covers};
@@ -37,20 +38,17 @@ impl Alarm {
         let stand_in = kept.map(|it| it.around(now).1.after(&sequel));
         let Some(before) = stand_in.as_ref().or(at.get(&self.before())) else { return Ok(None) };
         let after = if kept.is_some() { now } else { &at[&self.opened.position] };
-        let findings = |Cut { oracle, .. }: &Cut| {
-            let starts =
-                Vec::from_iter(self.starts.iter().filter_map(|it| oracle.network().switch_id(it)));
-            oracle.findings_from(&header, &starts).unwrap_or_default()
-        };
+        let findings = |cut: &Cut| self.all_findings_at(cut);
         let cuts_off = |it: &Finding| it.row == Row::CutsOff;
-        let is_cut_off = |cut: &Cut| findings(cut).iter().any(cuts_off);
+        let is_cut_off = |cut: &Cut| self.is_cut_off(cut);
         let mut lulls = due.lulls.iter().map(|it| &at[it]).chain([after]);
         // A stand-in has what other switches have done since, so the step's own may deliver it alone.
         let began_it = || {
             let own = Vec::from_iter(due.step.changes.iter().map(|it| it.switch));
             let delivers =
                 || before.oracle.ends_from(&header, &own).iter().any(|it| it.1 == End::Delivered);
-            !is_cut_off(before) || kept.is_some() && delivers()
+            let was_reached = self.was_reached.as_ref() == Some(self.header());
+            !is_cut_off(before) || kept.is_some() && (was_reached || delivers())
         };
         let standing = findings(now);
         let is_by = |kind| standing.iter().any(|it| cuts_off(it) && it.kind == kind);
@@ -110,9 +108,22 @@ impl Alarm {
         let opened = Moment { position: evidence.at, or_before: true, ..self.opened.clone() };
         let mut alarm = Alarm::new(opened, &Violation { kind, ..loss }, true);
         alarm.starts.clone_from(&self.starts);
-        alarm.retired.clone_from(&self.retired);
+        alarm.retired.extend(self.retired.iter().filter(|it| it.matching.holds(&header)).cloned());
+        alarm.route = self.route.or_else(|| narrowest(routes_alone(&due.step), &header));
         (alarm.is_aftermath, alarm.is_silent) = (true, kind == Kind::Loop);
         Ok(Some(alarm))
+    }
+
+    /// Whether its witness's header has no way through from where its paths began.
+    pub(super) fn is_cut_off(&self, cut: &Cut) -> bool {
+        self.all_findings_at(cut).iter().any(|it| it.row == Row::CutsOff)
+    }
+
+    fn all_findings_at(&self, Cut { oracle, .. }: &Cut) -> Vec<Finding> {
+        let network = oracle.network();
+        let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
+        let all = self.header().resolve(network).and_then(|it| oracle.findings_from(&it, &starts));
+        all.into_iter().flatten().collect()
     }
 
     pub(super) fn is_same_aftermath(&self, other: &Alarm) -> bool {

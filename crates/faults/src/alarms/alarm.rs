@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_model::{
-    End, Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Step,
+    End, Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Prefix, Row,
     Violation, Waiver,
 };
 use hopcheck_oracle::{Finding, Site};
@@ -51,7 +51,7 @@ pub(crate) struct Alarm {
     pub is_deferred: bool,
     /// More than waivers cover its witness.
     #[serde(default)]
-    is_meant: bool,
+    pub(super) is_meant: bool,
     /// Since it last stood or was waived: how many retrials it has had in vain, the witnesses that
     /// weren't its own, how much of its sequel they take back, and where the last was asked for.
     #[serde(default)]
@@ -88,6 +88,18 @@ pub(crate) struct Alarm {
     /// What was waived after it had paged, or a later change has retired. It is excused for good.
     #[serde(default)]
     pub(super) retired: Vec<Expect>,
+    /// The waivers by which it was last asked what they retire.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) waived_by: Vec<Name>,
+    /// For a loop: the steps through here have been read for what they retire.
+    #[serde(default)]
+    pub(super) retired_through: Position,
+    /// For an aftermath: the route by which its outage began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) route: Option<Prefix>,
+    /// A witness's header that wasn't cut off before its step, which the ledger may have dropped since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) was_reached: Option<NamedHeader>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,6 +190,10 @@ impl Alarm {
             gravity: if is_undeclared { Gravity::Unweighed } else { Gravity::Grave },
             spared_by: Vec::new(),
             retired: Vec::new(),
+            waived_by: Vec::new(),
+            retired_through: Position(0),
+            route: None,
+            was_reached: None,
         }
     }
 
@@ -276,6 +292,8 @@ impl Alarm {
         own.extend(self.rightful_links(ended.cloned(), before, evidence));
         if !is_dropped && !self.is_late {
             self.kept = Some(Kept::new(step, [before, now], &own).into());
+            let is_reached = self.witness.kind == Kind::Loop && !self.is_cut_off(before);
+            self.was_reached = is_reached.then(|| self.header().clone());
         }
         let is_known = is_dropped && have_one_of(&standing, &self.findings);
         let findings = if is_known { self.findings.clone() } else { self.brought(before, after) };
@@ -399,28 +417,6 @@ impl Alarm {
         self.witness.kind == Kind::BlackHole
             && (self.alert.is_some() || self.is_meant)
             && retrial.waivers.iter().all(|it| it.expect.kind != Kind::BlackHole)
-    }
-
-    /// Whoever waives just a prefix that has paged for being gone means it to be. What earlier or wider
-    /// waivers keep from paging is still followed.
-    pub(super) fn retire(&mut self, waivers: &[Waiver]) {
-        let own = waivers.iter().filter(|it| is_about(&it.expect, &self.witness));
-        let undos =
-            self.kept.iter().map(|it| it.undo()).chain(self.sequel.iter().map(|it| it.undo()));
-        let undos = Vec::from_iter(undos);
-        let routes = undos.iter().flat_map(Step::ops).filter_map(|it| Some(it.1.route()?.1));
-        let lost = Vec::from_iter(routes.chain(listed_prefixes(&self.witness)));
-        let (retiring, others): (Vec<_>, Vec<_>) = own.partition(|it| {
-            let dst = it.expect.matching.dst.map(|dst| dst.enclosing());
-            !self.spared_by.contains(&it.id)
-                && dst.is_some_and(|dst| lost.iter().any(|own| own.covers(dst)))
-        });
-        self.is_waived = true;
-        self.is_meant |= !retiring.is_empty();
-        self.retired.extend(retiring.into_iter().map(|it| it.expect.clone()));
-        if others.is_empty() {
-            self.phase = Phase::Over;
-        }
     }
 
     fn end(&mut self, phase: Phase) -> Option<Retrial> {

@@ -89,6 +89,9 @@ pub struct Alarms {
     /// This leader has dated its marks by the register.
     #[serde(skip)]
     is_dated: bool,
+    /// When the service had the first of the verdicts that stand, but are too young to page.
+    #[serde(skip)]
+    young_ms: Option<u64>,
     #[serde(skip)]
     retrials: BTreeMap<u64, Arc<Retrial>>,
 }
@@ -137,6 +140,8 @@ impl Alarms {
         let marks = self.marks.iter_mut().chain(&mut self.unread_notices);
         marks.for_each(|it| it.unix_ms = it.unix_ms.min(now_ms));
         self.arrears.take_back(now_ms);
+        self.alarms.values_mut().for_each(|it| it.opened.unix_ms = it.opened.unix_ms.min(now_ms));
+        self.young_ms = self.young_ms.map(|it| it.min(now_ms));
         if self.is_off {
             self.began = head.stored;
         }
@@ -183,6 +188,7 @@ impl Alarms {
     pub fn has_work(&self, head: &Head, waivers: &[Waiver], old_ms: u64) -> bool {
         let has_moved = self.looked.0 != head.stored || self.looked.1 != waivers;
         self.marks.front().is_some_and(|it| it.unix_ms <= old_ms)
+            || self.young_ms.is_some_and(|it| it <= old_ms)
             || self.unread_notices.is_some()
             || !self.arrears.is_empty() && self.room_for_arrears() > 0
             || self.deferred.through < self.through && self.deferred_room() > 0
@@ -207,6 +213,7 @@ impl Alarms {
             self.unseen = self.alarms.keys().copied().collect();
             self.looked = (now, waivers.to_vec());
         }
+        self.note_retirements_of_loops(ledger, now)?;
         let mut standing = self.unseen.split_off(self.unseen.len().saturating_sub(ROUND_ALARMS));
         let stands = |it: &Alarm| matches!(it.phase, Phase::Standing | Phase::Waived(_));
         standing.retain(|number| self.alarms.get(number).is_some_and(stands));
@@ -259,8 +266,22 @@ impl Alarms {
         }
         guesses.truncate(MOST_ALARMS.saturating_sub(self.alarms.len()));
         guesses.into_iter().for_each(|it| self.add(it));
+        self.young_ms = None;
         if !self.is_off {
-            naming::name(ledger, (now, spent), &mut self.alarms, &mut self.unseen, waivers)?;
+            // What was taken in while alerts were off hasn't waited for the time that they ask.
+            let young = self.alarms.iter().filter(|(_, it)| {
+                it.alert.is_none() && it.opened.position <= self.began && it.opened.unix_ms > old_ms
+            });
+            let (young, times): (Vec<u64>, Vec<u64>) =
+                young.map(|(&number, it)| (number, it.opened.unix_ms)).unzip();
+            self.young_ms = times.into_iter().min();
+            naming::name(
+                ledger,
+                (now, spent),
+                &mut self.alarms,
+                (&mut self.unseen, &young),
+                waivers,
+            )?;
         }
         let ended = self.alarms.extract_if(.., |_, it| {
             matches!(it.phase, Phase::Over | Phase::Unsettled) && !it.is_searching()
@@ -306,6 +327,7 @@ impl Alarms {
             || self.unsettled != older.unsettled
             || self.arrears.is_empty() != older.arrears.is_empty()
             || !self.sequels().eq(older.sequels())
+            || !self.retirements().eq(older.retirements())
             || self.deferred.through.0 >= older.deferred.through.0 + STEPS
             || self.through.0 >= older.through.0 + STEPS
             || has_waited

@@ -13,21 +13,22 @@ use crate::register::{id_of, tracked};
 use crate::sieve::engine_for;
 
 /// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
-/// Those that are `unseen` may no longer stand, and those that it has no time for join them.
+/// Those that are `unseen` may no longer stand, and those that it has no time for join them. Those
+/// that are `young` wait.
 pub(super) fn name(
     ledger: &Ledger,
     (now, spent): (Position, &dyn Fn() -> Duration),
     alarms: &mut BTreeMap<u64, Alarm>,
-    unseen: &mut Vec<u64>,
+    (unseen, young): (&mut Vec<u64>, &[u64]),
     waivers: &[Waiver],
 ) -> Result<(), Error> {
     let network = crate::network_of(ledger)?;
-    let needs_a_cause = |it: &Alarm| match it.phase {
+    let needs_a_cause = |it: &Alarm| match &it.phase {
         Phase::Standing => it.alert.is_none() && !it.is_silent,
-        Phase::Waived(_) => it.alert.is_some() && !it.is_waived,
+        Phase::Waived(ids) => it.alert.is_some() && (!it.is_waived || *ids != it.waived_by),
         _ => false,
     };
-    let skipped = BTreeSet::from_iter(unseen.iter().copied());
+    let skipped = BTreeSet::from_iter(unseen.iter().chain(young).copied());
     let headers =
         alarms.iter().filter(|(number, it)| needs_a_cause(it) && !skipped.contains(number));
     let headers: BTreeMap<u64, Header> = headers
@@ -78,11 +79,14 @@ pub(super) fn name(
         let lapsed = Vec::from_iter(lapsed.into_iter().map(|it| *it.0));
         let known = others.first().filter(|_| lapsed.is_empty()).and_then(|it| it.1.alert.clone());
         let alarm = alarms.get_mut(&number).expect("it was listed");
-        if alarm.phase == Phase::Standing {
-            alarm.spared_by = waivers.iter().map(|it| it.id.clone()).collect();
+        match &alarm.phase {
+            Phase::Waived(ids) => alarm.waived_by.clone_from(ids),
+            _ => alarm.spared_by = waivers.iter().map(|it| it.id.clone()).collect(),
         }
         match (&alarm.phase, cause) {
-            (Phase::Waived(_), None) if !alarm.findings.is_empty() => alarm.retire(waivers),
+            (Phase::Waived(_), None) if !alarm.findings.is_empty() => {
+                alarm.retire(waivers, &network)
+            }
             (Phase::Waived(_), _) => alarm.is_waived = true,
             _ if known.is_some() => alarm.alert = known,
             (_, cause) => {

@@ -93,7 +93,8 @@ impl Alarm {
         let (mut guesses, mut guessed) = (Vec::new(), None);
         for &(dst, header) in &next {
             search.tried = Some((dst, header));
-            let is_meant = covers(kept.expect.iter().chain(&self.retired), &loss, Some(header));
+            let is_meant = covers(kept.expect.iter(), &loss, Some(header))
+                || self.retired.iter().any(|it| it.matching.holds(&header));
             let is_its_doing = |&&start: &&SwitchId| {
                 cut_off(now, &header, start).contains(&Kind::BlackHole)
                     && cut_off(after, &header, start).contains(&kind)

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Kind, Name, NamedHeader, Prefix, Row, TrackedFault, Unmodelled, Violation};
+use hopcheck_model::{
+    Fault, Kind, Name, NamedHeader, Prefix, Row, TrackedFault, Unmodelled, Violation,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

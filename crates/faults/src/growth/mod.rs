@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::heirs::Lately;
 pub(crate) use self::undeclared::Delivered;
+pub(crate) use self::unlisted::may_deliver;
 use crate::cuts::{Cut, Cuts};
 use crate::moments::{before, moment_of};
 use crate::probes::{listed_headers, spread_over};

@@ -31,7 +31,7 @@ pub(super) fn delivered_anew(
     Ok(latest.into_iter().collect())
 }
 
-fn may_deliver(network: &Network, switch: SwitchId, action: &Action) -> bool {
+pub(crate) fn may_deliver(network: &Network, switch: SwitchId, action: &Action) -> bool {
     let own = &network.switch(switch).ports;
     match action {
         Action::Ports(ports) => ports.iter().any(|it| matches!(own.get(it), Some(Port::Edge))),

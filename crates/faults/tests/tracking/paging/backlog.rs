@@ -94,3 +94,15 @@ fn times_by_a_clock_that_was_ahead_hold_up_no_page() {
         assert_eq!(scene.settle(), 3);
     }
 }
+
+#[test]
+fn what_was_followed_while_alerts_were_off_waits_for_the_time_that_they_ask() {
+    let mut scene = Scene::new(Settings::default());
+    scene.leader.is_off = true;
+    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    scene.settle();
+    (scene.leader.is_off, scene.leader.after_ms) = (false, 300_000);
+    assert_eq!(scene.settle(), 0);
+    scene.now_ms += 300_000;
+    assert_eq!(scene.settle(), 1);
+}

@@ -27,6 +27,7 @@ pub struct Leader {
     pub is_overtaxed: bool,
     /// Whether alerts are off.
     pub is_off: bool,
+    pub after_ms: u64,
     /// The processor time that passes whenever a round of the alarms asks for it.
     pub look_takes: Duration,
     pub longest_round: Duration,
@@ -49,6 +50,7 @@ impl Leader {
             paged,
             is_overtaxed,
             is_off: false,
+            after_ms: AFTER_MS,
             look_takes: Duration::ZERO,
             longest_round: Duration::ZERO,
         }
@@ -105,7 +107,7 @@ impl Leader {
 
     /// Whether another round would do nothing.
     pub fn is_idle(&self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) -> bool {
-        !self.alarms.has_work(&ledger.head(), waivers, now_ms - AFTER_MS)
+        !self.alarms.has_work(&ledger.head(), waivers, now_ms - self.after_ms)
             && !self.alarms.can_learn_from(&self.tracker.register)
             && self.alarms.poll_retrial().is_none()
             && !self.outbox.awaits_an_audit()
@@ -162,11 +164,11 @@ impl Leader {
 
     fn examine(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
         let head = ledger.head();
-        self.alarms.learn_from(ledger, &self.tracker.register, now_ms - AFTER_MS).unwrap();
-        if self.alarms.has_work(&head, waivers, now_ms - AFTER_MS) {
+        self.alarms.learn_from(ledger, &self.tracker.register, now_ms - self.after_ms).unwrap();
+        if self.alarms.has_work(&head, waivers, now_ms - self.after_ms) {
             let spent = Cell::new(Duration::ZERO);
             let spend = || spent.replace(spent.get() + self.look_takes);
-            self.alarms.round(ledger, (waivers, now_ms - AFTER_MS), &spend).unwrap();
+            self.alarms.round(ledger, (waivers, now_ms - self.after_ms), &spend).unwrap();
             self.longest_round = self.longest_round.max(spent.get());
         }
         if self.alarms.has_news_for(&self.stored_alarms) {
@@ -188,7 +190,7 @@ impl Leader {
             blind_spots: &[],
             unmodelled: None,
             stored: ledger.head().stored,
-            after_ms: AFTER_MS,
+            after_ms: self.after_ms,
             now_ms,
         });
         while let Some(due) = self.outbox.poll_notification(URL, now_ms) {

@@ -72,3 +72,71 @@ fn each_prefix_of_a_loop_pages_until_it_is_back_unless_its_null_route_is_expecte
         assert_eq!(scene.settle(), 0);
     }
 }
+
+#[test]
+fn an_old_loop_that_is_stopped_while_its_port_is_down_goes_on_paging() {
+    let mut scene = Scene::forgetful();
+    make_a_loop(&mut scene, &HOSTS[..1]);
+    scene.world.submit_with_expect("tor2", port("h", false), json!({}));
+    scene.settle();
+    scene.age();
+    scene.leader.fail_over();
+    scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", port("h", true));
+    scene.lead("tor2", HOSTS[0], &["h"]);
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn a_prefix_that_was_retired_long_ago_does_not_page_when_its_loop_ends() {
+    for [retired, other] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
+        let mut scene = Scene::forgetful();
+        make_a_loop(&mut scene, &HOSTS);
+        let null = each(&[retired], "discard".into());
+        scene.world.submit_with_expect("tor2", null, json!({"dst": retired}));
+        assert_eq!(scene.settle(), 1);
+        scene.age();
+        scene.leader.fail_over();
+        scene.lead("tor2", other, &["h"]);
+        assert_eq!(scene.settle(), 0, "{retired}");
+    }
+}
+
+/// Two subnets under one route.
+const WIDE: &str = "10.9.0.0/23";
+const HALVES: [&str; 2] = ["10.9.0.0/24", "10.9.1.0/24"];
+
+/// tor2 has `WIDE`, and tor1 a route for each half. That loops, and a null route stops it.
+fn stop_a_wide_loop() -> Scene {
+    let mut scene = Scene::new(Default::default());
+    scene.lead("tor2", WIDE, &["h"]);
+    scene.lead("spine1", WIDE, &["t2"]);
+    HALVES.iter().for_each(|it| scene.lead("tor1", it, &["up1"]));
+    assert_eq!(scene.settle(), 0);
+    make_a_loop(&mut scene, &[WIDE]);
+    scene.world.submit("tor2", each(&[WIDE], "discard".into()));
+    assert_eq!(scene.settle(), 1);
+    scene
+}
+
+#[test]
+fn a_waiver_for_just_the_route_of_a_stopped_loop_retires_it() {
+    for (waived, pages) in [(WIDE, 0), ("10.9.0.0/16", 1)] {
+        let mut scene = stop_a_wide_loop();
+        scene.waive(waived);
+        assert_eq!(scene.settle(), 0);
+        scene.world.waivers.clear();
+        assert_eq!(scene.settle(), pages, "{waived}");
+    }
+}
+
+#[test]
+#[should_panic = "the other half is lost"]
+fn known_issue_a_stopped_loop_is_resolved_once_one_subnet_of_its_route_is_back() {
+    for half in HALVES {
+        let mut scene = stop_a_wide_loop();
+        scene.lead("tor2", half, &["h"]);
+        assert_ne!(scene.settle(), 0, "the other half is lost");
+    }
+}

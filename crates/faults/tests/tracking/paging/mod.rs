@@ -9,6 +9,7 @@ mod leader;
 mod links;
 mod loops;
 mod outages;
+mod retirements;
 mod truth;
 mod world;
 
@@ -179,6 +180,29 @@ fn a_step_between_a_round_and_its_retrial_ends_no_alert() {
 #[test]
 fn an_excused_or_young_loss_pages_no_one_beside_a_link_a_flap_or_a_second_entry() {
     check_in_every_way(&[574, 629, 805, 1079, 1193, 1371, 3586]);
+}
+
+#[test]
+fn an_alert_lasts_until_the_next_although_its_cause_stays_open_for_an_expected_loss() {
+    check_in_every_way(&[2420, 3402, 3804, 5751, 6125]);
+}
+
+#[test]
+#[should_panic = "pages, but only"]
+fn known_issue_an_expected_loss_pages_after_a_flap_in_which_a_longer_route_went() {
+    check_in_every_way(&[5074]);
+}
+
+#[test]
+#[should_panic = "pages, but only"]
+fn known_issue_a_young_finding_pages_early_by_the_age_of_another_in_its_prefix() {
+    check_in_every_way(&[2215]);
+}
+
+#[test]
+#[should_panic = "pages, but only"]
+fn known_issue_an_alert_goes_on_for_an_expected_loss_that_follows_its_mending() {
+    check_in_every_way(&[2279]);
 }
 
 /// An outage that goes on by another change's root cause waits out that one's time.
