@@ -13,9 +13,18 @@
 | 805 | An expected loss was traced back from one entry, to a change that only led that entry to it | If another entry had it before, the trace goes on from all |
 | 1371 | The fix for 550 let a header that had just joined a prefix take that one's date | An earlier answer that left nothing shows it to be new |
 | 3198 | It seems that a step came between a round and its retrial, which then found nothing | An alarm that has fired tries its own routes before it ends |
+| 2420, 3402, 3804, 5751, 6125 | An alert waited for the next cause of its outage only by what its own cause listed last. One that stays open for an expected loss lists just that | The destinations that the alert names count too |
 
-- **Still open.** About one seed in 190 still fails, of some 3,700 fresh ones in all four ways. In one sort an alert ends while its kind stands (1802, 2256, 2420, 2875, 3184, 3402, 3804, 5751).
-  In 2256 a later change has taken the outage over, and waits out its own `--after`. In the other sort something pages that the model doesn't allow (2029, 2215, 2279, 2907, 2925, 3379, 3409, 5074, 5354, 5564, 5958).
-  In 2907 a loss that has come back pages under its first change, at once. 6125 fails too. No other cause was sought, and none of these was run on the code from before the fixes. `known_issue_…` has 2256 and 2907.
+- **The fixes made no seed fail.** Seeds 1000 to 3999 were run in all four ways on 73f5a3c6 and after the first seven rows' fixes. Each that failed after them had failed before, though 3379 now does at an earlier turn.
+- **Still open.** These causes were read from the histories, and no fix was tried. The first seed of each row has a `known_issue_…`.
+
+| seeds | what happens |
+|---|---|
+| 2256, 1802, 2875, 3184 | An alert ends, and a destination that it didn't name waits out the `--after` of its new cause |
+| 2907, 3379, 3409, 5564, 5958 | A loss that takes turns with a loop pages at once, under its first change |
+| 2215, 2925, 5354 | A page comes some seconds early, by the age of another header of its cause |
+| 5074, 2029 | An expected loss pages after a flap. The cause that opens again seems to inherit only the excuse of a longer route that has gone |
+| 2279 | An alert goes on for an expected loss that follows its mending within a round |
+
 - **Tests.** Those seeds, in `tests/tracking/paging/mod.rs`.
 - **Cost.** The register has a date for each listed prefix. An expected black hole has up to four probes.

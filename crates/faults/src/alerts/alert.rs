@@ -168,6 +168,16 @@ impl Alert {
         named.flat_map(|it| it.split(", ")).filter_map(prefix_of)
     }
 
+    /// Whether one of its witnesses is for nothing that the other names.
+    pub fn has_a_loss_beyond(&self, other: &Self) -> bool {
+        let named = Vec::from_iter(other.destinations());
+        self.losses.iter().any(|loss| {
+            let mut own = loss.destinations.iter().filter_map(|it| prefix_of(it));
+            other.losses.iter().all(|it| it.header != loss.header)
+                && !own.any(|own| named.iter().any(|it| it.overlaps(own)))
+        })
+    }
+
     /// The id of its root cause.
     pub fn fault(&self) -> Option<&str> {
         self.labels.get("fault").map(String::as_str)

@@ -162,7 +162,11 @@ impl Outbox {
             let record = alert.fault().and_then(|it| register.open.get(it));
             let opened = record.map(|it| it.tracked.opened.position.0);
             let is_taken = first.is_some_and(|it| match it.alert.position {
-                _ if it.is_lost => alert.is_graver_than(&it.alert),
+                // With no root cause, only a lost alert's witnesses tell of its outage.
+                _ if it.is_lost => {
+                    alert.is_graver_than(&it.alert)
+                        || record.is_none() && it.alert.has_a_loss_beyond(&alert)
+                }
                 None if alert.is_graver_than(&it.alert) => true,
                 Some(_) => it.alert.position != position,
                 None => opened != position,

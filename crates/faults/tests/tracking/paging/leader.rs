@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopcheck_cluster::reads;
 use hopcheck_engine::{Audit, Engine};
-use hopcheck_faults::{Alarms, Limits, Outbox, Register, Situation, Tracker, stored};
+use hopcheck_faults::{Alarms, Home, Limits, Outbox, Register, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Scope, Step, TrackedFault, Waiver};
 use serde_json::Value;
@@ -67,6 +67,14 @@ impl Leader {
     pub fn crash(&mut self) {
         self.tracker.register = self.stored_register.clone();
         self.fail_over();
+    }
+
+    /// It leads a restored log, and hears what fired in the part that is lost.
+    pub fn restore_after(&mut self, lost: Self, now_ms: u64) {
+        self.outbox.handle_settings(&[URL.into()], now_ms);
+        self.outbox.handle_generation(Home { cluster: "c".into(), addresses: [].into() }, 1);
+        self.outbox.handle_lost(lost.outbox, now_ms);
+        self.paged = lost.paged;
     }
 
     /// The next leader finds a register without the fields that 0.5.0 lacks.
@@ -165,6 +173,8 @@ impl Leader {
     fn examine(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
         let head = ledger.head();
         self.alarms.learn_from(ledger, &self.tracker.register, now_ms - self.after_ms).unwrap();
+        let orphans = self.outbox.orphans().filter(|it| it.generation != self.alarms.adopted());
+        orphans.iter().for_each(|it| self.alarms.adopt(ledger, it).unwrap());
         if self.alarms.has_work(&head, waivers, now_ms - self.after_ms) {
             let spent = Cell::new(Duration::ZERO);
             let spend = || spent.replace(spent.get() + self.look_takes);

@@ -9,6 +9,7 @@ mod leader;
 mod links;
 mod loops;
 mod outages;
+mod restores;
 mod retirements;
 mod truth;
 mod world;

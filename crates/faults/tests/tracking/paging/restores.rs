@@ -1,0 +1,64 @@
+//! A prefix that is newer than the backup goes on paging after a restore.
+
+use serde_json::json;
+
+use super::cases::{HOSTS, Scene};
+use super::world::route;
+
+const NEW: &str = "10.9.0.0/24";
+
+#[test]
+fn an_older_prefix_of_its_switch_does_not_take_its_alert() {
+    let mut lost = Scene::new(Default::default());
+    lost.lead("tor2", NEW, &["h"]);
+    lost.world.submit("tor2", vec![route(NEW, "discard".into())]);
+    assert_eq!(lost.settle(), 1);
+    let mut scene = Scene { now_ms: lost.now_ms, ..Scene::new(Default::default()) };
+    scene.settle();
+    scene.world.submit("tor2", [NEW, HOSTS[0]].map(|it| route(it, "discard".into())).into());
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.settle();
+    assert_ne!(scene.settle(), 0);
+    scene.lead("tor2", HOSTS[0], &["h"]);
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(scene.leader.paged("destinations"), [NEW].into());
+    for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+        scene.lead(switch, NEW, &[port]);
+    }
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn a_loss_that_the_resync_shows_again_keeps_its_one_alert() {
+    let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+    for each in [&mut lost, &mut scene] {
+        each.settle();
+        each.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    }
+    assert_eq!(lost.settle(), 1);
+    let labels = Vec::from_iter(lost.leader.paged.keys().cloned());
+    scene.now_ms = lost.now_ms;
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.settle();
+    scene.settle();
+    assert!(scene.leader.paged.keys().eq(&labels));
+}
+
+#[test]
+#[should_panic = "it is still lost"]
+fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_has_lasted_through_a_restore() {
+    let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+    lost.lead("tor2", NEW, &["h"]);
+    for each in [&mut lost, &mut scene] {
+        each.settle();
+        each.lead("spine1", NEW, &["t2"]);
+        each.world.submit("tor2", vec![route(NEW, json!({"ports": ["up1"]}))]);
+    }
+    assert_eq!(lost.settle(), 1);
+    scene.now_ms = lost.now_ms;
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", vec![route(NEW, "discard".into())]);
+    assert_ne!(scene.settle(), 0, "it is still lost");
+}
