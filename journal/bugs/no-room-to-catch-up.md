@@ -19,3 +19,4 @@
 **Tests.** The simulation's `room`: `small_disks`, and `needed_copies` for a node that must keep its log.
 
 **Cost.** Until it has caught up the node counts as a lost disk, so with three nodes the loss of another then needs `log recover`.
+The simulation, which harms one disk at a time, counts it so too. At first it didn't, and a seed of `the_cluster_keeps_its_promises` damaged a second disk 49 ms after such a deletion.

@@ -40,6 +40,7 @@ struct Running {
     log: Log,
     /// The disk's count of writes when the node was first seen to have caught up.
     caught_up_at_write: Option<u64>,
+    was_whole: bool,
 }
 
 /// Opens the log for one process, and takes it off the list when that ends.
@@ -54,7 +55,7 @@ impl Opener {
         let (host, name) =
             (SimulatedHost::start(&self.environment, self.logs.bug), &self.environment.name);
         let log = Log::open_on(host, &self.config, name, machine).await?;
-        let running = Running { log: log.clone(), caught_up_at_write: None };
+        let running = Running { log: log.clone(), caught_up_at_write: None, was_whole: false };
         self.logs.running.lock().insert(name.clone(), running);
         Ok(log)
     }
@@ -155,12 +156,19 @@ impl Logs {
         running.iter().map(describe).collect()
     }
 
-    /// Notes when a disk is mended, and sees a replacement through.
+    /// Notes when a disk is emptied or mended, and sees a replacement through.
     pub fn tend(&self, world: &mut World, faults: &mut Faults) {
         let left = self.leaving.lock().take_if(|(_, has_left)| *has_left);
         if let Some((name, _)) = left {
             world.remove(&name);
             world.remove(ADMIN);
+        }
+        // A node that has deleted its log to make room counts as a lost disk too.
+        for (name, node) in self.running.lock().iter_mut() {
+            let is_whole = node.log.status().condition == Condition::Whole;
+            if std::mem::replace(&mut node.was_whole, is_whole) && !is_whole {
+                (faults.unmended, node.caught_up_at_write) = (Some(name.clone()), None);
+            }
         }
         let Some(name) = faults.unmended.clone().filter(|_| self.leaving.lock().is_none()) else {
             return;
