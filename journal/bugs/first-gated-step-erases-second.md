@@ -12,4 +12,10 @@
 - **A second reader's finds in that** (a model). It left out ports, filters and groups, and a restart forgot the steps. The doubt now follows from what the router shows, for any key, and an agent finds the steps again in the record.
   The tests are in `reporter/gated_tests.rs`, and `the_gate_is_unsure_of_a_filter_between_such_steps_and_through_a_restart`. None has steps for a group.
 - **Cost.** A router that by itself does what was gated and taken back has that prefix `unknown`, or for a port all its packets, until the first comparison after `--install-within-s`.
-- **Left.** The rule follows the write as a change of its own, so a gated change can come between the two. A restart within the wait brings back a doubt that an alarm had ended. A step by a group is reported as it happens.
+- **Third fix.** Any `unsafe` report ended the doubt (`lineman`, a model, by reading). Now only one from before the rule does, since a fault that is found while the rule stands isn't hidden by it.
+  A test of all short histories showed three more ways for the last step to leave the cut, now closed: a write that came before the steps were read passed the last step like it, not the first; a step that was gated
+  amid others and altered nothing in the record was missed; and a restart dropped all steps of a route that had moved. The tests are in `reporter/gated_tests/steps.rs`. See also [finished-steps-stay-in-doubt](finished-steps-stay-in-doubt.md).
+- **Left.** Both have an expected failure there, and no fix was tried. Each needs the cluster to keep a doubt that stops the gate but hides no fault, which no rule does.
+  - If the step itself is `unsafe`, the rule ends so that the fault pages, and the later steps are out of the cut (`known_issue_the_step_after_an_unsafe_one_is_heeded`).
+  - The rule follows the write as a change of its own, so that the write gets a firm verdict. A gated change can come between the two (`known_issue_no_gated_change_comes_between_a_steps_report_and_its_doubt`).
+- A step by a group is reported as it happens.

@@ -42,12 +42,13 @@ impl Awaited {
     }
 
     /// An earlier agent has reported this, so it didn't take it for an installation.
-    pub fn handle_reported(&mut self, ops: &[Op]) {
+    pub fn handle_reported(&mut self, ops: &[Op], ports: &[Name]) {
         if !self.ops.is_empty() {
             let keys = HashSet::<_>::from_iter(ops.iter().map(Op::written));
             let ended = self.ops.extract_if(.., |it| keys.contains(&it.0.written())).collect();
             self.keep_as_undone(ended);
         }
+        self.undone.handle_reported(ops, ports);
     }
 
     /// The switch has been read for the first time. That is no write: a key stands at the last step that
@@ -60,11 +61,14 @@ impl Awaited {
         let reached = HashSet::<_>::from_iter(ended.iter().filter_map(|it| it.0.route()));
         self.ops
             .retain(|(op, _)| op.route().is_none_or(|it| reached.contains(&it) || !has_moved(op)));
-        // With later steps to come, those that seem to be passed can stay in their place.
-        ended.retain(|it| !has_moved(&it.0));
-        let keys = HashSet::<_>::from_iter(self.ops().map(|it| self.key_of(it)));
-        let before = Vec::from_iter(ended.extract_if(.., |it| keys.contains(&self.key_of(&it.0))));
-        self.ops.splice(0..0, before);
+        // A key that has moved has surely passed the steps up to the first that it shows.
+        let mut passed = HashSet::new();
+        ended.retain(|(op, _)| {
+            let may_follow = !has_moved(op) || passed.contains(&self.key_of(op));
+            passed.extend(switch.shows(op).then(|| self.key_of(op)));
+            may_follow
+        });
+        self.put_back_before_later_steps(&mut ended);
         self.keep_as_undone(ended);
     }
 
@@ -95,11 +99,11 @@ impl Awaited {
         let mut all = self.undone.take(|it| keys.contains(&it.written()));
         all.extend(ops);
         let ops = all;
-        // By key, how many of these the switch has passed.
+        // By key, how many of these the switch has passed at least.
         let mut passed = HashMap::<u64, usize>::new();
         for (op, count) in ops.iter().zip(1..) {
             if self.unreported.get(&self.key_of(op)) == Some(&self.hasher.hash_one(op)) {
-                passed.insert(self.key_of(op), count);
+                passed.entry(self.key_of(op)).or_insert(count);
             }
         }
         passed.keys().for_each(|key| _ = self.unreported.remove(key));
@@ -116,30 +120,53 @@ impl Awaited {
 
     /// Forgets what the switch shows. `unlike` leads from the record to its tables, which `named` has
     /// in the controller's names. A filter counts as shown whatever its priority there.
-    pub fn confirm(
-        &mut self,
-        unlike: &[Op],
-        named: &Tables,
-        ports: &[Name],
-        is_behind: impl Fn(&Name) -> bool,
-    ) {
+    pub fn confirm(&mut self, unlike: &[Op], named: &Tables, switch: View) {
         if self.ops.is_empty() {
             return;
         }
+        self.end_filter_steps_taken(switch);
         let keys = HashSet::<_>::from_iter(unlike.iter().map(Op::written));
         let is_reached = |(op, _): &mut (Op, _)| match &*op {
-            Op::SetGroup { id, .. } => !is_behind(id),
+            Op::SetGroup { id, .. } => !switch.names.is_behind(id, switch.actual),
             op => !keys.contains(&op.written()),
         };
         let mut ended = Vec::from_iter(self.ops.extract_if(.., is_reached));
         let is_shown = |op: &Op| match op {
             Op::SetFilter(it) => {
-                named.filters.get(&it.id).is_some_and(|own| stands_for(own, it, ports))
+                named.filters.get(&it.id).is_some_and(|own| stands_for(own, it, switch.ports))
             }
             _ => false,
         };
-        ended.extend(self.end_up_to_each(is_shown));
+        let mut shown = self.end_up_to_each(is_shown);
+        self.put_back_before_later_steps(&mut shown);
+        ended.extend(shown);
         self.keep_as_undone(ended);
+    }
+
+    /// The switch writes a filter under an id of its own, so only its tables tell that it has taken the
+    /// next step. A filter's last step is left to be confirmed.
+    fn end_filter_steps_taken(&mut self, switch: View) {
+        let last = HashMap::<_, _>::from_iter(self.ops().map(|it| self.key_of(it)).zip(0..));
+        let (hasher, mut places, mut stopped) = (&self.hasher, 0.., HashSet::new());
+        self.ops.retain(|(op, _)| {
+            let key = hasher.hash_one(op.written());
+            let is_taken = places.next() != Some(last[&key])
+                && matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. })
+                && !stopped.contains(&key)
+                && switch.shows(op);
+            stopped.extend((!is_taken).then_some(key));
+            !is_taken
+        });
+    }
+
+    /// Steps that only seem to be passed stay in their place while a later one is awaited, and for as long.
+    /// They aren't undone, since they don't end where the record does.
+    fn put_back_before_later_steps(&mut self, ended: &mut Vec<(Op, Instant)>) {
+        let next = self.ops.iter().rev().map(|(op, since)| (self.key_of(op), *since));
+        let next = HashMap::<_, _>::from_iter(next);
+        let before = ended.extract_if(.., |it| next.contains_key(&self.key_of(&it.0)));
+        let before = Vec::from_iter(before.map(|(op, _)| (next[&self.key_of(&op)], op)));
+        self.ops.splice(0..0, before.into_iter().map(|(since, op)| (op, since)));
     }
 
     /// Returns what has ended, in its order.

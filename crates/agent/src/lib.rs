@@ -232,7 +232,7 @@ async fn report(
                 Event::Answered { id, verdict } => {
                     reporter.handle_recorded(id);
                     if verdict.result == Outcome::Unsafe && !verdict.expected {
-                        reporter.handle_alarm();
+                        reporter.handle_alarm(id);
                     }
                     tell(&verdict)?;
                 }

@@ -4,12 +4,13 @@
 //! which. So if the switch takes one, that is reported like any other write. The steps after it may
 //! then follow or not, and their packets are unmodelled until they have, or are given up.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Op, Tables, Unmodelled};
+use hopcheck_model::{Name, Op, Tables, Unmodelled};
 
-use crate::names::View;
+use crate::names::{View, stands_for};
 
 const ID_BEGINS: &str = "gated steps ";
 const WHY: &str = "the switch has taken one, and the rest may follow or have been taken back";
@@ -18,6 +19,8 @@ const WHY: &str = "the switch has taken one, and the rest may follow or have bee
 pub struct Undone {
     all: Vec<Steps>,
     last_number: u64,
+    /// The rules that an earlier agent has left standing, until the steps are next followed.
+    earlier_rules: Tables,
 }
 
 struct Steps {
@@ -28,6 +31,9 @@ struct Steps {
     number: u64,
     /// The switch stands at the first.
     is_amid: bool,
+    /// An earlier agent has reported a write of their key. It saw which steps had been installed, which
+    /// the record doesn't tell, so they count only if it has left their packets in doubt.
+    needs_earlier_rule: bool,
 }
 
 impl Undone {
@@ -38,8 +44,49 @@ impl Undone {
     pub fn add(&mut self, steps: Vec<Op>, since: Instant) {
         if steps.len() > 1 {
             self.last_number += 1;
-            self.all.push(Steps { steps, since, number: self.last_number, is_amid: false });
+            let number = self.last_number;
+            self.all.push(Steps {
+                steps,
+                since,
+                number,
+                is_amid: false,
+                needs_earlier_rule: false,
+            });
         }
+    }
+
+    /// An earlier agent has reported this.
+    pub fn handle_reported(&mut self, ops: &[Op], ports: &[Name]) {
+        let reported = HashMap::<_, _>::from_iter(ops.iter().map(|it| (it.written(), it)));
+        for Steps { steps, needs_earlier_rule, .. } in self.all.iter_mut().filter(|it| !it.is_amid)
+        {
+            let Some(&write) = reported.get(&steps[0].written()) else { continue };
+            let is_written = |step: &Op| match (write, step) {
+                (Op::SetFilter(own), Op::SetFilter(step)) => stands_for(own, step, ports),
+                _ => write == step,
+            };
+            // With no write before it, that is only the agent's own copy of a filter.
+            let is_at_the_end = steps.last().is_some_and(is_written);
+            if std::mem::replace(needs_earlier_rule, !is_at_the_end) && is_at_the_end {
+                steps.drain(..steps.iter().position(is_written).map_or(0, |at| at + 1));
+            }
+        }
+        self.all.retain(|it| it.steps.len() > 1);
+    }
+
+    /// The last of these for each key whose steps the switch is amid.
+    pub fn amid<'a>(&self, ops: &'a [Op]) -> impl Iterator<Item = &'a Op> {
+        let keys = self.all.iter().filter(|it| it.is_amid).map(|it| it.steps[0].written());
+        keys.filter_map(|key| ops.iter().rfind(|it| it.written() == key))
+    }
+
+    /// Takes each of the changes that were recorded before this agent's resync.
+    pub fn handle_earlier_rules(&mut self, ops: &[Op]) {
+        let bears = |op: &&Op| match op {
+            Op::SetUnmodelled(rule) => rule.id.starts_with(ID_BEGINS),
+            op => matches!(op, Op::DeleteUnmodelled { .. } | Op::Clear),
+        };
+        ops.iter().filter(bears).for_each(|op| self.earlier_rules.apply(op));
     }
 
     /// Gives back the steps for some keys.
@@ -58,7 +105,16 @@ impl Undone {
 
     /// Forgets the steps that the switch has passed, and returns the rules that must stand now.
     pub fn follow(&mut self, switch: View) -> Tables {
-        self.all.retain_mut(|Steps { steps, is_amid, .. }| {
+        let earlier = std::mem::take(&mut self.earlier_rules).unmodelled;
+        self.all.retain_mut(|Steps { steps, is_amid, needs_earlier_rule, .. }| {
+            if std::mem::take(needs_earlier_rule) {
+                let packets = switch.packets_of(steps);
+                *is_amid =
+                    earlier.values().any(|it| packets.contains(&(it.matching, it.hook.clone())));
+                if !*is_amid {
+                    return false;
+                }
+            }
             let Some(at) = steps.iter().position(|it| switch.shows(it)) else { return false };
             let is_at_the_end = steps.last().is_some_and(|it| switch.shows(it));
             match (is_at_the_end, std::mem::replace(is_amid, !is_at_the_end)) {

@@ -5,6 +5,8 @@ use hopcheck_model::{Action, Filter, Match, Stage};
 use super::tests::{claim, route};
 use super::*;
 
+mod steps;
+
 struct Scene {
     reporter: Reporter,
     /// What the switch has, and all that is recorded.
@@ -49,10 +51,13 @@ impl Scene {
         }
     }
 
+    /// Gates a change, of which the agent doesn't hear yet.
+    fn record(&mut self, ops: Vec<Op>) {
+        self.log.push(Change::new(SwitchId(0), Seq(self.log.len() as u64 + 1), ops));
+    }
+
     fn gate_all(&mut self, steps: &[Vec<Op>]) {
-        for ops in steps {
-            self.log.push(Change::new(SwitchId(0), Seq(self.log.len() as u64 + 1), ops.clone()));
-        }
+        steps.iter().for_each(|ops| self.record(ops.clone()));
         self.wait(Duration::ZERO);
     }
 

@@ -60,6 +60,8 @@ pub struct Reporter {
     acknowledged: BTreeSet<u64>,
     unsent: VecDeque<u64>,
     last_id: u64,
+    /// That of the last report that began a doubt about gated steps.
+    last_doubt_id: u64,
     /// Since when the switch has had changes that no report has.
     behind_us: Option<i64>,
     /// How many those are.
@@ -146,6 +148,7 @@ impl Reporter {
             acknowledged: BTreeSet::new(),
             unsent: VecDeque::new(),
             last_id: 0,
+            last_doubt_id: 0,
             behind_us: None,
             merged: 0,
             unseen_us: None,
@@ -297,8 +300,9 @@ impl Reporter {
     }
 
     /// A report was `unsafe`. No doubt about steps that may follow is to keep its fault from paging.
-    pub fn handle_alarm(&mut self) {
-        if self.awaited.undone.give_up_those_begun() {
+    /// One that stood when the fault was found doesn't hide it.
+    pub fn handle_alarm(&mut self, id: u64) {
+        if id <= self.last_doubt_id && self.awaited.undone.give_up_those_begun() {
             self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
         }
     }
@@ -397,12 +401,13 @@ impl Reporter {
         for change in changes {
             let altered = self.earlier.as_mut().and_then(|it| it.handle_change(&change));
             let Change { ops, time_us, resync, .. } = change;
+            self.awaited.undone.handle_earlier_rules(&ops);
             if time_us.is_none() {
                 let ops =
                     Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
                 self.handle_foreign(ops, now);
             } else if let Some(written) = if resync { altered } else { Some(ops) } {
-                self.awaited.handle_reported(&written);
+                self.awaited.handle_reported(&written, &self.ports);
             }
         }
     }
@@ -428,16 +433,20 @@ impl Reporter {
             let before = change.time_us.is_none().then(|| recorded.clone());
             let ops = change.ops.iter().filter(|op| before.is_none() || can_show(op));
             ops.for_each(|op| recorded.apply(op));
+            let Some(altered) = before.map(|it| it.ops_to_reach(recorded)) else { continue };
+            // Amid steps the record has the switch's own write, so a further step may alter nothing in it.
+            let is_hidden = |op: &&Op| altered.iter().all(|it| it.written() != op.written());
+            foreign.extend(self.awaited.undone.amid(&change.ops).filter(is_hidden).cloned());
             // A controller that knows nothing of premises doesn't mean its `clear` to end them.
             let names_premises = change.ops.iter().any(Op::is_of_a_premise);
-            let altered = before.into_iter().flat_map(|it| it.ops_to_reach(recorded));
-            foreign.extend(altered.filter(|op| names_premises || !op.is_of_a_premise()));
+            foreign
+                .extend(altered.into_iter().filter(|op| names_premises || !op.is_of_a_premise()));
         }
         self.handle_foreign(foreign, now);
         let (actual, names) = (&self.actual, &mut self.names);
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
-        self.awaited.confirm(&unlike, &named, &self.ports, |it| names.is_behind(it, actual));
+        self.awaited.confirm(&unlike, &named, View { actual, names, ports: &self.ports });
         let has_given_up = self.awaited.give_up(self.install_within, now);
         let is_filter = |op: &&Op| matches!(op, Op::SetFilter(_));
         names.keep_for(self.awaited.ops().chain(self.awaited.undone.ops().filter(is_filter)));
@@ -522,7 +531,7 @@ impl Reporter {
             let ops =
                 ops.chain(self.ended_local.iter().map(end)).chain([self.claim.clone()]).collect();
             self.send(ops, true);
-            return self.send_aside(rules.to_ops());
+            return self.send_doubts(rules.to_ops());
         };
         let mut ops = recorded.ops_to_reach(&self.names.applied_to(&self.actual, &self.ports));
         ops.extend(Vec::from_iter(
@@ -540,7 +549,14 @@ impl Reporter {
         if !ops.is_empty() {
             self.send(ops, false);
         }
-        self.send_aside(beginning);
+        self.send_doubts(beginning);
+    }
+
+    fn send_doubts(&mut self, rules: Vec<Op>) {
+        if !rules.is_empty() {
+            self.send_aside(rules);
+            self.last_doubt_id = self.last_id;
+        }
     }
 
     /// For what corrects no recorded change.

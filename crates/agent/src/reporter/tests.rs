@@ -209,7 +209,7 @@ fn that_doubt_ends_with_the_wait_or_with_an_alarm() {
     handle_gated(&mut reporter, &[]);
     assert_eq!(Vec::from_iter(sent(&mut reporter).into_iter().map(|it| it.ops)), [end]);
     let (mut reporter, end) = half_way();
-    reporter.handle_alarm();
+    reporter.handle_alarm(reporter.last_id - 1);
     assert_eq!(Vec::from_iter(sent(&mut reporter).into_iter().map(|it| it.ops)), [end]);
 }
 
