@@ -317,3 +317,19 @@ fn a_loss_that_only_translated_sources_meet_pages_and_is_tracked() {
         }
     }
 }
+
+#[test]
+#[should_panic = "the rest is still lost"]
+fn known_issue_only_a_few_addresses_of_a_route_are_tried_if_the_retrial_is_too_complex() {
+    let (mut scene, whole) = (Scene::new(Settings::default()), "10.9.0.0/24");
+    for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+        scene.lead(switch, whole, &[port]);
+    }
+    scene.world.submit("tor2", vec![route(whole, "discard".into())]);
+    assert_eq!(scene.settle(), 1);
+    scene.leader.is_overtaxed = true;
+    for back in ["10.9.0.0/25", "10.9.0.192/26"] {
+        scene.lead("tor2", back, &["h"]);
+    }
+    assert_ne!(scene.settle(), 0, "the rest is still lost");
+}

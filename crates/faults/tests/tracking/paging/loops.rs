@@ -140,3 +140,15 @@ fn known_issue_a_stopped_loop_is_resolved_once_one_subnet_of_its_route_is_back()
         assert_ne!(scene.settle(), 0, "the other half is lost");
     }
 }
+
+#[test]
+#[should_panic = "the other is lost"]
+fn known_issue_a_loop_that_is_stopped_before_it_pages_is_forgotten_with_its_witness() {
+    for back in HOSTS {
+        let mut scene = Scene::new(Default::default());
+        scene.world.submit("tor2", each(&HOSTS, json!({"ports": ["up1"]})));
+        scene.world.submit("tor2", each(&HOSTS, "discard".into()));
+        scene.lead("tor2", back, &["h"]);
+        assert_ne!(scene.settle(), 0, "the other is lost");
+    }
+}

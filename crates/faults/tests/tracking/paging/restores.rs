@@ -1,5 +1,6 @@
 //! A prefix that is newer than the backup goes on paging after a restore.
 
+use hopcheck_faults::{Home, Outbox};
 use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
@@ -61,4 +62,37 @@ fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_has_lasted_through_a_r
     assert_eq!(scene.settle(), 1);
     scene.world.submit("tor2", vec![route(NEW, "discard".into())]);
     assert_ne!(scene.settle(), 0, "it is still lost");
+}
+
+#[test]
+#[should_panic = "the other is still lost"]
+fn known_issue_only_the_witnesses_of_a_lost_alert_are_followed() {
+    let both = [NEW, "10.9.2.0/24"];
+    for back in both {
+        let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+        lost.world.submit("tor2", both.map(|it| route(it, json!({"ports": ["h"]}))).into());
+        for each in [&mut lost, &mut scene] {
+            each.world.submit("tor2", both.map(|it| route(it, "discard".into())).into());
+            each.settle();
+        }
+        scene.now_ms = lost.now_ms;
+        scene.leader.restore_after(lost.leader, scene.now_ms);
+        scene.settle();
+        assert_eq!(scene.settle(), 1);
+        for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+            scene.lead(switch, back, &[port]);
+        }
+        assert_ne!(scene.settle(), 0, "the other is still lost");
+    }
+}
+
+#[test]
+#[should_panic = "it may be a drill"]
+fn known_issue_a_drill_under_the_real_name_posts_once_every_switch_has_resynced_to_it() {
+    let at = |address: &str| Home { cluster: "c".into(), addresses: [address.into()].into() };
+    let mut outbox = Outbox::default();
+    outbox.handle_generation(at("real"), 1);
+    let drill = (&at("drill"), 2);
+    let is_held = outbox.hold(drill, &[], 4).is_some() || outbox.original(drill, &[]).is_some();
+    assert!(is_held, "it may be a drill");
 }
