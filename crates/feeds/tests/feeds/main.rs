@@ -12,6 +12,8 @@ mod odd_text;
 mod open_bugs;
 mod openflow;
 mod packets;
+#[path = "../../../compare/tests/patience/mod.rs"]
+mod patience;
 mod ports;
 mod reports;
 mod settings;

@@ -1,11 +1,10 @@
 //! Free text, odd names and large tables, none of which may stop an import or an agent.
 
-use std::time::{Duration, Instant};
-
 use hopcheck_feeds::Format;
 use serde_json::json;
 
 use crate::kernel::{INTERFACES, router};
+use crate::patience::unless_it_hangs;
 use crate::{Model, folder};
 
 const COMMENTED: &str = "*filter\n:FORWARD ACCEPT [0:0]
@@ -67,8 +66,11 @@ fn a_large_table_that_one_router_alone_has_is_imported() {
     let routes = String::from_iter((0..COUNT).map(route));
     let dir =
         folder(&[("border/routes.txt", &routes[..]), ("core/routes.txt", "10.0.0.0/8 dev lan")]);
-    let began = Instant::now();
-    let import = hopcheck_feeds::import(Format::Linux, &[dir.path()]).unwrap();
-    assert!(began.elapsed() < Duration::from_secs(120));
-    assert_eq!(import.base.values().map(|it| it.local.len()).max(), Some(COUNT as usize));
+    unless_it_hangs(move || {
+        // All the work is then on the thread whose time is measured.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
+        let import = || hopcheck_feeds::import(Format::Linux, &[dir.path()]).unwrap();
+        let base = pool.unwrap().install(import).base;
+        assert_eq!(base.values().map(|it| it.local.len()).max(), Some(COUNT as usize));
+    });
 }
