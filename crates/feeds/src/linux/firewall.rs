@@ -32,6 +32,7 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     }
     let mut policies = xfrm::Policies::default();
     dumps.each(&["xfrm.txt", "xfrm-default.txt"], |text| policies.read(text))?;
+    policies.doubt_discovery(device, &objects)?;
     policies.add_to(device);
     Ok(())
 }

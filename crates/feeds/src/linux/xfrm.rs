@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use hopcheck_model::{Action, Family, Match, Prefix};
+use hopcheck_model::{Action, Family, Match, Name, Prefix};
+use serde_json::Value;
 
-use super::nft::{CT_STATUS, DNAT, MARK, SNAT, discovery_headers};
+use super::nft::{CT_STATUS, DNAT, MARK, SNAT, discovery_headers, marking_discovery};
 use crate::device::{Device, Interface, InterfaceKind, Target};
 use crate::policy::ranges::{Number, masked_number, protocol};
 use crate::policy::{self, Case, Condition, Hooks, OWN, Rule, Step, Test, both};
@@ -29,6 +30,8 @@ struct Policy {
     templates: usize,
     /// Those of its templates that let clear text pass.
     optional: usize,
+    /// It names a type or a code of ICMP that no question or answer for a neighbour has.
+    misses_discovery: bool,
 }
 
 impl Policies {
@@ -62,7 +65,6 @@ impl Policies {
         if self.0.is_empty() {
             return;
         }
-        self.doubt_discovery(device);
         let exempt = &Family::ALL.map(|it| maybe_exempt(device, it)).concat();
         let nat =
             |bit, is_set| Case::from(Test::equals(CT_STATUS, bit, if is_set { bit } else { 0 }));
@@ -99,25 +101,37 @@ impl Policies {
     }
 
     /// IPv6's neighbour discovery meets the policies like any packet that the router takes or sends.
-    fn doubt_discovery(&self, device: &mut Device) {
+    /// `objects` are the firewall's.
+    pub fn doubt_discovery(&self, device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
         let ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port && !it.is_down);
-        let stops = |port: &Interface, policy: &Policy| {
+        let reads_marks = self.0.iter().flat_map(|it| &it.cases).any(|it| !it.tests.is_empty());
+        let marking = reads_marks.then(|| marking_discovery(device, objects)).transpose()?;
+        let stops = |name, port: &Interface, policy: &Policy| {
+            let is_unmarked = marking.as_ref().is_none_or(|it| !it.contains::<Name>(name));
             let is_passed = |it: &Policy| {
                 (&it.direction, it.blocks, it.templates) == (&policy.direction, false, 0)
                     && it.priority < policy.priority
             };
             let headers = discovery_headers(port, policy.direction == "in").into_iter();
             headers.map(Condition::from).any(|header| {
-                let meets =
-                    |it: &Policy| it.cases.iter().any(|it| it.condition.and(&header).is_some());
-                // One that names ICMP's types is taken to name these.
-                let exempts = |it: &Policy| it.cases.iter().any(|it| it.condition.covers(&header));
+                let takes_unmarked =
+                    |it: &Case| it.tests.iter().all(|it| it.passes(0, 0) == Some(true));
+                let may_fit = |it: &Case| {
+                    it.condition.overlaps(&header) && (!is_unmarked || takes_unmarked(it))
+                };
+                let fits = |it: &Case| {
+                    it.condition.covers(&header)
+                        && (it.tests.is_empty() || is_unmarked && takes_unmarked(it))
+                };
+                let meets = |it: &Policy| !it.misses_discovery && it.cases.iter().any(may_fit);
+                // One that names the type of the question or of the answer is taken to name both.
+                let exempts = |it: &Policy| !it.misses_discovery && it.cases.iter().any(fits);
                 meets(policy) && !self.0.iter().any(|it| is_passed(it) && exempts(it))
             })
         };
         let acting = self.0.iter().filter(|it| it.direction != "fwd");
         let acting = Vec::from_iter(acting.filter(|it| it.blocks || it.templates > it.optional));
-        let stopped = ports.filter(|(_, port)| acting.iter().any(|it| stops(port, it)));
+        let stopped = ports.filter(|&(name, port)| acting.iter().any(|it| stops(name, port, it)));
         for port in Vec::from_iter(stopped.map(|it| it.0.clone())) {
             let why = "an IPsec policy may drop it, and then no packet crosses the port";
             device.doubt_neighbours(
@@ -127,6 +141,7 @@ impl Policies {
                 why,
             );
         }
+        Ok(())
     }
 
     /// The lookup of some packets' policy, with each selector as `adapt` makes it.
@@ -170,6 +185,11 @@ impl Policy {
         let mut policy = Policy {
             selector: selector.join(" "),
             cases: selected(&selector)?,
+            misses_discovery: selector.chunks(2).any(|pair| match *pair {
+                ["type", number] => number.parse().is_ok_and(|it: u8| !matches!(it, 135 | 136)),
+                ["code", number] => number.parse().is_ok_and(|it: u8| it != 0),
+                _ => false,
+            }),
             ..Policy::default()
         };
         for line in &lines[1..] {
@@ -209,7 +229,7 @@ impl Policy {
         self.cases = both(&self.cases, &[case]);
     }
 
-    fn steps(&self, id: &hopcheck_model::Name) -> Vec<Step> {
+    fn steps(&self, id: &Name) -> Vec<Step> {
         let deny = Step::End(Action::Deny);
         let doubt = match self.direction.as_str() {
             _ if self.blocks => return vec![deny],

@@ -72,7 +72,7 @@ impl Test {
     }
 
     /// `None` if it turns on the `unknown` bits.
-    pub(super) fn passes(&self, value: u128, unknown: u128) -> Option<bool> {
+    pub fn passes(&self, value: u128, unknown: u128) -> Option<bool> {
         const MOST_BITS_TRIED: u32 = 8;
         let (known, unknown) = (value & self.mask & !unknown, unknown & self.mask);
         (unknown.count_ones() <= MOST_BITS_TRIED).then_some(())?;

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::matching::Comparison;
 use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Ruleset, UNTRACKED, in_order, one_or_many};
 use crate::device::{Address, Device, Interface, InterfaceKind, host};
-use crate::policy::{Case, Condition, Exit, OWN, Packet, Rule, Step, Walk};
+use crate::policy::{Case, Condition, Exit, OWN, Packet, Rule, Step, Test, Walk};
 
 const ICMPV6: u16 = 58;
 
@@ -128,7 +128,7 @@ fn solicited_nodes() -> Prefix {
 pub(super) fn doubt_ports(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
     let mut blocked = BTreeMap::new();
     for (family, is_question) in Family::ALL.into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        for (port, rule) in dropping(device, objects, Message { family, is_question })? {
+        for (port, rule) in dropping(device, objects, Message { family, is_question }, &[])? {
             blocked.entry((port, family)).or_insert(rule);
         }
     }
@@ -140,11 +140,25 @@ pub(super) fn doubt_ports(device: &mut Device, objects: &[Value]) -> anyhow::Res
     Ok(())
 }
 
-/// The ports on which a rule may drop the message, each with that rule.
+/// The ports on which the chains may give IPv6's questions or answers a mark, or drop them.
+pub fn marking_discovery(device: &Device, objects: &[Value]) -> anyhow::Result<BTreeSet<Name>> {
+    let mask = u32::MAX.into();
+    let is_marked = Test { variable: MARK, mask, ranges: vec![(1, mask)] };
+    let last = [Rule::new("mark", is_marked, [Step::End(Action::Deny)])];
+    let mut ports = BTreeSet::new();
+    for is_question in [true, false] {
+        let message = Message { family: Family::V6, is_question };
+        ports.extend(dropping(device, objects, message, &last)?.into_iter().map(|it| it.0));
+    }
+    Ok(ports)
+}
+
+/// The ports on which a rule may drop the message, each with that rule. `last` come after the chains.
 fn dropping(
     device: &Device,
     objects: &[Value],
     message: Message,
+    last: &[Rule],
 ) -> anyhow::Result<Vec<(Name, Name)>> {
     let (mut bases, chains) = Ruleset::read(device, objects, Some(message))?;
     if bases.is_empty() {
@@ -155,7 +169,7 @@ fn dropping(
     // The kernel tracks no connection for these.
     let untrack = [Rule::always("", [Step::assign(CT_STATE, UNTRACKED)])];
     let ways = [(Stage::In, hooks.arriving), (Stage::Out, hooks.leaving)]
-        .map(|(stage, rules)| (stage == Stage::In, [&untrack[..], &rules].concat()));
+        .map(|(stage, rules)| (stage == Stage::In, [&untrack[..], &rules, last].concat()));
     let read = &BTreeSet::from([MARK, CT_MARK, CT_STATE, CT_STATUS]);
     let dropper = |name: &Name, port: &Interface| {
         let cases_tried = &Default::default();

@@ -18,7 +18,7 @@ use hopcheck_model::{Action, Family, Interval, Match, Name};
 use serde_json::Value;
 
 use self::discovery::Message;
-pub(super) use self::discovery::discovery_headers;
+pub(super) use self::discovery::{discovery_headers, marking_discovery};
 use crate::device::{Device, host};
 use crate::files;
 use crate::policy::{self, Case, Hooks, OWN, Policy, Rule, Step, Test, both};
