@@ -17,4 +17,11 @@
 
 **Cost.** In the random tests with real packets, whose neighbours are static, `unknown` is 27% (Linux), 30% (iptables and IPsec, from 28%) and 11% (nftables). The sample dumps have no more unmodelled rules.
 
-**Left.** An `ip rule` for only some packets isn't asked for the route back, which an expected failure there shows. An IPsec policy that passes some type of ICMP is taken to pass discovery.
+**Then** the model tester `lineman` found these. The first two were made by the fix.
+
+| script | cause | fix | test |
+|---|---|---|---|
+| `vti-policy-doubts-all-ipv6` | A policy's mark and ICMP type were ignored | Discovery has no mark unless a rule may give it one, and has its own two types | `an_ipsec_policy_meets_discovery_only_…` |
+| `second-address-doubts-link`, `shared-address-is-the-askers-first` | Any of the neighbour's addresses was taken for the asker's | A port with several declares those that it asks from | `a_neighbour_asks_from_its_first_address_in_the_subnet` |
+
+**Left.** An `ip rule` for only some packets isn't asked for the route back, which an expected failure there shows. An IPsec policy that passes only the question or only the answer is taken to pass both.

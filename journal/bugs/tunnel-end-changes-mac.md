@@ -12,3 +12,6 @@ They are further interfaces, such as `vx (at 02:00:00:00:00:01)`, since older ag
 **Test.** `a_tunnel_end_must_have_the_mac_address_that_its_frames_are_sent_to` in `crates/feeds/tests/feeds/tunnels.rs`. With two agents and real packets, `a_route_into_a_tunnel_is_unmodelled_while_its_end_has_another_mac_address`.
 
 **Cost.** One more declared interface for each such address. An end that has declared none, as under an older agent, is taken to have any.
+
+**Then** the model tester `lineman` found that N VXLAN devices on a bridge under N gateway devices declared N × N addresses, until `load` refused them (`many-vnis-declaration`, made by the fix). Now a bridge's are declared once: `a_bridges_mac_addresses_are_declared_once_for_all_its_vxlan_devices`.
+A device that was down still vouched for its address (`tunnel-mac-on-device-that-is-down`). It no longer does, as a row of the first test shows.

@@ -4,9 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use hopcheck_feeds::Resolution;
-use hopcheck_feeds::linux::{ForwardingEntries, OuterHeaders};
+use hopcheck_feeds::{ForwardingEntries, ForwardingEntry, OuterHeaders, Resolution};
 use hopcheck_model::Name;
 use netlink_packet_core::NlasIterator;
 
@@ -26,20 +26,32 @@ const FAILED: u16 = 0x20;
 const NOARP: u16 = 0x40;
 const PERMANENT: u16 = 0x80;
 
-/// So many that have failed are remembered after the kernel has collected their entries.
-const MOST_REMEMBERED: usize = 4096;
+/// The index of an interface, and an address.
+pub type Neighbour = (u32, IpAddr);
 
-/// By the index of the interface, and the neighbour's address.
 #[derive(Clone, Default, PartialEq)]
-pub struct Gateways(pub BTreeMap<(u32, IpAddr), Resolution>);
+pub struct Gateways {
+    pub resolutions: BTreeMap<Neighbour, Resolution>,
+    /// Read only if a neighbour is fixed.
+    pub forwarding: Arc<ForwardingEntries>,
+    /// Those that had failed when the kernel collected their entries, and have not answered since.
+    pub collected: BTreeSet<Neighbour>,
+}
+
+/// What the observer knows to be not worth remembering.
+pub enum Forget {
+    /// They are no route's next hop. So no more are kept than there are next hops.
+    Hosts(Vec<Neighbour>),
+    /// The link of this interface has gone down, and may come back with anything on it.
+    Link(u32),
+}
 
 #[derive(Default)]
 pub struct Poll {
     /// Those for which the kernel was asking, or had given up, at the last poll.
-    unanswered: BTreeSet<(u32, IpAddr)>,
-    /// Those that had failed when the kernel collected their entries, and have not answered since.
-    collected: BTreeSet<(u32, IpAddr)>,
-    failed: BTreeSet<(u32, IpAddr)>,
+    unanswered: BTreeSet<Neighbour>,
+    collected: BTreeSet<Neighbour>,
+    failed: BTreeSet<Neighbour>,
 }
 
 impl Poll {
@@ -50,24 +62,32 @@ impl Poll {
         // Read after the neighbours, since FRR installs the forwarding entry first.
         let forwarding =
             neighbours.iter().any(Entry::is_fixed).then(forwarding_entries).transpose()?;
-        Ok(self.handle(neighbours, forwarding))
+        Ok(Gateways {
+            forwarding: forwarding.unwrap_or_default().into(),
+            ..self.handle(neighbours)
+        })
     }
 
-    fn handle(
-        &mut self,
-        neighbours: Vec<Entry>,
-        forwarding: Option<ForwardingEntries>,
-    ) -> Gateways {
+    pub fn forget(&mut self, what: Forget) {
+        match what {
+            Forget::Hosts(all) => all.iter().for_each(|it| _ = self.collected.remove(it)),
+            Forget::Link(index) => {
+                for all in [&mut self.unanswered, &mut self.failed, &mut self.collected] {
+                    all.retain(|it| it.0 != index);
+                }
+            }
+        }
+    }
+
+    fn handle(&mut self, neighbours: Vec<Entry>) -> Gateways {
         let (mut all, asked) = (BTreeMap::new(), std::mem::take(&mut self.unanswered));
         let (mut gone, mut failed) = (std::mem::take(&mut self.failed), BTreeSet::new());
         for entry in neighbours {
             let key = (entry.index, entry.address);
             let had_failed = gone.remove(&key) | self.collected.remove(&key);
             if entry.is_fixed() {
-                let tunnels =
-                    forwarding.as_ref().map(|it| it.leading_to(&entry.mac, entry.address));
                 let (mac, is_by_hand) = (entry.mac, entry.state == PERMANENT);
-                all.insert(key, Resolution::Fixed { mac, is_by_hand, tunnels });
+                all.insert(key, Resolution::Fixed { mac, is_by_hand });
             } else if matches!(entry.state, INCOMPLETE | FAILED) {
                 self.unanswered.insert(key);
                 failed.extend(
@@ -75,10 +95,10 @@ impl Poll {
                 );
             }
         }
-        self.collected.extend(gone.into_iter().take(MOST_REMEMBERED - self.collected.len()));
+        self.collected.extend(gone);
         self.failed = failed;
         all.extend(self.failed.union(&self.collected).map(|&it| (it, Resolution::Failed)));
-        Gateways(all)
+        Gateways { resolutions: all, collected: self.collected.clone(), ..Gateways::default() }
     }
 }
 
@@ -86,14 +106,33 @@ fn forwarding_entries() -> anyhow::Result<ForwardingEntries> {
     let interfaces = nix::net::if_::if_nameindex()?;
     let names = interfaces.iter().map(|it| (it.index(), Name::from(&*it.name().to_string_lossy())));
     let (names, dump) = (BTreeMap::from_iter(names), Dump::of_neighbours(BRIDGE)?);
-    let named = |it: Entry| Some((names.get(&it.index)?.clone(), it.mac, it.address, it.outer));
+    let named = |Entry { index, mac, address, exit, outer, .. }| {
+        // `ip` too calls an interface that is gone by its index.
+        let name = |it| names.get(&it).cloned().unwrap_or_else(|| format!("if{it}").into());
+        let (device, exit) = (names.get(&index)?.clone(), exit.map(name));
+        Some(ForwardingEntry { device, mac, end: address, exit, outer })
+    };
     Ok(entries(&dump).filter_map(named).collect())
 }
 
 impl Gateways {
-    /// Whether a next hop's entry is another in `other`.
-    pub fn differ_for(&self, other: &Gateways, (index, gateway): (u32, Option<IpAddr>)) -> bool {
-        gateway.is_some_and(|it| self.0.get(&(index, it)) != other.0.get(&(index, it)))
+    /// Whether what becomes of the routes with these next hops may be otherwise with `other`.
+    pub fn differ_for(&self, other: &Gateways, mut hops: impl Iterator<Item = Neighbour>) -> bool {
+        let (is_sent_otherwise, mut seen) =
+            (self.forwarding.differences(&other.forwarding), BTreeSet::new());
+        let differs = |hop| {
+            let own = self.resolutions.get(&hop);
+            let mac = own.and_then(Resolution::mac);
+            own != other.resolutions.get(&hop)
+                || mac.is_some_and(|mac| seen.insert(hop) && is_sent_otherwise(mac, hop.1))
+        };
+        // These decide whether a route that comes later can be lowered by itself.
+        self.exits() != other.exits() || hops.any(differs)
+    }
+
+    fn exits(&self) -> BTreeSet<(IpAddr, Name)> {
+        let fixed = self.resolutions.iter().filter_map(|(key, it)| Some((it.mac()?, key.1)));
+        self.forwarding.exits(fixed)
     }
 }
 
@@ -105,6 +144,7 @@ struct Entry {
     is_learned: bool,
     address: IpAddr,
     mac: Vec<u8>,
+    exit: Option<u32>,
     outer: OuterHeaders,
 }
 
@@ -131,9 +171,9 @@ fn entries(dump: &Dump) -> impl Iterator<Item = Entry> {
             is_learned: header[10] & EXTERN_LEARN != 0,
             address: ipv4.or(<[u8; 16]>::try_from(&address[..]).map(IpAddr::from)).ok()?,
             mac: value(LINK_ADDRESS).unwrap_or_default(),
+            exit: number(EXIT),
             outer: OuterHeaders {
                 has_port: value(UDP_PORT).is_some(),
-                has_exit: value(EXIT).is_some(),
                 vni: number(VNI),
                 src_vni: number(SOURCE_VNI),
             },
@@ -161,15 +201,35 @@ mod tests {
             (None, false),
             (Some(FAILED), true),
         ] {
-            let entry = state.map(|state| Entry {
-                index: 1,
-                state,
-                is_learned: false,
-                address: [10, 0, 0, 1].into(),
-                mac: Vec::new(),
-                outer: OuterHeaders::default(),
-            });
-            assert_eq!(poll.handle(Vec::from_iter(entry), None).0.len(), usize::from(has_failed));
+            let entry = state.map(|state| entry(1, state));
+            assert_eq!(
+                poll.handle(Vec::from_iter(entry)).resolutions.len(),
+                usize::from(has_failed)
+            );
+        }
+    }
+
+    #[test]
+    fn a_dead_gateway_is_remembered_among_any_number_of_hosts() {
+        let mut poll = Poll::default();
+        poll.handle((1..=5000).map(|it| entry(it, FAILED)).collect());
+        let mut hosts = poll.handle(Vec::new()).collected;
+        let gateway = (1, entry(5000, FAILED).address);
+        assert!(hosts.remove(&gateway));
+        poll.forget(Forget::Hosts(hosts.into_iter().collect()));
+        poll.forget(Forget::Link(2));
+        assert_eq!(poll.handle(Vec::new()).resolutions, [(gateway, Resolution::Failed)].into());
+    }
+
+    fn entry(address: u32, state: u16) -> Entry {
+        Entry {
+            index: 1,
+            state,
+            is_learned: false,
+            address: address.to_be_bytes().into(),
+            mac: Vec::new(),
+            exit: None,
+            outer: OuterHeaders::default(),
         }
     }
 }

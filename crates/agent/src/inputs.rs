@@ -10,7 +10,7 @@ use netlink_sys::Socket;
 use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
 
 use crate::dumps::Dumps;
-use crate::gateways::{Gateways, Poll};
+use crate::gateways::{Forget, Gateways, Poll};
 use crate::neighbours::{Neighbours, News};
 use crate::observer::Observations;
 use crate::{bpf, fpm, netlink};
@@ -62,6 +62,8 @@ pub struct Queue {
     /// Each with its protocol.
     sockets: Vec<(Arc<Socket>, isize)>,
     last_receipt: u32,
+    /// To the thread that polls the neighbours.
+    pub forget: mpsc::Sender<Forget>,
 }
 
 impl Queue {
@@ -99,7 +101,8 @@ impl Inputs {
         const DENIED: &str = "can't follow the kernel; run with CAP_NET_ADMIN";
         let (sender, receiver) = mpsc::sync_channel(MOST_QUEUED);
         let inputs = Inputs(sender);
-        let mut queue = Queue { receiver, sockets: Vec::new(), last_receipt: 0 };
+        let (forget, forgotten) = mpsc::channel();
+        let mut queue = Queue { receiver, sockets: Vec::new(), last_receipt: 0, forget };
         let mut follow = |protocol, groups: &[u32], meaning| {
             let socket = Arc::new(netlink::subscribe(protocol, groups).context(DENIED)?);
             queue.sockets.push((socket.clone(), protocol));
@@ -125,7 +128,7 @@ impl Inputs {
         let mut poll = Poll::default();
         let gateways = poll.read()?;
         inputs.send(Input::Gateways(gateways.clone()));
-        inputs.poll_gateways(poll, gateways);
+        inputs.poll_gateways(poll, gateways, forgotten);
         Ok((inputs, queue, polled))
     }
 
@@ -162,11 +165,12 @@ impl Inputs {
         });
     }
 
-    fn poll_gateways(&self, mut poll: Poll, mut last: Gateways) {
+    fn poll_gateways(&self, mut poll: Poll, mut last: Gateways, forgotten: Receiver<Forget>) {
         let inputs = self.clone();
         std::thread::spawn(move || {
             loop {
                 let began = Instant::now();
+                forgotten.try_iter().for_each(|it| poll.forget(it));
                 let gateways = poll.read().inspect_err(|error| tracing::warn!("{error:#}"));
                 let took = began.elapsed();
                 if let Some(gateways) = gateways.ok().filter(|it| *it != last) {

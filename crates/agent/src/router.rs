@@ -10,7 +10,7 @@ use netlink_packet_route::route::RouteType;
 
 use crate::dumps::Dumps;
 use crate::events::RouteEvent;
-use crate::gateways::Gateways;
+use crate::gateways::{Gateways, Neighbour};
 use crate::route::{Names, Route};
 use crate::routes::{NextHopUse, Routes, uses_of};
 
@@ -79,8 +79,22 @@ impl Router {
     /// Says whether the difference is for the next hop of any route.
     pub fn replace_gateways(&mut self, gateways: Gateways) -> bool {
         let old = std::mem::replace(&mut self.gateways, gateways);
-        let mut hops = self.routes.iter().flat_map(|it| &it.1.hops);
-        hops.any(|it| old.differ_for(&self.gateways, it.target()))
+        old.differ_for(&self.gateways, self.next_hops())
+    }
+
+    /// The failed neighbours whose entries are gone, and which are no route's next hop.
+    pub fn departed_hosts(&self) -> Vec<Neighbour> {
+        let mut all = self.gateways.collected.clone();
+        if !all.is_empty() {
+            self.next_hops().for_each(|it| _ = all.remove(&it));
+        }
+        all.into_iter().collect()
+    }
+
+    fn next_hops(&self) -> impl Iterator<Item = Neighbour> {
+        let routes =
+            self.routes.iter().map(|it| it.1).chain(self.own_routes.iter().map(|it| &it.1));
+        routes.flat_map(|it| &it.hops).filter_map(|it| Some((it.interface, it.gateway?)))
     }
 
     pub fn is_up(&self, index: u32) -> bool {
@@ -160,12 +174,13 @@ impl Router {
         if let Some(name) = self.held_down.and_then(|index| self.port(index)) {
             device.interface(name).is_down = true;
         }
-        for ((index, address), resolution) in &self.gateways.0 {
+        for ((index, address), resolution) in &self.gateways.resolutions {
             let name = self.names.interfaces.get(index);
             if let Some(interface) = name.and_then(|it| device.interfaces.get_mut(it)) {
                 interface.resolutions.insert(*address, resolution.clone());
             }
         }
+        device.forwarding = Some(self.gateways.forwarding.clone());
         device.vrfs_fall_through.retain(|_| self.has_kernel_routes);
         around.place(&mut device);
         device

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Action, Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
 
+use crate::forwarding::ForwardingEntries;
 use crate::policy::{Case, Policy};
 
 pub const DEFAULT_VRF: Name = Name::new_static("default");
@@ -32,6 +33,8 @@ pub struct Device {
     pub watched_ports: BTreeSet<Name>,
     pub neighbours: Vec<Neighbour>,
     pub tunnels: Vec<Tunnel>,
+    /// Those of its VXLAN devices. `None` if the dumps don't say.
+    pub forwarding: Option<Arc<ForwardingEntries>>,
     /// The families in which a lookup that finds nothing in a VRF goes on to the main table.
     pub vrfs_fall_through: BTreeSet<Family>,
     /// Whether the dumps list its interfaces, beyond naming some in routes.
@@ -102,9 +105,6 @@ pub enum Resolution {
         mac: Vec<u8>,
         /// Otherwise a routing daemon has set it.
         is_by_hand: bool,
-        /// The VXLAN devices that send its frames to the neighbour's address, with their own VNI and
-        /// UDP port. `None` if the dumps don't say.
-        tunnels: Option<BTreeSet<Name>>,
     },
 }
 
@@ -253,6 +253,12 @@ pub(crate) enum RuleAction {
     Unmodelled(String),
 }
 
+impl Resolution {
+    pub fn mac(&self) -> Option<&[u8]> {
+        if let Resolution::Fixed { mac, .. } = self { Some(mac) } else { None }
+    }
+}
+
 impl Route {
     pub fn new(vrf: Name, dst: Prefix, target: Target) -> Route {
         Route { table: Table::Vrf(vrf), dst, metric: 0, target }
@@ -281,6 +287,18 @@ impl Interface {
 
     pub fn mac(&self) -> Option<Vec<u8>> {
         self.aliases.iter().map(|it| octets(it)).find(|it| it.len() == 6)
+    }
+
+    /// The addresses from which it may send ARP requests for the packets that it forwards. The kernel
+    /// takes its first in the neighbour's subnet, or else its first of all.
+    pub fn arp_sources(&self) -> impl Iterator<Item = IpAddr> {
+        let all = || self.addresses.iter().filter(|it| it.ip.is_ipv4());
+        let is_first = move |&(index, own): &(usize, &Address)| {
+            index == 0
+                || own.subnet != host(own.ip)
+                    && !all().take(index).any(|it| it.subnet.covers(own.subnet))
+        };
+        all().enumerate().filter(is_first).map(|it| it.1.ip)
     }
 
     /// Whether routed packets come and go by it.
@@ -392,19 +410,19 @@ impl Device {
         own.into_iter().chain(master).any(|it| it.is_down)
     }
 
-    /// The link-layer addresses for which it routes the frames that come out of a tunnel: those of the
-    /// tunnel's interface, of its bridge, and of all that lie on top of them. Empty if the dumps lack one.
-    pub fn link_addresses(&self, tunnel: &Tunnel) -> BTreeSet<Vec<u8>> {
-        let (mut names, mut open) = (BTreeSet::new(), vec![&tunnel.interface]);
+    /// The link-layer addresses for which it routes an interface's frames: its own, and those of all
+    /// that lie on top of it and are up, but for its own bridge. `None` if the dumps lack one.
+    pub fn link_addresses(&self, interface: &Name) -> Option<BTreeSet<Vec<u8>>> {
+        let (mut all, mut open) = (BTreeMap::new(), vec![interface]);
         while let Some(name) = open.pop() {
-            if names.insert(name) {
-                open.extend(self.interfaces.get(name).and_then(|it| it.master.as_ref()));
+            let own = self.interfaces.get(name)?;
+            if !own.is_down && all.insert(name, own.mac()?).is_none() {
+                open.extend(own.master.as_ref().filter(|_| name != interface));
                 let above = self.interfaces.iter().filter(|it| it.1.parent.as_ref() == Some(name));
                 open.extend(above.map(|it| it.0));
             }
         }
-        let address = |name: &Name| self.interfaces.get(name)?.mac();
-        names.into_iter().map(address).collect::<Option<_>>().unwrap_or_default()
+        Some(all.into_values().collect())
     }
 
     /// Whether its interface seems to have left its bridge, to whose link-layer address its frames are

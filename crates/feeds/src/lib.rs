@@ -8,6 +8,7 @@ mod cabling;
 mod device;
 mod eos;
 mod files;
+mod forwarding;
 mod frr;
 mod import;
 pub mod linux;
@@ -18,6 +19,7 @@ mod policy;
 mod sonic;
 
 pub use device::{Device, Interface, InterfaceKind, Resolution};
+pub use forwarding::{ForwardingEntries, ForwardingEntry, OuterHeaders};
 pub use import::{Format, Import, import};
 pub use local::local_id;
 pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};

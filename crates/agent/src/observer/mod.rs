@@ -14,7 +14,7 @@ mod splice;
 mod zebra;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::mpsc::RecvTimeoutError;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hopcheck_model::{Op, Prefix, Tables};
@@ -23,7 +23,8 @@ use tokio::sync::mpsc::Sender;
 use self::zebra::Zebra;
 use crate::doubts::Doubt;
 use crate::dumps::Dumps;
-use crate::events::{KernelEvent, Reconfiguration, RouteEvent};
+use crate::events::{KernelEvent, Link, Reconfiguration, RouteEvent};
+use crate::gateways::Forget;
 use crate::inputs::{Input, Queue, Timed};
 use crate::neighbours::Neighbours;
 use crate::netlink;
@@ -63,6 +64,8 @@ pub struct Observer {
     zebra: Option<Zebra>,
     router: Router,
     polled: Dumps,
+    /// `None` until it runs.
+    forget: Option<mpsc::Sender<Forget>>,
     listener: Option<(Neighbours, Observations)>,
     /// As the listener has been told, and up to when.
     tables: Tables,
@@ -84,6 +87,7 @@ impl Observer {
             zebra: has_fpm.then(Zebra::default),
             router: Router::new(Dumps::of_announced()?, false)?,
             polled,
+            forget: None,
             listener: None,
             tables: Tables::default(),
             told_at: Instant::now(),
@@ -107,6 +111,7 @@ impl Observer {
     }
 
     pub fn run(mut self, mut queue: Queue) -> anyhow::Result<()> {
+        self.forget = Some(queue.forget.clone());
         loop {
             let now = Instant::now();
             let input = match self.expiry.take_if(|it| now >= self.rested_at.max(*it)) {
@@ -165,6 +170,12 @@ impl Observer {
                             }
                             (event, _) => event,
                         };
+                        if let Some(KernelEvent::Reconfigured(it)) = &event
+                            && let (Some(index), Some(Link::Shut | Link::NoCarrier)) =
+                                (it.interface, it.link)
+                        {
+                            self.forget(Forget::Link(index));
+                        }
                         batch.extend(event.map(|it| (at, Event::Kernel(it))));
                     }
                 }
@@ -189,6 +200,11 @@ impl Observer {
             batch.pop_front().into_iter().try_for_each(|it| self.apply(it))?;
         }
         Ok(())
+    }
+
+    fn forget(&self, what: Forget) {
+        // The poll lives as long as the process.
+        drop(self.forget.as_ref().map(|it| it.send(what)));
     }
 
     fn uses(&self, next_hop: &NextHopUse) -> bool {
@@ -221,6 +237,7 @@ impl Observer {
                 if self.router.replace_gateways(gateways) {
                     self.tell_everything(at)?;
                 }
+                self.forget(Forget::Hosts(self.router.departed_hosts()));
             }
             Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
             Event::Other(Input::ZebraConnected) => self.handle_zebra(at, true),

@@ -19,7 +19,6 @@ use hopcheck_model::Family;
 
 pub use self::configuration::Configuration;
 pub(crate) use self::interfaces::{IpLink, Links};
-pub use self::neighbours::{ForwardingEntries, OuterHeaders};
 use self::netconf::add_netconf;
 use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;

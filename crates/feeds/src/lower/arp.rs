@@ -20,8 +20,8 @@ pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec
             let live = device.interfaces.values().filter(|it| it.vrf() == own.vrf());
             live.flat_map(|it| &it.addresses).any(|own| own.ip == *it)
         };
-        let askers = peer.addresses.iter().copied().filter(|it| it.is_ipv4() && is_near(it));
-        // Both ends may have an anycast address, beside one of their own.
+        let askers = peer.askers.iter().copied().filter(|it| it.is_ipv4() && is_near(it));
+        // Both ends may have an anycast address, beside one of their own that they may ask from.
         let (shared, askers): (Vec<_>, Vec<_>) = askers.partition(is_own);
         let why = match askers.is_empty() && !shared.is_empty() {
             true => "it answers no ARP from a neighbour whose address it has itself",

@@ -23,12 +23,14 @@ pub(crate) struct Peer {
     /// `None` if it isn't known. It is then taken to be that of this end.
     pub vrf: Option<Name>,
     pub addresses: Vec<IpAddr>,
+    /// Those from which it may ask for this end's MAC address.
+    pub askers: Vec<IpAddr>,
     /// Those of all its device's interfaces.
     pub all_addresses: BTreeSet<IpAddr>,
     pub arp: Arp,
     pub may_drop_discovery: bool,
     /// As declared, or else as its link-local addresses have it.
-    pub macs: Vec<Vec<u8>>,
+    pub macs: BTreeSet<Vec<u8>>,
 }
 
 /// A port that answers only some ARP requests is declared a second time, with one of these after its name.
@@ -40,28 +42,40 @@ const DROPS_DISCOVERY: &str = " (may drop neighbour discovery)";
 /// A tunnel's interface is declared again for each link-layer address that it takes frames for, as in
 /// `vx (at 02:00:00:00:00:01)`. So is a port whose link-local address was made from another.
 const AT: &str = " (at ";
+/// One in a bridge is declared as `vx (in br)` too. It then also takes those of the bridge, which are
+/// declared once for all its members, as in `br (takes 02:00:00:00:00:01)`.
+const IN: &str = " (in ";
+const TAKES: &str = " (takes ";
+/// For a port that sends ARP requests from only some of its addresses.
+const ASKS_FROM: &str = " (asks from ";
 
 /// A tunnel's end, as a sender sees it.
 pub(super) struct FarEnd {
     pub tunnel: TunnelEnd,
-    /// Empty if it has declared none.
-    link_addresses: Vec<Vec<u8>>,
+    /// Its interface's, which are empty if it has declared none, and its bridge's.
+    link_addresses: [LinkAddresses; 2],
 }
+
+type LinkAddresses = Arc<BTreeSet<Vec<u8>>>;
 
 impl FarEnd {
     pub fn may_take_frames_for(&self, mac: &[u8]) -> bool {
-        self.link_addresses.is_empty() || self.link_addresses.iter().any(|it| it == mac)
+        self.link_addresses[0].is_empty() || self.link_addresses.iter().any(|it| it.contains(mac))
     }
 }
 
+/// The name before the mark and the value after it, for each that is declared with this one.
+fn remarks<'a>(all: &'a [Declared], mark: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+    all.iter().filter_map(move |it| it.name.strip_suffix(')')?.split_once(mark))
+}
+
 /// By the name of an interface.
-fn link_addresses(interfaces: &[Declared]) -> BTreeMap<&str, Vec<Vec<u8>>> {
-    let mut all = BTreeMap::<_, Vec<_>>::new();
-    for (name, mac) in interfaces.iter().filter_map(|it| it.name.strip_suffix(')')?.split_once(AT))
-    {
-        all.entry(name).or_default().push(octets(mac));
+fn link_addresses<'a>(all: &'a [Declared], mark: &'a str) -> BTreeMap<&'a str, LinkAddresses> {
+    let mut macs = BTreeMap::<_, LinkAddresses>::new();
+    for (name, mac) in remarks(all, mark) {
+        Arc::make_mut(macs.entry(name).or_default()).insert(octets(mac));
     }
-    all
+    macs
 }
 
 /// What a whole network says of its addresses.
@@ -103,7 +117,8 @@ impl Directory {
             ..Directory::default()
         };
         for (switch, interfaces) in &declarations {
-            let macs = link_addresses(interfaces);
+            let [own, bridged] = [AT, TAKES].map(|mark| link_addresses(interfaces, mark));
+            let bridges = BTreeMap::from_iter(remarks(interfaces, IN));
             for interface in interfaces.iter() {
                 let role = all.role(switch, interface);
                 for address in interface.addresses.iter().filter(|_| role != Role::Management) {
@@ -112,7 +127,9 @@ impl Directory {
                 }
                 for tunnel in &interface.tunnels {
                     let ends = tunnel.address.map(|it| all.addresses.entry(it).or_default());
-                    let link_addresses = macs.get(&*interface.name).cloned().unwrap_or_default();
+                    let name = &*interface.name;
+                    let macs = [own.get(name), bridges.get(name).and_then(|it| bridged.get(it))];
+                    let link_addresses = macs.map(|it| it.cloned().unwrap_or_default());
                     let end = FarEnd { tunnel: tunnel.clone(), link_addresses };
                     if let Some(ends) = ends {
                         ends.push(end);
@@ -143,9 +160,13 @@ impl Directory {
         let has = |mark| all.iter().any(|it| it.name.strip_prefix(whole) == Some(mark));
         let own = || addresses(interface.map_or(&[], std::slice::from_ref));
         let made = || own().filter_map(mac_in).collect();
+        let askers = remarks(all, ASKS_FROM).filter(|it| it.0 == whole);
+        let askers = Vec::from_iter(askers.filter_map(|it| it.1.parse().ok()));
+        let macs = link_addresses(all, AT).remove(whole).map(Arc::unwrap_or_clone);
         Peer {
+            askers: if askers.is_empty() { own().collect() } else { askers },
             may_drop_discovery: has(DROPS_DISCOVERY),
-            macs: link_addresses(all).remove(whole).unwrap_or_else(made),
+            macs: macs.unwrap_or_else(made),
             arp: ARP_LIMITS.into_iter().find(|it| has(it.1)).map_or(Arp::ForAny, |it| it.0),
             vrf: interface.map(|it| it.vrf.clone()),
             addresses: own().collect(),
@@ -244,13 +265,21 @@ impl Device {
             addresses: Vec::new(),
             tunnels: Vec::new(),
         };
-        let at = |name: &Name, mac: &[u8]| {
+        let with_mac = |name: &Name, mark: &str, mac: &[u8]| {
             let mac = Vec::from_iter(mac.iter().map(|it| format!("{it:02x}"))).join(":");
-            remark(format!("{name}{AT}{mac})"), DEFAULT_VRF)
+            remark(format!("{name}{mark}{mac})"), DEFAULT_VRF)
         };
-        let mut remarks = Vec::new();
-        for tunnel @ Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
-            remarks.extend(self.link_addresses(tunnel).iter().map(|it| at(interface, it)));
+        let (mut remarks, mut bridges) = (Vec::new(), BTreeMap::new());
+        for Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
+            let bridge = self.interfaces.get(interface).and_then(|it| it.master.as_ref());
+            let is_known = bridge.is_none_or(|it| {
+                bridges.entry(it).or_insert_with(|| self.link_addresses(it)).is_some()
+            });
+            if let Some(macs) = self.link_addresses(interface).filter(|_| is_known) {
+                remarks.extend(macs.iter().map(|it| with_mac(interface, AT, it)));
+                remarks
+                    .extend(bridge.map(|it| remark(format!("{interface}{IN}{it})"), DEFAULT_VRF)));
+            }
             let unlisted = || Declared {
                 name: if interface.is_empty() { "vxlan".into() } else { interface.clone() },
                 role: Role::Vxlan,
@@ -262,12 +291,22 @@ impl Device {
                 TunnelEnd { address: *address, udp_port: *udp_port, vni: *vni, vrf: vrf.clone() };
             all.entry(interface).or_insert_with(unlisted).tunnels.push(end);
         }
+        for (bridge, macs) in bridges {
+            remarks.extend(macs.iter().flatten().map(|it| with_mac(bridge, TAKES, it)));
+        }
         let mut all = Vec::from_iter(all.into_values().chain(remarks));
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
             let made = || port.addresses.iter().filter_map(|it| mac_in(it.ip));
             all.extend(
-                port.mac().filter(|mac| made().any(|it| it != *mac)).map(|it| at(name, &it)),
+                port.mac()
+                    .filter(|mac| made().any(|it| it != *mac))
+                    .map(|it| with_mac(name, AT, &it)),
             );
+            let askers = Vec::from_iter(port.arp_sources());
+            if port.addresses.iter().any(|it| it.ip.is_ipv4() && !askers.contains(&it.ip)) {
+                let asks = |it| remark(format!("{name}{ASKS_FROM}{it})"), port.vrf());
+                all.extend(askers.into_iter().map(asks));
+            }
             let drops = || remark(format!("{name}{DROPS_DISCOVERY}"), port.vrf());
             all.extend(port.may_drop_discovery.then(drops));
             let limit = ARP_LIMITS.iter().find(|it| it.0 == port.arp);

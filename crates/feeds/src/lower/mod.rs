@@ -15,6 +15,7 @@ mod lookup;
 mod next_hops;
 mod ports;
 mod premises;
+mod tunnel_exits;
 
 use std::sync::Arc;
 
@@ -58,6 +59,7 @@ impl Device {
         for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
+        let checks_exits = tunnel_exits::doubt(self, &fibs, around, &mut tables);
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
@@ -65,6 +67,7 @@ impl Device {
         premises::of_ports(self, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_tunnels
+            || checks_exits
             || tables.premises.bear_on_sources()
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();

@@ -294,7 +294,7 @@ impl<'a> NextHops<'a> {
             Some(Resolution::Failed) if !link.is_some_and(|it| it.1.surely_answers(gateway)) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
-            Some(Resolution::Fixed { mac, is_by_hand, .. })
+            Some(Resolution::Fixed { mac, is_by_hand })
                 if gateway != UNNUMBERED
                     && match link.map(|it| &it.1.macs).filter(|it| !it.is_empty()) {
                         Some(macs) => !macs.contains(mac),
@@ -368,14 +368,16 @@ impl<'a> NextHops<'a> {
             let entries = self.device.interfaces.get(&from.interface).map(|it| &it.resolutions);
             let spellings = [end].into_iter().chain(mapped(end));
             let entries = Vec::from_iter(spellings.filter_map(|it| entries?.get(&it)));
-            let is_sent = |tunnels: &BTreeSet<Name>| {
-                let mut own = self.device.tunnels_beneath(&from.interface);
-                tunnels.contains("") || own.any(|it| tunnels.contains(&it.interface))
+            let is_sent = |mac: &[u8]| {
+                let own = self.device.tunnels_beneath(&from.interface).map(|it| &*it.interface);
+                let all = self.device.forwarding.as_ref();
+                all.is_none_or(|all| own.chain([""]).any(|it| all.lead_to(it, mac, end)))
             };
             let lacks = entries.iter().find_map(|it| match it {
                 Resolution::Failed => Some("neighbour entry"),
-                Resolution::Fixed { tunnels, .. } => (!tunnels.as_ref().is_none_or(is_sent))
-                    .then_some("forwarding entry with its VNI and UDP port"),
+                Resolution::Fixed { mac, .. } => {
+                    (!is_sent(mac)).then_some("forwarding entry with its VNI and UDP port")
+                }
             });
             if let Some(what) = lacks {
                 return Err(format!("its tunnel's end, {end}, has no {what}"));

@@ -210,6 +210,55 @@ fn an_ipv6_next_hop_needs_neighbour_discovery_at_both_ends() {
 }
 
 #[test]
+fn an_ipsec_policy_meets_discovery_only_with_its_mark_and_its_type() {
+    let policy = |selector: &str, action: &str, mark: &str| {
+        format!("src ::/0 dst ::/0 {selector}\n\tdir in {action}\n\t{mark}\n")
+    };
+    let (block, pass, vti) = ("action block priority 5", "priority 1", "mark 0x2a/0xffffffff");
+    let (ping, all) = ("proto ipv6-icmp type 128", policy("", block, ""));
+    let marks = |what: &str| {
+        format!(
+            "*mangle\n:INPUT ACCEPT [0:0]\n-A INPUT {what} -j MARK --set-xmark 0x2a/0xffffffff\nCOMMIT"
+        )
+    };
+    for (policies, marked, wanted) in [
+        (policy("", block, vti), "-p esp", "delivered b:lan"),
+        (policy("", block, vti), "-i up", "unknown"),
+        (policy("", block, "mark 0/0xff"), "-p esp", "unknown"),
+        (policy(ping, block, ""), "-p esp", "delivered b:lan"),
+        (policy("proto ipv6-icmp type 135", block, ""), "-p esp", "unknown"),
+        (policy(ping, pass, "") + &all, "-p esp", "unknown"),
+        (policy("", pass, vti) + &all, "-p esp", "unknown"),
+    ] {
+        by_ipv6(&[], &[("b/xfrm.txt", &policies), ("b/ip6tables.txt", &marks(marked))])
+            .expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn a_neighbour_asks_from_its_first_address_in_the_subnet() {
+    let (own, shared) = (" inet 10.2.0.1/30", "\n inet 10.2.0.6/29");
+    let at_b = ["b/interfaces.txt", "inet 10.2.0.2/30", "inet 10.2.0.2/29\n inet 10.2.0.6/29"];
+    for (addresses, wanted) in [
+        (format!(" inet 10.2.0.1/29{shared}"), "delivered b:lan"),
+        (format!("{shared}\n inet 10.2.0.1/29"), "unknown"),
+    ] {
+        edited(&[["a/interfaces.txt", own, &addresses], at_b], &[]).expect(&[(ACROSS, wanted)]);
+    }
+    let floating = [
+        ["a/interfaces.txt", own, " inet 10.2.0.1/29\n inet 10.2.0.5/32"],
+        ["b/interfaces.txt", "10.2.0.2/30", "10.2.0.2/29"],
+        [
+            "b/routes.txt",
+            "blackhole",
+            "10.2.0.0/29 dev up\n10.2.0.5 via 10.9.2.9 dev lan\nblackhole",
+        ],
+    ];
+    edited(&floating, &[("b/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1")])
+        .expect(&[(ACROSS, "delivered b:lan")]);
+}
+
+#[test]
 fn a_link_local_address_vouches_for_no_mac_address_that_its_port_has_given_up() {
     let (old, new) = ("02:00:00:00:00:01", "02:00:00:00:00:09");
     for (own, named, wanted) in

@@ -168,6 +168,7 @@ fn a_tunnel_end_must_have_the_mac_address_that_its_frames_are_sent_to() {
         (named, " master br", "", "delivered b:lan"),
         (other, " master br", "", "unknown"),
         (other, " master br", &anycast, "delivered b:lan"),
+        (other, " master br", &anycast.replace("UP,LOWER_UP", "BROADCAST"), "unknown"),
         (named, " master br", member, "delivered b:lan"),
         (named, "", member, "unknown"),
     ] {
@@ -184,6 +185,34 @@ fn a_tunnel_end_must_have_the_mac_address_that_its_frames_are_sent_to() {
 }
 
 #[test]
+fn a_bridges_mac_addresses_are_declared_once_for_all_its_vxlan_devices() {
+    const COUNT: usize = 50;
+    let pair = |it: usize| {
+        format!(
+            "{}: v{it}: <UP,LOWER_UP> master br\n link/ether 02:00:00:00:01:{it:02x}
+ vxlan id {} local 10.0.0.2 srcport 0 0 dstport 4789
+{}: g{it}@br: <UP,LOWER_UP>\n link/ether 02:00:00:00:02:{it:02x}\n macvlan mode private\n",
+            100 + it,
+            100 + it,
+            200 + it
+        )
+    };
+    let devices = format!(
+        " link/ether 02:00:00:00:00:02\n bridge\n{}5: vx: <UP,LOWER_UP> master br\n link/ether 02:00:00:00:00:05\n",
+        String::from_iter((0..COUNT).map(pair))
+    );
+    let edit = ["b/interfaces.txt", " bridge\n5: vx: <UP,LOWER_UP> master br\n", &devices];
+    for (mac, wanted) in
+        [("02:00:00:00:02:07", "delivered b:lan"), ("02:00:00:00:01:07", "unknown")]
+    {
+        let entry = json!([{"dst": "10.0.0.2", "dev": "br", "lladdr": mac, "state": ["NOARP"]}]);
+        let model = overlay(edit, &[("a/neigh.json", &entry.to_string())]);
+        model.expect(&[(ACROSS, wanted)]);
+        assert!(model.import.base.values().all(|it| it.interfaces.len() < 6 * COUNT));
+    }
+}
+
+#[test]
 fn the_forwarding_entry_must_be_the_routes_own_devices_whoever_has_set_the_neighbour() {
     let (mac, dst) = ("02:00:00:00:00:02", "10.0.0.2");
     for (entries, wanted) in [
@@ -195,6 +224,11 @@ fn the_forwarding_entry_must_be_the_routes_own_devices_whoever_has_set_the_neigh
         (
             json!([{"mac": "00:00:00:00:00:00", "ifname": "vx", "dst": dst, "viaIf": "up"}]),
             "delivered b:lan",
+        ),
+        (json!([{"mac": mac, "ifname": "vx", "dst": dst, "viaIf": "up"}]), "delivered b:lan"),
+        (
+            json!([{"mac": "00:00:00:00:00:00", "ifname": "vx", "dst": dst, "viaIf": "lan"}]),
+            "unknown",
         ),
         (json!([{"mac": mac, "ifname": "vy", "dst": dst}]), "unknown"),
         (json!([{"mac": mac, "ifname": "vx", "dst": dst, "viaIf": "lan"}]), "unknown"),

@@ -96,6 +96,25 @@ fn a_gateway_that_does_not_answer_is_unknown_until_it_does() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_gateway_that_did_not_answer_starts_afresh_once_its_link_has_been_down() {
+    let pair = started("echo 50 > /proc/sys/net/ipv4/neigh/host/retrans_time_ms");
+    pair.batch("route add 10.9.0.0/24 via 10.1.1.99");
+    eventually("it is unmodelled", || {
+        pair.pings("10.9.0.1");
+        (pair.traced("10.9.0.1") == "unmodelled").then_some(())
+    });
+    pair.sh("h1", "ip link set eth down");
+    eventually("the kernel has seen it", || {
+        pair.sh("r1", "ip link show host").contains("NO-CARRIER").then_some(())
+    });
+    pair.sh("h1", "ip addr add 10.1.1.99/24 dev eth; ip link set eth up");
+    pair.sh("r1", "ip neigh flush dev host nud all");
+    // No packet is sent to it.
+    eventually("it is delivered", || (pair.traced("10.9.0.1") == "delivered").then_some(()));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
     let pair = started("");
     let fix = |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1"));

@@ -1,0 +1,108 @@
+//! Where a router's VXLAN devices send the frames for each link-layer address.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use hopcheck_model::Name;
+
+/// What a forwarding entry says of its frames' outer headers. The kernel lists a port or a VNI only
+/// if it isn't the device's.
+#[derive(Default)]
+pub struct OuterHeaders {
+    pub has_port: bool,
+    pub vni: Option<u32>,
+    /// On a device for many VNIs, the one that the entry is for.
+    pub src_vni: Option<u32>,
+}
+
+pub struct ForwardingEntry {
+    /// Empty if the dump doesn't say.
+    pub device: Name,
+    pub mac: Vec<u8>,
+    pub end: IpAddr,
+    /// The port that its packets must leave by.
+    pub exit: Option<Name>,
+    pub outer: OuterHeaders,
+}
+
+/// By the device's name.
+#[derive(Debug, Default, PartialEq)]
+pub struct ForwardingEntries(BTreeMap<Name, DevicesEntries>);
+
+#[derive(Debug, Default, PartialEq)]
+struct DevicesEntries(BTreeMap<Vec<u8>, Vec<Remote>>);
+
+#[derive(Debug, PartialEq)]
+struct Remote {
+    end: IpAddr,
+    exit: Option<Name>,
+    /// Its packets are unlike the device's others.
+    differs: bool,
+}
+
+/// It stands for any other.
+const ANY_MAC: &[u8] = &[0; 6];
+
+impl FromIterator<ForwardingEntry> for ForwardingEntries {
+    fn from_iter<T: IntoIterator<Item = ForwardingEntry>>(entries: T) -> Self {
+        let mut all = Self::default();
+        for ForwardingEntry { device, mac, end, exit, outer } in entries {
+            // No route tells the way to a group, but the device itself has to be given one.
+            let differs = outer.has_port
+                || outer.vni.is_some() && outer.vni != outer.src_vni
+                || end.is_multicast() && exit.is_some() && mac != ANY_MAC;
+            let remote = Remote { end, exit: exit.filter(|_| !end.is_multicast()), differs };
+            all.0.entry(device).or_default().0.entry(mac).or_default().push(remote);
+        }
+        all
+    }
+}
+
+impl DevicesEntries {
+    /// Those by which frames for this link-layer address get to this tunnel end.
+    fn reaching(&self, mac: &[u8], end: IpAddr) -> impl Iterator<Item = &Remote> + use<'_> {
+        let all = self.0.get(mac).or_else(|| self.0.get(ANY_MAC)).into_iter().flatten();
+        all.filter(move |it| it.end == end.to_canonical() || it.end.is_multicast())
+    }
+}
+
+impl ForwardingEntries {
+    fn reaching(&self, device: &str, mac: &[u8], end: IpAddr) -> Vec<&Remote> {
+        self.0.get(device).map_or_else(Vec::new, |it| it.reaching(mac, end).collect())
+    }
+
+    /// Whether a device sends frames for this link-layer address to this tunnel end, with its own VNI
+    /// and UDP port.
+    pub(crate) fn lead_to(&self, device: &str, mac: &[u8], end: IpAddr) -> bool {
+        let all = self.reaching(device, mac, end);
+        !all.is_empty() && all.iter().all(|it| !it.differs)
+    }
+
+    /// Of these neighbours, the tunnel ends for which an entry names a port, each with that port.
+    pub fn exits<'a>(
+        &self,
+        neighbours: impl Iterator<Item = (&'a [u8], IpAddr)>,
+    ) -> BTreeSet<(IpAddr, Name)> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for device in self.0.values() {
+            let named = device.0.values().flatten().filter(|it| it.exit.is_some());
+            for end in BTreeSet::from_iter(named.map(|it| it.end)) {
+                all.entry(end).or_default().push(device);
+            }
+        }
+        let remotes = neighbours.flat_map(|(mac, end)| {
+            let devices = all.get(&end.to_canonical()).into_iter().flatten();
+            devices.flat_map(move |it| it.reaching(mac, end))
+        });
+        remotes.filter_map(|it| Some((it.end, it.exit.clone()?))).collect()
+    }
+
+    /// Tells whether frames for a link-layer address get to a tunnel end in another way in `other`.
+    pub fn differences<'a>(&'a self, other: &'a Self) -> impl Fn(&[u8], IpAddr) -> bool {
+        let devices = BTreeSet::from_iter(self.0.keys().chain(other.0.keys())).into_iter();
+        let changed = Vec::from_iter(devices.filter(|&it| self.0.get(it) != other.0.get(it)));
+        move |mac, end| {
+            changed.iter().any(|it| self.reaching(it, mac, end) != other.reaching(it, mac, end))
+        }
+    }
+}
