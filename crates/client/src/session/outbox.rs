@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
-use hopcheck_api::{Change, Heading, Numbered, Progress};
+use hopcheck_api::{AT_END_OF_INPUT, Change, Heading, Numbered, Progress};
 use hopcheck_api::{SubmitRequest, SubmitResponse};
 use hopcheck_model::{Name, Position, Reason, Seq, Verdict};
+use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::reorder::Reorder;
@@ -42,6 +43,16 @@ struct Pending {
     is_in_window: bool,
 }
 
+/// Most lines are told from timed ones without being parsed.
+fn is_timed(line: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Time {
+        time_us: Option<i64>,
+    }
+    str::from_utf8(line).is_ok_and(|it| it.contains("time_us"))
+        && serde_json::from_slice(line).is_ok_and(|it: Time| it.time_us.is_some())
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
     /// A line's number is its id on the wire.
@@ -60,6 +71,10 @@ pub(super) struct Outbox {
     last_at_restart: u64,
     /// Each switch's highest `seq` that was recorded and has its verdict.
     recorded: HashMap<Name, Seq>,
+    /// Likewise for timed reports, where the session reports no progress. A gateway signs their
+    /// switches off when the input ends, but knows only of its own call's.
+    timed: HashMap<Name, Seq>,
+    has_unsent_timed: bool,
     /// For each switch, the first line with no `seq` that has been answered `held`, and its `detail`.
     given_up: HashMap<Name, (u64, Option<String>)>,
     reorder: Reorder,
@@ -131,7 +146,8 @@ impl Outbox {
 
     /// Whether there is a reason to have a call open.
     pub fn has_business(&self) -> bool {
-        !self.pending.is_empty() || !self.marks.is_empty() || self.sync.is_some()
+        let owes_sign_offs = self.is_finished && !self.timed.is_empty();
+        !self.pending.is_empty() || !self.marks.is_empty() || self.sync.is_some() || owes_sign_offs
     }
 
     /// Every line has been answered, if only with `deadline`.
@@ -186,6 +202,7 @@ impl Outbox {
         (self.calls, self.last_at_restart) = (self.calls + 1, last);
         self.marks.values_mut().for_each(|(_, is_sent)| *is_sent = false);
         self.has_unsent_marks = !self.marks.is_empty();
+        self.has_unsent_timed = true;
         self.sync = self.sync.map(|_| false);
         self.has_sent_end = false;
         // A gateway that is full of held lines would never read as far as the end.
@@ -222,6 +239,14 @@ impl Outbox {
                 let (switch, time_us, sign_off) = (switch.to_string(), *time_us, *sign_off);
                 request.progress.push(Progress { switch, time_us, seq: seq.0, sign_off });
             }
+        }
+        if std::mem::take(&mut self.has_unsent_timed) {
+            request.progress.extend(self.timed.iter().map(|(switch, seq)| Progress {
+                switch: switch.to_string(),
+                time_us: AT_END_OF_INPUT,
+                seq: seq.0,
+                sign_off: true,
+            }));
         }
         if self.sync == Some(false) {
             (request.sync, self.sync) = (true, Some(true));
@@ -262,6 +287,13 @@ impl Outbox {
             if let Some((switch, seq)) = &recorded_as {
                 let last = self.recorded.entry(switch.clone()).or_insert(*seq);
                 *last = (*seq).max(*last);
+                if !self.is_gated
+                    && !self.marks.contains_key(switch)
+                    && self.pending.get(message.id).is_some_and(|it| is_timed(&it.line))
+                {
+                    let last = self.timed.entry(switch.clone()).or_insert(*seq);
+                    *last = (*seq).max(*last);
+                }
             }
             if self.is_gated
                 && verdict.unknown_reason() == Some(Reason::Held)

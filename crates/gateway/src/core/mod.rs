@@ -175,13 +175,17 @@ impl Core {
                 continue;
             };
             // An unknown switch's changes are refused, which tells its sender more.
-            if let Some(progress) = forward::resolve(&report, network) {
-                call.beacon.take_if(|_| progress.sign_off);
-                call.sources.insert(progress.switch);
-                self.marks.insert(progress);
-                self.has_new_marks = true;
-                self.stats.progress_reports += 1;
+            let Some(progress) = forward::resolve(&report, network) else { continue };
+            if report.sign_off && report.time_us == hopcheck_api::AT_END_OF_INPUT {
+                let last = call.timed.entry(progress.switch).or_default();
+                *last = progress.last_seq.max(*last);
+                continue;
             }
+            call.beacon.take_if(|_| progress.sign_off);
+            call.sources.insert(progress.switch);
+            self.marks.insert(progress);
+            self.has_new_marks = true;
+            self.stats.progress_reports += 1;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use crate::harness::{
     Background, Cluster, Run, brief, change, eventually, fabric, hopcheck, route,
 };
 use serde_json::{Value, json};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::Stdio;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -300,4 +300,27 @@ fn a_new_leader_doubts_nothing_for_the_resync_of_a_switch_that_was_no_source() {
     verifiers.iter().for_each(|it| cluster.restart(it));
     let verdict = cluster.run("watch", &["--from", "2", "--until", "2"], "").json().remove(0);
     assert_eq!(verdict["result"], "unsafe", "{verdict}");
+}
+
+#[test]
+fn a_stream_signs_its_switches_off_although_their_gateway_has_died() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut submit = Background::start(
+        (hopcheck().args(["submit", "-", "--json", "--server", &cluster.server]))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped()),
+    );
+    let mut input = submit.stdin.take().unwrap();
+    let mut verdicts = BufReader::new(submit.stdout.take().unwrap()).lines();
+    let line = timed("spine1", 1, now_us(), 0, json!({"op": "delete_group", "id": "unused"}));
+    input.write_all(line.as_bytes()).unwrap();
+    assert!(verdicts.next().unwrap().unwrap().contains("safe"));
+    assert_eq!(cluster.status()["sources"], 1);
+    for gateway in ["gateway1", "gateway2"] {
+        cluster.kill(gateway);
+        cluster.restart(gateway);
+    }
+    drop(input);
+    assert!(submit.wait().unwrap().success());
+    eventually("spine1 has signed off", || (cluster.status()["sources"] == 0).then_some(()));
 }
