@@ -32,16 +32,16 @@ Each was read against 09f60b3 and its own history. Only the numbers given here w
 
 ## Weakened before 09f60b3
 
-- Exact fault histories in large tables (e823d4d): **asks less**, as the product does. The dropped test is back as `known_issue_so_should_large_tables`, expected to fail. `tests/watch.rs` went with the code that it tested. Its three other sorts of network are **restored** for the tracker of small tables.
-- `Lives` and `unsure` dates: **asked less**. It didn't look at them at all, and they were 87% of a run's dates. **Partly restored**: each must name the step at its position, and the fault must stand after an unsure opening. A lie shows that. Whether it is the very step is still tested only by the tracker's own tests, to nine in ten.
+- Exact fault histories in large tables (e823d4d): **asks less**, as the product does. The dropped test is back as `known_issue_so_should_large_tables`, expected to fail. `tests/watch.rs` went with the code that it tested. Its three other sorts of network are **restored**, for small tables and for large.
+- `Lives` and `unsure` dates: **asked less**. It didn't look at them at all, and they were 87% of a run's dates. **Partly restored**: each must name the step at its position, and the fault must stand after an unsure opening. A lie shows that. One fault of the idle cluster must have its very steps, and be sure of them. Under load that is `known_issue_so_should_a_tracker_that_is_behind`, expected to fail.
 - A gated refusal with no cut (f663691): **asked less**. **Restored**: a refusal must name no cut, and have `"recorded": false` just if it is gated or a dry run. A lie shows that.
 - A dry run beside a new waiver (e75c120): as strict. One choice still holds for all lines, and the first line that it bears on makes it.
 - `a_prefix_that_is_lost_everywhere_pages…` (e4b0076): **asked less**, since it passed over a second page. **Restored**, and it now demands that nothing else paged. It passed 56 of 56 runs at a load near 500.
 - `more_waived_faults…`: as strict. It now makes the case of the race on purpose, and demands silence.
-- Real packets: **asks less** in two ways. It drew no `reject with tcp reset` beside any `meta` match. **Restored** for all but `meta protocol`, which nft leaves out of its listing. Packets that come back to a router are still left out, and must be under a tenth. Both are limits of the product.
+- Real packets: **asks less** in two ways. It drew no `reject with tcp reset` beside any `meta` match. **Restored** for all but `meta protocol`, which nft leaves out of its listing. Packets that come back to a router are still left out, and must be under a tenth. Both are limits of the product, and each has a test with real packets that is expected to fail. The first can't be mended from a dump, which is the same with the condition and without.
 - The promise check's resyncs and fixed retry (9e564cb): as strict. No check changed, and both reach more.
 - Seeds 900 to 1000 (8df4eba): stricter. The first 600 still run.
-- `bench`: a9403e1 narrows the excuse for a wavering gate, so it is stricter. The limit on the second opinion ends a run that used to die, and the report says so. Its test demands all 40 verdicts. **Not mended**: a wavering gate passes from the first incident on, a result that should be `unknown` passes, and the published figures had no second opinion.
+- `bench`: a9403e1 narrows the excuse for a wavering gate, so it is stricter. The limit on the second opinion ends a run that used to die, and the report says so. Its test demands all 40 verdicts. A wavering gate, and a result that should be `unknown`, are [caught now](bugs/bench-passed-wrong-answers.md). The published figures had no second opinion.
 - `#[needs]` (420a238): stricter. Those tests used to return early and count as passed. A run can still be green with them ignored, so read its count.
 
 ## Changed in the last round
@@ -74,7 +74,7 @@ By reading only, on main up to 9b7ad682. Nothing was built or run.
 - `paging/world.rs`, `submit_expecting` (bb6721d5): stricter than just before, but still **asks less** than before 65ac5c20, which demanded `is_expected()`. Seven older calls now pass on `safe` too: `cases.rs` 211, `excuses.rs` 12 and 38, and `flaps.rs` 13, 69, 80 and 100. **Restored** for them. The newer calls have a helper of their own.
 - `unless_it_hangs`, `paging/truth.rs`, `a_prefix_that_is_lost_everywhere_pages…`, `old_attempts.rs` and the nftables draws (bb6721d5): stricter.
 - `rewind/tests/edits.rs` (bb6721d5): stricter. A change that is part of the edit may still leave a later step called unchecked. The first version didn't forbid that either.
-- `tracking/history.rs` (bb6721d5): stricter. The old test is the same, with three more sorts of network. `known_issue_so_should_large_tables` takes any panic with "seed ", so it can't tell a wrong history from an unsure one.
+- `tracking/history.rs` (bb6721d5): stricter. The old test is the same, with three more sorts of network. `known_issue_so_should_large_tables` took any panic with "seed ", and now takes only a vague date.
 - `paging/leader.rs`, `cases.rs` and `world.rs` (566d2357): as strict. `follow` is split, and does the same in the same order. Each rack gains a port, which only the new tests name.
 - 4c5feb7c: no existing test changed. It adds two, of which one is expected to fail.
 - a6ec8907, bd220ece, 36d9cd6a, a66b3fd2, 259e76ef and 03cb3ed4 only add tests. The two `scene.py` that bd220ece moved or removed had no script beside them.

@@ -6,4 +6,5 @@
 - **Test:** `each_call_of_the_scenes_has_its_one_answer_and_no_late_copy_alters_anything`. On 09f60b3 the scenes break `Atomic`, `OneAnswer`, `DueAnswer` and `LateCopy`, and then hang before those of `undo`.
 - **Tried:** going on straight after SIGSTOP. On a busy machine a verifier still answered, so the scenes wait until a process stands.
 - **Cost:** 10 to 25 s, beside the other tests.
-- **Left:** the scenes are scripts. The random load has none of these calls.
+- **Since:** the random load has a client that makes answered calls again: atomic steps, edits, intents, waivers and vouches. Four lies show its check.
+- **Left:** the random load has no `undo`, no large steps and no late copy of a load or a webhook.

@@ -40,7 +40,7 @@ use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
     Change, End, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Prefix, Row, Scope,
-    Step, SwitchId, Violation, VrfId,
+    Step, SwitchId, Unmodelled, Violation, VrfId,
 };
 use limits::Meter;
 use parts::Effort;
@@ -97,6 +97,11 @@ impl Oracle {
 
     pub fn network(&self) -> &Arc<Network> {
         &self.cut.network
+    }
+
+    /// The switch's rules that the model can't express.
+    pub fn unmodelled_at(&self, switch: SwitchId) -> impl Iterator<Item = &Unmodelled> {
+        self.cut.table(switch).unmodelled.values().map(|rule| &**rule)
     }
 
     /// How many switches have rules that the model can't express. No answer allows for them.

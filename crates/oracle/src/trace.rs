@@ -75,6 +75,16 @@ impl Oracle {
         };
         (trace, states.looked_up.iter().map(|&key| KeyRange { first: key, last: key }).collect())
     }
+
+    /// The ports by which a header that starts at a switch leaves it, and the unmodelled rules that
+    /// it can come to from there.
+    pub fn onward(&self, header: &Header, switch: SwitchId) -> (BTreeSet<Name>, BTreeSet<String>) {
+        let (arrival, stack) = (None.into(), [Layer::constant(header)].into());
+        let States { steps, unmodelled, .. } =
+            States::new(&self.cut, header, State { switch, arrival, stack });
+        let leaving = steps[0].iter().filter(|it| it.to != Err(End::Denied));
+        (leaving.filter_map(|it| it.hop.out.clone()).collect(), unmodelled)
+    }
 }
 
 impl States {

@@ -12,6 +12,7 @@ mod faults;
 mod incident;
 mod record;
 mod tamper;
+mod wants;
 mod world;
 
 pub use check::{Broken, Promise, Report, check};
@@ -41,7 +42,8 @@ pub struct Load {
 }
 
 /// Starts a cluster in the empty folder `dir`, on 50 ports from `port`, and records it under
-/// faults for the load's length, or until each kind of fault has happened if that takes longer.
+/// faults for the load's length, or until each kind of fault has happened and [`tamper`] has
+/// something to tell each lie about, if that takes longer.
 pub async fn record_local(
     hopcheck: &Path,
     dir: &Path,

@@ -6,6 +6,7 @@
 use crate::world::Mix;
 use hopcheck_model::{Fault, Notice, Outcome, Position, Seq, Verdict};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
@@ -29,6 +30,7 @@ pub enum Event {
     Answered(Id, usize, Box<Verdict>),
     /// The verdict that a line got when its request was made again, under the same key.
     Retried(Id, usize, Box<Verdict>),
+    Copied(LateCopy),
     /// An entry of a watch.
     Saw(Id, Box<Verdict>),
     Noticed(Id, Box<Notice>),
@@ -51,6 +53,8 @@ pub enum Event {
     Moved(String),
     /// How many of something the relays have passed on.
     Relayed(String, usize),
+    /// The load goes on past its end, since the record lacks these things.
+    Wanting(Vec<String>),
     /// Something didn't end, failed for good, or stopped by itself.
     Trouble(String),
     /// A part of the set scenes, which have a cluster of their own.
@@ -102,6 +106,17 @@ pub enum Mode {
     Plain,
     Gated,
     DryRun,
+}
+
+/// A call that was made again after it had been answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateCopy {
+    pub of: Id,
+    /// How many events there were when it was sent.
+    pub sent_at: usize,
+    pub has_key: bool,
+    /// Only steps and edits have any.
+    pub verdicts: Vec<Verdict>,
 }
 
 /// A search of the history. Both bounds are inclusive.
@@ -174,6 +189,25 @@ impl Record {
 
     pub(crate) fn requests(&self) -> impl DoubleEndedIterator<Item = (Id, &Request)> {
         self.iter().filter_map(|(id, _)| Some((id, self.find_request(id)?)))
+    }
+
+    /// Each with its request, and the index of its line.
+    pub(crate) fn answers(&self) -> impl Iterator<Item = (Id, usize, &Verdict)> {
+        self.iter().filter_map(|(_, event)| match event {
+            Event::Answered(id, line, verdict) => Some((*id, *line, &**verdict)),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn answers_to(&self, client: &str) -> impl Iterator<Item = (Id, usize, &Verdict)> {
+        self.answers().filter(move |(id, ..)| self.request(*id).client == client)
+    }
+
+    /// The earliest change or edit that has no verdict.
+    pub(crate) fn first_unanswered(&self) -> Option<Id> {
+        let answered: BTreeSet<Id> = self.answers().map(|it| it.0).collect();
+        let judged = self.requests().filter(|(_, it)| it.way.mode().is_some());
+        judged.map(|it| it.0).find(|id| !answered.contains(id))
     }
 
     pub(crate) fn find_request(&self, id: Id) -> Option<&Request> {

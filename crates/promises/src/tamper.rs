@@ -1,13 +1,13 @@
 //! Shows that each check can fail, by telling it one lie at a time.
 
 use crate::check::check_some;
-use crate::record::{Event, Mode, Request, Way};
+use crate::record::{Event, LateCopy, Mode, Request, Way};
 use crate::{Promise, Record};
-use hopcheck_model::{Kind, Outcome, Position, Verdict};
+use hopcheck_model::{Kind, Outcome, Position, Seq, Verdict};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
-/// `None` if the record has nothing to tell this lie about.
+/// `None` if the record has nothing to tell this lie about. What a lie needs of a load is in `wants`.
 pub(crate) type Lie = fn(&mut Record) -> Option<()>;
 
 /// Each lie, the promise that it breaks, and whether the check said so. `record` must be sound.
@@ -39,8 +39,10 @@ fn tell(
 const LIES: &[(&str, Promise, Lie)] = &[
     ("an acknowledged change is gone", Promise::Durable, lose_a_change),
     ("the history has a gap", Promise::SwitchOrder, |record| {
-        // Only a later change shows a gap, and a gated switch may get just one through.
-        erase_from_history(record, |it| it.switch.as_deref() == Some("spine0"))
+        let seq = before_a_plain_change(record)?;
+        erase_from_history(record, |it| {
+            (it.switch.as_deref(), it.seq) == (Some("spine0"), Some(seq))
+        })
     }),
     ("a watch saw what the history lacks", Promise::Watch, lose_a_watched_change),
     ("the history has a change that nobody sent", Promise::NothingElse, |record| {
@@ -117,9 +119,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
         (!undone.is_empty()).then_some(())
     }),
     ("a change of a flood is refused", Promise::Refusal, |record| {
-        let is_flood =
-            |it: &Request| it.client == "disorderly" && it.lines[0].contains(r#""ops":[]"#);
-        alter(record, is_flood, |it| is_safe(it).then(|| it.result = Outcome::Refused))
+        alter(record, is_of_a_flood, |it| is_safe(it).then(|| it.result = Outcome::Refused))
     }),
     ("a repeat with other operations is accepted", Promise::Refusal, |record| {
         alter_request(record, "repeater", |line| line["ops"] = json!([{"op": "clear"}]))
@@ -192,6 +192,30 @@ const LIES: &[(&str, Promise, Lie)] = &[
         let last = history(record).filter(|it| it.switch.as_deref() == Some("leaf9")).last()?;
         last.seq.as_mut().map(|seq| seq.0 += 1)
     }),
+    ("an edit's late copy gets a new position", Promise::LateCopy, |record| {
+        let copy = copies(record).find(|it| it.switch.is_none() && !it.leaves_gap())?;
+        copy.position.as_mut().map(|at| at.0 += 1)
+    }),
+    ("an atomic step that is sent again gets a new position", Promise::LateCopy, |record| {
+        let copy = copies(record).find(|it| it.switch.is_some() && !it.leaves_gap())?;
+        copy.position.as_mut().map(|at| at.0 += 1)
+    }),
+    ("a turned-down atomic step's late copy passes", Promise::LateCopy, |record| {
+        let is_turned_down = |it: &Verdict| it.leaves_gap() && it.position.is_some();
+        let copy = copies(record).find(|it| it.switch.is_some() && is_turned_down(it))?;
+        copy.recorded.replace(true).map(drop)
+    }),
+    ("an atomic step's copy is called undone before it is", Promise::LateCopy, |record| {
+        let (index, id) = record.iter().find_map(|(index, event)| match event {
+            Event::Copied(it) if is_undone_step(it) => Some((index, it.of)),
+            _ => None,
+        })?;
+        // No later step was sent before this one's first answer.
+        let first =
+            record.iter().position(|it| matches!(it.1, Event::Answered(of, ..) if *of == id))?;
+        record.events.swap(index, first);
+        Some(())
+    }),
     ("a change is safe before there is a base", Promise::Base, |record| {
         verdicts(record, |it| it.client == "early").next().map(make_safe)
     }),
@@ -261,6 +285,9 @@ const LIES: &[(&str, Promise, Lie)] = &[
             |at| json!({"position": at.saturating_sub(1), "unsure": true}),
         )
     }),
+    ("an idle cluster is unsure of a fault's dates", Promise::Lives, |record| {
+        alter_moments(record, "cleared", |at| json!({"position": at, "unsure": true}))
+    }),
     ("no fault is ever listed as open", Promise::Faults, |record| {
         let asked = record.requests().filter(|(_, it)| it.way == Way::Faults);
         for id in asked.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -314,6 +341,24 @@ fn is_orderly(request: &Request) -> bool {
     request.client == "orderly"
 }
 
+pub(crate) fn is_of_a_flood(request: &Request) -> bool {
+    request.client == "disorderly" && request.lines[0].contains(r#""ops":[]"#)
+}
+
+pub(crate) fn is_undone_step(copy: &LateCopy) -> bool {
+    copy.verdicts
+        .iter()
+        .any(|it| it.switch.is_some() && (it.undone || it.result == Outcome::Refused))
+}
+
+/// A `seq` of spine0 whose loss the next change shows, which a resync wouldn't.
+pub(crate) fn before_a_plain_change(record: &Record) -> Option<Seq> {
+    let answers =
+        record.answers_to("orderly").filter(|it| it.2.switch.as_deref() == Some("spine0"));
+    let mut plain = answers.filter(|it| !record.request(it.0).lines[0].contains("\"resync\""));
+    plain.find_map(|(.., it)| it.seq.filter(|seq| seq.0 > 1).map(|seq| Seq(seq.0 - 1)))
+}
+
 fn is_safe(verdict: &Verdict) -> bool {
     verdict.result == Outcome::Safe
 }
@@ -339,6 +384,13 @@ fn verdicts(
 
 fn history(record: &mut Record) -> impl Iterator<Item = &mut Verdict> {
     verdicts(record, is_history)
+}
+
+fn copies(record: &mut Record) -> impl Iterator<Item = &mut Verdict> {
+    record.events.iter_mut().flat_map(|(_, event)| match event {
+        Event::Copied(copy) => &mut copy.verdicts[..],
+        _ => &mut [],
+    })
 }
 
 /// Changes the last verdict of the chosen requests that `lie` can be told of.
@@ -393,8 +445,8 @@ fn alter_moments(record: &mut Record, moment: &str, lie: impl Fn(u64) -> Value) 
     Some(())
 }
 
-/// Calls a step expected that was sent after a withdrawal, and answered before the next grant.
-fn revive_a_waiver(record: &mut Record) -> Option<()> {
+/// The unsafe answer of a step that was sent after a withdrawal, and answered before the next grant.
+pub(crate) fn after_a_withdrawal(record: &Record) -> Option<usize> {
     let mut withdrawn_at = None;
     let (index, _) = record.iter().find(|&(index, event)| {
         match event {
@@ -407,6 +459,11 @@ fn revive_a_waiver(record: &mut Record) -> Option<()> {
         matches!(event, Event::Answered(id, _, it) if withdrawn_at.is_some_and(|at| at < *id)
             && it.result == Outcome::Unsafe && !it.expected && it.suspected.is_empty())
     })?;
+    Some(index)
+}
+
+fn revive_a_waiver(record: &mut Record) -> Option<()> {
+    let index = after_a_withdrawal(record)?;
     let Event::Answered(_, _, verdict) = &mut record.events[index].1 else { return None };
     verdict.expected = true;
     Some(())
@@ -416,13 +473,16 @@ fn lose_a_change(record: &mut Record) -> Option<()> {
     erase_from_history(record, |it| it.switch.as_deref() == Some("leaf2"))
 }
 
-/// On a busy machine, the watches may end before some switch's first change.
-fn lose_a_watched_change(record: &mut Record) -> Option<()> {
+pub(crate) fn first_watched(record: &Record) -> Option<Position> {
     let watched = record.iter().filter_map(|(_, event)| match event {
         Event::Saw(id, it) if matches!(record.request(*id).way, Way::Watch { .. }) => Some(it),
         _ => None,
     });
-    let position = watched.filter(|it| it.switch.is_some()).find_map(|it| it.position)?;
+    watched.filter(|it| it.switch.is_some()).find_map(|it| it.position)
+}
+
+fn lose_a_watched_change(record: &mut Record) -> Option<()> {
+    let position = first_watched(record)?;
     while erase_from_history(record, |it| it.position == Some(position)).is_some() {}
     Some(())
 }

@@ -36,26 +36,45 @@ impl Label {
     }
 }
 
-/// The events' labels, given each one's place in the order in which they were judged, if it is known.
-pub fn labels(events: &[Event], place: impl Fn(usize) -> Option<u64>) -> Vec<Label> {
-    let mut spans = HashMap::<Upset, (u64, u64)>::default();
-    let mut latest = HashMap::default();
-    for (index, event) in events.iter().enumerate() {
-        let earliest = latest.entry(event.change.switch).or_insert(0);
-        *earliest = place(index).unwrap_or(*earliest);
-        if let Some(upset) = event.upset {
-            let span = spans.entry(upset).or_insert((u64::MAX, 0));
-            *span = (span.0.min(*earliest), span.1.max(place(index).unwrap_or(u64::MAX)));
+/// Where the upsets begin and end, in the order in which the events were judged.
+pub struct Upsets {
+    firsts: Vec<u64>,
+    lasts: Vec<u64>,
+}
+
+impl Upsets {
+    /// `place` gives each event's place in that order, if it is known.
+    pub fn new(events: &[Event], place: impl Fn(usize) -> Option<u64>) -> Upsets {
+        let mut spans = HashMap::<Upset, (u64, u64)>::default();
+        let mut latest = HashMap::default();
+        for (index, event) in events.iter().enumerate() {
+            let earliest = latest.entry(event.change.switch).or_insert(0);
+            *earliest = place(index).unwrap_or(*earliest);
+            if let Some(upset) = event.upset {
+                let span = spans.entry(upset).or_insert((u64::MAX, 0));
+                *span = (span.0.min(*earliest), span.1.max(place(index).unwrap_or(u64::MAX)));
+            }
+        }
+        let (mut firsts, mut lasts): (Vec<_>, Vec<_>) = spans.into_values().unzip();
+        firsts.sort_unstable();
+        lasts.sort_unstable();
+        Upsets { firsts, lasts }
+    }
+
+    /// The event's label, if it is judged at this place.
+    pub fn label(&self, event: &Event, place: Option<u64>) -> Label {
+        let before = |all: &[u64], at| all.partition_point(|&it| it < at);
+        match place {
+            Some(at) if before(&self.firsts, at) > before(&self.lasts, at) => {
+                Label { kinds: &[], open: EVERY_KIND }
+            }
+            _ => Label { kinds: event.kinds, open: event.open },
         }
     }
-    let (mut firsts, mut lasts): (Vec<_>, Vec<_>) = spans.into_values().unzip();
-    firsts.sort_unstable();
-    lasts.sort_unstable();
-    let is_upset =
-        |at| firsts.partition_point(|&it| it < at) > lasts.partition_point(|&it| it < at);
-    let label = |(index, event): (usize, &Event)| match place(index) {
-        Some(at) if is_upset(at) => Label { kinds: &[], open: EVERY_KIND },
-        _ => Label { kinds: event.kinds, open: event.open },
-    };
-    events.iter().enumerate().map(label).collect()
+}
+
+/// The events' labels, given each one's place in the order in which they were judged, if it is known.
+pub fn labels(events: &[Event], place: impl Fn(usize) -> Option<u64>) -> Vec<Label> {
+    let upsets = Upsets::new(events, &place);
+    events.iter().enumerate().map(|(index, event)| upsets.label(event, place(index))).collect()
 }

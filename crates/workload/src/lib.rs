@@ -28,7 +28,7 @@ mod tables;
 mod wave;
 
 pub use incident::{Cabling, Incident};
-pub use label::{Kinds, Label, Upset, labels};
+pub use label::{Kinds, Label, Upset, Upsets, labels};
 pub use shapes::Shape;
 pub use wave::{Event, Scenario, Storm, Timing, Wave};
 

@@ -23,16 +23,20 @@ impl Insister {
     }
 
     /// Keeps back a first verdict that turns a line down. The second then takes its time, since
-    /// that is how long the gate took, and is a refusal unless it was recorded. If it has
-    /// other kinds, its `reason` says so.
-    pub fn handle(&mut self, event: Event, now_us: u64, sessions: &[Session]) -> Option<Event> {
-        let Event::Answered { id, mut verdict } = event else { return Some(event) };
-        if let Some(first) = self.turned_down.remove(&id) {
-            let why = format!("it was first turned down for {:?}", first.kinds());
+    /// that is how long the gate took, and is a refusal unless it was recorded. The first comes
+    /// back beside it.
+    pub fn handle(
+        &mut self,
+        event: Event,
+        now_us: u64,
+        sessions: &[Session],
+    ) -> Option<(Event, Option<Verdict>)> {
+        let Event::Answered { id, mut verdict } = event else { return Some((event, None)) };
+        let first = self.turned_down.remove(&id);
+        if let Some(first) = &first {
             if verdict.recorded != Some(true) {
-                verdict = Verdict::refused(first.switch, first.seq, why);
-            } else if verdict.kinds() != first.kinds() {
-                verdict.reason = Some(why);
+                let why = format!("it was first turned down for {:?}", first.kinds());
+                verdict = Verdict::refused(first.switch.clone(), first.seq, why);
             }
             verdict.answered_us = first.answered_us;
         } else if verdict.result == Outcome::Unsafe && verdict.recorded == Some(false) {
@@ -47,6 +51,6 @@ impl Insister {
             self.turned_down.insert(id, Verdict { answered_us: Some(now_us), ..verdict });
             return None;
         }
-        Some(Event::Answered { id, verdict })
+        Some((Event::Answered { id, verdict }, first))
     }
 }

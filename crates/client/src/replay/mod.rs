@@ -43,6 +43,7 @@ pub struct ReplayOptions {
     /// With `if_safe`, only one switch in this many is gated.
     pub gate_one_in: std::num::NonZeroUsize,
     /// Send a line that the gate turns down as unsafe again, with an `expect` for what it found.
+    /// Its first verdict is then reported too, just before the second.
     pub insist: bool,
 }
 
@@ -204,11 +205,13 @@ impl Replay {
                 biased;
                 1.. = self.events.recv_many(&mut batch, 4096) => for (instant, event) in batch.drain(..) {
                     let now_us = clock.at_us(instant).max(0) as u64;
-                    let event = match &mut insister {
+                    let handled = match &mut insister {
                         Some(insister) => insister.handle(event, now_us, &sessions),
-                        None => Some(event),
+                        None => Some((event, None)),
                     };
-                    if let Some((id, verdict)) = event.and_then(|it| tally.handle(it, now_us)) {
+                    let Some((event, first)) = handled else { continue };
+                    if let Some((id, verdict)) = tally.handle(event, now_us) {
+                        first.map(|first| report(id, first)).transpose()?;
                         report(id, verdict)?;
                     }
                 },

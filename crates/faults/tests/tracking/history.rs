@@ -30,7 +30,12 @@ fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
 
 /// The tracker takes up to three steps a round, and perhaps the shards' audit at the start.
 /// It may go to a new leader after each round.
-fn check(seed: u64, only_narrow: bool, limits: Limits, features: Features) -> usize {
+fn check(
+    seed: u64,
+    only_narrow: bool,
+    (limits, is_behind): (Limits, bool),
+    features: Features,
+) -> usize {
     let mut case = random_case(seed, Features { no_edits: true, ..features });
     // Without broad steps, a part loads only a few of its routes.
     for step in case.turns.iter_mut().map(|turn| &mut turn.step).filter(|_| only_narrow) {
@@ -45,7 +50,7 @@ fn check(seed: u64, only_narrow: bool, limits: Limits, features: Features) -> us
     let (ledger, last, mut tracker) = (machine.ledger(), audits.len() - 1, Tracker::default());
     tracker.limits = limits;
     for to in (0..last).step_by(seed as usize % 3 + 1).chain([last]) {
-        tracker.advance(&ledger, Position(to as u64), 0, &|| false).unwrap();
+        tracker.advance(&ledger, Position(to as u64), 0, &|| is_behind).unwrap();
         if to == 0 && seed.is_multiple_of(2) {
             tracker.reconcile(&ledger, &audits[to], 0).unwrap();
         }
@@ -54,7 +59,10 @@ fn check(seed: u64, only_narrow: bool, limits: Limits, features: Features) -> us
         }
     }
     let life = |it: TrackedFault| {
-        assert!(!it.cleared.iter().chain([&it.opened]).any(is_vague), "seed {seed}: {it:?}");
+        assert!(
+            !it.cleared.iter().chain([&it.opened]).any(is_vague),
+            "seed {seed} has a vague date: {it:?}"
+        );
         (it.fault.cause, it.opened.position.0, it.cleared.map(|at| at.position.0))
     };
     let faults = [tracker.register.open_faults(&[]), tracker.register.cleared_faults()].concat();
@@ -66,7 +74,9 @@ fn check(seed: u64, only_narrow: bool, limits: Limits, features: Features) -> us
 
 fn check_many(limits: Limits, features: Features) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(150, |it| it.parse().unwrap());
-    let both = |seed| check(seed, false, limits, features) + check(seed, true, limits, features);
+    let both = |seed| {
+        [false, true].map(|it| check(seed, it, (limits, false), features)).iter().sum::<usize>()
+    };
     assert!((0..seeds).map(both).sum::<usize>() > 50);
 }
 
@@ -92,9 +102,17 @@ fn so_have_networks_in_which_an_address_is_handed_over() {
 
 /// Expected to fail: large tables are followed by probes, so their history is partly `unsure`.
 #[test]
-#[should_panic = "seed "]
+#[should_panic = "has a vague date"]
 fn known_issue_so_should_large_tables() {
     check_many(Limits { whole: 0, ..Limits::default() }, Features::default());
+}
+
+/// Expected to fail: so are small ones in a round that has run out of time, as under a heavy load.
+#[test]
+#[should_panic = "has a vague date"]
+fn known_issue_so_should_a_tracker_that_is_behind() {
+    (0..150)
+        .for_each(|seed| _ = check(seed, false, (Limits::default(), true), Features::default()));
 }
 
 /// What a tracker of large tables made of the true lives.
@@ -106,9 +124,9 @@ struct Score {
 }
 
 /// The tracker follows probes, and gets the shards' audit only at every `AUDIT_GAP`th position.
-fn check_large(seed: u64, score: &mut Score) {
+fn check_large(seed: u64, features: Features, score: &mut Score) {
     const AUDIT_GAP: usize = 3;
-    let (entries, audits) = play(&random_case(seed, Features::default()));
+    let (entries, audits) = play(&random_case(seed, features));
     let ((_dir, machine), limits) = (store(entries), Limits { whole: 0, ..Limits::default() });
     let (ledger, mut tracker) = (machine.ledger(), Tracker::new(Register::default(), limits));
     let audits = &audits[..=(audits.len() - 1) / AUDIT_GAP * AUDIT_GAP];
@@ -159,13 +177,32 @@ fn check_large(seed: u64, score: &mut Score) {
 }
 
 /// Large tables are never loaded whole, so a moment may be vague. It must say so if it is wrong.
-#[test]
-fn in_large_tables_the_history_agrees_with_every_audit_and_mostly_names_the_right_step() {
+fn check_many_large(features: Features) {
     let mut score = Score::default();
-    (0..100).for_each(|seed| check_large(seed, &mut score));
+    (0..100).for_each(|seed| check_large(seed, features, &mut score));
     for [all, right] in [score.openings, score.clearings] {
         assert!(all > 100 && right > all * 9 / 10, "{score:?}");
     }
+}
+
+#[test]
+fn in_large_tables_the_history_agrees_with_every_audit_and_mostly_names_the_right_step() {
+    check_many_large(Features::default());
+}
+
+#[test]
+fn so_it_does_in_fabrics_that_nearly_work() {
+    check_many_large(Features { tiers: true, ..Features::default() });
+}
+
+#[test]
+fn so_it_does_in_sound_networks_that_drift() {
+    check_many_large(Features { probing: true, ..Features::default() });
+}
+
+#[test]
+fn so_it_does_where_an_address_is_handed_over() {
+    check_many_large(Features { handovers: true, ..Features::default() });
 }
 
 /// Follows probes through all steps in one round, and returns the positions of the steps that it names.

@@ -47,6 +47,7 @@ pub fn check(history: &History, findings: &Findings) {
             }
         }
     }
+    on_the_idle_cluster(history, findings);
     lives.par_iter().for_each(|((_, opened, cleared), (event, fault))| {
         let moments =
             [("opened", opened)].into_iter().chain(cleared.iter().map(|it| ("cleared", it)));
@@ -65,6 +66,32 @@ pub fn check(history: &History, findings: &Findings) {
             }
         }
     });
+}
+
+/// The tracker isn't behind when `near` has its one fault, so that has no excuse for being unsure.
+fn on_the_idle_cluster(history: &History, findings: &Findings) {
+    let record = history.record;
+    let own = record.answers_to("settler").filter(|it| it.2.switch.as_deref() == Some("near"));
+    let [_, Some(opened), _, Some(cleared), _] = Vec::from_iter(own.map(|it| it.2.position))[..]
+    else {
+        return;
+    };
+    let last_list = record.iter().rev().find_map(|(index, event)| match event {
+        Event::Replied(id, lines) if record.request(*id).way == Way::ClearedFaults => {
+            Some((index, parse_all::<Life>(lines).unwrap_or_default()))
+        }
+        _ => None,
+    });
+    let (event, lives) = last_list.unwrap_or_default();
+    let names = |it: &Moment, at| it.position == at && !it.unsure && !it.or_before;
+    findings.count("faults of an idle cluster", 1);
+    if !lives
+        .iter()
+        .any(|it| names(&it.opened, opened) && it.cleared.iter().any(|it| names(it, cleared)))
+    {
+        let problem = format!("no fault surely opened at {opened} and cleared at {cleared}");
+        findings.fail(Promise::Lives, event, problem);
+    }
 }
 
 /// The moment's step has the fault on one side of it only. One that is unsure may have it on both.

@@ -5,6 +5,7 @@
 
 mod answers;
 mod blind;
+mod copies;
 mod history;
 mod keys;
 mod lives;
@@ -110,6 +111,9 @@ pub(crate) fn check_some(
             Event::Trouble(text) => findings.fail(Promise::OnlyTime, index, text),
             Event::Hurt(fault, _) => findings.count(format!("fault: {fault}"), 1),
             Event::Moved(_) => findings.count("fault: shards moved", 1),
+            Event::Wanting(all) => {
+                all.iter().for_each(|what| findings.count(format!("went on for: {what}"), 1));
+            }
             Event::Relayed(what, count) => findings.count(format!("relayed: {what}"), *count),
             _ => {}
         }
@@ -122,6 +126,7 @@ pub(crate) fn check_some(
         answers::check(&history, &findings);
         order::check(&history, &findings);
         keys::check(&history, &findings);
+        copies::check(&history, &findings);
         blind::check(&history, &findings);
         if wanted(Promise::Search) {
             searches::check(&history, &findings);

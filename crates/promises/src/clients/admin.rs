@@ -2,9 +2,10 @@
 //! time, so its steps, which have no `seq`, are known in the history by their order.
 
 use super::Actor;
+use super::copies::Call;
 use crate::record::{Event, Id, Mode, Way};
 use crate::world::{self, LEAVES, Mix, SPINES};
-use hopcheck_api::{Change, Grant, IntentsRequest, WaiversRequest};
+use hopcheck_api::{Change, EditRequest, Grant, IntentsRequest, WaiversRequest};
 use hopcheck_client::Error;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -56,7 +57,18 @@ impl Actor<'_> {
     pub(super) async fn edit(&self, mode: Mode, edits: Value) -> Result<bool, Error> {
         let (id, mut lines) = self.begin(Way::Edit(mode), vec![json!({"edits": edits})]);
         let lines = vec![Change { id: 1, json: lines.remove(0).into() }];
-        let verdict = self.client.edit(lines, mode == Mode::DryRun, mode == Mode::Gated).await?;
+        let (dry_run, if_safe) = (mode == Mode::DryRun, mode == Mode::Gated);
+        // The client keeps its `attempt` to itself, so only the other half can be copied.
+        let verdict = if dry_run || id % 2 == 0 {
+            self.client.edit(lines, dry_run, if_safe).await?
+        } else {
+            let call = Call::Edit(EditRequest { lines, dry_run, if_safe, attempt: rand::random() });
+            let verdicts: Result<[_; 1], _> = call.make(&self.client).await?.try_into();
+            let [verdict] =
+                verdicts.map_err(|it| Error::Rejected(format!("an edit got {it:?}")))?;
+            self.leave_for_copying(id, call);
+            verdict
+        };
         let is_recorded = !verdict.leaves_gap();
         self.stage.note(Event::Answered(id, 0, verdict.into()));
         Ok(is_recorded)
@@ -69,6 +81,7 @@ impl Actor<'_> {
         let request = IntentsRequest { file, attempt: self.rng.random(), allow_empty: true };
         let call = || self.client.lines(async |mut stub| stub.intents(request.clone()).await);
         self.stage.note(Event::Replied(id, insist(call).await?));
+        self.leave_for_copying(id, Call::Intents(request));
         Ok(())
     }
 
@@ -96,7 +109,10 @@ impl Actor<'_> {
         let (expect, reason) = (lines.remove(0), "a test".into());
         let grant =
             Some(Grant { expect, reason, seconds: 30 * 86_400, attempt: self.rng.random() });
-        self.call_waivers(id, WaiversRequest { grant, withdraw: String::new() }).await
+        let request = WaiversRequest { grant, withdraw: String::new() };
+        let reply = self.call_waivers(id, request.clone()).await?;
+        self.leave_for_copying(id, Call::Grant(request));
+        Ok(reply)
     }
 
     async fn call_waivers(&self, id: Id, request: WaiversRequest) -> Result<String, Error> {

@@ -2,6 +2,7 @@
 //! tables it lacks, and a past that it has forgotten.
 
 use super::admin::insist;
+use super::copies::Call;
 use super::{Actor, Stream};
 use crate::record::{Event, Mode, Way};
 use crate::world::{Mix, Switch, branch_route};
@@ -59,6 +60,19 @@ impl Actor<'_> {
         if self.stage.mix != Mix::Gated {
             self.submit(Mode::Plain, report(Switch::Far, 1)).await?;
         }
+        Ok(())
+    }
+
+    /// Makes a fault of `near` and mends it, with an idle step on each side of both. `faults` has the
+    /// tracker catch up first, so the fault's dates have to be exact.
+    pub(super) async fn make_a_brief_fault(&self, last_seq: u64) -> Result<(), Error> {
+        while !self.list_faults(Way::Faults).await {}
+        for (seq, port) in (last_seq + 1..).zip(["a", "nowhere", "nowhere", "a", "a"]) {
+            let change =
+                json!({"switch": Switch::Near.name(), "seq": seq, "ops": [branch_route(port)]});
+            self.submit(Mode::Plain, change).await?;
+        }
+        while !self.list_faults(Way::Faults).await {}
         Ok(())
     }
 
@@ -176,6 +190,7 @@ impl Actor<'_> {
         let request = TrustRequest { switches, reason, term: Some(term), attempt: rand::random() };
         let call = || self.client.lines(async |mut stub| stub.trust(request.clone()).await);
         self.stage.note(Event::Replied(id, insist(call).await?));
+        self.leave_for_copying(id, Call::Trust(request));
         Ok(())
     }
 

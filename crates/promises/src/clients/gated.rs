@@ -1,8 +1,10 @@
 //! Clients that ask before they install.
 
 use super::Actor;
+use super::copies::Call;
 use crate::record::{Event, Mode, Way};
 use crate::world::Switch;
+use hopcheck_api::Key;
 use hopcheck_client::{Error, Proposal};
 use hopcheck_model::{Outcome, Verdict};
 use rand::prelude::*;
@@ -79,9 +81,19 @@ impl Actor<'_> {
                 }
             };
             let changes = (0..self.rng.random_range(2..5)).map(|_| draw(&mut self.rng)).collect();
-            let verdicts = self.propose(Mode::Gated, true, changes).await?;
-            if verdicts[0].recorded == Some(true) {
+            let way = Way::Changes { mode: Mode::Gated, atomic: true, deadline: false };
+            let (id, lines) = self.begin(way, changes);
+            let has_key = id % 2 == 1;
+            let call = Call::Step(has_key.then(|| Key::new(&format!("request {id}"))), lines);
+            let verdicts = call.make(&self.client).await?;
+            let is_recorded = verdicts[0].recorded == Some(true);
+            self.note_verdicts(Event::Answered, id, verdicts);
+            if is_recorded {
                 [authors[0].1, authors[1].1] = seqs;
+            }
+            // Any other would be a new attempt, which may pass.
+            if is_recorded || has_key {
+                self.leave_for_copying(id, call);
             }
         }
         Ok(())

@@ -1,12 +1,13 @@
 //! Controllers that share switches, leave the numbering to the gate, and retry under their keys.
 
 use super::Actor;
+use super::copies::Call;
 use crate::record::{Event, Id, Mode, Way};
 use crate::world::Switch;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hopcheck_api::Key;
-use hopcheck_client::{Client, Error, Proposal, SessionOptions};
+use hopcheck_client::{Client, Error, SessionOptions};
 use hopcheck_model::Verdict;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -91,7 +92,7 @@ impl Actor<'_> {
         Ok(())
     }
 
-    fn note_verdicts(
+    pub(super) fn note_verdicts(
         &self,
         event: fn(Id, usize, Box<Verdict>) -> Event,
         id: Id,
@@ -106,13 +107,10 @@ impl Actor<'_> {
 impl Submission {
     async fn make(&self, client: &Client) -> Result<Vec<Verdict>, Error> {
         let key = Some(Key::new(&format!("request {}", self.id)));
-        let lines: Vec<_> = (0..).zip(self.lines.iter().cloned().map(Into::into)).collect();
         if self.atomic {
-            let answers = client
-                .propose(Proposal { key, atomic: true, ..Proposal::default() }, &lines)
-                .await?;
-            return Ok(answers.into_iter().map(|(_, verdict)| verdict).collect());
+            return Call::Step(key, self.lines.clone()).make(client).await;
         }
+        let lines: Vec<_> = (0..).zip(self.lines.iter().cloned().map(Into::into)).collect();
         let options = SessionOptions { key, if_safe: true, ..SessionOptions::default() };
         let (tell, verdicts) = std::sync::mpsc::channel();
         let (session, driver) = client.session(options, move |event| {

@@ -2,6 +2,7 @@
 
 mod admin;
 mod branch;
+mod copies;
 mod gated;
 mod keyed;
 mod readers;
@@ -12,6 +13,7 @@ pub use admin::insist;
 
 use crate::incident::UnderWay;
 use crate::record::{Event, Id, Mode, Record, Request, Way};
+use crate::wants::WANTS;
 use crate::world::{self, Mix, Switch::Leaf, Switch::Spine};
 use crate::{Load, Remote};
 use futures::FutureExt;
@@ -43,6 +45,9 @@ pub struct Stage {
     rng: RefCell<ChaCha8Rng>,
     notes: Notes,
     is_over: Cell<bool>,
+    /// The load is past its end. Clients that don't wait for verdicts then hold back, or a starved
+    /// cluster would never get to the others.
+    is_wanting: Cell<bool>,
     haste: usize,
     mix: Mix,
     /// Counts sessions, from the seed. Each is of another sort than the last.
@@ -52,6 +57,8 @@ pub struct Stage {
     /// Switches that are blind spots until their clients resync them.
     clashed: RefCell<BTreeSet<String>>,
     incident: UnderWay,
+    /// Calls that have been answered, and whose copies may therefore alter nothing.
+    settled: RefCell<Vec<(Id, copies::Call)>>,
 }
 
 #[derive(Clone)]
@@ -99,12 +106,14 @@ impl Stage {
             rng: ChaCha8Rng::seed_from_u64(seed).into(),
             notes: Notes { start: Instant::now(), record: Arc::default() },
             is_over: false.into(),
+            is_wanting: false.into(),
             haste,
             mix,
             sessions: seed.into(),
             promised: RefCell::default(),
             clashed: RefCell::default(),
             incident: UnderWay::default(),
+            settled: RefCell::default(),
         })
     }
 
@@ -187,6 +196,8 @@ impl Stage {
             actor("chronicler").list_cleared_faults().boxed_local(),
             actor("inspector").only_audit().boxed_local(),
         ]);
+        names.push("copier");
+        clients.push(Actor::copier(self).copy_calls().boxed_local());
         let clients = names.into_iter().zip(clients).map(async |(name, client)| {
             let overdue = async {
                 self.until_over().await;
@@ -202,6 +213,35 @@ impl Stage {
         tokio::join!(faults, futures::future::join_all(clients)).0?;
         self.in_time("settling", self.actor("settler", 0).settle()).await;
         Ok(())
+    }
+
+    /// Waits until the record has all that the lies need, and says whether it has only now.
+    /// What was sent up to here must be answered as soon as if the load had ended.
+    pub async fn go_on_while_wanting(&self) -> bool {
+        // No lie is told about a gated mix.
+        let mut lacking = if self.mix == Mix::Gated { Vec::new() } else { WANTS.to_vec() };
+        let (start, sent) = (Instant::now(), self.notes.record.lock().events.len());
+        let trouble = loop {
+            {
+                let record = self.notes.record.lock();
+                lacking.retain(|(_, is_met)| !is_met(&record));
+                if start.elapsed() > PATIENCE
+                    && let Some(id) = record.first_unanswered().filter(|&id| id < sent)
+                {
+                    break format!("request {id} still waits, long after the last fault");
+                }
+            }
+            let Some((what, _)) = lacking.first() else { return self.is_wanting.replace(false) };
+            if start.elapsed() > 10 * PATIENCE {
+                break format!("the clients never came to {what}");
+            }
+            if !self.is_wanting.replace(true) {
+                self.note(Event::Wanting(lacking.iter().map(|it| it.0.into()).collect()));
+            }
+            sleep(Duration::from_millis(500)).await;
+        };
+        self.note(Event::Trouble(trouble));
+        false
     }
 
     /// Reads the whole history, and the state that it has led to.
@@ -287,6 +327,11 @@ impl Actor<'_> {
 }
 
 impl Stream {
+    /// How many verdicts have yet to come.
+    fn backlog(&self) -> usize {
+        self.unanswered - self.verdicts.len()
+    }
+
     async fn next_verdict(&mut self) -> Result<Verdict, Error> {
         let ended = || Error::Rejected("its session has ended".into());
         self.unanswered -= 1;

@@ -162,11 +162,13 @@ impl Actor<'_> {
     async fn leave_faults(&self) -> Result<(), Error> {
         let last = Position(self.status().await?["position"].as_u64().unwrap_or_default());
         let cut: Value = insist(|| self.client.cut(last)).await?.parse()?;
+        let last_seq = |switch: &str| cut["seqs"][switch].as_u64().unwrap_or_default();
+        self.make_a_brief_fault(last_seq(&Switch::Near.name())).await?;
         let mut stream = self.open(Mode::Plain, None);
         let route = |dst, action| json!({"op": "set_route", "dst": dst, "action": action});
         let (a, b) = ("172.17.0.0/16", "172.18.0.0/16");
         for (switch, own, other) in [(Leaf(6).name(), a, b), (Leaf(7).name(), b, a)] {
-            let seq = cut["seqs"][&switch].as_u64().unwrap_or_default() + 1;
+            let seq = last_seq(&switch) + 1;
             let ops = [
                 route("172.16.0.0/16", json!({"ports": ["side"]})),
                 route(own, json!("deliver")),
@@ -243,7 +245,7 @@ impl Actor<'_> {
     }
 
     /// The open faults are an audit's lines, with more fields.
-    async fn list_faults(&self, way: Way) -> bool {
+    pub(super) async fn list_faults(&self, way: Way) -> bool {
         let (id, _) = self.begin(way, Vec::new());
         let request = FaultsRequest { cleared: way == Way::ClearedFaults, quick: false };
         let lines = self.client.lines(async |mut stub| stub.faults(request).await);

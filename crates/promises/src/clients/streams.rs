@@ -21,6 +21,9 @@ impl Actor<'_> {
         let mut stream = self.open(Mode::Plain, is_hurried.then_some(SHORT_DEADLINE_MS));
         let mut authors = self.authors(switches);
         while self.rest(2..25).await {
+            if is_hurried && self.stage.is_wanting.get() {
+                self.rest(500..1000).await;
+            }
             let burst = if self.rng.random_ratio(1, 60) { 60 } else { 1 };
             for _ in 0..burst * self.stage.haste {
                 let change = self.next_change(&mut authors);

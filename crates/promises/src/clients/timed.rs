@@ -91,6 +91,9 @@ impl Actor<'_> {
         let (mut migrations, mut next_us) = ([Migration::default(); RING], unix_us() + 10_000);
         while self.rest(4..8).await {
             let now_us = unix_us();
+            if self.stage.is_wanting.get() && sources.iter().any(|it| it.stream.backlog() > 2) {
+                next_us = next_us.max(now_us + 1);
+            }
             while next_us <= now_us {
                 install(&mut sources, &mut migrations, next_us, &mut schedule);
                 let gaps_us = if schedule.random_ratio(1, 8) { 100..2000 } else { 2500..25_000 };

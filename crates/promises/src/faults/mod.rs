@@ -76,8 +76,15 @@ pub async fn inflict(cluster: &mut Local, stage: &Stage, length: Duration) -> an
         let mut faults = deck();
         faults.shuffle(&mut dealer.rng);
         for fault in faults {
-            if !dealer.until_log_is_whole().await || round > 0 && start.elapsed() > length {
+            if !dealer.until_log_is_whole().await {
                 return Ok(());
+            }
+            // A load that had to go on also ends with a fault, so that it leaves as much to settle.
+            if round > 0 && start.elapsed() > length {
+                let has_gone_on = stage.go_on_while_wanting().await;
+                if !has_gone_on || !dealer.until_log_is_whole().await {
+                    return Ok(());
+                }
             }
             dealer.wait(100..500).await;
             let nodes = dealer.deal(fault).await?;

@@ -6,6 +6,7 @@ use std::net::UdpSocket;
 use hopcheck_feeds::Format;
 use hopcheck_model::{End, Path};
 use hopcheck_needs::needs;
+use tempfile::TempDir;
 
 use super::namespace::{Hosts, Namespace, edge_port, look_at};
 use super::probe::{MAC, Probe, payload};
@@ -193,7 +194,21 @@ fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, Stri
     commands.map(|(name, command)| (format!("{router}/{name}"), namespace.sh(command))).collect()
 }
 
-fn try_seed(seed: u64, configuration: fn(&mut Draw, usize) -> Vec<String>, tally: &mut Tally) {
+type Configuration = fn(&mut Draw, usize) -> Vec<String>;
+
+fn try_seed(seed: u64, configuration: Configuration, tally: &mut Tally) {
+    if let Err((disagreement, dumps)) = compare(seed, configuration, false, tally) {
+        panic!("{disagreement}, dumped in {}", dumps.keep().display());
+    }
+}
+
+/// `with_returns` also sends the packets that come back to a router with filters.
+fn compare(
+    seed: u64,
+    configuration: Configuration,
+    with_returns: bool,
+    tally: &mut Tally,
+) -> Result<(), (String, TempDir)> {
     let (draw, routers, outside) =
         (&mut Draw::new(seed), [Namespace::new(), Namespace::new()], Namespace::new());
     wire(&routers, &outside);
@@ -243,8 +258,8 @@ fn try_seed(seed: u64, configuration: fn(&mut Draw, usize) -> Vec<String>, tally
             is_to_itself
                 || crossings > 1
                     && (probe.port.is_none()
-                        || installed.contains("nft")
-                        || installed.contains("tables"))
+                        || !with_returns
+                            && (installed.contains("nft") || installed.contains("tables")))
         };
         if model.trace(&probe.packet()).paths.iter().any(is_unfit) {
             tally.unsent += 1;
@@ -263,9 +278,8 @@ fn try_seed(seed: u64, configuration: fn(&mut Draw, usize) -> Vec<String>, tally
         }
         probes.push(probe);
     }
-    if let Err(disagreement) = tally.judge(&model, &probes, false, seen, look) {
-        panic!("{installed}seed {seed}, dumped in {}: {disagreement}", dumps.keep().display());
-    }
+    let judged = tally.judge(&model, &probes, false, seen, look);
+    judged.map_err(|disagreement| (format!("{installed}seed {seed}: {disagreement}"), dumps))
 }
 
 #[needs("root", "ip", "nft", "iptables-legacy")]
@@ -290,4 +304,43 @@ fn so_it_does_where_a_statement_ends_its_rule_or_reads_hidden_bits() {
     let mut tally = Tally::default();
     seeds(16).for_each(|seed| try_seed(seed, with_subtle_rules, &mut tally));
     tally.report("subtle nftables");
+}
+
+fn default_route(router: usize, port: &str) -> String {
+    format!("ip route add default via {} dev {port}", addresses(router, port, false).2)
+}
+
+/// Expected to fail: nft 1.0.6 lists this rule, which matches nothing, without its `meta protocol`.
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+#[should_panic = "but the model has"]
+fn known_issue_so_it_should_where_a_meta_protocol_contradicts_its_rule() {
+    let configuration = |_: &mut Draw, router| {
+        let rules = "add table ip t; add chain ip t c { type filter hook forward priority 0; }; \
+            add rule ip t c meta protocol ip6 ip daddr 10.0.0.0/8 drop";
+        vec![default_route(router, "e1"), format!("nft '{rules}'")]
+    };
+    compare(0, configuration, false, &mut Tally::default()).unwrap();
+}
+
+/// Expected to fail: NAT's rules see only a flow's first pass, and the model applies them to each.
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+#[should_panic = "but the model has"]
+fn known_issue_so_it_should_for_a_packet_that_comes_back_to_a_router() {
+    let configuration = |_: &mut Draw, router| {
+        if router == 1 {
+            return vec![default_route(1, "l1")];
+        }
+        let rules = "add table ip t; add chain ip t c { type nat hook prerouting priority 0; }; \
+            add rule ip t c iifname l1 tcp dport 22 dnat to 192.168.100.2";
+        vec![
+            default_route(0, "l0"),
+            default_route(0, "e1") + " table 100",
+            "ip route add 192.168.100.0/24 dev e0 table 100".into(),
+            "ip rule add pref 100 iif l1 lookup 100".into(),
+            format!("nft '{rules}'"),
+        ]
+    };
+    compare(0, configuration, true, &mut Tally::default()).unwrap();
 }

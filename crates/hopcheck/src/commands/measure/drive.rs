@@ -61,6 +61,9 @@ pub struct Answer {
     pub unchecked: bool,
     /// Left out of plain safe ones, which are nearly all.
     pub verdict: Option<Box<Verdict>>,
+    /// What the gate said before the change was sent again. Its position is the cut that it was
+    /// judged on top of.
+    pub turned_down: Option<Box<Answer>>,
 }
 
 impl Answer {
@@ -81,6 +84,11 @@ impl Answer {
             && !self.verdict.as_deref().is_some_and(must_be_expected)
     }
 
+    /// Whether the gate found other kinds when it turned the change down.
+    pub fn has_wavered(&self) -> bool {
+        self.turned_down.as_ref().is_some_and(|first| first.kinds() != self.kinds())
+    }
+
     /// Whether it is all that can be said. Where a rule can't be modelled, `unknown` is.
     pub fn is_decided(&self) -> bool {
         let reason = self.verdict.as_ref().and_then(|verdict| verdict.reason.as_deref());
@@ -96,9 +104,8 @@ pub fn labels(events: &[Event], answers: &[Answer]) -> Vec<Label> {
 impl From<Verdict> for Answer {
     fn from(verdict: Verdict) -> Answer {
         let Verdict { result, position, acked_us, answered_us, unchecked, .. } = verdict;
-        let verdict =
-            (result != Outcome::Safe || verdict.reason.is_some()).then(|| Box::new(verdict));
-        Answer { result, position, acked_us, answered_us, unchecked, verdict }
+        let verdict = (result != Outcome::Safe).then(|| Box::new(verdict));
+        Answer { result, position, acked_us, answered_us, unchecked, verdict, turned_down: None }
     }
 }
 
@@ -230,7 +237,7 @@ impl Driver {
         tell: &Sender<Note>,
         mut started: watch::Receiver<Option<i64>>,
     ) -> anyhow::Result<Vec<(usize, Answer)>> {
-        let mut answers = Vec::with_capacity(trace.len());
+        let mut answers = Vec::<(usize, Answer)>::with_capacity(trace.len());
         let client = Client::new(&self.target);
         let replay = Replay::connect(&client, trace, self.options).await?;
         // A note is lost only if the listener has failed, and its error is the one to report.
@@ -251,7 +258,8 @@ impl Driver {
             }
         });
         let running = replay.run(start_us, |id, verdict| {
-            let answer = Answer::from(verdict);
+            let turned_down = answers.pop_if(|it| it.0 == id as usize).map(|it| it.1.into());
+            let answer = Answer { turned_down, ..verdict.into() };
             answer.verdict.clone().map(|verdict| tell.send(Note::Alarm(verdict)));
             answers.push((id as usize, answer));
             Ok(())

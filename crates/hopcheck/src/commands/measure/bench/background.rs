@@ -76,6 +76,12 @@ pub struct Outage {
 }
 
 impl Outage {
+    /// In a wave that lasts for `span`. That of a verifier goes on until all replicas are back.
+    pub fn span_s(&self, span: Duration) -> std::ops::Range<f64> {
+        let after_s = self.redundant_after_s.map_or(0.0, |it| it.unwrap_or(f64::INFINITY));
+        self.at_s..(self.at_s + after_s).max((span * 2 / 3).as_secs_f64())
+    }
+
     /// Strikes the victim, if there is one, in a wave that begins at `start` and lasts for `span`.
     pub async fn cause(
         outage: Option<(Victim, Harm)>,

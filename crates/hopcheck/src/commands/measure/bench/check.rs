@@ -1,14 +1,14 @@
 //! Checks every answer of a wave against what the generator knows.
 
 use super::timed::Timed;
-use crate::commands::measure::drive::{Answer, labels};
-use crate::commands::measure::files::unmodelled_match;
+use super::unmodelled::Rules;
+use crate::commands::measure::drive::Answer;
 use crate::commands::measure::subject::Subject;
 use crate::commands::measure::waits::{Wait, Waits};
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::json::Json;
-use hopcheck_model::{Match, Network, Op, Outcome};
-use hopcheck_workload::{Cabling, Event};
+use hopcheck_model::{Network, Outcome};
+use hopcheck_workload::{Cabling, Event, Upsets};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
@@ -114,18 +114,25 @@ impl Checked {
     }
 
     pub fn add_labels(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
-        // The cut that a gate turned a change down on isn't known, and may have lain in an upset.
-        // It came before the position at which the change was recorded.
-        let upsets = events.iter().zip(answers).filter(|(event, _)| event.upset.is_some());
-        let first_upset = upsets.filter_map(|(_, answer)| answer.position).min();
-        for ((event, answer), label) in events.iter().zip(answers).zip(labels(events, answers)) {
+        let upsets = Upsets::new(events, |index| answers[index].position.map(|it| it.0));
+        let upsetting = events.iter().zip(answers).filter(|(event, _)| event.upset.is_some());
+        let first_upset = upsetting.filter_map(|(_, answer)| answer.position).min();
+        for (event, answer) in events.iter().zip(answers) {
+            let label = upsets.label(event, answer.position.map(|it| it.0));
             self.open += usize::from(!label.is_settled());
-            let wavered = answer.verdict.as_ref().is_some_and(|it| it.reason.is_some());
-            let is_upset =
-                first_upset.is_some_and(|first| answer.position.is_none_or(|it| it >= first));
-            let is_right = answer.agrees_with(event, label) && (is_upset || !wavered);
-            if answer.result != Outcome::Unknown && !is_right {
+            if answer.result != Outcome::Unknown && !answer.agrees_with(event, label) {
                 self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
+            }
+            let Some(first) = &answer.turned_down else { continue };
+            let label = upsets.label(event, first.position.map(|it| it.next().0));
+            if !first.agrees_with(event, label) {
+                self.wrong.add(network, event, first, format_args!("its label was {label:?}"));
+            } else if answer.position.is_some_and(|at| first_upset.is_none_or(|it| at < it))
+                && answer.result != Outcome::Unknown
+                && answer.has_wavered()
+            {
+                let why = format_args!("it was first turned down for {:?}", first.kinds());
+                self.wrong.add(network, event, answer, why);
             }
         }
     }
@@ -141,14 +148,9 @@ impl Checked {
         if !answers.iter().any(is_excused) {
             return Ok(());
         }
-        let mut matches = subject.unmodelled_matches()?;
-        matches.extend(events.iter().flat_map(|it| &it.change.ops).filter_map(unmodelled_match));
-        let may_meet = |op: &Op| {
-            let own = op.route().map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst));
-            matches.iter().any(|it| it.overlaps(&own))
-        };
+        let rules = Rules::new(subject, events)?;
         for (event, answer) in events.iter().zip(answers) {
-            if is_excused(answer) && !event.change.ops.iter().any(may_meet) {
+            if is_excused(answer) && !rules.may_bear_on(event) {
                 self.wrong.add(subject.network(), event, answer, "no unmodelled rule bears on it");
             }
         }
@@ -190,8 +192,8 @@ impl Display for Checked {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hopcheck_model::{Position, Verdict};
-    use hopcheck_workload::{Scenario, Shape, Spec, Workload};
+    use hopcheck_model::{Kind, Position, Verdict, Violation};
+    use hopcheck_workload::{Scenario, Shape, Spec, Upset, Workload};
 
     #[test]
     fn a_missed_fault_a_false_alarm_a_reused_position_and_a_false_excuse_are_each_wrong() {
@@ -228,5 +230,35 @@ mod tests {
         let subject = Subject::Generated { workload, spec, intents: 0 };
         checked.add_unmodelled(&subject, &events, &answers).unwrap();
         assert_eq!(checked.wrong.count, 1);
+    }
+
+    #[test]
+    fn the_gate_may_turn_a_safe_change_down_only_on_a_cut_inside_an_upset() {
+        let workload = Workload::new(Spec { shape: Shape::Larkspur, scale: 0.0, seed: 1 });
+        let mut events = workload.wave().run(&Scenario { faults: 0.0, ..Scenario::wave(0.2) });
+        events.truncate(8);
+        // It lasts from position 2 to position 4.
+        (events[1].upset, events[3].upset) = (Some(Upset(1)), Some(Upset(1)));
+        let header = hopcheck_model::Header::to(Default::default(), hopcheck_model::Family::V4, 0);
+        let witness = serde_json::json!({"kind": Kind::Loop, "paths": [],
+            "header": header.named(workload.network())});
+        let witness: Violation = serde_json::from_value(witness).unwrap();
+        let answer = |result, at, violations| {
+            Answer::from(Verdict {
+                result,
+                position: Some(Position(at)),
+                violations,
+                ..Verdict::default()
+            })
+        };
+        let is_wrong_on = |cut| {
+            let mut answers = Vec::from_iter((1..=8).map(|at| answer(Outcome::Safe, at, vec![])));
+            answers[7].turned_down =
+                Some(answer(Outcome::Unsafe, cut, vec![witness.clone()]).into());
+            let mut checked = Checked::default();
+            checked.add_labels(workload.network(), &events, &answers);
+            checked.wrong.count > 0
+        };
+        assert_eq!(Vec::from_iter((0..8).filter(|&cut| !is_wrong_on(cut))), [2, 3]);
     }
 }

@@ -10,8 +10,10 @@ mod overdue;
 mod recheck;
 mod report;
 mod rig;
+mod samples;
 mod timed;
 mod trouble;
+mod unmodelled;
 mod usage;
 
 use super::files::Files;

@@ -4,6 +4,7 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Notice, Seq, Step, SwitchId};
 use hopcheck_oracle::Oracle;
 use hopcheck_workload::Event;
+use std::ops::Range;
 
 pub const DUE_US: u64 = 1_000_000;
 const MOST_PATHS: usize = 100_000;
@@ -30,6 +31,18 @@ pub fn released_us(events: &[Event]) -> Vec<u64> {
         }
     }
     events.iter().map(|it| released[&id(it)]).collect()
+}
+
+/// An outage lasts until all that was reported by its end has been dealt with. `work` has, for each
+/// verdict and late finding, when its change was reported and when it came.
+pub fn with_backlog(outage_s: Range<f64>, work: impl Iterator<Item = (u64, u64)>) -> Range<u64> {
+    let [start_us, end_us] = [outage_s.start, outage_s.end].map(|it| (it * 1e6) as u64);
+    start_us..work.filter(|it| it.0 <= end_us).map(|it| it.1).fold(end_us, u64::max)
+}
+
+/// Whether the second that ends at `due_us` has a part in the outage.
+pub fn is_excused(due_us: u64, outage_us: &Range<u64>) -> bool {
+    outage_us.start <= due_us && due_us - DUE_US < outage_us.end
 }
 
 /// When the last report came that a finding about `own` may have had to wait for: of the changes up to
@@ -86,6 +99,17 @@ pub fn last_needed_us(
 mod tests {
     use super::*;
     use hopcheck_model::Change;
+
+    #[test]
+    fn a_finding_is_due_again_once_an_outage_and_its_backlog_are_over() {
+        let work = [(1, 2), (5, 8), (9, 15)].map(|(from, to)| (from * DUE_US, to * DUE_US));
+        let excused = |outage_s| {
+            let outage_us = with_backlog(outage_s, work.into_iter());
+            Vec::from_iter((1..12).filter(|due_s| is_excused(due_s * DUE_US, &outage_us)))
+        };
+        assert_eq!(excused(4.0..6.0), [4, 5, 6, 7, 8]);
+        assert_eq!(excused(10.0..f64::INFINITY), [10, 11]);
+    }
 
     #[test]
     fn a_stalled_report_holds_all_that_come_after_it() {

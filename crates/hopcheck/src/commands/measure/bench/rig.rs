@@ -227,14 +227,14 @@ impl<'a> Rig<'a> {
             let oracle =
                 self.rechecker.as_mut().expect("timed waves keep it").before_wave()?.clone();
             let told = (&notices[..], &heard, reviewed_after);
-            let begins_s = report.outage.iter().map(|it| it.at_s);
-            let begins_s = begins_s.chain(trouble_s.iter().map(|span| span.start));
+            let spans_s = report.outage.iter().map(|it| it.span_s(span)).chain(trouble_s.clone());
+            let outage_s = spans_s.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
             checked.add_timed(
                 oracle,
                 &events,
                 &answers,
                 told,
-                (args.wave.clock_error_us, begins_s.reduce(f64::min)),
+                (args.wave.clock_error_us, outage_s),
                 trouble_s.map(|span| span.end),
             );
         }

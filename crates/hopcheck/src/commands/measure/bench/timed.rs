@@ -2,7 +2,7 @@
 
 use super::check::Checked;
 use super::heard::Heard;
-use super::overdue::{DUE_US, last_needed_us, released_us};
+use super::overdue::{DUE_US, is_excused, last_needed_us, released_us, with_backlog};
 use crate::commands::measure::drive::Answer;
 use crate::output::progress;
 use foldhash::HashMap;
@@ -14,6 +14,7 @@ use rand::seq::SliceRandom;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Each takes a tenth of a second of a core at full size.
@@ -32,7 +33,7 @@ pub struct Timed {
     pub late_median_ms: u64,
     pub late_longest_ms: u64,
     /// Those that came over a second after the last report that they need. They are wrong answers,
-    /// unless an outage had begun by then.
+    /// unless that second had a part in an outage.
     pub overdue: usize,
     /// From the last answer until no late report or suspicion was under review.
     pub reviewed_after_ms: u64,
@@ -48,14 +49,14 @@ pub struct Timed {
 
 impl Checked {
     /// `oracle` holds the state before the wave, and `reviewed_after` counts from the last answer.
-    /// `outage_s` is when a node was taken out or trouble began.
+    /// `outage_s` is when a node was out or trouble lasted.
     pub fn add_timed(
         &mut self,
         oracle: Oracle,
         events: &[Event],
         answers: &[Answer],
         (notices, heard, reviewed_after): (&[Notice], &Heard, Duration),
-        (clock_error_us, outage_s): (u64, Option<f64>),
+        (clock_error_us, outage_s): (u64, Option<Range<f64>>),
         trouble_end_s: Option<f64>,
     ) {
         let _spinner = progress::spinner("looking for phantoms and misses");
@@ -97,6 +98,12 @@ impl Checked {
             Some(logged_us(notice).saturating_sub(events[index].change.at_us?) / 1000)
         };
         let (mut told, released_us) = (BTreeSet::new(), released_us(events));
+        let outage_us = outage_s.map(|span| {
+            let verdicts = answers.iter().map(|it| it.answered_us.unwrap_or(u64::MAX));
+            let findings = late.iter().map(|it| (it.0, logged_us(it.1)));
+            let work = verdicts.enumerate().chain(findings);
+            with_backlog(span, work.map(|(index, done_us)| (released_us[index], done_us)))
+        });
         for it @ &(index, notice) in &late {
             let own = &events[index];
             let is_news =
@@ -110,7 +117,7 @@ impl Checked {
                 + last_needed_us(oracle.clone(), (events, &released_us), (own, notice), until_us);
             if logged_us(notice) > due_us {
                 timed.overdue += 1;
-                if outage_s.is_none_or(|it| (due_us as f64) < it * 1e6) {
+                if !outage_us.as_ref().is_some_and(|it| is_excused(due_us, it)) {
                     self.wrong.add(&network, own, &answers[index], "its late finding was overdue");
                 }
             }

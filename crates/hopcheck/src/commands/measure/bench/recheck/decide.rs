@@ -1,8 +1,10 @@
 //! Decides the drawn verdicts, the cheapest ways first, since the dearer ones may never end.
 
 use super::{Rechecked, Sort};
+use crate::commands::measure::bench::samples::{named_by, some_header};
+use crate::commands::measure::bench::unmodelled;
 use crate::commands::measure::drive::Answer;
-use hopcheck_model::{Header, Kind, Masked, Match, Op, Outcome, Step, Violation};
+use hopcheck_model::{Header, Kind, Outcome, Step, Violation};
 use hopcheck_oracle::Oracle;
 use hopcheck_workload::Event;
 use parking_lot::Mutex;
@@ -40,7 +42,9 @@ pub fn decide_all(
     let resolve = |case: &Case| case.witnesses().next()?.header.resolve(case.before.network());
     let faulty: Vec<_> = cases.iter().filter_map(resolve).collect();
     cases.par_iter().with_max_len(1).for_each(|case| {
-        case.confirm().and_then(|()| case.probe(&faulty)).unwrap_or_else(|why| wrong(case, why));
+        let is_known = |()| unmodelled::check(&case.before, &case.event, &case.answer);
+        let checked = case.confirm().and_then(is_known).and_then(|()| case.probe(&faulty));
+        checked.unwrap_or_else(|why| wrong(case, why));
         tally.lock().probed += usize::from(case.is_open);
     });
 
@@ -105,10 +109,7 @@ impl Case {
     /// Looks for other kinds with one packet that the change names, or else one that has had a fault.
     fn probe(&self, faulty: &[Header]) -> Result<(), String> {
         let rng = &mut rand::rng();
-        let named = self.event.change.ops.choose(rng).and_then(|op| match op {
-            Op::SetFilter(filter) => Some(filter.matching),
-            _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
-        });
+        let named = self.event.change.ops.choose(rng).and_then(named_by);
         let header = named.and_then(some_header).or_else(|| faulty.choose(rng).copied());
         let Some(header) = header.filter(|_| self.is_open) else { return Ok(()) };
         let findings = self.before.new_findings_of(&self.step(), &header);
@@ -129,25 +130,6 @@ impl Case {
             other => Ok(other.is_ok()),
         }
     }
-}
-
-/// As near to HTTPS as the match allows.
-fn some_header(matching: Match) -> Option<Header> {
-    let dst = matching.dst?;
-    let any = |it: Masked| {
-        it.bits | rand::random::<u128>() & !it.mask & u128::MAX << (128 - it.family.width())
-    };
-    let near = |range: hopcheck_model::Interval, wanted| {
-        if range.holds(wanted) { wanted } else { range.first }
-    };
-    Some(Header {
-        src: matching.src.map_or(0, any),
-        proto: near(matching.proto, 6) as u8,
-        sport: matching.sport.first,
-        dport: near(matching.dport, 443),
-        dscp: matching.dscp.first as u8,
-        ..Header::to(matching.vrf.unwrap_or_default(), dst.family, any(dst))
-    })
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod decide;
 use super::Args;
 use super::check::Wrong;
 use super::rig::POLL;
+use super::unmodelled::Rules;
 use super::usage::resident_bytes;
 use crate::commands::measure::drive::{Answer, labels};
 use crate::commands::measure::subject::Subject;
@@ -38,6 +39,10 @@ const SHARES: [(Sort, usize); 5] = [
     (Sort::Unsafe, 10),
     (Sort::Safe, 110),
 ];
+/// Besides those, in percent of the count: verdicts that an unmodelled rule may bear on, and first
+/// verdicts of a gate that then found other kinds.
+const EXTRA_SHARE: usize = 25;
+
 /// The verdicts that were decided again over all headers, and those that were given up.
 #[derive(Default, Serialize)]
 pub struct Rechecked {
@@ -151,7 +156,7 @@ impl<'a> Rechecker<'a> {
                 tally.wrong.add(network, event, answer, "a hop's seq is not the cut's");
             }
         }
-        let cases = self.cases(&order, count)?;
+        let cases = self.cases(&order, count, &Rules::new(self.subject, events)?)?;
         let budget = Budget { count, broad_time: self.broad_time.mul_f64(count as f64) };
         let tally = self.within_limits(cases, budget, tally);
         Ok(Rechecked { seconds: start.elapsed().as_secs_f64(), ..tally })
@@ -184,8 +189,14 @@ impl<'a> Rechecker<'a> {
     }
 
     /// Applies the whole wave, and keeps the tables before each change that is drawn.
-    fn cases(&mut self, order: &[Judged], count: usize) -> anyhow::Result<Vec<Case>> {
-        let (stretches, drawn) = draw(order, count);
+    fn cases(
+        &mut self,
+        order: &[Judged],
+        count: usize,
+        rules: &Rules,
+    ) -> anyhow::Result<Vec<Case>> {
+        let (stretches, drawn) = draw(order, count, rules);
+        let mut turned_down = draw_turned_down(order, count, &stretches);
         let (oracle, mut cases) = (self.before_wave()?, Vec::new());
         for (number, stretch) in order.chunks(STRETCH).enumerate() {
             if !stretches.contains(&number) {
@@ -201,6 +212,11 @@ impl<'a> Rechecker<'a> {
                     is_open,
                 };
                 cases.extend(drawn.contains(&place).then(case));
+                while let Some((_, event, first)) = turned_down.pop_if(|it| it.0 == place) {
+                    let sort = Some(if event.broad { Sort::UnsafeBroad } else { Sort::Unsafe });
+                    let (before, event, answer) = (oracle.clone(), event.clone(), first.clone());
+                    cases.push(Case { before, event, answer, sort, is_open: true });
+                }
                 oracle.load(event.change.switch, &event.change.ops);
             }
         }
@@ -210,7 +226,7 @@ impl<'a> Rechecker<'a> {
 
 /// Some stretches, and places in them. The draw is fresh each time, has far more unsafe and broad
 /// changes than their share, and has narrow safe ones to spare.
-fn draw(order: &[Judged], count: usize) -> (Vec<usize>, HashSet<usize>) {
+fn draw(order: &[Judged], count: usize, rules: &Rules) -> (Vec<usize>, HashSet<usize>) {
     let rng = &mut rand::rng();
     let all = 0..order.len().div_ceil(STRETCH);
     let stretches = all.choose_multiple(rng, count.div_ceil(CASES_PER_STRETCH));
@@ -224,7 +240,27 @@ fn draw(order: &[Judged], count: usize) -> (Vec<usize>, HashSet<usize>) {
     let rest = places().filter(|&at| order[at].2 == Some(Sort::Open) && !drawn.contains(&at));
     let more = rest.choose_multiple(rng, (count * 6 / 5).saturating_sub(drawn.len()));
     drawn.extend(more);
+    let near_a_rule =
+        places().filter(|&at| order[at].2.is_some() && rules.may_bear_on(order[at].0));
+    drawn.extend(near_a_rule.choose_multiple(rng, (count * EXTRA_SHARE).div_ceil(100)));
     (stretches, drawn)
+}
+
+/// First verdicts of a gate that then found other kinds, each with the place just after its cut,
+/// the latest first. No label says whether both were right, if either lay in an upset.
+fn draw_turned_down<'a>(
+    order: &[Judged<'a>],
+    count: usize,
+    stretches: &[usize],
+) -> Vec<(usize, &'a Event, &'a Answer)> {
+    let all = order.iter().filter(|it| it.1.has_wavered()).filter_map(|&(event, answer, ..)| {
+        let first = answer.turned_down.as_deref()?;
+        let place = order.partition_point(|it| it.1.position <= first.position);
+        stretches.contains(&(place / STRETCH)).then_some((place, event, first))
+    });
+    let mut drawn = all.choose_multiple(&mut rand::rng(), (count * EXTRA_SHARE).div_ceil(100));
+    drawn.sort_by_key(|it| std::cmp::Reverse(it.0));
+    drawn
 }
 
 impl Rechecked {
