@@ -211,7 +211,11 @@ impl Stage {
         });
         let faults = faults.inspect(|_| self.is_over.set(true));
         tokio::join!(faults, futures::future::join_all(clients)).0?;
-        self.in_time("settling", self.actor("settler", 0).settle()).await;
+        if !self.in_time("settling", self.actor("settler", 0).settle()).await
+            && let Ok(Ok(status)) = timeout(PATIENCE, self.client(0).status()).await
+        {
+            self.note(Event::Trouble(format!("the status was then {status}")));
+        }
         Ok(())
     }
 
@@ -249,12 +253,14 @@ impl Stage {
         self.in_time("reading back", self.actor("reader", 0).read_back()).await;
     }
 
-    async fn in_time(&self, what: &str, work: impl Future<Output = Result<(), Error>>) {
+    /// Whether the work succeeded.
+    async fn in_time(&self, what: &str, work: impl Future<Output = Result<(), Error>>) -> bool {
         match timeout(PATIENCE, work).await {
-            Ok(Ok(())) => {}
+            Ok(Ok(())) => return true,
             Ok(Err(error)) => self.note(Event::Trouble(format!("{what} failed: {error}"))),
             Err(_) => self.note(Event::Trouble(format!("{what} never ended"))),
         }
+        false
     }
 
     async fn until_over(&self) {
