@@ -6,4 +6,5 @@
 - **Test:** `a_stream_signs_its_switches_off_although_their_gateway_has_died`.
 - **Rejected:** sending the last line again. After a restore that would record it anew.
 - **Cost:** each recorded line is searched for `time_us`. Such a stream with no deadline waits out an outage at its end.
+- **It came back once.** A squash onto a newer main undid the fix, its test and five commits of the checks (1bfee210), and the promise check failed in the same way. `tardy`'s last two sessions each ended across a failover. The record doesn't show their moves.
 - **Left:** the Python client doesn't do this.
