@@ -34,16 +34,23 @@ impl Alarms {
         let headers = Vec::from_iter(losses.iter().map(|it| it.0));
         let mut engine = engine_for(ledger, now, headers.clone())?.0;
         let cuts = Cuts::read(ledger, &[now].into(), headers, std::iter::empty())?;
-        for (header, (alert, Loss { header: named, from, destinations })) in losses {
+        let mut standing = losses;
+        standing.retain(|&(header, (_, Loss { from, .. }))| {
             let starts = Vec::from_iter(from.iter().filter_map(|it| network.switch_id(it)));
             let findings = cuts.at[&now].oracle.findings_from(&header, &starts);
             let is_lost = findings.is_none_or(|all| {
                 all.iter().any(|it| (it.kind, it.row) == (Kind::BlackHole, Row::CutsOff))
             });
             let mut listed = engine.faults_of(&header).into_iter().flatten();
-            if !is_lost || listed.any(|it| it.witness.kind == Kind::BlackHole) {
-                continue;
-            }
+            is_lost && !listed.any(|it| it.witness.kind == Kind::BlackHole)
+        });
+        let mut left = BTreeMap::<_, Vec<&str>>::new();
+        for (_, (alert, loss)) in &standing {
+            left.entry(&alert.labels)
+                .or_default()
+                .extend(loss.destinations.iter().map(String::as_str));
+        }
+        for &(_, (alert, Loss { header: named, from, destinations })) in &standing {
             let mut witness = Violation::new(Kind::BlackHole, named.clone(), Vec::new());
             witness.finding = Some(Row::CutsOff);
             witness.addresses.clone_from(destinations);
@@ -53,7 +60,9 @@ impl Alarms {
             let labelled = alert.labels.get("position").and_then(|it| it.parse().ok());
             let position = labelled.or(alert.position).or(Some(now.0));
             (alarm.starts, alarm.is_aftermath) = (from.clone(), true);
-            alarm.alert = Some(Alert { position, losses: Vec::new(), ..alert.clone() });
+            let alert = Alert { position, losses: Vec::new(), ..alert.clone() };
+            let left = &left[&alert.labels];
+            alarm.alert = Some(alert.naming(left));
             self.add(alarm);
         }
         self.adopted = orphans.generation;

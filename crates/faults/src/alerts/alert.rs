@@ -162,6 +162,14 @@ impl Alert {
             && self.labels.get("intent").map(String::as_str) == witness.intent.as_deref()
     }
 
+    /// The same, for only these destinations.
+    pub fn naming(mut self, destinations: &[&str]) -> Self {
+        let distinct = std::collections::BTreeSet::from_iter(destinations.iter().copied());
+        let shown = Vec::from_iter(distinct.into_iter().take(SHOWN_ADDRESSES)).join(", ");
+        self.annotations.insert("destinations".into(), shown);
+        self
+    }
+
     /// The prefixes that it names.
     pub fn destinations(&self) -> impl Iterator<Item = Prefix> {
         let named = self.annotations.get("destinations").into_iter();

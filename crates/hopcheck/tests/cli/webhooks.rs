@@ -309,13 +309,17 @@ impl Alertmanager {
     #[track_caller]
     fn until_firing(&self, expected: &[&str]) {
         eventually(&format!("just {expected:?} fire"), || {
-            let all: Vec<Value> =
-                serde_json::from_str(&get(&self.address, "/api/v2/alerts")?).ok()?;
-            let firing = all.iter().filter_map(|it| it["annotations"]["destinations"].as_str());
-            let mut firing = Vec::from_iter(firing);
-            firing.sort();
-            (firing == expected).then_some(())
+            self.firing().filter(|it| it == expected)
         });
+    }
+
+    /// The destinations of each alert that fires, in order.
+    fn firing(&self) -> Option<Vec<String>> {
+        let all: Vec<Value> = serde_json::from_str(&get(&self.address, "/api/v2/alerts")?).ok()?;
+        let firing = all.iter().filter_map(|it| it["annotations"]["destinations"].as_str());
+        let mut firing = Vec::from_iter(firing.map(String::from));
+        firing.sort();
+        Some(firing)
     }
 }
 
@@ -357,11 +361,23 @@ fn every_alertmanager_has_what_fires_through_a_restore_until_alerts_are_off() {
 #[needs("prometheus-alertmanager")]
 #[test]
 fn so_it_has_a_lost_prefix_that_no_disk_knows_of() {
+    lose_two_hosts_and_every_disk("0s");
+}
+
+#[needs("prometheus-alertmanager")]
+#[test]
+fn and_an_alert_for_two_then_names_only_the_one_that_stays_lost() {
+    lose_two_hosts_and_every_disk("3s");
+}
+
+fn lose_two_hosts_and_every_disk(after: &str) {
     let (port, _reserved) = free_ports();
     let (manager, mut cluster) = (Alertmanager::start(port), Cluster::fabric(&[]));
-    alert_to(&cluster, &[&manager.url()]).exits(0);
+    cluster.run("alerts", &["--webhook", &manager.url(), "--after", after], "").exits(0);
     lose_newer_hosts(&cluster, &["10.9.0.1", "10.9.0.2"], |_| {});
-    manager.until_firing(&["10.9.0.1/32", "10.9.0.2/32"]);
+    // They share an alert if the second is lost before the first has paged.
+    let are_both = |firing: &Vec<String>| firing.join(", ") == "10.9.0.1/32, 10.9.0.2/32";
+    eventually("just those two fire", || manager.firing().filter(are_both));
     restore(&mut cluster, &["log1", "log2", "log3"]);
     resync_with(&cluster, "10.9.0.2");
     manager.until_firing(&["10.9.0.1/32"]);
