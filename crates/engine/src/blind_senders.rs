@@ -198,17 +198,25 @@ impl<'a> BlindSenders<'a> {
         });
         *visits += graphs.before.len() + graphs.after.len();
         let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
-        // An `in` filter that ends one path of a state ends all of them.
-        let [delivered, denied] = [End::Delivered, End::Denied].map(|end| {
-            graphs.after.ending_in(&mut walker.bdd, |it| {
-                it.end == end && !(it.by_filter && self.arrivals.is_blind(it.switch))
-            })
-        });
+        let filtering = graphs.after.endings().iter().filter(|it| it.by_filter);
+        let filtering = std::collections::BTreeSet::from_iter(filtering.map(|it| it.switch));
         self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
             // No link takes the rest, so those too are denied on all paths.
             let sendable = walker.permitted_on_some_link(view, class, switch);
             let bdd = &mut walker.bdd;
             let mut harm = self.harm(bdd, class, &roots, &graphs, &fates);
+            // Its own `in` filter that ends one path of a state ends all of them.
+            let unfiltered =
+                (self.arrivals.is_blind(switch) && filtering.contains(&switch)).then(|| {
+                    *visits += graphs.after.len();
+                    [End::Delivered, End::Denied].map(|end| {
+                        graphs.after.ending_in(bdd, |it| {
+                            it.end == end && !(it.by_filter && it.switch == switch)
+                        })
+                    })
+                });
+            let all = [&fates.after.delivered, &fates.after.denied];
+            let [delivered, denied] = unfiltered.as_ref().map_or(all, <[_; 2]>::each_ref);
             for start in own_starts(switch).map(|it| graphs.after.id(it)) {
                 bdd.grow_by(&mut harm.delivered, delivered[start]);
                 let denied = bdd.and(denied[start], sendable);

@@ -109,12 +109,9 @@ impl Clock {
         self.inherited_backlog_until_us = self.steady_us + longest_us;
     }
 
-    /// With none stored, a backlog can't be told from fast nodes, and the sources are believed.
+    /// With none stored, sources that are behind are taken to be in a backlog.
     pub fn resume_lead(&mut self, lead_us: Option<u64>) {
         (self.lead_us, self.stored_lead_us) = (lead_us.unwrap_or(0), lead_us);
-        if lead_us.is_none() {
-            self.inherited_backlog_until_us = 0;
-        }
     }
 
     pub fn poll_lead(&mut self) -> Option<u64> {

@@ -188,6 +188,21 @@ fn slow_clocks_of_the_other_nodes_do_not_move_the_time() {
     [1, 2, 5].into_iter().for_each(|it| check_for_two_minutes(takeover(it, 0, [0, -HOUR_US])));
 }
 
+#[test]
+fn the_first_leader_after_an_upgrade_allows_for_a_backlog_too() {
+    let mut scene = takeover(5, LONGEST_DELAY_US, [0, 0]);
+    scene.sequencer.resume_lead(None);
+    scene.pass(10 * SECOND_US);
+    scene.check().unwrap();
+}
+
+/// That they are behind the sources isn't stored.
+#[test]
+#[should_panic = "an untimed step is dated"]
+fn known_issue_slow_nodes_date_no_untimed_step_back_in_an_inherited_backlog() {
+    takeover(5, LONGEST_DELAY_US, [-4_000_000; 2]).check().unwrap();
+}
+
 /// Nodes that are all 8 s fast hear just what right ones do from a backlog of 8 s.
 #[test]
 #[should_panic = "an untimed step is dated"]

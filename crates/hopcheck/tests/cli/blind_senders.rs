@@ -155,6 +155,16 @@ fn a_blind_switchs_acl_holds_up_a_new_route_only_if_it_could_deny_just_some_path
 }
 
 #[test]
+fn but_the_acl_of_a_second_blind_switch_ends_just_one_of_its_paths() {
+    let dst = "10.1.9.0/24";
+    let acl = json!({"op": "set_filter", "id": "f", "priority": 1, "match": {"dst": dst}, "action": "deny"});
+    let base = line("leaf1", json!({}), &[route(dst, &["mid"])]) + &line("mid", json!({}), &[acl]);
+    let cluster = chain(&base);
+    cluster.submit(&bad("mid", 1)).exits(2);
+    both_exit(&cluster, &proposal("leaf2", dst, json!("deliver")), 3);
+}
+
+#[test]
 fn a_blind_switchs_entries_must_agree_with_each_other() {
     let intent = json!({
         "id": "same", "must": "agree", "from": [{"switch": "leaf1"}], "match": {"dst": "10.1.9.0/24"},

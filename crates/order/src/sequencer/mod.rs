@@ -208,6 +208,7 @@ impl<T> Sequencer<T> {
                 && !self.holds.next_awaits_its_time(change.switch) =>
             {
                 self.sources.roster.handle_report(change.switch);
+                self.open_gap(&change);
                 self.place_change(change, None, tag, Vec::new());
                 return None;
             }

@@ -150,6 +150,27 @@ fn even_if_no_progress_report_has_told_of_that() {
     }
 }
 
+fn untimed_resync(failovers_us: Vec<u64>) -> String {
+    let mut trace = Trace { failovers_us, ..resynced("out") };
+    (trace.changes[1].0.seq, trace.changes[1].0.time_us) = (Seq(1), None);
+    run(&trace, 60)
+}
+
+#[test]
+fn or_if_the_resync_has_no_time() {
+    let told = untimed_resync(Vec::new());
+    assert!(told.starts_with("stale safe expired:b1"), "{told}");
+}
+
+/// Its progress reports were merged, so the service hears just what it does after a lost report.
+#[test]
+#[should_panic = "expired:b1"]
+fn known_issue_a_stall_that_lost_nothing_hides_no_loop_before_a_resync() {
+    let mut trace = resynced("out");
+    trace.changes[1].0.seq = Seq(1);
+    assert_eq!(run(&trace, 60), "stale safe late:b1:loop");
+}
+
 #[test]
 fn a_prompt_sources_routine_resync_leaves_its_past_known_to_the_next_leader_too() {
     let changes =
