@@ -13,3 +13,5 @@
 **Tests.** Three in `by_hand.rs` of `feeds`: for a forward chain, for policy routing, and for an address that falls to a link's subnet.
 
 **Cost.** On such a router, a change by hand that adds or removes an own address is `unknown`, and can't pass the gate.
+
+**Open** (`deliver-passes-beside-port-rule`, found by the model tester `sentry`). With policy routing and a rule for a leaving port, the gate still records such a `deliver` as `safe`. That router gets the premise `by` in place of `onward`, and `by` admits a `deliver` where it asks for no port. Giving up an own address is wrong too. No fix has been tried. Test: `known_issue_policy_routing_beside_a_rule_for_two_ports_is_in_doubt_for_a_taken_address`.

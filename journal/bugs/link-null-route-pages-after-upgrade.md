@@ -8,3 +8,5 @@
 - **Tests.** `the_loss_of_a_link_pages_nobody_although_a_border_has_a_summary_of_it`, and the end of `a_local_prefix_needs_no_route_but_can_still_loop_or_end_dead`.
 - **Cost.** The tables can't tell a summary from a subnet that is as wide. So a false declaration can still hide the loss of a /16 or wider, or of an address that its switch delivers with no route of its own, as behind a NAT
   (`known_issue_a_false_link_hides_no_outage_of_a_very_wide_subnet`).
+
+**Open** (`narrow-summary-makes-links-page`, found by the model tester `sentry`). Under a summary longer than /16, or /48 in IPv6, a lost link still pages: a fixed length can't tell a summary from a subnet. No fix has been tried. Test: `known_issue_nor_does_it_under_a_narrow_summary`.

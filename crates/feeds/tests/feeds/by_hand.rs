@@ -5,7 +5,7 @@ use hopcheck_model::{Action, Filter, Match, Op, Stage, Tables, VrfId};
 use serde_json::json;
 
 use crate::Model;
-use crate::kernel::router;
+use crate::kernel::{INTERFACES, ROUTES, router};
 
 impl Model {
     fn tables(&self) -> &Tables {
@@ -139,6 +139,32 @@ fn a_mapped_address_is_in_doubt_once_the_route_to_its_target_moves() {
     for harmless in [via("192.0.2.8", &["wan"]), via("192.0.2.7", &["dmz"])] {
         after(harmless).expect(&[("r:lan 198.51.100.1", "denied r")]);
     }
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered r:dmz\"")]
+fn known_issue_policy_routing_beside_a_rule_for_two_ports_is_in_doubt_for_a_taken_address() {
+    let rules =
+        "0:\tfrom all lookup local\n20:\tfrom 10.1.0.0/24 lookup 7\n32766:\tfrom all lookup main";
+    let filter = TWO_PORTS.1.replace("-j DROP", "-p tcp -m tcp --dport 80 -j DROP");
+    let files = [("r/rules.txt", rules), (TWO_PORTS.0, &filter)];
+    router("192.0.2.0/24 via 10.3.0.9 dev dmz table 7", &files)
+        .after(&[route_to("192.0.2.1", Action::Deliver)])
+        .expect(&[("r:lan 192.0.2.1 src=10.1.0.7 proto=17", "unknown")]);
+}
+
+#[test]
+#[should_panic(expected = "left: \"denied r\"")]
+fn known_issue_a_mapped_address_is_in_doubt_once_the_router_takes_its_unrouted_target() {
+    let filter = TWO_PORTS.1.replace("-A", "-A FORWARD -d 192.0.2.0/25 -j DROP\n-A");
+    let nat = "*nat\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -d 198.51.100.1/32 -j DNAT --to-destination 192.0.2.7\nCOMMIT";
+    let rules = [&filter, nat].join("\n");
+    let routes = ROUTES.replace("default via 10.2.0.9 dev wan\n", "");
+    let files =
+        [("r/interfaces.txt", INTERFACES), ("r/routes.txt", &routes), (TWO_PORTS.0, &rules)];
+    Model::new(Format::Linux, &files)
+        .after(&[route_to("192.0.2.7", Action::Deliver)])
+        .expect(&[("r:lan 198.51.100.1", "unknown")]);
 }
 
 #[test]

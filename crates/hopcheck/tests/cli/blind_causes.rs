@@ -162,6 +162,30 @@ fn each_report_with_an_unreadable_seq_needs_one_of_its_own_however_often_it_is_s
 }
 
 #[test]
+#[should_panic(expected = "blind after a resync")]
+fn known_issue_a_resync_mends_a_garbled_file_that_was_sent_to_two_leaders() {
+    let mut cluster = Cluster::fabric(&[]);
+    let file = ["1", "2", "3"].map(|seq| line("spine1", json!({"seq": seq}), &[])).concat();
+    cluster.submit(&file).exits(2);
+    cluster.change_leader();
+    cluster.submit(&file).exits(2);
+    cluster.submit(&[1, 2, 3].map(good).concat()).exits(0);
+    cluster.submit(&resync(json!({"seq": 4}))).exits(0);
+    assert!(blind(&cluster).is_empty(), "blind after a resync");
+}
+
+#[test]
+#[should_panic(expected = "the third report is missing")]
+fn known_issue_two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
+    let cluster = Cluster::fabric(&[]);
+    for port in ["t2", "t1", "t2"] {
+        cluster.submit(&line("spine1", json!({}), &[route("10.1.2.1", &[port])])).exits(2);
+    }
+    cluster.submit(&(good(1) + &good(2))).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"], "the third report is missing");
+}
+
+#[test]
 fn a_resync_from_before_a_refusal_does_not_mend_it_under_a_new_leader() {
     let mut cluster = Cluster::fabric(&[]);
     let early = resync(json!({"seq": 1, "after": {"spine2": 1}}));

@@ -178,19 +178,31 @@ fn so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     assert_eq!(pager.until("firing", "by tor2 #1")["annotations"]["destinations"], "10.1.2.0/24");
 }
 
-#[test]
-fn the_loss_of_a_link_pages_nobody_although_a_border_has_a_summary_of_it() {
+fn lose_a_link_under(summary: &str) -> (Cluster, Pager) {
     let link = json!({"op": "set_local", "id": "up1", "dst": "10.2.0.0/31", "link": true});
     let cluster = fabric_with(&[
-        change("tor1", 0, &[set("10.2.0.0/16", "deny"), set("10.2.0.0/31", "deliver"), link]),
-        change("tor2", 0, &[set("10.2.0.0/16", "deny"), route("10.2.0.0/31", &["up1", "up2"])]),
+        change("tor1", 0, &[set(summary, "deny"), set("10.2.0.0/31", "deliver"), link]),
+        change("tor2", 0, &[set(summary, "deny"), route("10.2.0.0/31", &["up1", "up2"])]),
         change("spine1", 0, &[route("10.2.0.0/31", &["t1"])]),
-        change("spine2", 0, &[set("10.2.0.0/16", "deliver")]),
+        change("spine2", 0, &[set(summary, "deliver")]),
     ]);
-    let mut pager = Pager::of(&cluster, "0s");
+    let pager = Pager::of(&cluster, "0s");
     cluster.submit(&null("spine1", 1, "10.2.0.0/31")).exits(1);
+    (cluster, pager)
+}
+
+#[test]
+fn the_loss_of_a_link_pages_nobody_although_a_border_has_a_summary_of_it() {
+    let (cluster, mut pager) = lose_a_link_under("10.2.0.0/16");
     cluster.run("audit", &[], "").exits(0);
     assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a link has paged")]
+fn known_issue_nor_does_it_under_a_narrow_summary() {
+    let (cluster, mut pager) = lose_a_link_under("10.2.0.0/20");
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0], "a link has paged");
 }
 
 #[test]
