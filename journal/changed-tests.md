@@ -79,3 +79,17 @@ By reading only, on main up to 9b7ad682. Nothing was built or run.
 - 4c5feb7c: no existing test changed. It adds two, of which one is expected to fail.
 - a6ec8907, bd220ece, 36d9cd6a, a66b3fd2, 259e76ef and 03cb3ed4 only add tests. The two `scene.py` that bd220ece moved or removed had no script beside them.
 - The open scripts on faults (9b7ad682): as strict. They move to one folder, with the same assertions, and all four are still listed.
+
+## The second session
+
+Testers who hadn't written them read every changed test. Those that aren't named here were as strict or stricter.
+
+- The three expected failures for derived filters, groups and management ports (c1df0237) now ask for `unknown`, where they asked for the exact path. Accepted: that is the ruling, and the old answer fails them.
+- `a_resync_that_a_refused_report_has_overtaken…` (b525dc0c): **asked less**, since it lost the gate's `unknown`. **Restored**.
+- `harmful_edits.rs` (4d662b53): **asked less**. It dropped seed 1017, and excused a `cuts off` whose `from` was new too. Both are **restored**. That seed passes by the looser oracle, and not by the fix.
+- `the_gate_waits_until_a_resync…` (0b62b1b1): **asked less**, since the switch no longer reported after its resync. **Restored**.
+- The tests that 9c17eb97 and 1bfee210 deleted by accident are **restored**.
+- Three scripts on the limits of work gave way to Rust tests (3764dafc). Accepted, but two of those run with lowered or simulated limits.
+- `main_job.rs` (85efd6f6): as strict. It once waited for a page that never came, probably since a busy agent's alert was already firing. It now goes by the alert's latest state. That cause wasn't shown.
+- The simulation (eea52f35) withholds a second disk fault from a node that has emptied its log. As strict within the promised faults, but it doesn't ask why the log was emptied.
+- Rows 6.4, 6.5, 6.7, 6.15 and 6.18 are restored, or are expected failures (6520b076, afa8a961). `bench` doesn't try unmodelled rules that lie only upstream.

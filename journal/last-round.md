@@ -51,15 +51,33 @@ The gate, timed waves and blind spots weren't measured.
 | Load, s | 19.9, 18.2, 20.5 | 22.5, 18.8, 18.5 |
 | The leader's cores | 2.04, 1.85, 1.83 | 1.99, 2.04, 2.03 |
 
+## Session 2 of 4 (2027-01-07)
+
+**Testers.** `notary` (the record against the promises), `caller` (clients and live routers) and `oncall` (the operator's tools) tried 73f5a3c6, and reported 29 finds.
+Then `premise`, `warden`, `lineman`, `tempo`, `bells`, `clerk` and `sentry` tried the fixes, and reported 60, of which the fixes had made 27.
+The records of `notary` and `clerk`, on three log nodes and five, showed no lost change. Their checker leaves out rewrites, plans, alerts and unsynced writes.
+
+**Six commits were undone by accident** (64896f5d to 1bfee210), when a branch was squashed onto a newer main. Their tests went with them, so no test failed.
+Two testers saw it in the diffs, and 0f369718 and f02660b0 put them back. Read a branch's diff against main before it lands.
+
+**Stored formats,** all added to what 73f5a3c6 wrote. No folder of 73f5a3c6 is in the tests, but testers upgraded from it.
+
+| format | commit |
+|---|---|
+| Premises: two operations, and a table of the ledger | c1df0237, c2f64cbb, 62c1c494 |
+| Waivers 4 | e074b0b2 |
+| `Timing::AfterGap`; `time.lead` 1 | 0b62b1b1 |
+| Optional fields of the register, the alarms and the outbox | 883caac5 to 65b9bc21 |
+
+The protocol is 8. Nothing was timed, but for one run in which premises doubled an audit of 3 million routes, from 0.7 s to 1.5 s.
+
 ## What comes next
 
-1. **Start with testers** on what nobody has tried: 566d2357 and 4c5feb7c (alerts that stay up), b4c7eb9a and 36d9cd6a (resent lines), 409fe89c and a66b3fd2 (time across a failover), 259e76ef (garbled reports),
-   bd220ece (the budget), 9203eab6 and 4b9c0b9e (the log's addresses), and 03cb3ed4 (next hops). Also clock jumps against retention, drills, retirements with a failover, and oversize gRPC requests.
-2. **Wrong answers with a fix left to try.** Filters and groups that were worked out from routes, and management ports, need the engine. A fault in a class that is too complex should page, and a verdict near a limit should be
-   stored before it is given. [Some random histories](bugs/random-paging-histories.md) page wrongly. An outage that a broad cause doesn't list needs a page. A gated filter should keep its id through a restart. `set_local` needs a list of addresses in each credential.
+1. **Start with testers** on what nobody has tried: d7c32bd8, b582cfc0, 65b9bc21 and a7e18bf7 (alerts), aa99730c (gated steps under an agent), d606a58d and 61271c7b (next hops), and 99cdee07 (blind ACLs, resyncs)@@LATE@@.
+2. **Wrong answers with a fix left to try,** each a `known_issue_…` test. Worst: premises across shards; garbled reports that repeat; the rule for who claims a local prefix, where a fixed length can't tell a summary from a subnet (try: unless a declarer delivers it by a longer route);
+   a backlog on slow nodes (give `time.lead` a sign); the alerts that end early; management ports; a blind switch's first tunnel.
 3. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it. It stays a late finding with `unsure_cycle`.
-4. **Leads, by reading.** `Reviewer::poll` weighs before the recall is in. A kill inside `Folder::discard` may leave its disk full. `replay` may send a garbled line out of its switch's order. A keyless rerun of over 16,384 chained lines may be called undone.
-5. **Open bugs with no expected failure yet:** what the agent misses; a blind switch's moved or first tunnel; reports past the first GiB; a garbled report's blind spot that an earlier report ends; a backlog with half the verifiers down;
-   alerts that end for a limit, wait in a storm, or predate the history; needless `unknown`s; slowness; and the rights of credentials, but for `set_local`.
-6. **Tests that still ask less:** 6.18, and parts of 6.4, 6.5, 6.7 and 6.15. The promise check's random load has none of its scenes' calls. On a starved machine six of its lies have nothing to alter, and its test then fails.
-7. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.
+4. **Open bugs with no expected failure yet:** a loop over a link that was removed within the clock error (`lasting.rs` lets a later edit wait for ever); intents in a class that is too complex; a too-complex dry run with only a filter left; an `expect` that aged out under 0.5.0;
+   the unmodelled aggregate; a blind switch's new deliveries; alerts that wait in a storm; needless `unknown`s; slowness; a switch's own `expect`, and the other rights of credentials.
+5. **Unexplained:** [a starved promise run that never settled](bugs/settling-never-ended.md); seed 2403 of `harmful_edits.rs`; `bench family --if-safe --incident bad-default` answering `held` on busy cores; 4 of 900 timed verdicts that were `unmodelled` where `check` said `unsafe`.
+6. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.

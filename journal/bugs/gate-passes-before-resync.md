@@ -7,4 +7,4 @@
 - **Tests.** `the_gate_waits_until_a_resync…` and the two after it in `fleet/backlogs.rs`, and three in `crates/truth/tests/time/unknown.rs`.
 - **Tried first.** With no mark in the log, a new leader doubted every resync. The model tester `tempo` showed that this missed a real loop (`resync-then-failover-misses-loop`), and that a silent source and a sign-off still got through.
 - **Cost.** A source that stalls, loses nothing and then resyncs is doubted for the stall: those alarms expire, and an audit follows. So a brief loop in that time is missed, as the model tester `clerk` showed. Merged progress reports look the same with a lost report and without, so it is that or the phantom. It is an expected failure.
-- **Left.** An untimed resync that takes a lost report's `seq` has no mark, so the next leader trusts it. That has no test. Its own leader did too, until `clerk` found that (`or_if_the_resync_has_no_time`).
+- **Left.** An untimed resync that takes a lost report's `seq` has no mark, so the next leader trusts it. That is an expected failure too. Its own leader did too, until `clerk` found that (`or_if_the_resync_has_no_time`).

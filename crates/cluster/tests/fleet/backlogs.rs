@@ -130,7 +130,7 @@ fn wait_for_resync(seq: u64, signs_off: bool) {
         world.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![last]));
     }
     world.ticks(30);
-    report(&mut world, 1..4, 0, 500_000);
+    report(&mut world, signs_off.into()..4, 0, 500_000);
     assert_turned_down_as_a_loop(&mut world, ticket);
 }
 

@@ -67,17 +67,28 @@ fn but_for_no_more_than_its_length() {
     assert_eq!(gate_a_loop(&mut world), Err(Outcome::Unsafe));
 }
 
-#[test]
-fn nor_does_a_vouch() {
+/// s0 is vouched for, and silent. Gates a change of its own, so long before and after a slow leader came.
+fn gate_under_a_vouch(before: Duration, after: Duration) -> Result<u64, Outcome> {
     let mut world = waived();
     let (switches, term) = (vec!["s0".into()], TrustTerm::Seconds(LENGTH.as_secs()));
     let order = TrustOrder { switches, term, reason: "work".into(), sender: None, attempt: 0 };
     world.leader.set_trust(order).unwrap();
     world.report_progress(0, world.leader.now_us());
-    world.ticks(10);
+    pass(&mut world, before);
     world.replace_leader_by_a_slow_one(HOUR);
     assert_eq!(world.leader.status().trusted.len(), 1);
-    pass(&mut world, LENGTH);
+    pass(&mut world, after);
     let ticket = world.gate("s0", r#""seq": 1,"#, &[&out_of("10.9.0.0/24", "host")]);
-    assert_eq!(world.fate(ticket), Err(Outcome::Unknown));
+    world.fate(ticket)
+}
+
+#[test]
+fn nor_does_a_vouch() {
+    assert_eq!(gate_under_a_vouch(Duration::ZERO, LENGTH), Err(Outcome::Unknown));
+}
+
+#[test]
+#[should_panic = "left: Ok(1)"]
+fn known_issue_its_time_under_the_last_leader_counts_too() {
+    assert_eq!(gate_under_a_vouch(LENGTH * 3 / 4, LENGTH / 2), Err(Outcome::Unknown));
 }

@@ -162,6 +162,15 @@ fn or_if_the_resync_has_no_time() {
     assert!(told.starts_with("stale safe expired:b1"), "{told}");
 }
 
+#[test]
+#[should_panic = "late:b1:loop"]
+fn known_issue_nor_does_the_next_leader_take_such_a_one_to_settle_any() {
+    for at_ms in (1400..1800).step_by(13) {
+        let told = untimed_resync(vec![at_ms * 1000]);
+        assert!(!told.contains(":loop"), "{told}");
+    }
+}
+
 /// Its progress reports were merged, so the service hears just what it does after a lost report.
 #[test]
 #[should_panic = "expired:b1"]
