@@ -93,3 +93,5 @@ Testers who hadn't written them read every changed test. Those that aren't named
 - `main_job.rs` (85efd6f6): as strict. It once waited for a page that never came, probably since a busy agent's alert was already firing. It now goes by the alert's latest state. That cause wasn't shown.
 - The simulation (eea52f35) withholds a second disk fault from a node that has emptied its log. As strict within the promised faults, but it doesn't ask why the log was emptied.
 - Rows 6.4, 6.5, 6.7, 6.15 and 6.18 are restored, or are expected failures (6520b076, afa8a961). `bench` doesn't try unmodelled rules that lie only upstream.
+- `so_it_has_a_lost_prefix_that_no_disk_knows_of` (a7e18bf7): **asked less**, since it no longer demanded an alert for each prefix. **Restored**, and the shared alert has a test of its own.
+- The large import (2b5a9b0c): slightly looser, and accepted. Its 120 s now leave out the wait for a core, and it runs on one thread.

@@ -4,5 +4,5 @@
 - **It showed** when two lost prefixes shared an alert, a restore lost that, and one came back. The alert rightly stayed, but named both.
 - **Cause.** The alarm that takes a lost alert over copied its text.
 - **Fix.** It names the losses that still stand.
-- **Test.** `and_an_alert_for_two_then_names_only_the_one_that_stays_lost`. Its sibling had demanded an alert for each, which depends on a race. It now takes one for both too, and demands the same at its end.
+- **Test.** `and_an_alert_for_two_then_names_only_the_one_that_stays_lost`. Its sibling had demanded an alert for each, which depends on a race. It now waits for the first to page, so both cases are tested.
 - **Cost.** None. The `blame` is still that of the first loss.

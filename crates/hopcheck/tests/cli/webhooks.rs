@@ -374,7 +374,13 @@ fn lose_two_hosts_and_every_disk(after: &str) {
     let (port, _reserved) = free_ports();
     let (manager, mut cluster) = (Alertmanager::start(port), Cluster::fabric(&[]));
     cluster.run("alerts", &["--webhook", &manager.url(), "--after", after], "").exits(0);
-    lose_newer_hosts(&cluster, &["10.9.0.1", "10.9.0.2"], |_| {});
+    let mut lost = Vec::new();
+    lose_newer_hosts(&cluster, &["10.9.0.1", "10.9.0.2"], |host| {
+        lost.push(format!("{host}/32"));
+        if after == "0s" {
+            manager.until_firing(&Vec::from_iter(lost.iter().map(String::as_str)));
+        }
+    });
     // They share an alert if the second is lost before the first has paged.
     let are_both = |firing: &Vec<String>| firing.join(", ") == "10.9.0.1/32, 10.9.0.2/32";
     eventually("just those two fire", || manager.firing().filter(are_both));
