@@ -73,8 +73,8 @@ The protocol is 8. Nothing was timed, but for one run in which premises doubled 
 
 ## What comes next
 
-1. **Start with testers** on what nobody has tried: d7c32bd8, b582cfc0, 65b9bc21 and a7e18bf7 (alerts), aa99730c (gated steps under an agent), d606a58d and 61271c7b (next hops), and 99cdee07 (blind ACLs, resyncs)@@LATE@@.
-2. **Wrong answers with a fix left to try,** each a `known_issue_…` test. Worst: premises across shards; garbled reports that repeat; the rule for who claims a local prefix, where a fixed length can't tell a summary from a subnet (try: unless a declarer delivers it by a longer route);
+1. **Start with testers** on what nobody has tried: d7c32bd8, b582cfc0, 65b9bc21 and a7e18bf7 (alerts), aa99730c (gated steps under an agent), d606a58d and 61271c7b (next hops), and 99cdee07 (blind ACLs, resyncs).
+2. **Wrong answers with a fix left to try,** each a `known_issue_…` test. Worst: an own address beside a rule for two ports; premises across shards; garbled reports that repeat; the rule for who claims a local prefix, where a fixed length can't tell a summary from a subnet (try: unless a declarer delivers it by a longer route);
    a backlog on slow nodes (give `time.lead` a sign); the alerts that end early; management ports; a blind switch's first tunnel.
 3. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it. It stays a late finding with `unsure_cycle`.
 4. **Open bugs with no expected failure yet:** a loop over a link that was removed within the clock error (`lasting.rs` lets a later edit wait for ever); intents in a class that is too complex; a too-complex dry run with only a filter left; an `expect` that aged out under 0.5.0;
