@@ -31,9 +31,13 @@ impl Local {
     }
 
     /// Whether a switch that delivers an address, and has this route to it, has the address as its own.
-    /// A default route or a summary also holds the links and loopbacks of others.
-    pub fn is_claimed_by(route: Prefix) -> bool {
-        route.length() > if route.family() == Family::V4 { 16 } else { 48 }
+    /// A default route or a summary also holds the links and loopbacks of others, which are narrower than it.
+    pub fn is_claimed_by(
+        (vrf, route): (VrfId, Prefix),
+        mut declared: impl Iterator<Item = Match>,
+    ) -> bool {
+        let summary_length = if route.family() == Family::V4 { 16 } else { 48 };
+        route.length() > summary_length || declared.any(|it| it.covers(&Match::route(vrf, route)))
     }
 
     /// The black holes that a link's going leaves for its own addresses.

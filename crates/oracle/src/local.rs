@@ -3,7 +3,8 @@
 use crate::bdd::Bdd;
 use crate::graph::{Graph, PerNode};
 use crate::sets::Sets;
-use hopcheck_model::{End, Local};
+use hopcheck_model::{End, Family, Prefix};
+use std::collections::BTreeSet;
 
 /// The headers whose loss in this way a local prefix excuses: some switch declares them, and none that
 /// doesn't both delivers and claims them.
@@ -22,13 +23,21 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
         let all = &mut delivered[node.state.switch.index()];
         *all = sets.or(*all, here);
     }
+    let all = graph.cut.tables.iter().flat_map(|table| table.local.values());
+    let here = all.filter(|it| it.excuses(end) && it.vrf == sets.block.range.first.vrf);
+    let prefixes = BTreeSet::from_iter(here.map(|it| it.dst));
+    let claims = |route: Prefix| {
+        let (family, length) = (route.family(), route.length());
+        length > if family == Family::V4 { 16 } else { 48 }
+            || (0..=length).any(|it| prefixes.contains(&Prefix::new(family, route.bits(), it)))
+    };
     for ((table, delivered), own) in graph.cut.tables.iter().zip(delivered).zip(declared) {
         let undeclared = sets.minus(delivered, own);
         if sets.and(undeclared, excused) == Bdd::FALSE {
             continue;
         }
         let routes = table.routes.overlapping(sets.block.range);
-        let longest = sets.longest_match(routes.map(|it| (it.0, Local::is_claimed_by(it.0))));
+        let longest = sets.longest_match(routes.map(|it| (it.0, claims(it.0))));
         let claimed = sets.any(longest.into_iter().filter(|it| it.1 == Some(true)).map(|it| it.0));
         let anothers = sets.and(undeclared, claimed);
         excused = sets.minus(excused, anothers);

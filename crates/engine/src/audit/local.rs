@@ -21,12 +21,16 @@ pub(super) fn excused(bdd: &mut Bdd, analysis: &Analysis, starts: &[VertexId], e
     if matches.is_empty() {
         return Set::NONE;
     }
+    let whole = Match::route(class.dest.vrf, class.dest.prefix);
+    let around = Vec::from_iter(matches.values().flatten().copied().filter(|it| it.covers(&whole)));
     let declared = matches.into_iter().map(|(switch, it)| (switch, class.set_of(bdd, &it)));
     let declared = BTreeMap::from_iter(declared);
     let mut excused = bdd.union(&Vec::from_iter(declared.values().copied()));
     let reached = graph.forward(bdd, starts.iter().map(|&it| (it, excused)), |_| true);
     let claims = |switch| {
-        class.route(Side::After, switch).is_some_and(|it| Local::is_claimed_by(it.1.dest.prefix))
+        class.route(Side::After, switch).is_some_and(|(_, route)| {
+            Local::is_claimed_by((class.dest.vrf, route.dest.prefix), around.iter().copied())
+        })
     };
     for ending in graph.endings().iter().filter(|it| it.end == End::Delivered && claims(it.switch))
     {

@@ -24,7 +24,11 @@ impl Alarm {
             let starts = self.starts.iter().filter_map(|it| oracle.network().switch_id(it));
             let ends = oracle.ends_from(&header, &Vec::from_iter(starts));
             let delivering = ends.iter().filter(|it| it.1 == End::Delivered).map(|it| it.0);
-            let claims = |&it: &_| oracle.route_of(it, &header).is_some_and(Local::is_claimed_by);
+            let claims = |&it: &_| {
+                oracle.route_of(it, &header).is_some_and(|route| {
+                    Local::is_claimed_by((header.vrf, route), links.iter().map(|it| it.matching))
+                })
+            };
             let owners = Vec::from_iter(delivering.filter(claims));
             (ends, owners)
         });

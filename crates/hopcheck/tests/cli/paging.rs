@@ -167,6 +167,20 @@ fn an_outage_pages_although_another_switch_calls_its_prefix_a_link() {
 }
 
 #[test]
+fn so_it_does_if_the_prefix_is_as_wide_as_a_summary() {
+    let wide = "10.2.0.0/16";
+    let link = json!({"op": "set_local", "id": "up9", "dst": wide, "link": true});
+    let cluster = fabric_with(&[
+        change("tor1", 0, &[route(wide, &["up1"])]),
+        change("spine1", 0, &[route(wide, &["t2"]), link]),
+        change("tor2", 0, &[route(wide, &["h"])]),
+    ]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("tor2", 1, wide)).exits(1);
+    assert_eq!(pager.until("firing", "by tor2 #1")["annotations"]["destinations"], wide);
+}
+
+#[test]
 fn so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
     let cluster = fabric_with(&[

@@ -90,14 +90,28 @@ fn a_local_prefix_needs_no_route_but_can_still_loop_or_end_dead() {
     }
 }
 
-/// The tables don't tell such a subnet from a border's summary.
+/// Only tor1 has a route to its subnet, and spine1 calls these its links.
+fn assert_is_not_hidden(subnet: &str, links: &[&str]) {
+    let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
+    let changes = change("tor1", 1, &[route(subnet, &["h"])])
+        + &change("spine1", 1, &Vec::from_iter(links.iter().map(link)));
+    for args in [&["-"][..], &["--from-scratch", "-"]] {
+        assert!(run(&fabric(), "audit", args, &changes).code == 1, "the outage is hidden");
+    }
+}
+
+#[test]
+fn a_false_link_hides_no_outage_of_a_very_wide_subnet() {
+    assert_is_not_hidden("10.2.0.0/16", &["10.2.0.0/16"]);
+    assert_is_not_hidden("10.2.0.0/16", &["10.2.0.0/15"]);
+    assert_is_not_hidden("2001:db8:2::/48", &["2001:db8:2::/48"]);
+}
+
+/// The tables don't tell such a subnet from a border's summary of links.
 #[test]
 #[should_panic = "the outage is hidden"]
-fn known_issue_a_false_link_hides_no_outage_of_a_very_wide_subnet() {
-    let link = json!({"op": "set_local", "id": "l", "dst": "10.2.0.0/16", "link": true});
-    let changes =
-        change("tor1", 1, &[route("10.2.0.0/16", &["h"])]) + &change("spine1", 1, &[link]);
-    assert!(run(&fabric(), "audit", &["-"], &changes).code == 1, "the outage is hidden");
+fn known_issue_nor_do_false_links_for_its_parts() {
+    assert_is_not_hidden("10.2.0.0/16", &["10.2.0.0/17", "10.2.128.0/17"]);
 }
 
 #[test]
