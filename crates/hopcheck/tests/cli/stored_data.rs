@@ -210,6 +210,7 @@ fn write_archive() {
     let declared = [
         json!({"op": "set_local", "id": "lo", "dst": "10.255.0.1/32"}),
         json!({"op": "set_interfaces", "interfaces": [{"name": "eth0", "role": "management"}]}),
+        json!({"op": "set_premise", "id": "p", "port": "spare", "up": false, "why": "a test"}),
         route("10.1.7.0/24", &["h"]),
     ];
     cluster.submit(&change("tor1", 2, &declared)).exits(0);
