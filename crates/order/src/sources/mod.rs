@@ -1,19 +1,14 @@
-//! Which switches report their progress, and the time up to which changes may be placed.
-//!
-//! The **watermark** is that time. It moves when every source that had reached it has gone
-//! further, or when the others have been waited for long enough. A source below the watermark is
-//! stale, and holds nothing up until it is past it again.
-//!
-//! The wait for a time starts when that time is first heard of, not when a clock says so. After an
-//! outage, when every report is old, it therefore starts afresh, and the backlog is still sorted.
-//! A crowd of sources that falls behind together is waited for longer: see [`Backlog`].
+//! Which switches report their progress, and how far each has got.
+
+mod time;
+mod watermark;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use hopcheck_model::{Seq, SwitchId};
 
 use crate::backlog::Backlog;
-use crate::clock::{Clock, difference};
+use crate::clock::Clock;
 use crate::status::ClockFault;
 use crate::{Progress, Roster, Settings, Timing, Trust};
 
@@ -123,42 +118,9 @@ impl Sources {
         self.grace_until_us = self.clock.steady_us() + TAKEOVER_GRACE_US;
     }
 
-    pub fn handle_other_clocks(&mut self, ahead_us: Option<i64>) {
-        self.clock.handle_other_clocks(ahead_us);
-    }
-
-    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
-        self.clock.resume_lead(lead_us);
-    }
-
-    pub fn poll_lead(&mut self) -> Option<u64> {
-        self.clock.poll_lead()
-    }
-
     /// Keeps steps stamped for a rewind window from now.
     pub fn stay_active(&mut self) {
         self.active_until_us = self.clock.steady_us() + self.settings.rewind_us + SWEEP_EVERY_US;
-    }
-
-    pub fn handle_wall_time(&mut self, now_us: u64) {
-        self.clock.sources = self.count();
-        self.clock.handle_wall_time(now_us);
-    }
-
-    /// A change waits for this time. The wait begins when it is heard of, and no report may bring it.
-    pub fn handle_wait(&mut self, time_us: u64) {
-        self.latest_heard_us = self.latest_heard_us.max(time_us);
-    }
-
-    /// False while most sources are silent, since they may yet outvote our clock.
-    pub fn is_time_confirmed(&self) -> bool {
-        self.clock.is_confirmed
-    }
-
-    /// The moment, unless it was only believed while we had the time wrong.
-    pub fn correct(&self, moment: Moment) -> Moment {
-        let guess = Moment { time_us: self.now_us(), timing: Timing::Guessed };
-        if moment.time_us > self.horizon_us() { guess } else { moment }
     }
 
     /// The latest time up to which a source that this leader hasn't heard may have reported to another.
@@ -286,97 +248,6 @@ impl Sources {
         self.is_vouched_for(switch) || self.sources.get(switch.index()).is_none_or(is_later)
     }
 
-    /// Moves the watermark as far as it may go.
-    pub fn advance(&mut self) {
-        let steady_us = self.clock.steady_us();
-        if steady_us >= self.swept_us + SWEEP_EVERY_US {
-            self.swept_us = steady_us;
-            self.sweep();
-        }
-        let mut is_news = self.backlog.handle_time(steady_us);
-        let heard_us = self.latest_heard_us.min(self.clock.now_us());
-        match self.heard.back_mut() {
-            Some(last) if last.1 >= heard_us => {}
-            Some(last) if last.0 == steady_us => last.1 = heard_us,
-            _ if heard_us > self.target_us => self.heard.push_back((steady_us, heard_us)),
-            _ => {}
-        }
-        while let Some(&(since_us, time_us)) = self.heard.front()
-            && since_us + self.settings.patience_us() <= steady_us
-            && !self.in_grace()
-        {
-            self.heard.pop_front();
-            self.moved |= time_us > self.target_us;
-            self.target_us = self.target_us.max(time_us);
-        }
-        if std::mem::take(&mut self.moved) {
-            let target_us = self.target_us;
-            let awaited =
-                self.reported_us.iter().map(|&it| if it < target_us { NOT_A_SOURCE } else { it });
-            let slowest_us = awaited.min().unwrap_or(NOT_A_SOURCE);
-            self.awaited = slowest_us != NOT_A_SOURCE;
-            self.target_us = if self.awaited { slowest_us } else { target_us };
-            is_news = true;
-        }
-        if is_news && self.watermark_us < self.target_us {
-            let limit_us = self.backlog.limit_us(
-                (self.watermark_us, self.target_us),
-                &self.left_behind(),
-                self.count,
-            );
-            self.watermark_us = self.watermark_us.max(limit_us);
-        }
-    }
-
-    /// The sources that keep up by progress reports, and that the watermark would pass if it went to its
-    /// target. Those that it has only just passed count too, since a crowd falls behind over some time.
-    fn left_behind(&self) -> Vec<(usize, u64)> {
-        let span =
-            self.watermark_us.saturating_sub(2 * self.settings.patience_us())..self.target_us;
-        let behind = self.reported_us.iter().copied().enumerate().filter(|it| span.contains(&it.1));
-        behind.filter(|it| self.roster.reports_progress(SwitchId(it.0 as u32))).collect()
-    }
-
-    /// Whether nobody is left to wait for before placing a change of this time.
-    pub fn is_due(&self, time_us: u64) -> bool {
-        time_us <= self.watermark_us || !self.awaited && self.watermark_us >= self.target_us
-    }
-
-    pub fn watermark_us(&self) -> u64 {
-        self.watermark_us
-    }
-
-    /// The time by the switches' clocks.
-    pub fn now_us(&self) -> u64 {
-        self.clock.now_us()
-    }
-
-    /// The same, but a backlog doesn't set it back.
-    pub fn present_us(&self) -> u64 {
-        self.clock.prompt_us()
-    }
-
-    /// That time, if it is no further ahead than a report can be late.
-    pub fn prompt_us(&self) -> u64 {
-        let (now_us, prompt_us) = (self.now_us(), self.present_us());
-        if prompt_us <= now_us + self.settings.rewind_us { prompt_us } else { now_us }
-    }
-
-    pub fn steady_us(&self) -> u64 {
-        self.clock.steady_us()
-    }
-
-    /// A time later than this is taken for a wrong clock.
-    ///
-    /// A backlog delays every source's reports, and they then outvote a wall clock that is right. So
-    /// a time up to that clock's, or to the one from before the backlog, is believed, if it is no
-    /// further ahead than a report can be late.
-    pub fn horizon_us(&self) -> u64 {
-        let now_us = self.clock.now_us();
-        let latest_us = self.clock.wall_us().clamp(now_us, now_us + self.settings.rewind_us);
-        latest_us.max(self.prompt_us()) + self.settings.near_us() + self.settings.max_wait_us
-    }
-
     pub fn rewind_us(&self) -> u64 {
         self.settings.rewind_us
     }
@@ -420,12 +291,6 @@ impl Sources {
             .map(|(index, &reported)| (SwitchId(index as u32), reported))
     }
 
-    /// The switches that showed a wrong clock within the rewind window.
-    pub fn wrong_clocks(&self) -> impl Iterator<Item = (SwitchId, ClockFault)> {
-        let all = self.sources.iter().enumerate();
-        all.filter_map(|(index, source)| Some((SwitchId(index as u32), source.fault?.0)))
-    }
-
     fn add(&mut self, switch: SwitchId) {
         let index = switch.index();
         if self.sources.len() <= index {
@@ -454,25 +319,6 @@ impl Sources {
         }
     }
 
-    /// Replaces a time in the future with the present, so that it neither waits nor hurries others.
-    fn read_clock(&mut self, index: usize, time_us: u64) -> Moment {
-        let now_us = self.clock.now_us();
-        let by_us = difference(time_us, now_us).unsigned_abs();
-        let mut moment = Moment { time_us, timing: Timing::Reported };
-        if time_us > self.horizon_us() {
-            self.note_fault(index, ClockFault::Ahead { by_us });
-            moment = Moment { time_us: now_us, timing: Timing::Guessed };
-        } else if time_us + self.settings.rewind_us < now_us {
-            self.note_fault(index, ClockFault::Behind { by_us });
-        }
-        self.latest_heard_us = self.latest_heard_us.max(moment.time_us);
-        moment
-    }
-
-    fn note_fault(&mut self, index: usize, fault: ClockFault) {
-        self.sources[index].fault = Some((fault, self.clock.steady_us()));
-    }
-
     fn take_or_keep(&mut self, progress: Progress, received: Seq) {
         let index = progress.switch.index();
         if progress.last_seq > received {
@@ -483,11 +329,6 @@ impl Sources {
             self.reported_us[index] = progress.time_us;
             self.moved = true;
         }
-    }
-
-    fn in_grace(&self) -> bool {
-        self.clock.steady_us() < self.grace_until_us
-            && self.reported_us.iter().filter(|&&reported| reported == 0).count() * 10 > self.count
     }
 
     /// Drops what has expired, and takes back what a wrong idea of the time let through.
@@ -526,62 +367,5 @@ impl Sources {
         take_back(&mut self.target_us);
         take_back(&mut self.latest_heard_us);
         self.heard.retain(|&(_, time_us)| time_us <= horizon_us);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const START_US: u64 = 1_800_000_000_000_000;
-    const SECOND_US: u64 = 1_000_000;
-
-    /// Five sources report for three seconds, each this far behind. Returns the wall time then.
-    fn lag(sources: &mut Sources, behind_us: u64) -> u64 {
-        let end_us = START_US + 3 * SECOND_US;
-        for wall_us in (START_US..=end_us).step_by(20_000) {
-            sources.handle_wall_time(wall_us);
-            for switch in (0..5).map(SwitchId) {
-                let time_us = wall_us - behind_us;
-                let report = Progress { switch, time_us, last_seq: Seq(0), sign_off: false };
-                sources.handle_progress(report, Seq(0));
-            }
-            sources.advance();
-        }
-        assert_eq!(sources.now_us(), end_us - behind_us);
-        end_us
-    }
-
-    #[test]
-    fn the_first_fresh_change_after_a_backlog_keeps_its_time() {
-        let mut sources = Sources::new(Settings::default());
-        let time_us = lag(&mut sources, 5 * SECOND_US) - 1000;
-        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1), false);
-        assert_eq!((moment.time_us, moment.timing), (time_us, Timing::Reported));
-    }
-
-    #[test]
-    fn a_source_that_a_fast_leader_never_hears_is_not_awaited_until_its_time() {
-        let mut sources = Sources::new(Settings::default());
-        sources.resume(Roster::new((0..20).map(SwitchId), []), START_US);
-        for wall_us in (START_US..START_US + SECOND_US).step_by(20_000) {
-            sources.handle_wall_time(wall_us);
-            for switch in (1..20).map(SwitchId) {
-                let time_us = wall_us - 3600 * SECOND_US;
-                let report = Progress { switch, time_us, last_seq: Seq(0), sign_off: false };
-                sources.handle_progress(report, Seq(0));
-            }
-            sources.advance();
-        }
-        assert!((1..=sources.now_us()).contains(&sources.unheard_since_us()));
-        assert!(sources.now_us() < START_US);
-    }
-
-    #[test]
-    fn a_clock_that_is_as_far_ahead_as_the_leaders_is_still_wrong() {
-        let mut sources = Sources::new(Settings::default());
-        let time_us = lag(&mut sources, 3600 * SECOND_US);
-        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1), false);
-        assert_eq!(moment.timing, Timing::Guessed);
     }
 }
