@@ -264,7 +264,7 @@ impl BlindSpots {
     /// The stale switches, and those that lack an agent. No gated change mends either.
     fn silent<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
         let stale =
-            sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
+            sequencer.maybe_stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
                 let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
                 (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
             });

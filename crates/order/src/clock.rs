@@ -9,6 +9,9 @@
 //!
 //! The cluster's other clocks have one vote together. It never moves the time, but says how far
 //! sources can move it back that are too few, or have been heard too briefly, to do so alone.
+//!
+//! All that is a best guess, since reports that are late by a steady amount look just like slow
+//! clocks. **What must not go by old tables makes no guess:** see [`Clock::latest_us`].
 
 /// A vote is among the latest for one to two of these.
 const EPOCH_US: u64 = 1_000_000;
@@ -21,6 +24,15 @@ const LONGEST_BACKLOG_EPOCHS: u8 = 90;
 const JITTER_US: i64 = 20_000;
 /// A smaller change of the lead isn't stored.
 const LEAD_STEP_US: u64 = 5_000;
+/// Sources that have been this near the caller's clock bear it out.
+const ABREAST_US: u64 = 100_000;
+/// Sources that have never been nearer than this to the nodes' clocks are not just late.
+const LONGEST_DELAY_US: u64 = 600_000_000;
+/// Clocks may be this far off after a reboot. It makes no source stale.
+const UNSETTLED_US: u64 = 1_000_000;
+/// Questions are given up if sources are this far behind, so they are stale, whatever the cause.
+pub const LONGEST_STALL_US: u64 = 15_000_000;
+const FAR: i64 = 1 << 62;
 
 /// Votes and offsets are times less `steady_us`.
 #[derive(Debug, Default)]
@@ -30,8 +42,14 @@ pub(crate) struct Clock {
     steady_us: u64,
     /// What the sources have put in the place of the wall clock.
     agreed_offset_us: Option<i64>,
-    /// The same by their best votes alone. `None` if they bear the wall clock out.
+    /// What most of them have reached by their best votes.
+    reached_offset_us: Option<i64>,
+    /// The time by those votes alone. `None` if they bear the wall clock out.
+    heard_offset_us: Option<i64>,
+    /// The same, with what the other clocks say of a backlog.
     prompt_offset_us: Option<i64>,
+    /// Most of them have been within [`LONGEST_DELAY_US`] of the nodes' clocks.
+    were_near: bool,
     /// Until then only the other clocks can cast doubt on the wall clock, for the first votes may
     /// come out of a backlog.
     wall_stands_until_us: u64,
@@ -41,9 +59,11 @@ pub(crate) struct Clock {
     others: Voter,
     /// There are such clocks, heard or not.
     has_others: bool,
-    /// How far they are ahead of the sources when there is no backlog, as it is now and as it is stored.
-    lead_us: u64,
-    stored_lead_us: Option<u64>,
+    /// How far they are ahead of the sources when there is no backlog, as it is now, as the last
+    /// leader left it, and as it is stored.
+    lead_us: i64,
+    inherited_lead_us: i64,
+    stored_lead_us: Option<i64>,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -110,11 +130,12 @@ impl Clock {
     }
 
     /// With none stored, sources that are behind are taken to be in a backlog.
-    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
+    pub fn resume_lead(&mut self, lead_us: Option<i64>) {
         (self.lead_us, self.stored_lead_us) = (lead_us.unwrap_or(0), lead_us);
+        self.inherited_lead_us = self.lead_us;
     }
 
-    pub fn poll_lead(&mut self) -> Option<u64> {
+    pub fn poll_lead(&mut self) -> Option<i64> {
         let is_stored =
             self.stored_lead_us.is_some_and(|it| it.abs_diff(self.lead_us) < LEAD_STEP_US);
         (!is_stored && self.sources > 0).then(|| *self.stored_lead_us.insert(self.lead_us))
@@ -135,8 +156,8 @@ impl Clock {
     }
 
     pub fn handle_other_clocks(&mut self, ahead_us: Option<i64>) {
-        let own = difference(self.wall_us, self.steady_us);
-        ahead_us.inspect(|&it| self.others.handle_vote(own.saturating_add(it.min(0)), own));
+        let own = self.own_offset_us();
+        ahead_us.inspect(|&it| self.others.handle_vote(own + it.clamp(-FAR, FAR), own));
         self.has_others = true;
     }
 
@@ -163,6 +184,52 @@ impl Clock {
         self.time_us(self.prompt_offset_us).max(self.now_us())
     }
 
+    /// The latest that it may be, if every report that this leader has heard was late. To wait for
+    /// it costs no more than the nodes' clocks are fast.
+    pub fn latest_us(&self) -> u64 {
+        let prompt_us = self.prompt_us();
+        let nodes_us = self.time_us(Some(self.nodes_offset_us())).min(self.wall_us);
+        let may_be_late = self.were_near || nodes_us <= prompt_us + LONGEST_DELAY_US;
+        let inherited_us = self.inherited_offset_us().map_or(0, |it| self.time_us(Some(it)));
+        prompt_us.max(inherited_us).max(if may_be_late { nodes_us } else { 0 })
+    }
+
+    /// The time behind which sources are called stale. A lag that they have had from the start may
+    /// be the nodes' fault, so it counts only if it is large.
+    pub fn stale_behind_us(&self) -> u64 {
+        let heard_us = self.time_us(self.heard_offset_us).max(self.now_us());
+        let doubts = [(self.latest_us(), LONGEST_STALL_US), (self.prompt_us(), UNSETTLED_US)];
+        doubts
+            .into_iter()
+            .find(|(it, most_us)| *it > heard_us + most_us)
+            .map_or(heard_us, |it| it.0)
+    }
+
+    fn own_offset_us(&self) -> i64 {
+        difference(self.wall_us, self.steady_us)
+    }
+
+    /// The other clocks. Only delay is ruled out by their best vote, so that one which is fast counts
+    /// no longer than it has the say.
+    fn nodes_offset_us(&self) -> i64 {
+        let own = self.own_offset_us();
+        self.others.best.map(|it| it.min(own)).max(self.others.latest_vote()).unwrap_or(own)
+    }
+
+    fn may_have_inherited_a_backlog(&self) -> bool {
+        self.steady_us < self.inherited_backlog_until_us
+    }
+
+    /// The last leader's time, if ours is behind it. Sources that bear ours out show that the nodes'
+    /// clocks have been put right since.
+    fn inherited_offset_us(&self) -> Option<i64> {
+        let own = self.own_offset_us();
+        let is_borne_out = self.reached_offset_us.is_some_and(|it| it.abs_diff(own) <= ABREAST_US);
+        let offset_us = self.nodes_offset_us().saturating_sub(self.inherited_lead_us);
+        (self.may_have_inherited_a_backlog() && !is_borne_out && offset_us > own + JITTER_US)
+            .then_some(offset_us)
+    }
+
     fn time_us(&self, offset_us: Option<i64>) -> u64 {
         offset_us.map_or(self.wall_us, |it| self.steady_us.saturating_add_signed(it))
     }
@@ -175,7 +242,7 @@ impl Clock {
             self.epoch_began_us = self.steady_us;
             self.voters.iter_mut().chain([&mut self.others]).for_each(Voter::begin_epoch);
         }
-        let own = difference(self.wall_us, self.steady_us);
+        let own = self.own_offset_us();
         let (sources, voters, reporting) = (self.sources.max(best.len()), best.len(), latest.len());
         self.is_confirmed = self.sources == 0 || 2 * reporting > sources;
         // What most sources have reached, and also most clocks that are known, our own among them.
@@ -191,18 +258,34 @@ impl Clock {
             false => self.agreed_offset_us.filter(|_| voters > 0),
         };
         self.agreed_offset_us = behind.filter(|&it| it < ahead.unwrap_or(own)).or(ahead);
+        self.reached_offset_us = most;
+        self.heard_offset_us = ahead.or(most.or(self.agreed_offset_us).filter(is_behind));
+        self.allow_for_a_backlog();
+    }
+
+    /// Even the best votes may have come out of one. So for a while the time goes back no further
+    /// than the other clocks, less their lead. After that, the lead is whatever is left.
+    fn allow_for_a_backlog(&mut self) {
+        let (own, nodes) = (self.own_offset_us(), self.nodes_offset_us());
         if self.agreed_offset_us.is_none_or(|it| it + JITTER_US >= own) {
             self.wall_stands_until_us = self.steady_us + 2 * EPOCH_US;
         }
-        let may_be_backlog = self.steady_us < self.wall_stands_until_us
-            || self.has_others && self.steady_us < self.inherited_backlog_until_us;
-        let others = self.others.best.unwrap_or(own);
-        let least =
-            if may_be_backlog { others.saturating_sub_unsigned(self.lead_us) } else { i64::MIN };
-        let denied = most.or(self.agreed_offset_us).map(|it| it.max(least)).filter(is_behind);
-        self.prompt_offset_us = ahead.or(denied);
-        if self.is_confirmed && self.others.best.is_some() && most.is_some() {
-            self.lead_us = denied.map_or(0, |it| others.saturating_sub(it).max(0).unsigned_abs());
+        let is_heir = self.has_others && self.may_have_inherited_a_backlog();
+        let lead_us = match is_heir {
+            true => Some(self.inherited_lead_us),
+            false => (self.steady_us < self.wall_stands_until_us).then_some(self.lead_us),
+        };
+        let least = lead_us.map_or(i64::MIN, |it| nodes.saturating_sub(it));
+        self.prompt_offset_us = match self.heard_offset_us {
+            Some(heard) if heard < own => Some(heard.max(least)).filter(|it| it + JITTER_US < own),
+            heard => heard,
+        };
+        let Some(reached) = self.reached_offset_us else { return };
+        self.prompt_offset_us = self.prompt_offset_us.max(self.inherited_offset_us());
+        self.were_near |= nodes.min(own).saturating_sub(reached) <= LONGEST_DELAY_US as i64;
+        if self.is_confirmed && self.others.best.is_some() {
+            let lead_us = nodes.saturating_sub(self.prompt_offset_us.unwrap_or(own));
+            self.lead_us = if is_heir { lead_us.min(self.inherited_lead_us) } else { lead_us };
         }
     }
 }
@@ -215,8 +298,7 @@ fn highest(votes: &mut [i64], count: usize) -> Option<i64> {
 
 /// `a - b`, kept well inside what an `i64` holds.
 pub(crate) fn difference(a: u64, b: u64) -> i64 {
-    const FAR: i128 = 1 << 62;
-    (i128::from(a) - i128::from(b)).clamp(-FAR, FAR) as i64
+    (i128::from(a) - i128::from(b)).clamp((-FAR).into(), FAR.into()) as i64
 }
 
 #[cfg(test)]

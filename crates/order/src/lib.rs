@@ -16,6 +16,7 @@ mod stamp;
 mod stamper;
 mod status;
 
+pub use clock::LONGEST_STALL_US;
 pub use progress::{Marks, Progress};
 pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};

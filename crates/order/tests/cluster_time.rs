@@ -196,11 +196,74 @@ fn the_first_leader_after_an_upgrade_allows_for_a_backlog_too() {
     scene.check().unwrap();
 }
 
-/// That they are behind the sources isn't stored.
+/// The leader changes, and the nodes' clocks and the reports' delay are then as given.
+fn hand_over(mut old: Scene, delay_us: u64, [leader_skew_us, others_skew_us]: [i64; 2]) -> Scene {
+    let lead_us = old.sequencer.poll_lead();
+    let (count, others_skew_us) = (old.switches.len(), Some(others_skew_us));
+    let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; count];
+    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
+    let mut scene = Scene { sequencer, switches, leader_skew_us, others_skew_us, ..old };
+    scene.sequencer.resume(Roster::new((0..count as u32).map(SwitchId), []), None, scene.wall_us());
+    scene.sequencer.resume_lead(lead_us);
+    scene.pass(SECOND_US / 5);
+    scene
+}
+
 #[test]
-#[should_panic = "an untimed step is dated"]
-fn known_issue_slow_nodes_date_no_untimed_step_back_in_an_inherited_backlog() {
-    takeover(5, LONGEST_DELAY_US, [-4_000_000; 2]).check().unwrap();
+fn slow_nodes_date_no_untimed_step_back_in_an_inherited_backlog() {
+    let skews_us = [[-4_000_000; 2], [-4_000_000, 0], [0, -4_000_000], [0, 0]];
+    for before in skews_us {
+        for (leader_skew_us, delay_us) in [(-4_000_000, 3), (-4_000_000, 5), (0, 5)] {
+            let mut scene = takeover(5, 0, before);
+            for _ in 0..2 {
+                scene = hand_over(scene, delay_us * SECOND_US, [leader_skew_us, before[1]]);
+                scene.pass(10 * SECOND_US);
+                scene.check().unwrap();
+                assert_eq!(scene.sequencer.stale().count(), 5);
+            }
+        }
+    }
+}
+
+#[test]
+fn nodes_that_are_put_right_make_no_source_stale() {
+    for skew_us in [-HOUR_US, -4_000_000, 4_000_000, HOUR_US] {
+        let mut scene = takeover(5, 0, [skew_us; 2]);
+        scene.pass(100 * SECOND_US);
+        let scene = hand_over(scene, 0, [0, 0]);
+        assert_eq!(scene.sequencer.maybe_stale().count(), 0);
+        check_for_two_minutes(scene);
+    }
+}
+
+#[test]
+fn nor_do_nodes_that_are_a_little_fast_after_a_reboot() {
+    let mut scene = hand_over(takeover(5, 0, [0, 0]), 0, [300_000; 2]);
+    for _ in 0..120 {
+        assert_eq!(scene.sequencer.stale().count(), 0);
+        assert_eq!(scene.sequencer.latest_us(), scene.wall_us(), "it may be a backlog");
+        scene.pass(SECOND_US);
+    }
+}
+
+#[test]
+fn no_question_waits_for_a_fast_leader_or_for_nodes_that_are_far_off() {
+    for skews_us in [[8_000_000, 0], [0, 8_000_000], [HOUR_US; 2]] {
+        let mut scene = takeover(5, 0, skews_us);
+        scene.pass(100 * SECOND_US);
+        assert_eq!(scene.sequencer.latest_us(), scene.true_us, "{skews_us:?}");
+    }
+}
+
+#[test]
+fn a_backlog_that_grows_for_an_hour_is_never_taken_for_the_present() {
+    let mut scene = takeover(3, 0, [0, 0]);
+    for delay_us in (0..1800).map(|it| it * SECOND_US) {
+        scene.switches.iter_mut().for_each(|it| it.delay_us = Some(delay_us));
+        scene.pass(2 * SECOND_US);
+        assert_eq!(scene.sequencer.latest_us(), scene.true_us);
+    }
+    assert_eq!(scene.sequencer.stale().count(), 3);
 }
 
 /// Nodes that are all 8 s fast hear just what right ones do from a backlog of 8 s.

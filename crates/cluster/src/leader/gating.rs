@@ -86,6 +86,11 @@ impl Leader {
         self.gating.blind.spots(&self.sequencer, &self.network)
     }
 
+    /// Those of them that an operator is told of.
+    pub fn blind_statuses(&self) -> Vec<hopcheck_messages::BlindSpot> {
+        self.blind_spots().statuses(&self.sequencer, &self.network)
+    }
+
     /// The switches whose progress has been reported in the last second.
     pub fn reporting(&self) -> Vec<hopcheck_model::Name> {
         let since_us = self.sequencer.now_us().saturating_sub(1_000_000);
@@ -186,7 +191,7 @@ impl Leader {
         let (count, held) = self.gating.gate.held_status(&self.network);
         status.held.extend(held.take(MOST_LISTED));
         status.held_count += count as u64;
-        status.blind_spots = self.blind_spots().statuses(&self.network);
+        status.blind_spots = self.blind_statuses();
         status.agentless = self.gating.blind.agents.exempt(&self.network);
     }
 

@@ -96,13 +96,8 @@ fn assert_turned_down_as_a_loop(world: &mut World, ticket: usize) {
     assert!(verdict.violations.iter().any(|it| it.kind == Kind::Loop), "{verdict:?}");
 }
 
-#[test]
-fn the_gate_waits_for_reports_that_all_run_late_together() {
-    let mut world = with_two_owners();
-    report(&mut world, 0..4, 0, 3_000_000);
-    report(&mut world, 0..0, 0, DELAY_US);
-    report(&mut world, 0..4, DELAY_US, 3_000_000);
-    assert_eq!(world.leader.status().stale.len(), 4);
+/// Every report is `DELAY_US` late, and s0 made its half of the loop a second ago.
+fn assert_that_the_gate_waits(mut world: World) {
     let installed_us = world.leader.now_us() - 1_000_000;
     let ticket = gate_the_other_half_of_a_loop(&mut world);
     report(&mut world, 0..4, DELAY_US, DELAY_US - 1_100_000);
@@ -111,6 +106,59 @@ fn the_gate_waits_for_reports_that_all_run_late_together() {
     world.submit(world.change("s0", &more, &[&out_of(PREFIX, "right")]));
     report(&mut world, 0..4, DELAY_US, 2_000_000);
     assert_turned_down_as_a_loop(&mut world, ticket);
+}
+
+fn in_a_backlog(for_us: u64) -> World {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, 0, 3_000_000);
+    report(&mut world, 0..0, 0, DELAY_US);
+    report(&mut world, 0..4, DELAY_US, for_us);
+    world
+}
+
+#[test]
+fn the_gate_waits_for_reports_that_all_run_late_together() {
+    let world = in_a_backlog(3_000_000);
+    assert_eq!(world.leader.status().stale.len(), 4);
+    assert_that_the_gate_waits(world);
+}
+
+#[test]
+fn however_long_they_have_and_under_the_next_leader_too() {
+    assert_that_the_gate_waits(in_a_backlog(100_000_000));
+    let mut world = in_a_backlog(100_000_000);
+    world.replace_leader();
+    report(&mut world, 0..4, DELAY_US, 1_000_000);
+    assert_that_the_gate_waits(world);
+}
+
+#[test]
+fn and_if_they_have_from_the_first() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, DELAY_US, 4_000_000);
+    assert_that_the_gate_waits(world);
+}
+
+#[test]
+fn fast_nodes_delay_a_harmless_change_but_have_no_blind_spots() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, DELAY_US, 4_000_000);
+    let ticket = gate_the_other_half_of_a_loop(&mut world);
+    report(&mut world, 0..4, DELAY_US, DELAY_US + 200_000);
+    assert_eq!(world.verdict(ticket).result, Outcome::Safe);
+    (0..4).for_each(|it| world.report_progress(it, world.leader.now_us() - DELAY_US));
+    assert_eq!(world.leader.status().blind_spots, []);
+}
+
+#[test]
+fn a_lag_that_the_gate_does_not_wait_out_is_shown_whatever_its_cause() {
+    let mut world = with_two_owners();
+    report(&mut world, 0..4, 6 * DELAY_US, 4_000_000);
+    let ticket = gate_the_other_half_of_a_loop(&mut world);
+    report(&mut world, 0..4, 6 * DELAY_US, 2_000_000);
+    assert_eq!(world.verdict(ticket).result, Outcome::Unknown);
+    assert_eq!(world.leader.status().blind_spots.len(), 4);
+    assert!(most_behind_us(&world).abs_diff(6 * DELAY_US) < 50_000);
 }
 
 /// s0 has been silent for a second, and comes back with a resync.
@@ -180,7 +228,7 @@ fn fast_switches_that_are_put_right_are_not_stale_for_it() {
     assert!(most_behind_us(&world) < 50_000);
 }
 
-/// Nodes that are all 5 s fast hear the same.
+/// In `status`, that is. Nodes that are all 5 s fast hear the same.
 #[test]
 #[should_panic = "the backlog doesn't show"]
 fn known_issue_a_backlog_shows_although_no_prompt_report_came_before_it() {

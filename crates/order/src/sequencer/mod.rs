@@ -137,13 +137,13 @@ impl<T> Sequencer<T> {
     }
 
     /// Call this after [`Self::resume`], with the last that an earlier leader had from [`Self::poll_lead`].
-    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
+    pub fn resume_lead(&mut self, lead_us: Option<i64>) {
         self.sources.resume_lead(lead_us);
     }
 
     /// How far the cluster's other clocks are ahead of the sources', if that is news. It is to be stored,
-    /// so that the next leader doesn't take it for a backlog.
-    pub fn poll_lead(&mut self) -> Option<u64> {
+    /// so that the next leader neither takes it for a backlog nor lets it hide one.
+    pub fn poll_lead(&mut self) -> Option<i64> {
         self.sources.poll_lead()
     }
 

@@ -96,8 +96,17 @@ impl<T> Sequencer<T> {
     /// The switches that are too far behind to be waited for, each with its `known_until_us`. One whose
     /// late report has come is stale until that has a position, even if it has signed off.
     pub fn stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
+        self.stale_at(self.sources.stale_behind_us())
+    }
+
+    /// Those, and the ones that are stale if it is [as late as it may be](Self::latest_us).
+    pub fn maybe_stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
+        self.stale_at(self.latest_us())
+    }
+
+    fn stale_at(&self, now_us: u64) -> impl Iterator<Item = (SwitchId, u64)> {
         let patience_us = self.settings.unwrap_or_default().patience_us();
-        let due_us = self.present_us().saturating_sub(patience_us);
+        let due_us = now_us.saturating_sub(patience_us);
         // A prompt change is on its way for up to that long, and may then wait as long for the others.
         let is_prompt = move |switch, known_us: u64| {
             self.holds.next_awaits_its_time(switch)
@@ -156,10 +165,15 @@ impl<T> Sequencer<T> {
         self.sources.now_us()
     }
 
-    /// The same, but reports that all run late don't set it back. What is said of the network as it
-    /// is now goes by this.
+    /// The same, but reports that all run late don't set it back.
     pub fn present_us(&self) -> u64 {
         self.sources.present_us()
+    }
+
+    /// The latest that it may be, since reports that have always run late look like slow clocks. A
+    /// question about the network as it is now waits for this.
+    pub fn latest_us(&self) -> u64 {
+        self.sources.latest_us()
     }
 
     /// The latest time that has been stamped, and not taken back.
@@ -179,7 +193,7 @@ impl<T> Sequencer<T> {
 
     pub fn status(&self, network: &Network) -> Status {
         let name = |switch| network.switch_name(switch).clone();
-        let now_us = self.present_us();
+        let now_us = self.sources.stale_behind_us();
         let mut stale = Vec::from_iter(self.stale().map(|it| (self.stale_since_us(it.0), it.0)));
         stale.sort_unstable();
         let (sources, rewind_us) = (self.sources.count(), self.sources.rewind_us());

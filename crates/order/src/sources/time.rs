@@ -17,11 +17,11 @@ impl Sources {
         self.clock.handle_other_clocks(ahead_us);
     }
 
-    pub fn resume_lead(&mut self, lead_us: Option<u64>) {
+    pub fn resume_lead(&mut self, lead_us: Option<i64>) {
         self.clock.resume_lead(lead_us);
     }
 
-    pub fn poll_lead(&mut self) -> Option<u64> {
+    pub fn poll_lead(&mut self) -> Option<i64> {
         self.clock.poll_lead()
     }
 
@@ -44,6 +44,14 @@ impl Sources {
     pub fn prompt_us(&self) -> u64 {
         let (now_us, prompt_us) = (self.now_us(), self.present_us());
         if prompt_us <= now_us + self.settings.rewind_us { prompt_us } else { now_us }
+    }
+
+    pub fn latest_us(&self) -> u64 {
+        self.clock.latest_us()
+    }
+
+    pub fn stale_behind_us(&self) -> u64 {
+        self.clock.stale_behind_us()
     }
 
     pub fn steady_us(&self) -> u64 {

@@ -14,9 +14,6 @@ use crate::message::Status;
 
 /// A shard's only replica can go back over this many steps of the log without holding verdicts up.
 const SHALLOW_STEPS: usize = 20_000;
-/// The log's value for how far the nodes' clocks are ahead of the sources'.
-const LEAD: &str = "time.lead";
-const LEAD_FORMAT: u8 = 1;
 const CHECKED: &str = "a leader starts only from a time state that it can read";
 
 /// Fails if the time state is of a format that this release doesn't know.
@@ -39,7 +36,7 @@ impl Leader {
     pub(super) fn resume_time(&mut self, head: &Head, memory: Memory, is_restored: bool) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
-        self.sequencer.resume_lead(head.value(LEAD, LEAD_FORMAT));
+        self.sequencer.resume_lead(stored::lead_in(head));
         self.sequencer.handle_network(&self.network);
         // They spoke of tables that the log may have lost.
         if is_restored {
@@ -60,7 +57,7 @@ impl Leader {
         self.sequencer.set_has_room(self.wants_changes());
         self.sequencer.handle_other_clocks(self.fleet.clocks_ahead_us());
         if let Some(lead_us) = self.sequencer.poll_lead() {
-            self.log(&hopcheck_ledger::Entry::value(LEAD, LEAD_FORMAT, &lead_us));
+            self.log(&stored::lead_entry(lead_us));
         }
         self.log_roster();
         if !self.can_place() {

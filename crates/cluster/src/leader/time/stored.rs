@@ -12,6 +12,9 @@ const FORMAT: u8 = 1;
 const MEMORY: &str = "time.memory";
 /// A page's number follows.
 const ROSTER: &str = "time.roster.";
+/// How far the nodes' clocks are ahead of the sources'. Format 1 had no sign.
+const LEAD: &str = "time.lead";
+const LEAD_FORMAT: u8 = 2;
 /// Release 0.4.0 stored these, with no format: the sources with the memory, and the sign-offs.
 const OLD_BLOBS: [&str; 2] = ["time", "sign-offs"];
 
@@ -38,6 +41,17 @@ pub fn migration(head: &Head, memory: &Memory) -> Vec<Entry> {
     let old = OLD_BLOBS.into_iter().filter(|&name| head.blobs.contains_key(name));
     old.flat_map(|name| [memory_entry(memory), Entry::Blob { name: name.into(), value: None }])
         .collect()
+}
+
+pub fn lead_in(head: &Head) -> Option<i64> {
+    match head.version_of(LEAD)? {
+        1 => head.value::<u64>(LEAD, 1)?.try_into().ok(),
+        _ => head.value(LEAD, LEAD_FORMAT),
+    }
+}
+
+pub fn lead_entry(lead_us: i64) -> Entry {
+    Entry::value(LEAD, LEAD_FORMAT, &lead_us)
 }
 
 pub fn memory_entry(memory: &Memory) -> Entry {
@@ -102,6 +116,15 @@ mod tests {
             migration(&head, &memory).into_iter().for_each(|entry| apply(&mut head, entry));
             assert!(head.blobs.keys().all(|name| name.starts_with("time.")));
         }
+    }
+
+    #[test]
+    fn a_lead_of_either_format_is_read() {
+        let mut head = Head::default();
+        apply(&mut head, Entry::value(LEAD, 1, &300_001u64));
+        assert_eq!(lead_in(&head), Some(300_001));
+        apply(&mut head, lead_entry(-4_000_000));
+        assert_eq!(lead_in(&head), Some(-4_000_000));
     }
 
     #[test]

@@ -119,9 +119,7 @@ impl Sender {
         ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
         let is_restored = self.outbox.generation() != lineage.generation;
         if !urls.is_empty() && self.ask_at <= Instant::now() || is_restored {
-            let listed = serving
-                .office
-                .call(|it| (it.blind_spots().statuses(it.network()), it.last_placed()));
+            let listed = serving.office.call(|it| (it.blind_statuses(), it.last_placed()));
             (self.blind_spots, self.placed) = listed.await?;
             self.ask_at = Instant::now() + ASK_EVERY;
         }
