@@ -34,6 +34,8 @@ pub enum Timing {
     BeforeHistory,
     /// The switch's own clock, for a resync that may have taken the `seq` of a lost report.
     AfterGap,
+    /// The same for a resync with no time.
+    UntimedAfterGap,
 }
 
 impl Stamp {
@@ -48,7 +50,7 @@ impl Stamp {
     }
 
     pub fn is_timed(&self) -> bool {
-        !matches!(self.timing, Timing::Untimed | Timing::Gated)
+        !matches!(self.timing, Timing::Untimed | Timing::Gated | Timing::UntimedAfterGap)
     }
 
     /// Whether the state that the step was installed in can be had again.

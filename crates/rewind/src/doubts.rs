@@ -101,10 +101,8 @@ impl Doubts {
         }
         if order == Order::Positions && own.is_some_and(|own| time_us < own.stamp.as_of_us()) {
             for past in &steps[..done] {
-                let list = match past.stamp.timing {
-                    Timing::Untimed | Timing::Gated
-                        if past.stamp.as_of_us() + near_us > time_us =>
-                    {
+                let list = match past.stamp.is_timed() {
+                    false if past.stamp.as_of_us() + near_us > time_us => {
                         let of_vrf =
                             |it: &Edit| matches!(it, Edit::AddVrf { .. } | Edit::RemoveVrf(_));
                         doubts.has_later_vrfs |= past.step.edits.iter().any(of_vrf);

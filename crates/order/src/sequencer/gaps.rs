@@ -46,8 +46,12 @@ impl<T> Sequencer<T> {
     /// Tells later leaders of a gap that the numbers don't show.
     pub(super) fn mark_gap(&self, switch: SwitchId, seq: Seq, stamp: &mut Stamp) {
         let opening = self.gaps.open.get(&(switch, seq));
-        if stamp.timing == Timing::Reported && opening.is_some_and(|it| it.replaces_a_report) {
-            stamp.timing = Timing::AfterGap;
+        if opening.is_some_and(|it| it.replaces_a_report) {
+            stamp.timing = match stamp.timing {
+                Timing::Reported => Timing::AfterGap,
+                Timing::Untimed => Timing::UntimedAfterGap,
+                other => other,
+            };
         }
     }
 

@@ -163,11 +163,11 @@ fn or_if_the_resync_has_no_time() {
 }
 
 #[test]
-#[should_panic = "late:b1:loop"]
-fn known_issue_nor_does_the_next_leader_take_such_a_one_to_settle_any() {
+fn nor_does_the_next_leader_take_such_a_one_to_settle_any() {
     for at_ms in (1400..1800).step_by(13) {
         let told = untimed_resync(vec![at_ms * 1000]);
-        assert!(!told.contains(":loop"), "{told}");
+        assert!(told.starts_with("stale safe expired:b1"), "{at_ms}: {told}");
+        assert!(!told.contains(":loop"), "{at_ms}: {told}");
     }
 }
 
