@@ -183,16 +183,6 @@ impl Roster {
         self.iter().filter_map(|(switch, it)| Some((switch, it.trust.as_deref()?)))
     }
 
-    /// A vouch that another leader's clock has dated later than this begins now, and keeps its length.
-    pub(crate) fn date_vouches_by(&mut self, now_us: u64) {
-        let ahead = self.trusted().filter(|(_, it)| it.since_us > now_us);
-        for (switch, mut trust) in Vec::from_iter(ahead.map(|(switch, it)| (switch, it.clone()))) {
-            let Some(until_us) = trust.until_us else { continue };
-            (trust.since_us, trust.until_us) = (now_us, Some(until_us - (trust.since_us - now_us)));
-            self.set_trust(switch, Some(trust));
-        }
-    }
-
     pub(crate) fn set_trust(&mut self, switch: SwitchId, trust: Option<Trust>) {
         self.edit(switch).trust = trust.map(Box::new);
     }

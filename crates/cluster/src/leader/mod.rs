@@ -135,6 +135,8 @@ pub struct Leader {
     waivers: Vec<hopcheck_model::Waiver>,
     /// When the last of them expires.
     waived_until_us: u64,
+    /// When [`Self::date_grants`] next has work.
+    next_dating_us: u64,
     outbox: Outbox,
 }
 
@@ -176,6 +178,7 @@ impl Leader {
             looking_up: 0,
             waived_until_us: waivers::last_expiry_us(&waivers),
             waivers,
+            next_dating_us: 0,
             outbox: Outbox::default(),
         };
         if !leader.fleet.has_shards() && !head.is_loading() {
@@ -245,7 +248,7 @@ impl Leader {
     /// Acts on a round of events. Call it before polling, after as many events as are at hand:
     /// whatever came in one round is logged as one batch.
     pub fn advance(&mut self) {
-        self.date_waivers();
+        self.date_grants();
         self.advance_gate();
         let answered = self.window.answered();
         if let Some(map) = self.fleet.advance(answered, &mut self.outbox) {

@@ -16,7 +16,9 @@ pub fn waivers_in(head: &Head) -> Vec<Waiver> {
     let upgrade = |(id, expect, reason, after, granted_us, expires_us),
                    (granted_by, withdrawn_by),
                    is_for_unmodelled| {
-        let has_ended = false;
+        // A withdrawal only moved the expiry, and may name nobody. Each was granted for whole seconds.
+        let has_ended = Option::is_some(&withdrawn_by)
+            || !u64::abs_diff(expires_us, granted_us).is_multiple_of(1_000_000);
         Waiver {
             id,
             expect,
@@ -84,6 +86,7 @@ impl Leader {
             has_ended: false,
         });
         self.log_waivers();
+        self.next_dating_us = 0;
         Ok(())
     }
 
@@ -97,25 +100,6 @@ impl Leader {
         waiver.has_ended = true;
         self.log_waivers();
         Ok(())
-    }
-
-    /// Logs what has expired, since the next leader's clock may be behind. A waiver that another
-    /// leader's clock has dated ahead begins now, and keeps its length.
-    pub(super) fn date_waivers(&mut self) {
-        if self.waived_until_us == 0 {
-            return;
-        }
-        let (now_us, mut has_news) = (self.now_us, false);
-        for waiver in self.waivers.iter_mut().filter(|it| !it.has_ended) {
-            let ahead_us = waiver.granted_us.saturating_sub(now_us);
-            waiver.granted_us -= ahead_us;
-            waiver.expires_us = waiver.expires_us.saturating_sub(ahead_us);
-            waiver.has_ended = waiver.expires_us <= now_us;
-            has_news |= waiver.has_ended || ahead_us > 0;
-        }
-        if has_news {
-            self.log_waivers();
-        }
     }
 
     /// What the waivers in force add to the step's `expect`.
@@ -132,7 +116,7 @@ impl Leader {
         self.waivers.iter().any(|it| it.is_in_force(self.now_us) && it.concerns(footprint))
     }
 
-    fn log_waivers(&mut self) {
+    pub(super) fn log_waivers(&mut self) {
         self.waived_until_us = last_expiry_us(&self.waivers);
         self.log(&Entry::value(BLOB, FORMAT_VERSION, &self.waivers));
     }
@@ -164,19 +148,35 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn waivers_of_format_3_are_kept() {
-        let expect = Expect { kind: Kind::Loop, intent: None, matching: Match::default() };
-        let senders = (Some("ann"), None::<&str>);
-        let old = vec![("w", &expect, "work", Position(7), 10u64, 20u64, senders, true)];
+    fn expect() -> Expect {
+        Expect { kind: Kind::Loop, intent: None, matching: Match::default() }
+    }
+
+    /// One that was granted at 10 µs.
+    fn of_format_3(expires_us: u64, withdrawn_by: Option<&str>) -> Waiver {
+        let senders = (Some("ann"), withdrawn_by);
+        let old = vec![("w", expect(), "work", Position(7), 10u64, expires_us, senders, true)];
         let Entry::Blob { name, value: Some(bytes) } = Entry::value(BLOB, 3, &old) else {
             panic!()
         };
         let mut head = Head::default();
         head.blobs.insert(name, bytes);
-        let [waiver] = &waivers_in(&head)[..] else { panic!() };
-        assert_eq!((&waiver.expect, waiver.after, waiver.expires_us), (&expect, Position(7), 20));
-        assert!(waiver.is_for_unmodelled && waiver.is_in_force(19));
+        let [waiver] = waivers_in(&head).try_into().unwrap();
+        waiver
+    }
+
+    #[test]
+    fn waivers_of_format_3_are_kept() {
+        let waiver = of_format_3(2_000_010, None);
+        assert_eq!((&waiver.expect, waiver.after), (&expect(), Position(7)));
+        assert_eq!(waiver.expires_us, 2_000_010);
+        assert!(waiver.is_for_unmodelled && waiver.is_in_force(2_000_009));
         assert_eq!(waiver.granted_by.as_deref(), Some("ann"));
+    }
+
+    #[test]
+    fn one_that_was_withdrawn_is_in_force_by_no_clock() {
+        assert!(!of_format_3(2_000_010, Some("bob")).is_in_force(20));
+        assert!(!of_format_3(1_234_567, None).is_in_force(20));
     }
 }

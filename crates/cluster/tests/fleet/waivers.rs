@@ -88,7 +88,27 @@ fn nor_does_a_vouch() {
 }
 
 #[test]
-#[should_panic = "left: Ok(1)"]
-fn known_issue_its_time_under_the_last_leader_counts_too() {
+fn its_time_under_the_last_leader_counts_too() {
     assert_eq!(gate_under_a_vouch(LENGTH * 3 / 4, LENGTH / 2), Err(Outcome::Unknown));
+}
+
+#[test]
+fn but_what_is_left_of_it_holds() {
+    assert_eq!(gate_under_a_vouch(LENGTH / 4, LENGTH / 4), Ok(1));
+}
+
+#[test]
+fn a_waiver_lasts_its_length_under_one_slow_leader_after_another() {
+    for behind in [Duration::ZERO, LENGTH / 5, HOUR / 2] {
+        for (last, fate) in [(LENGTH / 10, Ok(1)), (LENGTH / 2, Err(Outcome::Unsafe))] {
+            let mut world = waived();
+            for _ in 0..2 {
+                pass(&mut world, LENGTH / 4);
+                world.replace_leader_by_a_slow_one(behind);
+                world.replace_leader();
+            }
+            pass(&mut world, last);
+            assert_eq!(gate_a_loop(&mut world), fate, "{behind:?}");
+        }
+    }
 }

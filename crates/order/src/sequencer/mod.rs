@@ -183,10 +183,14 @@ impl<T> Sequencer<T> {
         self.sources.set_trust(switch, trust);
     }
 
+    /// The switches whose trust has an end.
+    pub fn vouches(&self) -> impl Iterator<Item = (SwitchId, &Trust)> {
+        self.sources.roster.trusted().filter(|(_, it)| it.until_us.is_some())
+    }
+
     /// Ends every vouch. A retirement stays.
     pub fn end_vouches(&mut self) {
-        let vouched = self.sources.roster.trusted().filter(|(_, it)| it.until_us.is_some());
-        for switch in Vec::from_iter(vouched.map(|(switch, _)| switch)) {
+        for switch in Vec::from_iter(self.vouches().map(|(switch, _)| switch)) {
             self.sources.set_trust(switch, None);
         }
     }

@@ -103,8 +103,7 @@ impl Sources {
     }
 
     /// Takes over the sources of an earlier leader, knowing nothing of their progress.
-    pub fn resume(&mut self, mut roster: Roster, now_us: u64) {
-        roster.date_vouches_by(now_us);
+    pub fn resume(&mut self, roster: Roster, now_us: u64) {
         self.clock.sources = roster.sources().count();
         self.clock.handle_wall_time(now_us);
         if self.clock.sources > 0 {

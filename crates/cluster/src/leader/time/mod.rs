@@ -1,6 +1,7 @@
 //! Carries out what the [`Reviewer`] decides about stamped steps: weighing alarms before they are
 //! given out, and judging the past again for late reports.
 
+mod grants;
 mod stored;
 mod trust;
 
@@ -43,6 +44,7 @@ impl Leader {
             self.sequencer.end_vouches();
         }
         self.log_roster();
+        self.resume_grants(head);
         stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
         if last.is_none() && head.position > Position(0) {
             self.sequencer.resume_unstamped(self.now_us);

@@ -44,6 +44,7 @@ impl Leader {
                 self.sequencer.set_trust(switch, trust.clone(), self.now_us);
             }
         }
+        self.next_dating_us = 0;
         self.log_roster();
         self.log_agents();
         self.log_blind_spots();
