@@ -39,6 +39,8 @@ pub struct Marks {
 #[derive(Clone, Copy, Debug)]
 struct Mark {
     progress: Progress,
+    /// The last report with a lower `last_seq`, if it was replaced before it was sent.
+    passed: Option<Progress>,
     sent: bool,
     connected: bool,
 }
@@ -57,12 +59,24 @@ impl Marks {
             Some(Mark { sent: false, .. }) => return,
             _ => {}
         }
+        let passed = self.latest[index].and_then(|old| {
+            let is_passed = !old.sent && old.progress.last_seq < progress.last_seq;
+            if is_passed { Some(old.progress) } else { old.passed }
+        });
         if self.latest[index]
-            .replace(Mark { progress, sent: false, connected: true })
+            .replace(Mark { progress, passed, sent: false, connected: true })
             .is_none_or(|old| old.sent)
         {
             self.moved.push(progress.switch);
         }
+    }
+
+    /// The last report from just before this change, unless it has been sent. A resync must not
+    /// overtake it, since it says for how long no report was lost.
+    pub fn unsent_before(&self, switch: SwitchId, seq: Seq) -> Option<Progress> {
+        let mark = (*self.latest.get(switch.index())?)?;
+        let mut unsent = (!mark.sent).then_some(mark.progress).into_iter().chain(mark.passed);
+        unsent.find(|it| it.last_seq.next() == seq && !it.sign_off)
     }
 
     /// The switch's connection has ended. Later leaders are told only of a sign-off: if the leader

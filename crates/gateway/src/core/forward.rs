@@ -202,7 +202,15 @@ impl Core {
                     }
                 }
                 (Err(refusal), _) => bad.push(self.refused(ticket, refusal)),
-                (Ok(change), Mode::Record) => records.push((line, change)),
+                (Ok(change), Mode::Record) => {
+                    if change.resync
+                        && let Some(report) = self.marks.unsent_before(change.switch, change.seq)
+                    {
+                        self.send_records(records);
+                        self.to_leader.push_back(ToLeader::Progress(vec![report]));
+                    }
+                    records.push((line, change));
+                }
                 (Ok(Change { switch, seq: Seq(0), .. }), Mode::IfSafe)
                     if let Some(held) = self.call(id).given_up.get(&switch).cloned() =>
                 {

@@ -11,6 +11,7 @@ use super::*;
 
 mod lanes;
 mod restores;
+mod resyncs;
 mod sizes;
 mod steps;
 

@@ -1,0 +1,33 @@
+//! The leader doubts a source's tables from its last progress report until its resync.
+
+use super::*;
+
+/// What the leader hears up to the resync, of a stalled stream that is read all at once.
+fn heard_before_a_resync(later_reports: u64) -> Vec<String> {
+    let mut script = Script::new();
+    let call = script.open(|_| {});
+    let report = |script: &mut Script, time_us, seq| {
+        let report = Progress { switch: "a".into(), time_us, seq, sign_off: false };
+        script.core.handle_progress(call, vec![report]).unwrap();
+    };
+    script.send(call, "a1");
+    (1..=100).for_each(|time_us| report(&mut script, time_us, 1));
+    let json = br#"{"switch": "a", "seq": 2, "resync": true, "ops": [{"op": "clear"}]}"#;
+    script.core.handle_lines(call, [Line { id: 0, json: json[..].into(), parsed: None }], 0, 0);
+    (0..later_reports).for_each(|it| report(&mut script, 102 + it as i64, 2));
+    let heard = script.messages().into_iter().flat_map(|message| match message {
+        ToLeader::Progress(all) => Vec::from_iter(all.iter().map(|it| format!("t{}", it.time_us))),
+        ToLeader::Submit(all) => {
+            all.iter().map(|it| format!("a{}", it.decode().unwrap().seq)).collect()
+        }
+        _ => Vec::new(),
+    });
+    heard.take(3).collect()
+}
+
+#[test]
+fn a_resync_does_not_overtake_the_progress_that_shows_that_nothing_was_lost() {
+    for later_reports in [0, 1, 50] {
+        assert_eq!(heard_before_a_resync(later_reports), ["a1", "t100", "a2"]);
+    }
+}
