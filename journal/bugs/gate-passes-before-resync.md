@@ -6,5 +6,7 @@
 - **Fix.** The switch is known only up to its last report until the resync has a position, even if it signs off. A resync also leaves a gap if progress had told of its `seq` earlier, or had broken off for longer than a source is waited for. Its stamp says so to later leaders (`Timing::AfterGap`).
 - **Tests.** `the_gate_waits_until_a_resync…` and the two after it in `fleet/backlogs.rs`, and three in `crates/truth/tests/time/unknown.rs`.
 - **Tried first.** With no mark in the log, a new leader doubted every resync. The model tester `tempo` showed that this missed a real loop (`resync-then-failover-misses-loop`), and that a silent source and a sign-off still got through.
-- **Cost.** A source that stalls, loses nothing and then resyncs is doubted for the stall: those alarms expire, and an audit follows. So a brief loop in that time is missed, as the model tester `clerk` showed. Merged progress reports look the same with a lost report and without, so it is that or the phantom. It is an expected failure.
-- **Left.** An untimed resync that takes a lost report's `seq` has no mark, so the next leader trusts it. That is an expected failure too. Its own leader did too, until `clerk` found that (`or_if_the_resync_has_no_time`).
+- **A stall before a resync** that lost nothing was doubted too, so a brief loop in it ended as `expired` (the model tester `clerk`). The gateway had a part in that: it merged the stalled progress reports, and sent them after the resync. It now sends the last one from before the resync first (`gateway/src/core/tests/resyncs.rs`, and `a_stall_hides_no_loop_if…` for the leader).
+- **An untimed resync** for a lost report was trusted by its own leader (`clerk`; `or_if_the_resync_has_no_time`), and then still by the next. It now has a mark too (`Timing::UntimedAfterGap`; `nor_does_the_next_leader_take_such_a_one_to_settle_any`).
+- **Cost.** A new value in stamps, in the log and on the wire.
+- **Left.** If the sender itself drops that progress report, as `clerk`'s collector does, and our clients do while they can't send, the loop is only suspected, and `watch` says `expired`. The service can't mend that: the expected failure and `even_if_no_progress_report_has_told_of_that` give it the same trace, and the loop is real in one and a phantom in the other. Equal tables don't tell either, since the lost reports may have undone each other.

@@ -3,7 +3,9 @@
 - **Found by** a model tester (`oncall`: `withdrawn-waiver-comes-back`).
 - **It showed** as a loop that the gate recorded as expected.
 - **Cause.** A withdrawal only moved the expiry to the present, and each leader held that against its own clock. So it went for one that had expired. A waiver or a vouch from a fast leader also lasted too long.
-- **Fix.** That a waiver has ended is logged (format 4). A waiver or a vouch that a new leader finds dated ahead begins then, and keeps its length.
-- **Tests.** `fleet/waivers.rs`, and `waivers_of_format_3_are_kept`.
-- **Cost.** A leader with a wrong clock, either way, can end a waiver early for good. Its faults then page.
-- **Left.** Under a leader whose clock is behind its start, a waiver or a vouch that still runs is counted afresh, and so can last twice its length (`tempo`: `expired-vouch-comes-back`). The log doesn't say how much of it had passed. No fix was tried, and it is an expected failure.
+- **Fix.** That a waiver has ended is logged (format 4). While a waiver or a vouch runs, the leader logs its clock (`time.reading`), and a new one that is behind the last reading moves each back by as much (`leader/time/grants.rs`).
+- **Tried first.** Beginning afresh what was dated ahead. It could then last twice its length (the model tester `tempo`: `expired-vouch-comes-back`).
+- **By reading,** a waiver that an older release had withdrawn was migrated as running. It has ended if it names who withdrew it, or its length isn't whole seconds, as every grant's was.
+- **Tests.** `fleet/waivers.rs`, and the two in `leader/waivers.rs`.
+- **Cost.** A small log entry every hundredth of the shortest length, from 0.1 s to a minute. A leader whose clock is ahead shortens each by as much, for good, since that looks like an outage. Its faults then page.
+- **Left.** Under a slow leader, the time since the last reading isn't counted, the time with no leader included: no clock that the two share has measured it. Older releases logged no reading, so the first leader after the upgrade goes by each start alone.

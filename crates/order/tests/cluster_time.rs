@@ -29,6 +29,8 @@ struct Scene {
     /// That of the cluster's other nodes, if the leader hears of their clocks.
     others_skew_us: Option<i64>,
     true_us: u64,
+    /// What the log had of the nodes' lead when this leader began.
+    lead_us: Option<i64>,
 }
 
 impl Scene {
@@ -109,8 +111,14 @@ fn play(seed: u64, others_skew_us: Option<i64>) -> Result<(), String> {
         switch.skew_us = if leader_skew_us > 0 { -skew_us.abs() } else { skew_us };
     }
     let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
-    let mut scene =
-        Scene { sequencer, switches, leader_skew_us, others_skew_us, true_us: START_US };
+    let mut scene = Scene {
+        sequencer,
+        switches,
+        leader_skew_us,
+        others_skew_us,
+        true_us: START_US,
+        lead_us: None,
+    };
     let (live, is_heir) = (count - dead, dead > 0 || rng.random());
     let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
     scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
@@ -158,8 +166,14 @@ fn takeover(sources: u32, delay_us: u64, [leader_skew_us, others_skew_us]: [i64;
     let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; sources as usize];
     let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); switches.len()], Position(0));
     let others_skew_us = Some(others_skew_us);
-    let mut scene =
-        Scene { sequencer, switches, leader_skew_us, others_skew_us, true_us: START_US };
+    let mut scene = Scene {
+        sequencer,
+        switches,
+        leader_skew_us,
+        others_skew_us,
+        true_us: START_US,
+        lead_us: None,
+    };
     scene.sequencer.resume(Roster::new((0..sources).map(SwitchId), []), None, scene.wall_us());
     scene.pass(SECOND_US / 5);
     scene
@@ -198,11 +212,11 @@ fn the_first_leader_after_an_upgrade_allows_for_a_backlog_too() {
 
 /// The leader changes, and the nodes' clocks and the reports' delay are then as given.
 fn hand_over(mut old: Scene, delay_us: u64, [leader_skew_us, others_skew_us]: [i64; 2]) -> Scene {
-    let lead_us = old.sequencer.poll_lead();
+    let lead_us = old.sequencer.poll_lead().or(old.lead_us);
     let (count, others_skew_us) = (old.switches.len(), Some(others_skew_us));
     let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; count];
     let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
-    let mut scene = Scene { sequencer, switches, leader_skew_us, others_skew_us, ..old };
+    let mut scene = Scene { sequencer, switches, leader_skew_us, others_skew_us, lead_us, ..old };
     scene.sequencer.resume(Roster::new((0..count as u32).map(SwitchId), []), None, scene.wall_us());
     scene.sequencer.resume_lead(lead_us);
     scene.pass(SECOND_US / 5);
