@@ -25,7 +25,7 @@ use crate::{
 /// The service by which the log replicates. With TLS, it takes log nodes and administrators only.
 pub const LOG_SERVICE: &str = "log";
 /// Changes only if nodes of two releases can no longer work together.
-const PROTOCOL: u32 = 8;
+const PROTOCOL: u32 = 9;
 const GREETING_BYTES: usize = 4096;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 32 << 10;
