@@ -286,3 +286,21 @@ fn a_backlog_that_grows_for_an_hour_is_never_taken_for_the_present() {
 fn known_issue_nodes_that_are_all_fast_date_untimed_steps_ahead() {
     takeover(5, 0, [8_000_000; 2]).check().unwrap();
 }
+
+/// Nodes that are all an hour fast hear the same, and must not shut the gate for good.
+#[test]
+#[should_panic = "questions go by old tables"]
+fn known_issue_questions_wait_for_an_inherited_backlog_of_an_hour() {
+    let mut scene = takeover(5, HOUR_US as u64, [0, 0]);
+    scene.pass(100 * SECOND_US);
+    assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
+}
+
+/// Nodes that have just been put right hear the same.
+#[test]
+#[should_panic = "questions go by old tables"]
+fn known_issue_and_for_one_that_makes_up_for_slow_nodes() {
+    let skews_us = [-4_000_000; 2];
+    let scene = hand_over(takeover(5, 0, skews_us), 4 * SECOND_US, skews_us);
+    assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
+}
