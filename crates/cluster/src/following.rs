@@ -22,7 +22,7 @@ pub fn follow(
 ) -> Result<(), Error> {
     while after < through {
         let last = through.min(Position(after.0 + PAGE));
-        let (steps, reached) = ledger.sift_steps(after, last, |_, _| false)?;
+        let (steps, reached) = ledger.sift_steps(after, last, |_, _, _| false)?;
         if reached == after {
             return Err(Error::Interrupted);
         }

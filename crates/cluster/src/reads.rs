@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use hopcheck_gate::FORGOTTEN;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement, Query};
-use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Target, Targets};
+use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
@@ -128,6 +128,7 @@ pub fn supply(
     let (Need::Tables(Assignment { range, base, .. })
     | Need::TablesAt(Assignment { range, base, .. }, _)
     | Need::Steps(Assignment { range, base, .. }, ..)
+    | Need::Routes(Assignment { range, base, .. }, ..)
     | Need::Mirror(Assignment { range, base, .. }, ..)) = need;
     let has_base = || {
         let head = ledger.head();
@@ -166,6 +167,20 @@ pub fn supply(
                 && send(Supply::Rules(rules?))
             {}
         }
+        Need::Routes(_, position, mut switches) => {
+            let tables = match ledger.tables(&Scope::everything(), position) {
+                Err(Error::NotRetained { .. }) => return Ok(_ = send(Supply::Gone)),
+                tables => tables?,
+            };
+            has_base()?;
+            switches.sort_unstable();
+            for all in tables {
+                let own = all?.routes_of(|it| switches.binary_search(&it).is_ok());
+                if !own.is_empty() && !send(Supply::Rules(own)) {
+                    break;
+                }
+            }
+        }
         Need::Steps(_, mut after, targets) => loop {
             let latest = ledger.progress().borrow().position;
             let feed = match feed(ledger, &scope, &targets, after) {
@@ -185,15 +200,21 @@ pub fn supply(
 }
 
 fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> Result<Feed, Error> {
-    let is_wanted = |vrf, dst| {
+    // An earlier release didn't mark the steps of followed switches.
+    let lasting = ledger.head().targets;
+    let is_wanted = |switch, vrf, dst| {
         scope.touches(vrf, dst)
-            || !targets.is_empty() && targets.touches(Target { vrf: Some(vrf), dst })
+            || targets.is_written_at(switch, vrf, dst)
+            || lasting.follows(switch)
     };
     let (sifted, through) =
         ledger.sift_steps(after, Position(after.0 + FEED_STEPS as u64), is_wanted)?;
     let mut steps = Vec::new();
     for placed in sifted {
-        if placed.step.footprint().touches(scope) || targets.is_written_by(&placed.step) {
+        let mut routes = placed.step.ops().filter_map(|(switch, op)| Some((switch, op.route()?)));
+        if placed.step.footprint().touches(scope)
+            || routes.any(|(switch, (vrf, dst))| is_wanted(switch, vrf, dst))
+        {
             postcard::to_io(&placed, &mut steps).expect("a step is plain data");
         }
     }
@@ -218,7 +239,7 @@ pub fn feeds(
     let (scope, through) = (Scope::from(range), bounds[bounds.len() - 1]);
     let (mut own, mut after) = (Vec::new(), bounds[0]);
     while after < through {
-        match ledger.sift_steps(after, through, |vrf, dst| scope.touches(vrf, dst)) {
+        match ledger.sift_steps(after, through, |_, vrf, dst| scope.touches(vrf, dst)) {
             Ok((sifted, reached)) if reached > after => {
                 own.extend(sifted.into_iter().filter(|it| it.step.footprint().touches(&scope)));
                 after = reached;

@@ -29,6 +29,7 @@ mod decision;
 mod diff;
 mod doubt;
 mod engine;
+mod follow;
 mod hurry;
 mod intents;
 mod judge;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hopcheck_engine::Engine;
 use hopcheck_model::{
     Action, Change, Claim, Family, KeyRange, Leads, Network, Op, Outcome, PortSet, Prefix, Premise,
-    Scope, Seq, Step, Subject, SwitchId, Tables, VrfId,
+    Scope, Seq, Step, Subject, SwitchId, Tables, Target, Targets, VrfId,
 };
 
 const OWN: SwitchId = SwitchId(0);
@@ -17,6 +17,7 @@ fn engine(scope: &Scope, ops: &[Op]) -> Engine {
     network.add_switch("own", false).unwrap();
     ["a", "b", "c"].into_iter().for_each(|port| network.add_edge_port(OWN, port).unwrap());
     let mut engine = Engine::new(network.into(), scope.clone());
+    engine.follow(OWN);
     engine.load(OWN, ops);
     engine.finish_load();
     engine
@@ -65,10 +66,11 @@ fn any_op(below: &mut impl FnMut(u64) -> u64) -> Op {
 
 /// Holds each prefix of a route or a premise against the longest of each around it.
 fn is_broken(tables: &Tables, scope: &Scope) -> bool {
-    let places = tables.routes.keys().copied().chain(tables.premises.keys());
-    let by_routes = places.filter(|it| scope.touches(it.0, it.1)).any(|(_, at)| {
+    let mut places = tables.routes.keys().copied().chain(tables.premises.keys());
+    let by_routes = places.any(|(vrf, at)| {
         let route = tables.routes.iter().rfind(|it| it.0.1.covers(at)).map(|it| (it.0.1, it.1));
-        ["Destinations", "Sources"].iter().any(|subject| {
+        let subjects = ["Sources", "Destinations"];
+        subjects[..1 + usize::from(scope.touches(vrf, at))].iter().any(|subject| {
             let own = tables.premises.by_id().values().filter(|it| it.id.starts_with(subject));
             let around = own.filter(|it| it.claim.key().unwrap().1.covers(at));
             let longest = around.max_by_key(|it| it.claim.key().unwrap().1.length());
@@ -108,16 +110,36 @@ fn any_steps_and_their_inverses_leave_what_a_fresh_load_has() {
     assert!(counts.iter().all(|&it| it > 1000), "{counts:?}");
 }
 
-/// Later steps in the shard that holds the route are `unknown`. No other shard is sent the route.
 #[test]
-#[should_panic(expected = "left: Safe")]
-fn known_issue_a_check_of_sources_stays_in_doubt_in_a_shard_that_lacks_the_route() {
+fn a_check_of_sources_stays_in_doubt_in_a_shard_that_lacks_the_route() {
     let base = [never(Subject::Sources, Prefix::all(Family::V4), "c", true), via("0.0.0.0/0", "a")];
     for scope in [Scope::everything(), KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into()] {
         let mut own = engine(&scope, &base);
         own.apply(&step(vec![via("192.0.2.0/24", "c")]));
         assert_eq!(own.judge(&step(vec![via("10.1.0.0/16", "b")])).outcome(), Outcome::Unknown);
+        own.apply(&step(vec![via("192.0.2.0/24", "a")]));
+        assert!(own.judge(&step(vec![via("10.2.0.0/16", "b")])).is_safe());
     }
+}
+
+#[test]
+fn a_mirror_or_a_rewind_leaves_the_routes_of_a_followed_switch_as_they_were() {
+    let (scope, far) = (KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into(), "192.0.2.0/24");
+    let check = never(Subject::Sources, Prefix::all(Family::V4), "c", true);
+    let mut own = engine(&scope, &[check, via(far, "c")]);
+    let mut targets = Targets::default();
+    targets.insert(Target { vrf: Some(VRF), dst: far.parse().unwrap() });
+    own.mirror(&targets);
+    own.apply(&step(vec![via(far, "c")]));
+    own.mirror_only(Targets::default());
+    assert!(own.has(OWN, &via(far, "c")) && own.unmodelled_switches() == 1);
+
+    // A step from before the switch was followed has a wrong inverse, and later ones may be missing.
+    let detour = own.begin_rewind(&Scope::everything());
+    own.apply(&step(vec![Op::DeleteRoute { vrf: VRF, dst: far.parse().unwrap() }]));
+    own.apply(&step(vec![via(far, "a")]));
+    own.end_detour(detour);
+    assert!(own.has(OWN, &via(far, "c")) && own.unmodelled_switches() == 1);
 }
 
 #[test]

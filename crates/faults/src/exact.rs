@@ -35,7 +35,7 @@ impl Exact {
     pub fn is_usable(&self, ledger: &Ledger, most: usize) -> bool {
         let stats = self.engine.stats();
         (stats.routes + stats.filters) as usize <= most
-            && *self.engine.mirrored() == ledger.head().targets
+            && self.engine.mirrored().iter().eq(ledger.head().targets.iter())
     }
 
     pub fn audit(&mut self) -> Audit {

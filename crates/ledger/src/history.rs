@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Judgement, Notice, Outline, Position, Prefix, Step, VrfId};
+use hopcheck_model::{Judgement, Notice, Outline, Position, Prefix, Step, SwitchId, VrfId};
 use hopcheck_order::Stamp;
 
 use crate::pages::{Stream, encoded_records, records};
@@ -70,7 +70,7 @@ impl Ledger {
         &self,
         mut after: Position,
         through: Position,
-        is_wanted: impl Fn(VrfId, Prefix) -> bool,
+        is_wanted: impl Fn(SwitchId, VrfId, Prefix) -> bool,
     ) -> Result<(Vec<Placed>, Position), Error> {
         const MOST_BYTES: usize = 4 << 20;
         let (mut steps, mut bytes) = (Vec::new(), 0);
@@ -84,8 +84,9 @@ impl Ledger {
                     continue;
                 }
                 after = position;
-                let is_foreign =
-                    |it: Outline| !it.routes.iter().any(|&(vrf, dst)| is_wanted(vrf, dst));
+                let is_foreign = |it: Outline| {
+                    !it.routes.iter().any(|&(vrf, dst)| is_wanted(it.switch, vrf, dst))
+                };
                 if !Outline::read(record).is_some_and(|(outline, _)| is_foreign(outline)) {
                     let (step, stamp) = postcard::from_bytes(record).map_err(Error::bad_entry)?;
                     steps.push(Placed { position, step, stamp });

@@ -310,6 +310,7 @@ impl Unsealed {
         if let Read::Whole(step) = step {
             setup.apply(position, step)?;
             self.has_setup |= setup.since == position;
+            state.head.targets.note_followed(step.ops());
             if step.entangled {
                 state.head.targets.note(step.ops().map(|(_, op)| op));
             }

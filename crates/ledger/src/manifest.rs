@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use hopcheck_model::{Position, Seq};
+use hopcheck_model::{Position, Scope, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
 use crate::file::{FileReader, FileWriter};
 use crate::head::Clock;
-use crate::part::{Kind, Part, Summary, latest_setup};
+use crate::part::{Kind, Needs, Part, Summary, latest_setup};
 use crate::state::State;
 use crate::store::Store;
 use crate::{Error, Head};
@@ -67,6 +67,11 @@ pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<State, Erro
         parts.push(Part::adopt(store, snapshot, summary)?);
     }
     head.setup = latest_setup(&archive.latest_runs())?;
+    for part in archive.latest_runs() {
+        for rules in part.source(&Needs::of(&Scope::default()))?.named {
+            head.targets.note_followed(rules?.others.iter().map(|(_, switch, op)| (*switch, op)));
+        }
+    }
     let archive = Arc::new(archive);
     let mut state =
         State { head, cut, clock, archive, last_segment, turned_down, ..State::default() };

@@ -72,6 +72,11 @@ impl Claim {
         self.key().map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst))
     }
 
+    /// Whether a route that breaks it casts doubt on packets for other destinations than its own.
+    pub fn reaches_far(&self) -> bool {
+        matches!(self, Claim::Routes { subject: Subject::Sources | Subject::Prefix(_), .. })
+    }
+
     pub fn admits(&self, route: Longest, groups: &Groups) -> bool {
         let Claim::Routes { subject, dst, leads, .. } = self else { return true };
         let Some((prefix, action)) = route else {
@@ -98,6 +103,13 @@ impl Claim {
     }
 }
 
+impl Op {
+    /// Whether it sets a premise that [reaches far](Claim::reaches_far).
+    pub fn reaches_far(&self) -> bool {
+        matches!(self, Op::SetPremise(it) if it.claim.reaches_far())
+    }
+}
+
 /// One switch's premises.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Premises {
@@ -113,6 +125,11 @@ impl Premises {
 
     pub fn is_empty(&self) -> bool {
         self.by_id.is_empty()
+    }
+
+    /// Whether any [reaches far](Claim::reaches_far).
+    pub fn reach_far(&self) -> bool {
+        self.by_id.values().any(|it| it.claim.reaches_far())
     }
 
     pub fn bear_on_sources(&self) -> bool {

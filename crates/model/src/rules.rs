@@ -98,11 +98,22 @@ impl Rules {
         dsts.zip(self.cells.iter().copied())
     }
 
+    /// Just the routes of some switches.
+    pub fn routes_of(&self, is_wanted: impl Fn(SwitchId) -> bool) -> Rules {
+        let mut own = Rules::default();
+        for (dst, cell) in self.routes().filter(|it| is_wanted(it.1.switch)) {
+            let action = cell.action().map(|it| own.number(&self.actions[it as usize]));
+            own.push_route(dst, Cell::new(cell.switch, action));
+        }
+        own
+    }
+
     pub fn for_each(&self, mut visit: impl FnMut(SwitchId, &Op)) {
         self.iter().for_each(|(switch, op)| visit(switch, &op));
     }
 
     pub fn note_targets(&self, targets: &mut Targets) {
+        targets.note_followed(self.others.iter().map(|(_, switch, op)| (*switch, op)));
         if self.actions.iter().any(|action| action.rewrite().is_some()) {
             self.for_each(|_, op| _ = targets.note([op]));
         } else {

@@ -2,8 +2,9 @@
 //!
 //! Without rewrites, a route matters only to headers that start inside its prefix. A route for a
 //! target matters to other headers too, so a shard mirrors the targets of the rewrites that it holds.
+//! So does any route of a switch whose premises reach far, which every shard follows.
 
-use crate::{Action, Family, KeyRange, Match, Op, Prefix, Rewrite, Scope, Step, VrfId};
+use crate::{Action, Family, KeyRange, Match, Op, Prefix, Rewrite, Scope, Step, SwitchId, VrfId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,15 +84,21 @@ impl Op {
 
 /// A set of targets. Those of one VRF are disjoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Targets(BTreeMap<Option<VrfId>, BTreeSet<Prefix>>);
+pub struct Targets {
+    prefixes: BTreeMap<Option<VrfId>, BTreeSet<Prefix>>,
+    /// At least the switches with a premise that [reaches far](crate::Claim::reaches_far). They count
+    /// only for which steps are entangled. A ledger finds them again in its tables.
+    #[serde(skip)]
+    followed: BTreeSet<SwitchId>,
+}
 
 impl Targets {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.prefixes.is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Target> {
-        self.0.iter().flat_map(|(&vrf, all)| all.iter().map(move |&dst| Target { vrf, dst }))
+        self.prefixes.iter().flat_map(|(&vrf, all)| all.iter().map(move |&dst| Target { vrf, dst }))
     }
 
     /// Says whether the set grew.
@@ -99,7 +106,7 @@ impl Targets {
         if self.covers(target) {
             return false;
         }
-        let all = self.0.entry(target.vrf).or_default();
+        let all = self.prefixes.entry(target.vrf).or_default();
         while let Some(&inside) =
             all.range(target.dst..).next().filter(|it| target.dst.covers(**it))
         {
@@ -114,16 +121,32 @@ impl Targets {
         targets.fold(false, |grew, (target, _)| self.insert(target) | grew)
     }
 
+    /// Adds the switches that the operations give a premise which reaches far.
+    pub fn note_followed<'a>(&mut self, ops: impl IntoIterator<Item = (SwitchId, &'a Op)>) {
+        self.followed.extend(ops.into_iter().filter(|it| it.1.reaches_far()).map(|it| it.0));
+    }
+
+    pub fn follows(&self, switch: SwitchId) -> bool {
+        self.followed.contains(&switch)
+    }
+
     /// Adds the step's targets, and says whether it is entangled: it writes a route that can act on a
     /// target, or brings a new target, which earlier steps may have written to.
     pub fn note_step(&mut self, step: &Step) -> bool {
+        self.note_followed(step.ops());
         self.note(step.ops().map(|(_, op)| op)) || self.is_written_by(step)
     }
 
-    /// Whether the step writes a route that can act on a target.
+    /// Whether the step writes a route that can act on a target, or one of a followed switch.
     pub fn is_written_by(&self, step: &Step) -> bool {
-        let mut routes = step.ops().filter_map(|(_, op)| op.route());
-        !self.is_empty() && routes.any(|(vrf, dst)| self.touches(Target { vrf: Some(vrf), dst }))
+        let mut routes = step.ops().filter_map(|(switch, op)| Some((switch, op.route()?)));
+        routes.any(|(switch, (vrf, dst))| self.is_written_at(switch, vrf, dst))
+    }
+
+    /// Likewise, for one route.
+    #[inline]
+    pub fn is_written_at(&self, switch: SwitchId, vrf: VrfId, dst: Prefix) -> bool {
+        self.follows(switch) || !self.is_empty() && self.touches(Target { vrf: Some(vrf), dst })
     }
 
     /// Whether the step brings a target that isn't in the set.
@@ -132,7 +155,7 @@ impl Targets {
     }
 
     pub fn covers(&self, target: Target) -> bool {
-        let sets = [None, target.vrf].into_iter().filter_map(|vrf| self.0.get(&vrf));
+        let sets = [None, target.vrf].into_iter().filter_map(|vrf| self.prefixes.get(&vrf));
         sets.filter_map(|all| all.range(..=target.dst).next_back()).any(|it| it.covers(target.dst))
     }
 
@@ -143,8 +166,8 @@ impl Targets {
             nearest.into_iter().flatten().any(|it| it.overlaps(rule.dst))
         };
         match rule.vrf {
-            None => self.0.values().any(overlaps),
-            vrf => [None, vrf].iter().filter_map(|vrf| self.0.get(vrf)).any(overlaps),
+            None => self.prefixes.values().any(overlaps),
+            vrf => [None, vrf].iter().filter_map(|vrf| self.prefixes.get(vrf)).any(overlaps),
         }
     }
 

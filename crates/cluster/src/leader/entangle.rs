@@ -1,4 +1,4 @@
-//! Marks the steps that bear on packets from other shards, by way of tunnels and other rewrites.
+//! Marks the steps that bear on packets from other shards, by way of rewrites or of premises.
 //!
 //! A marked step has every destination as its footprint. So it goes to all shards, which keeps their
 //! mirrors up to date, and the gate takes it to conflict with any other step.

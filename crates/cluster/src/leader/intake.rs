@@ -5,7 +5,7 @@
 
 use hopcheck_gate::{Ground, stray};
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Change, Outline, Seq, SwitchId, Target, Verdict};
+use hopcheck_model::{Change, Outline, Seq, SwitchId, Verdict};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
@@ -128,9 +128,7 @@ impl Leader {
     /// Whether a step can be placed as it is, with only the sequencer's leave.
     fn needs_no_more(&self, outline: &Outline) -> bool {
         let is_plain = |&(vrf, dst): &_| {
-            self.network.has_vrf(vrf)
-                && (self.targets.is_empty()
-                    || !self.targets.touches(Target { vrf: Some(vrf), dst }))
+            self.network.has_vrf(vrf) && !self.targets.is_written_at(outline.switch, vrf, dst)
         };
         self.can_place()
             && self.has_base()

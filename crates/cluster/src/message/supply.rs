@@ -4,7 +4,7 @@
 //! comes behind the lineage of the verifier's leader, and a node of another doesn't answer it.
 
 use hopcheck_ledger::{Rules, Setup};
-use hopcheck_model::{Position, Targets};
+use hopcheck_model::{Position, SwitchId, Targets};
 use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Feed};
@@ -21,6 +21,8 @@ pub enum Need {
     Mirror(Assignment, Position, Targets),
     /// Like `Tables`, as they were at the position.
     TablesAt(Assignment, Position),
+    /// Gets [`Supply::Rules`] with all the routes of these switches, as they were at the position.
+    Routes(Assignment, Position, Vec<SwitchId>),
 }
 
 /// If the link ends before `Done` or `Gone`, try another node.

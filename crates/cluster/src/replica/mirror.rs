@@ -1,8 +1,11 @@
-//! A replica stops when a rewrite sends packets to destinations whose tables it doesn't hold. Its
-//! shell fetches those from a log node, and gives it the same message again.
+//! A replica stops when a rewrite sends packets to destinations whose tables it doesn't hold, or when
+//! it has to follow another switch. Its shell fetches those tables from a log node, and gives it the
+//! same message again.
+
+use std::collections::BTreeSet;
 
 use hopcheck_ledger::{Placed, Rules};
-use hopcheck_model::{Change, Position, Seq, Step, Targets};
+use hopcheck_model::{Change, Op, Position, Seq, Step, SwitchId, Targets};
 
 use super::Replica;
 use crate::message::Question;
@@ -14,6 +17,8 @@ pub struct Lack {
     /// A rewind may have to take back steps on these tables, which the replica was never given.
     /// So it has to be built again, with these and all that it mirrors, and catch up from there.
     pub from_the_start: bool,
+    /// Those whose routes it needs, all of them. It lacks these or `targets`, never both at once.
+    pub switches: Vec<SwitchId>,
 }
 
 impl Replica {
@@ -40,6 +45,11 @@ impl Replica {
         self.lack = (!targets.is_empty()).then_some(Lack { targets, ..lack });
     }
 
+    /// Takes some of the routes of the switches that it lacks. The same ones may come twice.
+    pub fn handle_routes(&mut self, rules: &Rules) {
+        rules.for_each(|switch, op| self.engine.load_followed(switch, op));
+    }
+
     /// Call this before [`Self::handle_question`], until nothing is lacking.
     pub fn prepare_for(&mut self, at: Position, question: &Question) {
         let mut targets = Targets::default();
@@ -59,7 +69,7 @@ impl Replica {
         if !targets.is_empty() {
             self.ahead.take_back(&mut self.engine);
             self.lasting_mirrors.get_or_insert_with(|| self.engine.mirrored().clone());
-            self.lack = Some(Lack { targets, from_the_start: false });
+            self.lack = Some(Lack { targets, from_the_start: false, switches: Vec::new() });
         }
     }
 
@@ -75,11 +85,34 @@ impl Replica {
     pub(super) fn stops_before(&mut self, placed: &Placed) -> bool {
         let Placed { position, step, stamp } = placed;
         let targets = self.engine.lacks_for(step);
-        if !targets.is_empty() {
+        let switches = if targets.is_empty() { self.follow_for(placed) } else { Vec::new() };
+        if !targets.is_empty() || !switches.is_empty() {
             self.ahead.take_back(&mut self.engine);
             self.through = Position(position.0 - 1);
-            self.lack = Some(Lack { targets, from_the_start: stamp.is_some() });
+            // A rewind leaves the routes of followed switches alone.
+            let from_the_start = stamp.is_some() && switches.is_empty();
+            self.lack = Some(Lack { targets, from_the_start, switches });
         }
         self.lack.is_some()
+    }
+
+    /// Begins to follow the switches that the step calls for. Returns those whose routes it lacks.
+    fn follow_for(&mut self, Placed { position, step, .. }: &Placed) -> Vec<SwitchId> {
+        if !step.ops().any(|it| it.1.reaches_far())
+            || std::mem::replace(&mut self.followed_for, *position) == *position
+        {
+            return Vec::new();
+        }
+        self.ahead.take_back(&mut self.engine);
+        let mut switches = self.engine.to_follow_for(step);
+        let clearing = step.changes.iter().filter(|it| it.ops.first() == Some(&Op::Clear));
+        let cleared = BTreeSet::from_iter(clearing.map(|it| it.switch));
+        // A resync brings all of its switch's routes.
+        for switch in switches.extract_if(.., |it| cleared.contains(it)) {
+            if !self.engine.is_following(switch) {
+                self.engine.follow(switch);
+            }
+        }
+        switches
     }
 }

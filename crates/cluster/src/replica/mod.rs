@@ -52,6 +52,8 @@ pub struct Replica {
     lack: Option<Lack>,
     /// While it mirrors more for a trial, what it mirrored before.
     lasting_mirrors: Option<Targets>,
+    /// The last step for which it has seen to it that it follows the right switches.
+    followed_for: Position,
     heat: Heat,
     decisions: Decisions,
     /// Since the last [`Usage`].
@@ -76,6 +78,7 @@ impl Replica {
             told: position,
             lack: None,
             lasting_mirrors: None,
+            followed_for: position,
             heat: Heat::default(),
             decisions: Decisions::new(clock),
             effort: 0,
@@ -120,6 +123,8 @@ impl Replica {
             if self.stops_before(&placed) {
                 // Steps can't be taken back past the point at which new tables come in.
                 self.judge_backlog(|_| true, &mut send);
+                let lacking = self.lack.iter().flat_map(|it| &it.switches);
+                lacking.for_each(|&it| self.engine.follow(it));
                 return send(FromReplica::Judged(self.untold()));
             }
             let footprint = placed.step.footprint();

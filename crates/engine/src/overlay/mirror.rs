@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Op, Seq, Step, SwitchId, Target, Targets};
+use hopcheck_model::{Change, Op, Scope, Seq, Step, SwitchId, Target, Targets};
 
 use crate::Engine;
 
@@ -59,7 +59,10 @@ impl Engine {
         }
         let earlier = std::mem::replace(&mut self.plane.mirrored, wider);
         let changes = ops.into_iter().map(|(switch, ops)| Change::new(switch, Seq(0), ops));
+        // The switches keep these routes, so nothing changes for their premises.
+        let detour = self.begin_rewind(&Scope::default());
         self.apply(&Step { changes: changes.collect(), ..Step::default() });
+        self.end_detour(detour);
         self.plane.mirrored = earlier;
         if self.plane.disown_outdated() {
             self.apply(&Step::default());

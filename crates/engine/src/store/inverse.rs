@@ -1,6 +1,6 @@
 //! The step that takes another back.
 
-use hopcheck_model::{Change, Edit, Name, Network, Op, Seq, Step, SwitchId, Tables};
+use hopcheck_model::{Action, Change, Edit, Name, Network, Op, Seq, Step, SwitchId, Tables};
 
 use super::{Dest, Filters, Plane};
 
@@ -24,10 +24,10 @@ impl Plane {
         let empty = Tables::default();
         let tables = self.tables.get(switch.index()).unwrap_or(&empty);
         let filters = self.filters.get(switch.index());
-        let set_route = |dest: Dest, action| Op::SetRoute {
+        let set_route = |dest: Dest, action: &Action| Op::SetRoute {
             vrf: dest.vrf,
             dst: dest.prefix,
-            action: self.actions.get(action).clone(),
+            action: action.clone(),
         };
         let filter = |id: &Name| {
             filters
@@ -45,8 +45,7 @@ impl Plane {
         vec![match op {
             &Op::SetRoute { vrf, dst, .. } | &Op::DeleteRoute { vrf, dst } => {
                 let dest = Dest { vrf, prefix: dst };
-                let known = vrf.index() < self.network().vrf_slots();
-                let action = known.then(|| self.routes.get(dest, switch)).flatten();
+                let action = self.known_route(switch, dest);
                 action.map_or(Op::DeleteRoute { vrf, dst }, |action| set_route(dest, action))
             }
             Op::SetGroup { id, .. } | Op::DeleteGroup { id } => match tables.groups.get(id) {
@@ -66,8 +65,9 @@ impl Plane {
                 Op::SetPort { port: port.clone(), up: !tables.down.contains(port) }
             }
             Op::Clear => {
+                let held = self.routes.of_switch(switch).map(|it| (it.0, self.actions.get(it.1)));
                 let routes =
-                    self.routes.of_switch(switch).map(|(dest, action)| set_route(dest, action));
+                    held.chain(self.foreign_routes(switch)).map(|it| set_route(it.0, it.1));
                 let filters =
                     filters.into_iter().flat_map(Filters::iter).cloned().map(Op::SetFilter);
                 return tables.to_ops().into_iter().chain(filters).chain(routes).collect();

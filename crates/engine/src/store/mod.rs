@@ -8,6 +8,7 @@ mod config;
 mod dest;
 mod doors;
 mod filters;
+mod followed;
 mod index;
 mod inverse;
 mod leaves;

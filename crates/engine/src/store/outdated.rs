@@ -1,12 +1,13 @@
 //! Keeps an unmodelled rule for each place where a switch's routes or ports break one of its premises.
 //!
-//! A shard can tell that only for the prefixes whose routes it holds.
+//! A shard can tell that for the prefixes whose routes it holds, and for all those of a switch that it follows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled};
+use hopcheck_model::{Action, Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled};
 
+use super::followed::Followed;
 use super::{Dest, Plane};
 
 /// A switch's ports, or its route for a prefix.
@@ -17,8 +18,11 @@ pub(crate) struct Outdated {
     rules: BTreeMap<Place, Vec<Arc<Unmodelled>>>,
     /// The switches whose premises the open step changed.
     pub(super) renewed: BTreeSet<SwitchId>,
-    /// Steps that are taken back lack their operations for other addresses, so only these are followed.
+    /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
+    pub followed: Followed,
+    /// The routes of followed switches that the open step changed.
+    rerouted: Vec<(SwitchId, Dest)>,
 }
 
 impl Outdated {
@@ -37,8 +41,8 @@ impl Plane {
         self.tables(switch).unmodelled.values().chain(self.outdated.of(switch))
     }
 
-    /// Has the next step drop the rules for prefixes that the shard has stopped holding. Says
-    /// whether there are any.
+    /// Has the next step look again at the rules for prefixes that the shard doesn't hold, or no
+    /// longer. Says whether there are any.
     pub fn disown_outdated(&mut self) -> bool {
         let places = self.outdated.rules.keys();
         let foreign = places.filter(|it| it.1.is_some_and(|dest| !self.holds(dest.into())));
@@ -53,9 +57,32 @@ impl Plane {
         }
     }
 
+    /// A rewind may reach back to before the switch was followed, so it leaves these routes alone.
+    pub(super) fn write_followed(&mut self, switch: SwitchId, dest: Dest, action: Option<&Action>) {
+        let outdated = &mut self.outdated;
+        if outdated.rewound.is_none() && outdated.followed.put(switch, dest, action) {
+            outdated.rerouted.push((switch, dest));
+        }
+    }
+
+    /// A switch's route for a prefix, as far as the shard knows.
+    pub(super) fn known_route(&self, switch: SwitchId, dest: Dest) -> Option<&Action> {
+        if !self.holds(dest.into()) {
+            return self.outdated.followed.get(switch, dest);
+        }
+        let is_known = dest.vrf.index() < self.network().vrf_slots();
+        is_known.then(|| self.routes.get(dest, switch))?.map(|it| self.actions.get(it))
+    }
+
+    /// Those of a followed switch's routes that the shard has no other use for.
+    pub(super) fn foreign_routes(&self, switch: SwitchId) -> impl Iterator<Item = (Dest, &Action)> {
+        self.outdated.followed.of(switch).filter(|it| !self.holds(it.0.into()))
+    }
+
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
         let mut whole = std::mem::take(&mut self.outdated.renewed);
+        let rerouted = std::mem::take(&mut self.outdated.rerouted);
         let premises = |switch| &self.tables(switch).premises;
         let regrouped = self.delta.regrouped.iter().filter(|it| {
             let after = self.tables(it.switch).groups.get(&it.id);
@@ -65,9 +92,10 @@ impl Plane {
         let replugged = self.delta.replugged.iter().filter(|it| !premises(**it).is_empty());
         let mut places = Vec::from_iter(replugged.map(|&it| (it, None)));
         let dest = |(vrf, prefix)| Some(Dest { vrf, prefix });
-        for edit in self.delta.routes.iter().filter(|it| !premises(it.switch).is_empty()) {
-            let inside = premises(edit.switch).keys_within(edit.dest.vrf, edit.dest.prefix);
-            places.extend(inside.map(dest).chain([Some(edit.dest)]).map(|it| (edit.switch, it)));
+        let edits = self.delta.routes.iter().map(|it| (it.switch, it.dest)).chain(rerouted);
+        for (switch, edited) in edits.filter(|it| !premises(it.0).is_empty()) {
+            let inside = premises(switch).keys_within(edited.vrf, edited.prefix);
+            places.extend(inside.map(dest).chain([Some(edited)]).map(|it| (switch, it)));
         }
         for &switch in &whole {
             let own = premises(switch).keys().map(dest).chain([None]);
@@ -85,19 +113,22 @@ impl Plane {
     fn breaking_routes(&self, switches: &BTreeSet<SwitchId>) -> Vec<Place> {
         let mut found = Vec::new();
         let mut check = |switch, dest: Dest, action| {
-            let route = Some((dest.prefix, self.actions.get(action)));
-            let is_sound = self.broken_at(switch, dest, route).is_empty();
+            let is_sound = self.broken_at(switch, dest, Some((dest.prefix, action))).is_empty();
             found.extend((!is_sound).then_some((switch, Some(dest))));
         };
+        for &switch in switches {
+            self.foreign_routes(switch).for_each(|(dest, it)| check(switch, dest, it));
+        }
         // A switch's routes are found by a look at every trunk, which a base can't afford for each.
         if switches.len() > 8 {
             for (dest, rules) in self.routes.iter() {
                 let rules = rules.iter().filter(|it| switches.contains(&it.switch));
-                rules.for_each(|it| check(it.switch, dest, it.action));
+                rules.for_each(|it| check(it.switch, dest, self.actions.get(it.action)));
             }
         } else {
             for &switch in switches {
-                self.routes.of_switch(switch).for_each(|(dest, it)| check(switch, dest, it));
+                let own = self.routes.of_switch(switch);
+                own.for_each(|(dest, it)| check(switch, dest, self.actions.get(it)));
             }
         }
         found
@@ -114,22 +145,29 @@ impl Plane {
             let of = |at| (&self.tables(at).down, &self.tables(at).premises);
             return Premises::broken_by_ports((self.network(), switch), of);
         };
-        if !self.holds(dest.into()) || vrf.index() >= self.network().vrf_slots() {
+        let is_held = self.holds(dest.into());
+        let is_known = is_held || self.outdated.followed.has(switch);
+        if !is_known || vrf.index() >= self.network().vrf_slots() {
             return Vec::new();
         }
         let route = (0..=prefix.length()).rev().find_map(|length| {
             let prefix = Prefix::new(prefix.family(), prefix.bits(), length);
-            Some((prefix, self.actions.get(self.routes.get(Dest { vrf, prefix }, switch)?)))
+            Some((prefix, self.known_route(switch, Dest { vrf, prefix })?))
         });
         // A deleted route's addresses are left to the place around them.
         let is_a_place = route.is_some_and(|it| it.0 == prefix)
             || tables.premises.keys_within(vrf, prefix).next() == Some((vrf, prefix));
-        if is_a_place { self.broken_at(switch, dest, route) } else { Vec::new() }
+        let mut rules = if is_a_place { self.broken_at(switch, dest, route) } else { Vec::new() };
+        rules.retain(|it| is_held || tables.premises.by_id()[&it.id].claim.reaches_far());
+        rules
     }
 
     fn review(&mut self, place @ (switch, dest): Place) {
         let rewound = self.outdated.rewound.as_ref().zip(dest);
-        if rewound.is_some_and(|(scope, dest)| !scope.touches(dest.vrf, dest.prefix)) {
+        let is_kept_up = |(scope, dest): (&Scope, Dest)| {
+            scope.touches(dest.vrf, dest.prefix) && self.holds(dest.into())
+        };
+        if !rewound.is_none_or(is_kept_up) {
             return;
         }
         let new = Vec::from_iter(self.broken(place).into_iter().map(Arc::new));

@@ -217,6 +217,7 @@ impl Plane {
         action: Option<&Action>,
     ) {
         let dest = Dest { vrf, prefix };
+        self.write_followed(switch, dest, action);
         if !self.holds(dest.into()) {
             return;
         }
@@ -276,7 +277,7 @@ impl Plane {
     }
 
     fn clear(&mut self, switch: SwitchId) {
-        let dests: Vec<Dest> = match &self.loading {
+        let mut dests: Vec<Dest> = match &self.loading {
             _ if self.actions.of_switch(switch).next().is_none() => Vec::new(),
             Some(prefixes) => prefixes
                 .iter()
@@ -284,6 +285,7 @@ impl Plane {
                 .collect(),
             None => self.routes.of_switch(switch).map(|(dest, _)| dest).collect(),
         };
+        dests.extend(self.foreign_routes(switch).map(|it| it.0));
         dests.into_iter().for_each(|dest| self.write_route(switch, dest.vrf, dest.prefix, None));
         let ids: Vec<Name> = self.filters(switch).iter().map(|it| it.id.clone()).collect();
         ids.iter().for_each(|id| self.write_filter(switch, id, None));

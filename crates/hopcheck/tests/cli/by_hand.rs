@@ -212,3 +212,36 @@ fn a_broken_premise_pages_beside_another_unmodelled_rule() {
     cluster.submit(&change("r", 1, &[route(FAR, &["oob"])])).exits(3);
     assert_eq!(pager.until("firing", FAR)["labels"]["alertname"], "HopcheckUnmodelled");
 }
+
+/// The router checks sources from its base on, from a resync, or from a report with no routes.
+#[test]
+fn every_shard_doubts_a_check_of_sources_that_a_route_has_outdated() {
+    let dir = import(&[""]);
+    let check = json!({"op": "set_premise", "id": "from", "subject": "sources", "dst": "0.0.0.0/0",
+        "each": [["up1", "lan"]], "never": ["up2"], "why": "rp_filter"});
+    let ends = ["1.0.0.0/24", "199.0.0.0/24"];
+    let spread = (1..200).map(|it| route(&format!("{it}.0.0.0/24"), &["up1"]));
+    let routes = Vec::from_iter(spread.chain([route("0.0.0.0/0", &["up1"])]));
+    let all = [&routes[..], std::slice::from_ref(&check)].concat();
+    let resync = [&[json!({"op": "clear"})], &all[..]].concat();
+    for (base, first) in [(&all, &[][..]), (&routes, &resync), (&routes, &[check])] {
+        let mut cluster = Cluster::start(&dir.path().join("network.json"), &["--shards", "3"]);
+        cluster.run("load", &["-"], &change("r", 0, base)).exits(0);
+        cluster.submit(&change("r", 1, first)).exits(0);
+        let mut seq = 1;
+        for (moved, other) in [(ends[0], ends[1]), (ends[1], ends[0])] {
+            let line = |ahead: u64, dst, port| change("r", seq + ahead, &[route(dst, &[port])]);
+            let plan = line(1, moved, "up2") + &line(2, other, "lan");
+            let tried = cluster.run("submit", &["--dry-run", "-"], &plan).exits(3).json();
+            assert_eq!(tried[1]["result"], "unknown");
+            cluster.submit(&line(1, moved, "up2")).exits(3);
+            cluster.run("submit", &["--if-safe", "-"], &line(2, other, "lan")).exits(3);
+            cluster.stop();
+            cluster.resume();
+            cluster.submit(&line(2, other, "lan")).exits(3);
+            cluster.submit(&line(3, moved, "up1")).exits(3);
+            cluster.run("submit", &["--if-safe", "-"], &line(4, other, "up1")).exits(0);
+            seq += 4;
+        }
+    }
+}

@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use hopcheck_cluster::Replica;
 use hopcheck_cluster::message::{Assignment, Need, SUPPLY_SERVICE, Supply};
+use hopcheck_cluster::{Lack, Replica};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Rules, Setup};
 use hopcheck_model::{Network, Step};
@@ -83,7 +83,7 @@ impl Fetcher {
             let outcome = match replica.lack().cloned() {
                 None => self.catch_up_from(&node, assignment, replica, until).await,
                 Some(lack) if !lack.from_the_start => {
-                    self.mirror_from(&node, assignment, lack.targets, replica).await
+                    self.mirror_from(&node, assignment, lack, replica).await
                 }
                 Some(lack) => {
                     targets.extend(lack.targets.iter().chain(replica.mirrored().iter()));
@@ -111,11 +111,17 @@ impl Fetcher {
         &self,
         node: &Node,
         assignment: Assignment,
-        targets: Targets,
+        Lack { targets, switches, .. }: Lack,
         replica: &mut Replica,
     ) -> anyhow::Result<CaughtUp> {
-        let mut link = self.ask(node, Need::Mirror(assignment, replica.through(), targets)).await?;
-        let caught_up = self.take_rules(&mut link, |rules| replica.handle_mirror(rules)).await?;
+        let (need, take): (_, fn(&mut Replica, &Rules)) = match switches.is_empty() {
+            true => (Need::Mirror(assignment, replica.through(), targets), Replica::handle_mirror),
+            false => {
+                (Need::Routes(assignment, replica.through(), switches), Replica::handle_routes)
+            }
+        };
+        let mut link = self.ask(node, need).await?;
+        let caught_up = self.take_rules(&mut link, |rules| take(replica, rules)).await?;
         if caught_up == CaughtUp::Yes {
             replica.handle_mirrored();
         }
@@ -228,6 +234,8 @@ impl Fetcher {
         assignment: Assignment,
         targets: &Targets,
     ) -> anyhow::Result<Replica> {
+        // A copy is only audited, which takes no account of premises.
+        let will_judge = matches!(need, Need::Tables(_));
         let mut link = self.ask(node, need).await?;
         let Supply::Start(position, Setup { network, intents, .. }) = self.next(&mut link).await?
         else {
@@ -251,6 +259,17 @@ impl Fetcher {
             link = self
                 .ask(node, Need::Mirror(assignment, position, std::mem::take(&mut lacking)))
                 .await?;
+        }
+        let switches = engine.unfollowed();
+        if will_judge && !switches.is_empty() {
+            switches.iter().for_each(|&it| engine.follow(it));
+            link = self.ask(node, Need::Routes(assignment, position, switches)).await?;
+            let load =
+                |rules: &Rules| rules.for_each(|switch, op| engine.load_followed(switch, op));
+            ensure!(
+                self.take_rules(&mut link, load).await? == CaughtUp::Yes,
+                "the tables are gone"
+            );
         }
         engine.finish_load();
         if !intents.is_empty() {
