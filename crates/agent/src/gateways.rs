@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_feeds::{ForwardingEntries, ForwardingEntry, OuterHeaders, Resolution};
+use hopcheck_feeds::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders, Resolution};
 use hopcheck_model::Name;
 use netlink_packet_core::NlasIterator;
 
@@ -15,9 +15,11 @@ use crate::netlink::Dump;
 const HEADER_BYTES: usize = 12;
 const ADDRESS: u16 = 1;
 const LINK_ADDRESS: u16 = 2;
+const VLAN: u16 = 5;
 const UDP_PORT: u16 = 6;
 const VNI: u16 = 7;
 const EXIT: u16 = 8;
+const MASTER: u16 = 9;
 const SOURCE_VNI: u16 = 11;
 const BRIDGE: u8 = 7;
 const EXTERN_LEARN: u8 = 0x10;
@@ -112,7 +114,16 @@ fn forwarding_entries() -> anyhow::Result<ForwardingEntries> {
         let (device, exit) = (names.get(&index)?.clone(), exit.map(name));
         Some(ForwardingEntry { device, mac, end: address, exit, outer })
     };
-    Ok(entries(&dump).filter_map(named).collect())
+    let mut all = ForwardingEntries::from_iter(entries(&dump).filter_map(named));
+    all.extend(dump.messages().filter_map(|message| {
+        let (header, attributes) = message.payload().split_at_checked(HEADER_BYTES)?;
+        let index = u32::from_ne_bytes(*header[4..].first_chunk()?);
+        let value = |kind| attribute(attributes, kind);
+        let vlan = value(VLAN).and_then(|it| Some(u16::from_ne_bytes(*it.first_chunk()?)));
+        let mac = value(MASTER).and(value(LINK_ADDRESS))?;
+        Some(BridgeEntry { device: names.get(&index)?.clone(), mac, vlan })
+    }));
+    Ok(all)
 }
 
 impl Gateways {
@@ -155,13 +166,15 @@ impl Entry {
     }
 }
 
+fn attribute(attributes: &[u8], kind: u16) -> Option<Vec<u8>> {
+    let mut all = NlasIterator::new(attributes).map_while(Result::ok);
+    all.find(|it| it.kind() == kind).map(|it| it.value().to_vec())
+}
+
 fn entries(dump: &Dump) -> impl Iterator<Item = Entry> {
     dump.messages().filter_map(|message| {
         let (header, attributes) = message.payload().split_at_checked(HEADER_BYTES)?;
-        let value = |kind| {
-            let mut all = NlasIterator::new(attributes).map_while(Result::ok);
-            all.find(|it| it.kind() == kind).map(|it| it.value().to_vec())
-        };
+        let value = |kind| attribute(attributes, kind);
         let number = |kind| Some(u32::from_ne_bytes(*value(kind)?.first_chunk()?));
         let address = value(ADDRESS)?;
         let ipv4 = <[u8; 4]>::try_from(&address[..]).map(IpAddr::from);

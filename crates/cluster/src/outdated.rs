@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Op, Position, Prefix, Premises, Scope, SwitchId, Tables, Unmodelled};
+use hopcheck_model::{Action, Op, Position, Prefix, Premises, Scope, SwitchId, Tables};
+use hopcheck_model::{Target, Unmodelled};
 
 /// By switch, those for its ports and for these destinations. Each has an id of its own. Unless no
 /// premise is about routes, it reads all the routes in the scope.
@@ -19,6 +20,14 @@ pub fn outdated(
     for rules in named {
         rules?.for_each(|switch, op| match op {
             Op::SetPremise(it) if !it.claim.key().is_none_or(is_within) => {}
+            Op::SetFilter(it)
+                if matches!(it.action.forwarding(), Action::Ports(_) | Action::Group(_)) =>
+            {
+                let mut own = Target::around(&it.matching);
+                if own.any(|it| it.vrf.is_none_or(|vrf| is_within((vrf, it.dst)))) {
+                    all.entry(switch).or_default().apply(op);
+                }
+            }
             Op::SetPremise(_) | Op::SetGroup { .. } | Op::SetPort { .. } => {
                 all.entry(switch).or_default().apply(op);
             }
@@ -34,6 +43,8 @@ pub fn outdated(
     };
     let broken = all.iter().map(|(&switch, tables)| {
         let mut rules = Premises::broken_by_ports((&network, switch), of);
+        let filters = tables.filters.values().map(|it| &**it);
+        rules.extend(tables.premises.broken_by_filters(filters, &tables.groups));
         rules.extend(broken_by_routes(tables));
         (switch, rules)
     });

@@ -25,12 +25,23 @@ pub struct ForwardingEntry {
     pub outer: OuterHeaders,
 }
 
+/// A bridge hands the frames for a link-layer address to this one of its members.
+pub struct BridgeEntry {
+    pub device: Name,
+    pub mac: Vec<u8>,
+    pub vlan: Option<u16>,
+}
+
 /// By the device's name.
 #[derive(Debug, Default, PartialEq)]
 pub struct ForwardingEntries(BTreeMap<Name, DevicesEntries>);
 
 #[derive(Debug, Default, PartialEq)]
-struct DevicesEntries(BTreeMap<Vec<u8>, Vec<Remote>>);
+struct DevicesEntries {
+    remotes: BTreeMap<Vec<u8>, Vec<Remote>>,
+    /// The link-layer addresses whose frames its bridge hands it, with the VLANs.
+    bridged: BTreeMap<Vec<u8>, BTreeSet<Option<u16>>>,
+}
 
 #[derive(Debug, PartialEq)]
 struct Remote {
@@ -52,16 +63,24 @@ impl FromIterator<ForwardingEntry> for ForwardingEntries {
                 || outer.vni.is_some() && outer.vni != outer.src_vni
                 || end.is_multicast() && exit.is_some() && mac != ANY_MAC;
             let remote = Remote { end, exit: exit.filter(|_| !end.is_multicast()), differs };
-            all.0.entry(device).or_default().0.entry(mac).or_default().push(remote);
+            all.0.entry(device).or_default().remotes.entry(mac).or_default().push(remote);
         }
         all
+    }
+}
+
+impl Extend<BridgeEntry> for ForwardingEntries {
+    fn extend<T: IntoIterator<Item = BridgeEntry>>(&mut self, entries: T) {
+        for BridgeEntry { device, mac, vlan } in entries {
+            self.0.entry(device).or_default().bridged.entry(mac).or_default().insert(vlan);
+        }
     }
 }
 
 impl DevicesEntries {
     /// Those by which frames for this link-layer address get to this tunnel end.
     fn reaching(&self, mac: &[u8], end: IpAddr) -> impl Iterator<Item = &Remote> + use<'_> {
-        let all = self.0.get(mac).or_else(|| self.0.get(ANY_MAC)).into_iter().flatten();
+        let all = self.remotes.get(mac).or_else(|| self.remotes.get(ANY_MAC)).into_iter().flatten();
         all.filter(move |it| it.end == end.to_canonical() || it.end.is_multicast())
     }
 }
@@ -71,9 +90,34 @@ impl ForwardingEntries {
         self.0.get(device).map_or_else(Vec::new, |it| it.reaching(mac, end).collect())
     }
 
+    fn vlans(&self, device: &str, mac: &[u8]) -> Option<&BTreeSet<Option<u16>>> {
+        self.0.get(device)?.bridged.get(mac)
+    }
+
+    /// Whether frames for this link-layer address get to this tunnel end by the VXLAN devices beneath
+    /// an interface. `vlan` is the interface's own, if it has one.
+    pub(crate) fn carry(
+        &self,
+        (devices, vlan): (&[&str], Option<u16>),
+        mac: &[u8],
+        end: IpAddr,
+    ) -> bool {
+        let fits = |own: &Option<u16>| own.zip(vlan).is_none_or(|(own, vlan)| own == vlan);
+        let is_chosen = |it: &&&str| self.vlans(it, mac).is_some_and(|it| it.iter().any(fits));
+        let chosen = Vec::from_iter(devices.iter().filter(is_chosen));
+        // With no entry the bridge floods them, but not to a device of another VLAN.
+        let mut flooded =
+            devices.iter().filter(|it| devices.len() == 1 || self.vlans(it, mac).is_none());
+        self.lead_to("", mac, end)
+            || match chosen.is_empty() {
+                true => flooded.any(|it| self.lead_to(it, mac, end)),
+                false => chosen.iter().all(|it| self.lead_to(it, mac, end)),
+            }
+    }
+
     /// Whether a device sends frames for this link-layer address to this tunnel end, with its own VNI
     /// and UDP port.
-    pub(crate) fn lead_to(&self, device: &str, mac: &[u8], end: IpAddr) -> bool {
+    fn lead_to(&self, device: &str, mac: &[u8], end: IpAddr) -> bool {
         let all = self.reaching(device, mac, end);
         !all.is_empty() && all.iter().all(|it| !it.differs)
     }
@@ -85,7 +129,7 @@ impl ForwardingEntries {
     ) -> BTreeSet<(IpAddr, Name)> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for device in self.0.values() {
-            let named = device.0.values().flatten().filter(|it| it.exit.is_some());
+            let named = device.remotes.values().flatten().filter(|it| it.exit.is_some());
             for end in BTreeSet::from_iter(named.map(|it| it.end)) {
                 all.entry(end).or_default().push(device);
             }
@@ -102,7 +146,10 @@ impl ForwardingEntries {
         let devices = BTreeSet::from_iter(self.0.keys().chain(other.0.keys())).into_iter();
         let changed = Vec::from_iter(devices.filter(|&it| self.0.get(it) != other.0.get(it)));
         move |mac, end| {
-            changed.iter().any(|it| self.reaching(it, mac, end) != other.reaching(it, mac, end))
+            changed.iter().any(|it| {
+                self.reaching(it, mac, end) != other.reaching(it, mac, end)
+                    || self.vlans(it, mac) != other.vlans(it, mac)
+            })
         }
     }
 }

@@ -19,7 +19,7 @@ mod policy;
 mod sonic;
 
 pub use device::{Device, Interface, InterfaceKind, Resolution};
-pub use forwarding::{ForwardingEntries, ForwardingEntry, OuterHeaders};
+pub use forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 pub use import::{Format, Import, import};
 pub use local::local_id;
 pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Hook, Match, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Network, Port, SwitchId};
+use crate::{Filter, Network, Port, SwitchId, Target};
 
 /// This and its parts are stored formats.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub enum Subject {
     Destinations,
     /// Those from them.
     Sources,
-    /// Those that take the route.
+    /// Those that take the route. A filter that forwards them is held against `never` too.
     Route,
     /// Those for these other addresses. No longer premise takes its place, and a route around its
     /// prefix counts as one for that very prefix.
@@ -82,11 +82,7 @@ impl Claim {
         let Some((prefix, action)) = route else {
             return !matches!(leads, Leads::Exactly(Some(_)) | Leads::By { unrouted: false, .. });
         };
-        let ports = match action.forwarding() {
-            Action::Ports(ports) => Some(ports),
-            Action::Group(id) => groups.get(id),
-            _ => None,
-        };
+        let ports = ports_of(action, groups);
         let meets = |set: &PortSet| ports.is_some_and(|it| it.iter().any(|it| set.contains(it)));
         let is_own = prefix == *dst || matches!(subject, Subject::Prefix(_));
         match (leads, action) {
@@ -100,6 +96,14 @@ impl Claim {
             (Leads::By { .. }, Action::Rewrite(_)) if *subject != Subject::Route => false,
             (Leads::By { each, never, .. }, _) => each.iter().all(meets) && !meets(never),
         }
+    }
+}
+
+fn ports_of<'a>(action: &'a Action, groups: &'a Groups) -> Option<&'a PortSet> {
+    match action.forwarding() {
+        Action::Ports(ports) => Some(ports),
+        Action::Group(id) => groups.get(id),
+        _ => None,
     }
 }
 
@@ -238,6 +242,43 @@ impl Premises {
             *up == down.contains(port) || *up && is_cut(port)
         };
         own.of_ports().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
+    }
+
+    /// The rules that stand for filters which send packets out of a port that their routes may not take.
+    pub fn broken_by_filters<'a>(
+        &self,
+        filters: impl IntoIterator<Item = &'a Filter>,
+        groups: &Groups,
+    ) -> Vec<Unmodelled> {
+        let (mut rules, mut of_routes) = (Vec::new(), None);
+        for filter in filters.into_iter().take_while(|_| !self.is_empty()) {
+            let Some(ports) = ports_of(&filter.action, groups) else { continue };
+            let all = of_routes.get_or_insert_with(|| {
+                Vec::from_iter(self.by_id.values().filter_map(|it| match &it.claim {
+                    Claim::Routes { subject: Subject::Route, vrf, dst, leads, .. } => {
+                        Some((*vrf, *dst, leads, it))
+                    }
+                    _ => None,
+                }))
+            });
+            let is_broken = |&&(vrf, dst, leads, _): &&(VrfId, Prefix, &Leads, _)| {
+                let speaks_for = |own: Target| {
+                    let is_nearer = |it: Prefix| it.length() > dst.length() && it.covers(own.dst);
+                    own.vrf.is_none_or(|it| it == vrf)
+                        && own.dst.overlaps(dst)
+                        && !all.iter().any(|it| it.0 == vrf && is_nearer(it.1))
+                };
+                matches!(leads, Leads::By { never, .. } if ports.iter().any(|it| never.contains(it)))
+                    && Target::around(&filter.matching).any(speaks_for)
+            };
+            if let Some((.., premise)) = all.iter().find(is_broken) {
+                let Filter { id, stage, priority, ports, matching, .. } = filter.clone();
+                let rule = premise.rule(matching, Some(Hook::Filter { stage, priority, ports }));
+                rules
+                    .push(Unmodelled { id: format!("{}, by filter {id}", rule.id).into(), ..rule });
+            }
+        }
+        rules
     }
 
     fn of_ports(&self) -> impl Iterator<Item = &Arc<Premise>> {

@@ -49,7 +49,7 @@ impl Cut {
         Cut { network, tables, intents: Arc::default(), rewrites: Rewrites::default() }
     }
 
-    /// The rules that stand for a switch's premises which its ports break, or its routes at these prefixes.
+    /// The rules that stand for a switch's premises which its ports or filters break, or its routes at these prefixes.
     pub fn outdated(
         &self,
         switch: SwitchId,
@@ -60,7 +60,9 @@ impl Cut {
         let places = places.into_iter().take_while(|_| !premises.is_empty());
         let by_routes =
             places.flat_map(|at| premises.broken_at(at, routes.longest(at.0, at.1), groups));
-        Premises::broken_by_ports((&self.network, switch), of).into_iter().chain(by_routes)
+        let by_filters = premises.broken_by_filters(self.table(switch).filters(), groups);
+        let by_ports = Premises::broken_by_ports((&self.network, switch), of);
+        by_ports.into_iter().chain(by_filters).chain(by_routes)
     }
 
     pub fn table(&self, switch: SwitchId) -> &Table {

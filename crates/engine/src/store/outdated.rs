@@ -1,4 +1,4 @@
-//! Keeps an unmodelled rule for each place where a switch's routes or ports break one of its premises.
+//! Keeps an unmodelled rule for each place where a switch's routes, filters or ports break one of its premises.
 //!
 //! A shard can tell that for the prefixes whose routes it holds, and for all those of a switch that it follows.
 
@@ -10,7 +10,7 @@ use hopcheck_model::{Action, Longest, Name, Op, Prefix, Premises, Scope, SwitchI
 use super::followed::Followed;
 use super::{Dest, Plane};
 
-/// A switch's ports, or its route for a prefix.
+/// A switch's ports and filters, or its route for a prefix.
 type Place = (SwitchId, Option<Dest>);
 
 #[derive(Default)]
@@ -89,8 +89,11 @@ impl Plane {
             premises(it.switch).tell_apart([it.before.as_ref(), after])
         });
         whole.extend(regrouped.map(|it| it.switch));
-        let replugged = self.delta.replugged.iter().filter(|it| !premises(**it).is_empty());
-        let mut places = Vec::from_iter(replugged.map(|&it| (it, None)));
+        let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
+        let steered = self.delta.filters.iter().filter(|it| forwards(&it.filter.action));
+        let changed = self.delta.replugged.iter().copied().chain(steered.map(|it| it.switch));
+        let changed = changed.filter(|&it| !premises(it).is_empty());
+        let mut places = Vec::from_iter(changed.map(|it| (it, None)));
         let dest = |(vrf, prefix)| Some(Dest { vrf, prefix });
         let edits = self.delta.routes.iter().map(|it| (it.switch, it.dest)).chain(rerouted);
         for (switch, edited) in edits.filter(|it| !premises(it.0).is_empty()) {
@@ -143,7 +146,10 @@ impl Plane {
         let tables = self.tables(switch);
         let Some(dest @ Dest { vrf, prefix }) = dest else {
             let of = |at| (&self.tables(at).down, &self.tables(at).premises);
-            return Premises::broken_by_ports((self.network(), switch), of);
+            let mut rules = Premises::broken_by_ports((self.network(), switch), of);
+            let filters = self.filters(switch).iter().map(|it| &**it);
+            rules.extend(tables.premises.broken_by_filters(filters, &tables.groups));
+            return rules;
         };
         let is_held = self.holds(dest.into());
         let is_known = is_held || self.outdated.followed.has(switch);

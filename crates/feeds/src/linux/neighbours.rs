@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::device::{Device, Resolution, octets};
 use crate::files::{self, Dumps};
-use crate::forwarding::{ForwardingEntry, OuterHeaders};
+use crate::forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 
 #[derive(Deserialize)]
 struct Entry {
@@ -32,17 +32,26 @@ struct Forwarding {
     port: Option<u16>,
     vni: Option<u32>,
     src_vni: Option<u32>,
+    /// Only on a bridge's own entries.
+    master: Option<Name>,
+    vlan: Option<u16>,
 }
 
 /// Call it once the device has its interfaces.
 pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["fdb.json"], |text| {
-        let all = files::json::<Vec<Forwarding>>(text)?.into_iter();
-        let all = all.filter_map(|Forwarding { mac, ifname, exit, dst, port, vni, src_vni }| {
+        let all = files::json::<Vec<Forwarding>>(text)?;
+        let bridged = Vec::from_iter(all.iter().filter(|it| it.master.is_some()).map(|it| {
+            BridgeEntry { device: it.ifname.clone(), mac: octets(&it.mac), vlan: it.vlan }
+        }));
+        let all = all.into_iter().filter_map(|it| {
+            let Forwarding { mac, ifname, exit, dst, port, vni, src_vni, .. } = it;
             let outer = OuterHeaders { has_port: port.is_some(), vni, src_vni };
             Some(ForwardingEntry { device: ifname, mac: octets(&mac), end: dst?, exit, outer })
         });
-        device.forwarding = Some(Arc::new(all.collect()));
+        let mut all = ForwardingEntries::from_iter(all);
+        all.extend(bridged);
+        device.forwarding = Some(Arc::new(all));
         Ok(())
     })?;
     dumps.each(&["neigh.json"], |text| add(device, text)).map(drop)

@@ -4,11 +4,12 @@
 
 use std::net::IpAddr;
 
-use hopcheck_model::{Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
+use hopcheck_model::{Family, Header, Hook, Match, Name, Prefix, Stage, Unmodelled, VrfId};
 
-use super::fib::{Exits, Fibs};
+use super::fib::{Effect, Exits, Fibs};
 use super::{Peer, Surroundings};
-use crate::device::{Device, Interface, LOCAL_TABLE, ReversePath, host};
+use crate::device::{Device, Interface, LOCAL_TABLE, ReversePath, RouteRule, RuleAction, host};
+use crate::policy::{Case, OWN};
 
 /// One for each link whose far end may get no answer.
 pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec<Unmodelled> {
@@ -60,11 +61,58 @@ fn is_ignored(
     let Some(fib) = fibs.merged().get(&(port.vrf(), Family::V4)).filter(|_| tells) else {
         return false;
     };
-    match fib.matcher()(host(asker)).map(|it| &it.exits) {
-        Some(Exits::By(ports)) if port.has_arp_filter => ports.iter().any(|it| it != name),
-        Some(Exits::By(ports)) => {
-            port.reverse_path == Some(ReversePath::Strict) && !ports.contains(name)
-        }
+    let fails = |exits: &Exits| match exits {
+        Exits::By(ports) if port.has_arp_filter => ports.iter().any(|it| it != name),
+        Exits::By(ports) => port.reverse_path == Some(ReversePath::Strict) && !ports.contains(name),
         _ => true,
+    };
+    let usual = fib.matcher()(host(asker)).map_or(&Exits::None, |it| &it.exits);
+    let mut asked = port.addresses.iter().filter(|it| it.subnet.covers(host(asker)));
+    asked.any(|own| ways_back(fibs, &port.vrf(), (own.ip, asker), usual).iter().any(fails))
+}
+
+/// Where the route back may lead. The kernel looks it up as for a packet of its own, with no mark,
+/// from the address that was asked for. `usual` is for one that no `ip rule` picks out.
+fn ways_back(fibs: &Fibs, vrf: &Name, (own, asker): (IpAddr, IpAddr), usual: &Exits) -> Vec<Exits> {
+    let packet = Header {
+        src: Family::split(own).1,
+        ..Header::to(VrfId(0), Family::V4, Family::split(asker).1)
+    };
+    let may_hold = |case: &&Case| {
+        case.condition.matching.holds(&packet)
+            && case.condition.arrivals.as_ref().is_none_or(|it| it.contains(&OWN))
+            && case.tests.iter().all(|it| it.passes(0, 0) == Some(true))
+    };
+    // `None` if it can't be told.
+    let selects = |rule: &RouteRule| {
+        let Some(cases) = &rule.selects else { return Some(!rule.is_inverted) };
+        let holding = Vec::from_iter(cases.iter().filter(may_hold));
+        let is_sure = holding.is_empty() || holding.iter().any(|it| it.doubt.is_none());
+        is_sure.then_some(holding.is_empty() == rule.is_inverted)
+    };
+    let rules = fibs.rules(Family::V4);
+    if rules.iter().all(|it| it.is_for_all() || selects(it) == Some(false)) {
+        return vec![usual.clone()];
     }
+    let (mut ways, mut skipped_to, mut may_skip_to) = (Vec::new(), 0, 0);
+    for rule in rules {
+        let selected = selects(rule);
+        if rule.priority < skipped_to || selected == Some(false) {
+            continue;
+        }
+        let is_sure = selected.is_some() && rule.priority >= may_skip_to;
+        if let RuleAction::Goto(priority) = rule.action {
+            let bound = if is_sure { &mut skipped_to } else { &mut may_skip_to };
+            *bound = priority.max(*bound);
+        }
+        let Some(table) = fibs.consulted(rule, vrf, Family::V4) else { continue };
+        if let Some(route) = table.matcher()(host(asker)).filter(|it| it.effect != Effect::Throw) {
+            ways.push(route.exits.clone());
+            if is_sure {
+                return ways;
+            }
+        }
+    }
+    ways.push(Exits::None);
+    ways
 }

@@ -63,6 +63,7 @@ impl Device {
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
+        premises::of_management(self, around, &fibs, &mut tables);
         premises::of_arp_filters(self, around, &fibs, &mut tables);
         premises::of_ports(self, &mut tables);
         let is_interdependent = filters_follow_routes
@@ -76,7 +77,10 @@ impl Device {
 
     /// Just the routes, with the unmodelled rules that stand for some.
     pub fn route_tables(&self, around: &Surroundings) -> Tables {
-        self.routes_of(&Fibs::new(self, around), around)
+        let fibs = Fibs::new(self, around);
+        let mut tables = self.routes_of(&fibs, around);
+        premises::of_management(self, around, &fibs, &mut tables);
+        tables
     }
 
     fn routes_of(&self, fibs: &Fibs, around: &Surroundings) -> Tables {
@@ -134,7 +138,6 @@ impl Device {
             }
         }
         self.declare_stray_tables(&mut tables);
-        premises::of_management(self, around, fibs, &mut tables);
         tables
     }
 

@@ -370,8 +370,9 @@ impl<'a> NextHops<'a> {
             let entries = Vec::from_iter(spellings.filter_map(|it| entries?.get(&it)));
             let is_sent = |mac: &[u8]| {
                 let own = self.device.tunnels_beneath(&from.interface).map(|it| &*it.interface);
+                let vlan = self.device.interfaces.get(&from.interface).and_then(|it| it.vlan);
                 let all = self.device.forwarding.as_ref();
-                all.is_none_or(|all| own.chain([""]).any(|it| all.lead_to(it, mac, end)))
+                all.is_none_or(|all| all.carry((&Vec::from_iter(own), vlan), mac, end))
             };
             let lacks = entries.iter().find_map(|it| match it {
                 Resolution::Failed => Some("neighbour entry"),

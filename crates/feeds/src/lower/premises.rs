@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
-use hopcheck_model::{Subject, Tables, VrfId};
+use hopcheck_model::{Subject, Tables, Target, VrfId};
 
 use super::Surroundings;
 use super::departures::{Departures, rewriting};
@@ -23,6 +23,8 @@ pub(super) struct Leaving {
     times: usize,
     /// If not, the filters tell only the router's own addresses from the others.
     tells_ports_apart: bool,
+    /// Some packets meet those rules alike on every port, and so do in the model if they have no route.
+    acts_on_unrouted: bool,
     /// The longest prefix that holds every destination that those rules act on.
     destinations: Option<Prefix>,
     /// The interfaces by which the packets come that those rules act on.
@@ -53,6 +55,7 @@ impl Leaving {
                 self.marks.entry(name.clone()).or_default().push((self.times, class));
             }
             self.tells_ports_apart |= outcomes.len() > 1 && !acting.is_empty();
+            self.acts_on_unrouted |= outcomes.len() == 1 && !acting.is_empty();
             for Condition { arrivals, matching, .. } in acting.into_iter().map(|it| it.condition) {
                 let dst = matching.dst.filter(|_| packet.set.dst.is_none());
                 let dst = dst.and_then(|it| it.as_prefix()).unwrap_or(Prefix::all(family));
@@ -104,13 +107,14 @@ pub(super) fn of_filters(
             let why = "its policy routing was worked out from another route";
             routes.declare((Subject::Destinations, None, why), |_| None, tables);
         } else if let Some(leaving) = leaving.get(&routes.family) {
-            match leaving.tells_ports_apart || !leaving.subnets.is_empty() {
-                true => routes.declare_leaving(leaving, tables),
-                false if tables.filters.is_empty() => {}
-                false => {
-                    let is_steered = !fibs.rules(routes.family).iter().all(|it| it.is_for_all());
-                    routes.declare_own_addresses(leaving, is_steered, tables);
-                }
+            let is_steered = !fibs.rules(routes.family).iter().all(|it| it.is_for_all());
+            let is_by_port = leaving.tells_ports_apart || !leaving.subnets.is_empty();
+            if is_by_port {
+                routes.declare_leaving(leaving, tables);
+            }
+            if !tables.filters.is_empty() && (!is_by_port || is_steered || leaving.acts_on_unrouted)
+            {
+                routes.declare_own_addresses(leaving, is_steered, tables);
             }
         }
         if let Some(leaving) = leaving.get(&routes.family) {
@@ -122,7 +126,7 @@ pub(super) fn of_filters(
     }
 }
 
-/// A management port is an edge port, but delivers only what the dumps route to it.
+/// A management port is an edge port, but delivers only what the dumps route or steer to it.
 pub(super) fn of_management(
     device: &Device,
     around: &Surroundings,
@@ -136,7 +140,12 @@ pub(super) fn of_management(
             continue;
         }
         let is_own = |action: &Action| matches!(action, Action::Ports(ports) if ports.iter().any(|it| never.contains(it)));
-        let own = routes.of(tables).filter(|it| is_own(it.1)).map(|it| (it.0, PortSet::default()));
+        let filters = tables.filters.values().filter(|it| is_own(it.action.forwarding()));
+        let steered = filters.flat_map(|it| Target::around(&it.matching)).filter(|it| {
+            it.vrf.is_none_or(|it| it == routes.vrf) && it.dst.family() == routes.family
+        });
+        let own = routes.of(tables).filter(|it| is_own(it.1)).map(|it| it.0);
+        let own = own.chain(steered.map(|it| it.dst)).map(|it| (it, PortSet::default()));
         let root = (Prefix::all(routes.family), never.clone());
         for (dst, never) in Vec::from_iter([root].into_iter().chain(own)) {
             let leads = Leads::By { each: Vec::new(), never, unrouted: true };
@@ -221,6 +230,8 @@ pub(crate) fn restate_inner_premises(tables: &Tables, ops: &mut Vec<Op>) {
     ops.extend(all.filter(|it| place(it).is_some_and(is_inner)).cloned().map(Op::SetPremise));
 }
 
+const LEAVING: &str = "its filters for leaving ports were worked out from another route";
+
 /// A premise's subject, arrivals and reason.
 type Topic = (Subject, Option<PortSet>, &'static str);
 /// The `each` and `never` of [`Leads::By`].
@@ -242,7 +253,7 @@ impl Routes<'_> {
     }
 
     fn declare_leaving(&self, leaving: &Leaving, tables: &mut Tables) {
-        let why = "its filters for leaving ports were worked out from another route";
+        let why = LEAVING;
         if leaving.marks.is_empty() {
             let inside =
                 self.of(tables).filter(|it| leaving.subnets.iter().any(|own| own.covers(it.0)));
@@ -283,8 +294,12 @@ impl Routes<'_> {
         // Most routers forward nothing from such a port, and none of the network's traffic comes by it.
         let is_management = |it: &Name| self.device.kind_of(it) == InterfaceKind::Management;
         let acts = leaving.acts_on_any || !leaving.arrivals.iter().all(is_management);
+        let root = Prefix::all(self.family);
+        let keys = tables.premises.keys_within(self.vrf, root).map(|it| it.1);
+        let by_port = Vec::from_iter(keys.filter(|&it| !self.longest(it, tables).is_empty()));
         let (whole, arrivals) = match leaving.destinations {
-            _ if is_steered => (Prefix::all(self.family), None),
+            _ if is_steered => (root, None),
+            _ if acts && !by_port.is_empty() => (root, self.arrivals(leaving)),
             Some(whole) if acts => (whole, self.arrivals(leaving)),
             _ => return,
         };
@@ -313,19 +328,42 @@ impl Routes<'_> {
         if !all.keys().any(|it| it.covers(whole)) {
             all.insert(whole, onward);
         }
-        all.into_iter().for_each(|(dst, leads)| self.add(dst, leads, &topic, tables));
+        if by_port.is_empty() {
+            return all.into_iter().for_each(|(dst, leads)| self.add(dst, leads, &topic, tables));
+        }
+        // A longer premise of either kind takes the place of both, so each prefix gets both.
+        for dst in by_port {
+            all.entry(dst).or_insert(Leads::Onward { subnet: false });
+        }
+        let both = all.into_iter().map(|(dst, own)| (dst, self.longest(dst, tables), own));
+        for (dst, by_port, own) in Vec::from_iter(both) {
+            for (leads, arrivals) in by_port {
+                self.add(dst, leads, &(Subject::Destinations, arrivals, LEAVING), tables);
+            }
+            self.add_beside(dst, own, &topic, tables);
+        }
+    }
+
+    /// The claims about destinations that speak for a prefix, with their arrivals.
+    fn longest(&self, dst: Prefix, tables: &Tables) -> Vec<(Leads, Option<PortSet>)> {
+        let all = tables.premises.around(self.vrf, dst).filter_map(|it| match &it.claim {
+            Claim::Routes { subject: Subject::Destinations, dst, leads, arrivals, .. } => {
+                Some((*dst, (leads.clone(), arrivals.clone())))
+            }
+            _ => None,
+        });
+        let mut first = None;
+        all.take_while(|it| *first.get_or_insert(it.0) == it.0).map(|it| it.1).collect()
     }
 
     /// A filter denies a packet before it is rewritten, so the doubt about its target doesn't reach it.
     fn declare_mapped(&self, leaving: &Leaving, tables: &mut Tables) {
         for (&target, &mapped) in &leaving.mapped {
-            let leads = tables.premises.around(self.vrf, target).find_map(|it| match &it.claim {
-                Claim::Routes { subject: Subject::Destinations, leads, .. } => Some(leads.clone()),
-                _ => None,
-            });
             let why = "its filters for a mapped address were worked out from another route";
             let topic = (Subject::Prefix(mapped), None, why);
-            leads.into_iter().for_each(|it| self.add(target, it, &topic, tables));
+            for (leads, _) in self.longest(target, tables) {
+                self.add_beside(target, leads, &topic, tables);
+            }
         }
     }
 
@@ -395,6 +433,19 @@ impl Routes<'_> {
     }
 
     fn add(&self, dst: Prefix, leads: Leads, topic: &Topic, tables: &mut Tables) {
+        tables.apply(&Op::SetPremise(self.premise(dst, leads, topic).into()));
+    }
+
+    /// Keeps the one that the prefix may have for the same subject.
+    fn add_beside(&self, dst: Prefix, leads: Leads, topic: &Topic, tables: &mut Tables) {
+        let mut premise = self.premise(dst, leads, topic);
+        if tables.premises.by_id().contains_key(&premise.id) {
+            premise.id = format!("{} (2)", premise.id).into();
+        }
+        tables.apply(&Op::SetPremise(premise.into()));
+    }
+
+    fn premise(&self, dst: Prefix, leads: Leads, topic: &Topic) -> Premise {
         let word = match topic.0 {
             Subject::Destinations => "to",
             Subject::Sources => "from",
@@ -402,7 +453,6 @@ impl Routes<'_> {
             Subject::Prefix(_) => "mapped to",
         };
         let (id, why) = (format!("{word} {} {dst}", self.name).into(), topic.2.into());
-        let premise = Premise { id, claim: self.claim(dst, leads, topic), why };
-        tables.apply(&Op::SetPremise(premise.into()));
+        Premise { id, claim: self.claim(dst, leads, topic), why }
     }
 }

@@ -142,20 +142,23 @@ fn a_mapped_address_is_in_doubt_once_the_route_to_its_target_moves() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered r:dmz\"")]
-fn known_issue_policy_routing_beside_a_rule_for_two_ports_is_in_doubt_for_a_taken_address() {
+fn policy_routing_beside_a_rule_for_two_ports_is_in_doubt_for_a_taken_address() {
     let rules =
         "0:\tfrom all lookup local\n20:\tfrom 10.1.0.0/24 lookup 7\n32766:\tfrom all lookup main";
     let filter = TWO_PORTS.1.replace("-j DROP", "-p tcp -m tcp --dport 80 -j DROP");
     let files = [("r/rules.txt", rules), (TWO_PORTS.0, &filter)];
-    router("192.0.2.0/24 via 10.3.0.9 dev dmz table 7", &files)
-        .after(&[route_to("192.0.2.1", Action::Deliver)])
-        .expect(&[("r:lan 192.0.2.1 src=10.1.0.7 proto=17", "unknown")]);
+    let after = |op| router("192.0.2.0/24 via 10.3.0.9 dev dmz table 7", &files).after(&[op]);
+    let packet = |dst| format!("r:lan {dst} src=10.1.0.7 proto=17");
+    after(route_to("192.0.2.1", Action::Deliver))
+        .expect(&[(&packet("192.0.2.1"), "unknown"), (&packet("192.0.2.2"), "delivered r:dmz")]);
+    after(unroute("10.2.0.1")).expect(&[(&packet("10.2.0.1"), "unknown")]);
+    after(via("192.0.3.0/24", &["dmz"])).expect(&[(&packet("192.0.3.1"), "unknown")]);
+    after(via("192.0.3.0/24", &["wan"])).expect(&[(&packet("192.0.3.1"), "delivered r:wan")]);
+    after(route_to("192.0.3.0/24", Action::Discard)).expect(&[(&packet("192.0.3.1"), "discard r")]);
 }
 
 #[test]
-#[should_panic(expected = "left: \"denied r\"")]
-fn known_issue_a_mapped_address_is_in_doubt_once_the_router_takes_its_unrouted_target() {
+fn a_mapped_address_is_in_doubt_once_the_router_takes_its_unrouted_target() {
     let filter = TWO_PORTS.1.replace("-A", "-A FORWARD -d 192.0.2.0/25 -j DROP\n-A");
     let nat = "*nat\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -d 198.51.100.1/32 -j DNAT --to-destination 192.0.2.7\nCOMMIT";
     let rules = [&filter, nat].join("\n");
@@ -178,13 +181,35 @@ fn the_filter_for_a_links_spare_addresses_is_in_doubt_once_they_have_another_rou
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered r:dmz\"")]
-fn known_issue_a_filter_that_forwards_to_a_management_port_is_in_doubt() {
-    let (id, stage, action) = ("f".into(), Stage::In, Action::Ports(["dmz"].iter().collect()));
-    let filter = Filter { id, stage, priority: 1, ports: None, matching: Match::ANY, action };
-    router("", &[MANAGED])
-        .after(&[Op::SetFilter(filter.into())])
-        .expect(&[("r 192.0.2.1", "unknown")]);
+fn a_filter_that_forwards_to_a_management_port_is_in_doubt() {
+    let after = |dst: Option<&str>, port| {
+        let (id, stage, action) = ("f".into(), Stage::In, Action::Ports([port].iter().collect()));
+        let matching = dst.map_or(Match::ANY, |it| Match::route(VrfId(0), it.parse().unwrap()));
+        let filter = Filter { id, stage, priority: 1, ports: None, matching, action };
+        router("", &[MANAGED]).after(&[Op::SetFilter(filter.into())])
+    };
+    after(None, "dmz").expect(&[("r 192.0.2.1", "unknown")]);
+    after(None, "lan").expect(&[("r 192.0.2.1", "delivered r:lan")]);
+    after(Some("10.3.0.9"), "dmz").expect(&[("r 10.3.0.9", "delivered r:dmz")]);
+    after(Some("192.0.2.0/24"), "dmz")
+        .expect(&[("r 192.0.2.1", "unknown"), ("r 192.0.3.1", "delivered r:wan")]);
+}
+
+#[test]
+fn policy_routing_to_a_management_ports_subnet_breaks_no_premise() {
+    let rules =
+        "0:\tfrom all lookup local\n20:\tfrom 10.3.0.1 lookup 7\n32766:\tfrom all lookup main";
+    let routes =
+        ROUTES.replace("dev dmz", "dev dmz table 7") + "default via 10.3.0.9 dev dmz table 7";
+    let files = [
+        ("r/interfaces.txt", INTERFACES),
+        ("r/routes.txt", &routes),
+        ("r/rules.txt", rules),
+        MANAGED,
+    ];
+    let model = Model::new(Format::Linux, &files);
+    model.expect(&[("r 10.3.0.9 src=10.3.0.1", "delivered r:dmz")]);
+    assert_eq!(model.oracle.unmodelled_switches(), 0);
 }
 
 #[test]
@@ -239,7 +264,7 @@ fn routes_by_hand_give_what_a_fresh_import_gives_or_no_answer() {
         rules(&format!("10:\tfrom 10.1.0.0/25 lookup main\n{by_source}")),
     ];
     let closed = "*filter\n:FORWARD DROP [0:0]\n-A FORWARD -i lan -o wan -j ACCEPT\nCOMMIT";
-    let policies: [&[(&str, &str)]; 10] = [
+    let policies: [&[(&str, &str)]; 11] = [
         &[TWO_PORTS],
         &[(TWO_PORTS.0, closed)],
         &[(TWO_PORTS.0, closed), MANAGED],
@@ -250,6 +275,7 @@ fn routes_by_hand_give_what_a_fresh_import_gives_or_no_answer() {
         &[("r/rules.txt", &alone)],
         &[("r/rules.txt", &but_default)],
         &[("r/rules.txt", &main_first)],
+        &[("r/rules.txt", &alone), TWO_PORTS],
     ];
     let routes = [
         "",

@@ -274,11 +274,21 @@ fn a_link_local_address_vouches_for_no_mac_address_that_its_port_has_given_up() 
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_arp_filter_finds_the_route_back_by_a_rule_for_some_sources() {
-    let rules =
-        "0:\tfrom all lookup local\n10:\tfrom 10.2.0.2 lookup 7\n32766:\tfrom all lookup main";
-    let more = [("b/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"), ("b/rules.txt", rules)];
-    with_routes("\n10.2.0.0/30 dev up\n10.2.0.0/24 via 10.9.2.9 dev lan table 7", &more)
-        .expect(&[(ACROSS, "unknown")]);
+fn arp_filter_finds_the_route_back_by_a_rule_for_some_sources() {
+    let (astray, back) = ("10.2.0.0/24 via 10.9.2.9 dev lan", "10.2.0.0/30 dev up");
+    for (rule, other, wanted) in [
+        ("10:\tfrom 10.2.0.2 lookup 7", astray, "unknown"),
+        ("10:\tnot from 10.9.0.0/16 lookup 7", astray, "unknown"),
+        ("10:\tfrom 10.2.0.2 prohibit", astray, "unknown"),
+        ("10:\tfrom 10.2.0.2 lookup 7", back, "delivered b:lan"),
+        ("10:\tfrom 10.2.0.2 lookup 7", "192.0.2.0/24 dev lan", "delivered b:lan"),
+        ("10:\tfrom 10.9.2.1 lookup 7", astray, "delivered b:lan"),
+        ("10:\tfrom 10.2.0.2 iif lan lookup 7", astray, "delivered b:lan"),
+        ("10:\tfrom all fwmark 0x1 lookup 7", astray, "delivered b:lan"),
+        ("5:\tfrom 10.2.0.2 goto 32766\n10:\tfrom 10.2.0.2 lookup 7", astray, "delivered b:lan"),
+    ] {
+        let rules = format!("0:\tfrom all lookup local\n{rule}\n32766:\tfrom all lookup main");
+        let more = [("b/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"), ("b/rules.txt", &rules)];
+        with_routes(&format!("\n{back}\n{other} table 7"), &more).expect(&[(ACROSS, wanted)]);
+    }
 }

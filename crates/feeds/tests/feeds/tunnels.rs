@@ -244,16 +244,33 @@ fn the_forwarding_entry_must_be_the_routes_own_devices_whoever_has_set_the_neigh
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_a_forwarding_entry_is_needed_on_the_right_one_of_a_bridges_vxlan_devices() {
+fn a_forwarding_entry_is_needed_on_the_right_one_of_a_bridges_vxlan_devices() {
     let (mac, dst) = ("02:00:00:00:00:02", "10.0.0.2");
-    let neighbours = json!([{"dst": dst, "dev": "br", "lladdr": mac, "state": ["NOARP"]}]);
-    let entries = json!([{"mac": mac, "ifname": "vx", "master": "br"}, {"mac": mac, "ifname": "vy", "dst": dst}]);
-    let second = "6: vy: <UP,LOWER_UP> master br\n vxlan id 8 local 10.0.0.1 srcport 0 0 dstport 4789\n5: vx";
-    let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
-    overlay(
-        ["a/interfaces.txt", "5: vx", second],
-        &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)],
-    )
-    .expect(&[(ACROSS, "unknown")]);
+    let bridged = |on, vlan| json!({"mac": mac, "ifname": on, "master": "br", "vlan": vlan});
+    let sent = |by| json!({"mac": mac, "ifname": by, "dst": dst});
+    let more = "6: vy: <UP,LOWER_UP> master br\n vxlan id 8 local 10.0.0.1 srcport 0 0 dstport 4789
+7: v10@br: <UP,LOWER_UP>\n vlan protocol 802.1Q id 10\n5: vx";
+    for (by, entries, wanted) in [
+        ("br", json!([bridged("vx", None), sent("vy")]), "unknown"),
+        ("br", json!([bridged("vx", None), sent("vx")]), "delivered b:lan"),
+        ("br", json!([sent("vx")]), "delivered b:lan"),
+        (
+            "v10",
+            json!([bridged("vx", Some(10)), sent("vx"), bridged("vy", Some(20))]),
+            "delivered b:lan",
+        ),
+        ("v10", json!([bridged("vx", Some(10)), sent("vy"), bridged("vy", Some(20))]), "unknown"),
+        ("v10", json!([sent("vy"), bridged("vy", Some(20))]), "unknown"),
+    ] {
+        let neighbours = json!([{"dst": dst, "dev": by, "lladdr": mac, "state": ["NOARP"]}]);
+        let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
+        edited(
+            &[
+                ["a/interfaces.txt", "5: vx", more],
+                ["a/routes.txt", "dev br", &format!("dev {by}")],
+            ],
+            &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)],
+        )
+        .expect(&[(ACROSS, wanted)]);
+    }
 }

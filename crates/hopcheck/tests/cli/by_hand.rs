@@ -114,6 +114,31 @@ fn a_cluster_keeps_the_doubt_through_a_restart_until_the_route_is_mended() {
     cluster.submit(&line(4, "lan")).exits(0);
 }
 
+#[test]
+fn a_filter_to_a_management_port_is_in_doubt_on_a_cluster_until_it_is_mended() {
+    let dir = import(&[""]);
+    let mut cluster = Cluster::start(&dir.path().join("network.json"), &["--shards", "2"]);
+    let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+    cluster.run("load", &["-"], &base).exits(0);
+    let group = |port| json!({"op": "set_group", "id": "g", "ports": [port]});
+    let filter = |action| json!({"op": "set_filter", "id": "f", "priority": 1, "match": {"dst": FAR}, "action": action});
+    let lines = [
+        (vec![group("up1"), filter(json!({"group": "g"}))], 0, 0),
+        (vec![group("oob")], 3, 3),
+        (vec![group("up1")], 3, 0),
+        (vec![filter(json!({"ports": ["oob"]}))], 3, 3),
+        (vec![json!({"op": "delete_filter", "id": "f"})], 3, 0),
+    ];
+    for ((ops, verdict, audit), seq) in lines.into_iter().zip(1..) {
+        cluster.submit(&change("r", seq, &ops)).exits(verdict);
+        cluster.run("audit", &[], "").exits(audit);
+        if seq == 4 {
+            cluster.stop();
+            cluster.resume();
+        }
+    }
+}
+
 /// `a` sends all to a group. `state` is that of its link to `b`.
 fn write_bridges(dir: &Path, group: &str, state: &str) {
     let ports = format!(" 1(host): addr:0\n 2(link): addr:0{state}");
