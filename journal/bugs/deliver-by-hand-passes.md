@@ -14,4 +14,4 @@
 
 **Cost.** On such a router, a change by hand that adds or removes an own address is `unknown`, and can't pass the gate.
 
-**Open** (`deliver-passes-beside-port-rule`, found by the model tester `sentry`). With policy routing and a rule for a leaving port, the gate still records such a `deliver` as `safe`. That router gets the premise `by` in place of `onward`, and `by` admits a `deliver` where it asks for no port. Giving up an own address is wrong too. No fix has been tried. Test: `known_issue_policy_routing_beside_a_rule_for_two_ports_is_in_doubt_for_a_taken_address`.
+**Then** the model tester `sentry` found that with policy routing and a rule for a leaving port, the gate still recorded such a `deliver` as `safe` (`deliver-passes-beside-port-rule`). That router got the premise `by` in place of `onward`, and `by` admits a `deliver` where it asks for no port. Now it gets both, at each prefix that has either, so up to twice as many. Test: `policy_routing_beside_a_rule_for_two_ports_is_in_doubt_for_a_taken_address`.

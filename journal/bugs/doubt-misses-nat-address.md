@@ -10,6 +10,6 @@
 
 **Tests.** `a_mapped_address_is_in_doubt_…` and `arp_filter_is_in_doubt_…`, in `by_hand.rs` of `feeds`.
 
-**Cost.** A premise for each of those. [Only the shards that hold the route](source-doubt-lost-across-shards.md) know that it is broken.
+**Cost.** A premise for each of those. [Every shard](source-doubt-lost-across-shards.md) holds that switch's routes.
 
-**Open** (`mapped-target-taken-by-hand`, found by the model tester `sentry`). Beside a rule for two ports, an unrouted target that becomes the router's own by hand raises no doubt, and `trace` says `denied`. Its premise is a copy of [one that admits a `deliver`](deliver-by-hand-passes.md). No fix has been tried. Test: `known_issue_a_mapped_address_is_in_doubt_once_the_router_takes_its_unrouted_target`.
+**Then** the model tester `sentry` found that beside a rule for two ports, an unrouted target that became the router's own by hand raised no doubt (`mapped-target-taken-by-hand`). Its premise was a copy of [one that admits a `deliver`](deliver-by-hand-passes.md). Where some packets meet a rule on every port, the router now has both kinds, and so has the target. Test: `a_mapped_address_is_in_doubt_once_the_router_takes_its_unrouted_target`.

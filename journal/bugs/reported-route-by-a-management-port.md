@@ -11,8 +11,11 @@
 **Tried.** On paper only. A refusal would make the switch blind for telling the truth. If the leader rewrote the route, the report's repeat would no longer match what is stored. If the engine read the roles, that would
 break the promise that `set_interfaces` changes no verdict.
 
-**Still open.** A reported filter that forwards to such a port, and a route on a switch that has no premise: after a `clear` by hand, or in a base that was written by hand. The gate refuses all three.
+A filter that forwards to such a port is held against the same premise. Those that a dump has, for policy routing, get premises that admit them.
 
-**Tests.** `by_hand.rs` in the tests of `feeds`, which has the open cases too, and of the command.
+**Still open.** A route on a switch that has no premise: after a `clear` by hand, or in a base that was written by hand. The gate refuses both. There, only `set_interfaces` tells the port from any other edge port, and
+the promise that it changes no verdict forbids reading it. A premise that outlasted a `clear` was weighed on paper: an agent's resync could then never end one that it no longer knows, and stored logs would replay to other tables than their checkpoints hold.
+
+**Tests.** `by_hand.rs` in the tests of `feeds`, which has the open case too, and of the command.
 
 **Cost.** That of premises.

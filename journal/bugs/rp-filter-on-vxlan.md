@@ -14,4 +14,4 @@
 
 **Cost.** The agent of such a router lowers all its routes at each event.
 
-**Still open.** A source that is on no tunnel end's edge port is taken to pass. `crates/feeds/tests/feeds/open_bugs.rs` shows it. An exact answer needs filters that see a packet after `decap`.
+**Still open.** A source that is on no tunnel end's edge port is taken to pass. `crates/feeds/tests/feeds/open_bugs.rs` shows it. An exact answer needs filters that see a packet after `decap`. A doubt about all such sources is no way out: a verdict speaks for every source, so each change to a healthy overlay would be `unknown`.

@@ -7,3 +7,4 @@
 - **Tests.** `firewall::stock_rules_of_ufw_and_kubernetes_cast_no_needless_doubt`, and `discovery::only_a_chain_that_may_drop_them_casts_doubt`.
 - **Left.** With a `DROP` policy for forwarding, ufw admits some types of ICMP, which no header of the model tells apart. A set that packets fill, or a MAC address, may well be a neighbour's. Those stay `unknown`.
   Rules written after Docker's cast no doubt, given `iptables.txt`.
+- **Cost.** None in speed or formats. A packet that does have a routing header is judged as if it had none, so one that ufw drops for that is `delivered`.

@@ -15,10 +15,9 @@ That depends on the tables alone, so it comes out the same after a restart, an u
 - Breaking a port's premise whenever the far end goes down. Two dumps of a failed link give two changes, so `ovs-lab`'s black hole became `unknown`. Now a dumped end has a premise that says so.
 - On paper, an exact answer: `out` filters that know the arrival port, and ordered groups. Every shortcut of the engine would have had to learn both.
 
-**Still open.** A shard isn't sent routes outside its range. So once a recorded route has broken a premise of `rp_filter`, other shards judge later changes by the old filters. The change itself is `unknown`,
-and audits and alerts say so. To close that, every shard would have to hold all of such a switch's routes. See [its own file](source-doubt-lost-across-shards.md).
+A shard that lacked the route which had broken a premise is [a bug of its own](source-doubt-lost-across-shards.md).
 
-**Tests.** `by_hand.rs` in the tests of `feeds` and of the command. One of them holds 49 pairs of dumps under ten policies against a fresh import. `crates/engine/tests/premises.rs` has random steps, and the first open case.
+**Tests.** `by_hand.rs` in the tests of `feeds` and of the command. One of them holds 49 pairs of dumps under ten policies against a fresh import. `crates/engine/tests/premises.rs` has random steps.
 
 **Cost.** Two new operations, and protocol 8. A change that breaks a premise can't pass the gate, nor can the one that mends it. Beside premises about routes, an audit or a diff on a cluster reads the routes once more.
 A base from an earlier `import` has none.

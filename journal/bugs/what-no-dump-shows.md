@@ -11,6 +11,9 @@
 | Replies and later packets of a flow | They turn on the router's table of connections, which changes with every flow. A header in the model has no such state, so no question can name such a packet |
 | Bridging within a VLAN | It turns on what bridges have learned from traffic, and a header has no link-layer address |
 | The mask on an IPsec policy's port | `ip xfrm policy` doesn't print it, so `import` lacks it. The agent now asks the kernel: `agent::unseen::the_mask_on_an_ipsec_policys_port_is_read` holds that against real packets |
+| A firewall that wasn't dumped | A router with no rules and one whose rules weren't collected have the same files. To doubt both would make every import from routes alone `unknown` throughout |
+| A `meta protocol` that contradicts its rule | nft 1.0.6 lists the rule the same with it and without |
+| NAT for a packet that comes back to a router | The kernel applies its rules on a flow's first pass only. A state of the model is a switch, a port and a header, with no past, so no rule or doubt can pick out the second pass. No fix was built |
 | The kernel's checks for impossible sources | Tried, as filters that deny each router's own addresses, added to the import of a healthy fabric of five switches. On all ports, its audit had two `inconsistent` faults: a packet with one spine's address passes by the other. On edge ports alone, the audit was clean, but a `reach` intent that names no source was broken. An unmodelled rule would make every change `unknown`. The model would need a kind of header that nobody wants delivered |
 
-**Test.** `a_packet_from_the_routers_own_address_is_dropped` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail. For the first three, the right answer and the wrong one have the same dumps and the same question, so no test can tell them apart.
+**Test.** `a_packet_from_the_routers_own_address_is_dropped` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail. The firewall has one there too, and the two rows below it in `packets/linux.rs`. For the first three, the right answer and the wrong one have the same dumps and the same question, so no test can tell them apart.
