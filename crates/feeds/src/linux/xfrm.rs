@@ -30,9 +30,12 @@ struct Policy {
     templates: usize,
     /// Those of its templates that let clear text pass.
     optional: usize,
-    /// It names a type or a code of ICMP that no question or answer for a neighbour has.
-    misses_discovery: bool,
+    /// Those of [`DISCOVERY`] that its type or code of ICMP rules out.
+    misses: Vec<u8>,
 }
+
+/// The types of ICMPv6 that ask for a neighbour, and that answer.
+const DISCOVERY: [u8; 2] = [135, 136];
 
 impl Policies {
     pub fn read(&mut self, text: &str) -> anyhow::Result<()> {
@@ -112,8 +115,11 @@ impl Policies {
                 (&it.direction, it.blocks, it.templates) == (&policy.direction, false, 0)
                     && it.priority < policy.priority
             };
-            let headers = discovery_headers(port, policy.direction == "in").into_iter();
-            headers.map(Condition::from).any(|header| {
+            let mut messages = DISCOVERY.into_iter().flat_map(|kind| {
+                let all = discovery_headers(port, policy.direction == "in", kind == DISCOVERY[0]);
+                all.into_iter().map(move |it| (Condition::from(it), kind))
+            });
+            messages.any(|(header, kind)| {
                 let takes_unmarked =
                     |it: &Case| it.tests.iter().all(|it| it.passes(0, 0) == Some(true));
                 let may_fit = |it: &Case| {
@@ -123,9 +129,9 @@ impl Policies {
                     it.condition.covers(&header)
                         && (it.tests.is_empty() || is_unmarked && takes_unmarked(it))
                 };
-                let meets = |it: &Policy| !it.misses_discovery && it.cases.iter().any(may_fit);
-                // One that names the type of the question or of the answer is taken to name both.
-                let exempts = |it: &Policy| !it.misses_discovery && it.cases.iter().any(fits);
+                let meets =
+                    |it: &Policy| !it.misses.contains(&kind) && it.cases.iter().any(may_fit);
+                let exempts = |it: &Policy| !it.misses.contains(&kind) && it.cases.iter().any(fits);
                 meets(policy) && !self.0.iter().any(|it| is_passed(it) && exempts(it))
             })
         };
@@ -182,14 +188,17 @@ impl Policy {
     /// `None` for one that is a socket's or an xfrm device's, since no other packet meets it.
     fn read(lines: &[&str]) -> anyhow::Result<Option<Policy>> {
         let selector = Vec::from_iter(lines[0].split_whitespace());
+        let misses = |&kind: &u8| {
+            selector.chunks(2).any(|pair| match *pair {
+                ["type", number] => number.parse().is_ok_and(|it: u8| it != kind),
+                ["code", number] => number.parse().is_ok_and(|it: u8| it != 0),
+                _ => false,
+            })
+        };
         let mut policy = Policy {
             selector: selector.join(" "),
             cases: selected(&selector)?,
-            misses_discovery: selector.chunks(2).any(|pair| match *pair {
-                ["type", number] => number.parse().is_ok_and(|it: u8| !matches!(it, 135 | 136)),
-                ["code", number] => number.parse().is_ok_and(|it: u8| it != 0),
-                _ => false,
-            }),
+            misses: DISCOVERY.into_iter().filter(misses).collect(),
             ..Policy::default()
         };
         for line in &lines[1..] {

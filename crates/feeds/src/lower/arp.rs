@@ -8,7 +8,9 @@ use hopcheck_model::{Family, Header, Hook, Match, Name, Prefix, Stage, Unmodelle
 
 use super::fib::{Effect, Exits, Fibs};
 use super::{Peer, Surroundings};
-use crate::device::{Device, Interface, LOCAL_TABLE, ReversePath, RouteRule, RuleAction, host};
+use crate::device::{
+    Address, Device, Interface, LOCAL_TABLE, ReversePath, RouteRule, RuleAction, host,
+};
 use crate::policy::{Case, OWN};
 
 /// One for each link whose far end may get no answer.
@@ -16,15 +18,18 @@ pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec
     let doubt = |(port, peer): (&Name, &Peer)| {
         let name = device.interfaces.get(port)?.part_of.as_ref().unwrap_or(port);
         let own = device.interfaces.get(name).filter(|it| !it.is_down)?;
-        let is_near = |it: &IpAddr| own.addresses.iter().any(|own| own.subnet.covers(host(*it)));
         let is_own = |it: &IpAddr| {
             let live = device.interfaces.values().filter(|it| it.vrf() == own.vrf());
             live.flat_map(|it| &it.addresses).any(|own| own.ip == *it)
         };
-        let askers = peer.askers.iter().copied().filter(|it| it.is_ipv4() && is_near(it));
         // Both ends may have an anycast address, beside one of their own that they may ask from.
-        let (shared, askers): (Vec<_>, Vec<_>) = askers.partition(is_own);
-        let why = match askers.is_empty() && !shared.is_empty() {
+        let (shared, askers): (Vec<_>, Vec<_>) = askers(own, &peer.askers).partition(is_own);
+        let is_unreachable = |own: &Address| {
+            let has_one = |all: &[IpAddr]| all.iter().any(|&it| own.subnet.covers(host(it)));
+            has_one(&shared)
+                && (askers.is_empty() || !has_one(&askers) && !peer.addresses.contains(&own.ip))
+        };
+        let why = match own.addresses.iter().any(is_unreachable) {
             true => "it answers no ARP from a neighbour whose address it has itself",
             false => (askers.iter().any(|&it| is_ignored(device, fibs, (name, own), it)))
                 .then_some(
@@ -42,7 +47,18 @@ pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec
     around.peers.iter().filter_map(doubt).collect()
 }
 
-/// For an asker in one of the port's subnets.
+fn is_near(port: &Interface, dst: Prefix) -> bool {
+    port.addresses.iter().any(|it| it.subnet.covers(dst))
+}
+
+/// Those of a neighbour's addresses that it may ask a port from. On an unnumbered link none is in
+/// the port's subnets.
+pub(super) fn askers(port: &Interface, all: &[IpAddr]) -> impl Iterator<Item = IpAddr> {
+    let all = || all.iter().copied().filter(IpAddr::is_ipv4);
+    let is_numbered = all().any(|it| is_near(port, host(it)));
+    all().filter(move |&it| !is_numbered || is_near(port, host(it)))
+}
+
 fn is_ignored(
     device: &Device,
     fibs: &Fibs,
@@ -53,11 +69,12 @@ fn is_ignored(
         return false;
     }
     // A dump without the kernel's `local` table may leave out the subnet's own route too.
-    let is_near = |dst: Prefix| port.addresses.iter().any(|it| it.subnet.covers(dst));
-    let tells = device.routes.iter().any(|it| match it.table == LOCAL_TABLE {
-        true => it.metric != i64::MIN,
-        false => it.dst.covers(host(asker)) && is_near(it.dst),
-    });
+    let is_far = !is_near(port, host(asker));
+    let tells = is_far && device.lists_interfaces
+        || device.routes.iter().any(|it| match it.table == LOCAL_TABLE {
+            true => it.metric != i64::MIN,
+            false => it.dst.covers(host(asker)) && is_near(port, it.dst),
+        });
     let Some(fib) = fibs.merged().get(&(port.vrf(), Family::V4)).filter(|_| tells) else {
         return false;
     };
@@ -67,8 +84,12 @@ fn is_ignored(
         _ => true,
     };
     let usual = fib.matcher()(host(asker)).map_or(&Exits::None, |it| &it.exits);
-    let mut asked = port.addresses.iter().filter(|it| it.subnet.covers(host(asker)));
-    asked.any(|own| ways_back(fibs, &port.vrf(), (own.ip, asker), usual).iter().any(fails))
+    let asked = port.addresses.iter().filter(|it| it.ip.is_ipv4());
+    let asked = Vec::from_iter(asked.filter(|it| is_far || it.subnet.covers(host(asker))));
+    asked.is_empty() && fails(usual)
+        || asked
+            .iter()
+            .any(|it| ways_back(fibs, &port.vrf(), (it.ip, asker), usual).iter().any(fails))
 }
 
 /// Where the route back may lead. The kernel looks it up as for a packet of its own, with no mark,

@@ -59,6 +59,11 @@ pub(super) struct FarEnd {
 type LinkAddresses = Arc<BTreeSet<Vec<u8>>>;
 
 impl FarEnd {
+    /// A VXLAN device drops the frames that come from its own link-layer address.
+    pub fn drops_frames_from(&self, mac: &[u8]) -> bool {
+        self.link_addresses[0].contains(mac)
+    }
+
     pub fn may_take_frames_for(&self, mac: &[u8]) -> bool {
         self.link_addresses[0].is_empty() || self.link_addresses.iter().any(|it| it.contains(mac))
     }

@@ -409,6 +409,13 @@ impl<'a> NextHops<'a> {
                         "its tunnel's end, {end}, doesn't have the MAC address of its neighbour entry"
                     ));
                 }
+                let own = self.device.interfaces.get(&from.interface).and_then(Interface::mac);
+                if own.is_some_and(|own| {
+                    fitting.iter().any(|it| it.drops_frames_from(&own))
+                        || entries.iter().any(|it| it.mac() == Some(&own))
+                }) {
+                    return Err(format!("its tunnel's end, {end}, has this end's MAC address"));
+                }
                 let is_named = |it: &&TunnelEnd| from.vni.is_some() && it.vni == from.vni;
                 let vrf = |it: &TunnelEnd| {
                     it.vrf.clone().filter(|_| is_named(&it)).unwrap_or(self.vrf.clone())

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
 use hopcheck_model::{Subject, Tables, Target, VrfId};
 
-use super::Surroundings;
 use super::departures::{Departures, rewriting};
 use super::fib::{Effect, Exits, Fib, Fibs};
 use super::lookup::longest_first;
 use super::next_hops::has_data_ports;
-use crate::device::{Device, InterfaceKind, ReversePath, host};
+use super::{Surroundings, arp};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, ReversePath, host};
 use crate::policy::{Case, Condition, Packet, list};
 
 /// What a policy does differently by the interface that a family's packets leave by.
@@ -155,7 +155,7 @@ pub(super) fn of_management(
     }
 }
 
-/// With `arp_filter`, a port answers a neighbour only while the route to that leaves by no other.
+/// With `arp_filter` or `rp_filter`, a port answers a neighbour only while the route to that passes.
 pub(super) fn of_arp_filters(
     device: &Device,
     around: &Surroundings,
@@ -166,24 +166,37 @@ pub(super) fn of_arp_filters(
         for (port, peer) in &around.peers {
             let name =
                 device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
-            let own = device.interfaces.get(name).filter(|it| it.has_arp_filter && !it.is_down);
+            let own = device.interfaces.get(name).filter(|it| !it.is_down);
+            let own = own.filter(|it| it.has_arp_filter || it.reverse_path.is_some());
             let Some(own) = own.filter(|it| it.vrf() == *routes.name) else { continue };
             let why = "whether it answers this neighbour's ARP was worked out from another route";
             let topic =
                 (Subject::Prefix(Prefix::all(Family::V4)), Some([port].into_iter().collect()), why);
-            let askers = peer.addresses.iter().filter(|it| it.is_ipv4()).map(|&it| host(it));
-            for asker in askers.filter(|&it| own.addresses.iter().any(|own| own.subnet.covers(it)))
-            {
-                let (each, never) = (routes.ports(|it| it == name), routes.ports(|it| it != name));
-                let leads = Leads::By { each: vec![each], never, unrouted: false };
-                let claim = routes.claim(asker, leads, &topic);
-                let route = tables.routes.get(&(routes.vrf, asker)).map(|it| (asker, it));
-                if claim.admits(route, &tables.groups) {
-                    let (id, why) = (format!("ARP from {asker} on {port}").into(), why.into());
-                    tables.apply(&Op::SetPremise(Premise { id, claim, why }.into()));
-                }
+            let is_loose = !own.has_arp_filter && own.reverse_path == Some(ReversePath::Loose);
+            for asker in arp::askers(own, &peer.askers).map(host) {
+                let each = vec![routes.ports(|it| is_loose || it == name)];
+                let never = routes.ports(|it| own.has_arp_filter && it != name);
+                let leads = Leads::By { each, never, unrouted: false };
+                let id = format!("ARP from {asker} on {port}");
+                routes.add_if_true(id, (asker, leads), &topic, tables);
             }
         }
+    }
+}
+
+/// A forwarding entry names the port for a tunnel's end, and the model follows the route to that.
+pub(super) fn of_tunnel_exit(
+    (device, around, fibs): (&Device, &Surroundings, &Fibs),
+    (end, port): (Prefix, &Name),
+    tables: &mut Tables,
+) {
+    let why = "its forwarding entry names a port that its route doesn't take";
+    let mut all = each_table(device, around, fibs);
+    if let Some(routes) = all.find(|it| *it.name == DEFAULT_VRF && it.family == end.family()) {
+        let (each, never) = (vec![routes.ports(|it| it == port)], PortSet::default());
+        let (id, leads) =
+            (format!("tunnel to {end} via {port}"), Leads::By { each, never, unrouted: true });
+        routes.add_if_true(id, (end, leads), &(Subject::Prefix(end), None, why), tables);
     }
 }
 
@@ -434,6 +447,23 @@ impl Routes<'_> {
 
     fn add(&self, dst: Prefix, leads: Leads, topic: &Topic, tables: &mut Tables) {
         tables.apply(&Op::SetPremise(self.premise(dst, leads, topic).into()));
+    }
+
+    /// Where the routes don't fit it, an unmodelled rule says so already.
+    fn add_if_true(
+        &self,
+        id: String,
+        (dst, leads): (Prefix, Leads),
+        topic: &Topic,
+        tables: &mut Tables,
+    ) {
+        let mut around =
+            (0..=dst.length()).rev().map(|it| Prefix::new(self.family, dst.bits(), it));
+        let route = around.find_map(|it| Some((it, tables.routes.get(&(self.vrf, it))?)));
+        let premise = Premise { id: id.into(), ..self.premise(dst, leads, topic) };
+        if premise.claim.admits(route, &tables.groups) {
+            tables.apply(&Op::SetPremise(premise.into()));
+        }
     }
 
     /// Keeps the one that the prefix may have for the same subject.

@@ -3,7 +3,7 @@
 use hopcheck_model::{Family, Hook, Match, Name, Tables, Unmodelled};
 
 use super::fib::{Exits, Fibs};
-use super::{Surroundings, add_unmodelled};
+use super::{Surroundings, add_unmodelled, premises};
 use crate::device::{DEFAULT_VRF, Device, host};
 use crate::policy::Case;
 
@@ -28,6 +28,7 @@ pub(super) fn doubt(
         let fib = fibs.merged().get(&(DEFAULT_VRF, family)).filter(|_| !ends.is_empty());
         let Some(route) = fib.map(|it| it.matcher()) else { continue };
         for (end, port) in ends {
+            premises::of_tunnel_exit((device, around, fibs), (host(*end), port), tables);
             if route(host(*end)).is_some_and(|it| is_astray(&it.exits, port)) {
                 let (vrf, dst) = (around.vrf(&DEFAULT_VRF).ok(), Some(host(*end).into()));
                 let rule = Unmodelled {

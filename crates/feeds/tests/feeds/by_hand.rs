@@ -12,14 +12,21 @@ impl Model {
         self.import.base.values().next().unwrap()
     }
 
-    fn after(mut self, ops: &[Op]) -> Model {
-        let tables = self.import.base.values_mut().next().unwrap();
+    fn after(self, ops: &[Op]) -> Model {
+        let first =
+            self.import.network.switch_name(*self.import.base.keys().next().unwrap()).clone();
+        self.after_on(&first, ops)
+    }
+
+    pub fn after_on(mut self, switch: &str, ops: &[Op]) -> Model {
+        let switch = self.import.network.switch_id(switch).unwrap();
+        let tables = self.import.base.get_mut(&switch).unwrap();
         ops.iter().for_each(|op| tables.apply(op));
         Model::of(self.import)
     }
 }
 
-fn via(dst: &str, ports: &[&str]) -> Op {
+pub fn via(dst: &str, ports: &[&str]) -> Op {
     let action = Action::Ports(ports.iter().collect());
     Op::SetRoute { vrf: VrfId(0), dst: dst.parse().unwrap(), action }
 }

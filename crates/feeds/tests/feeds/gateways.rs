@@ -194,13 +194,16 @@ fn an_ipv6_next_hop_needs_neighbour_discovery_at_both_ends() {
     }
     let firewall = "*filter\n:INPUT DROP [0:0]\nCOMMIT";
     let blocked = "src ::/0 dst ::/0\n\tdir in action block priority 5\n";
-    let exempted =
-        format!("{blocked}src ::/0 dst ::/0 proto ipv6-icmp type 135\n\tdir in priority 1");
+    let passes =
+        |kind| format!("src ::/0 dst ::/0 proto ipv6-icmp type {kind}\n\tdir in priority 1\n");
+    let exempted = [blocked, &passes(135), &passes(136)].concat();
     for (dump, wanted) in [
         (("a/ip6tables.txt", firewall), "unknown"),
         (("b/ip6tables.txt", firewall), "unknown"),
         (("b/xfrm.txt", blocked), "unknown"),
         (("b/xfrm.txt", &exempted), "delivered b:lan"),
+        (("b/xfrm.txt", &[blocked, &passes(135)].concat()), "unknown"),
+        (("b/xfrm.txt", &[blocked, &passes(136)].concat()), "unknown"),
         (("b/xfrm.txt", &blocked.replace("dst ::/0", "dst fd07::/16")), "delivered b:lan"),
     ] {
         by_ipv6(&[], &[dump]).expect(&[(ACROSS, wanted)]);
@@ -290,5 +293,45 @@ fn arp_filter_finds_the_route_back_by_a_rule_for_some_sources() {
         let rules = format!("0:\tfrom all lookup local\n{rule}\n32766:\tfrom all lookup main");
         let more = [("b/sysctl4.txt", "net.ipv4.conf.all.arp_filter = 1"), ("b/rules.txt", &rules)];
         with_routes(&format!("\n{back}\n{other} table 7"), &more).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn a_check_of_sources_needs_a_route_back_to_an_unnumbered_neighbour() {
+    let packet = "a 10.9.2.7 src=10.9.1.7";
+    let model = |mode: &str, back: &str| {
+        let netconf =
+            format!(r#"[{{"family": "inet", "interface": "all", "rp_filter": "{mode}"}}]"#);
+        let routes = format!("10.9.1.0/24 via 10.0.0.1 dev up onlink\n{back}\nblackhole");
+        let edits = [
+            ["a/interfaces.txt", "10.2.0.1/30", "10.0.0.1/32"],
+            ["a/routes.txt", LINK, LOOPBACK],
+            ["b/interfaces.txt", "10.2.0.2/30\n inet 10.3.0.2/32", "10.0.0.2/32"],
+            ["b/routes.txt", "blackhole", &routes],
+        ];
+        edited(&edits, &[("b/netconf.json", &netconf)])
+    };
+    let (direct, other) = ("10.0.0.1 via 10.0.0.1 dev up onlink", "10.0.0.1 via 10.9.2.9 dev lan");
+    for (mode, back, wanted) in [
+        ("off", "", "delivered b:lan"),
+        ("loose", "", "unknown"),
+        ("loose", other, "delivered b:lan"),
+        ("strict", other, "unknown"),
+        ("strict", direct, "delivered b:lan"),
+    ] {
+        model(mode, back).expect(&[(packet, wanted)]);
+    }
+    let by_hand = Op::DeleteRoute { vrf: VrfId(0), dst: "10.0.0.1".parse().unwrap() };
+    model("loose", direct).after_on("b", &[by_hand]).expect(&[(packet, "unknown")]);
+}
+
+#[test]
+fn a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast() {
+    let at_a = ["a/interfaces.txt", "10.2.0.1/30", "10.2.0.1/30\n inet 10.4.0.1/24"];
+    for (old, new, wanted) in [
+        ("10.3.0.2/32", "10.4.0.1/24", "delivered b:lan"),
+        ("10.3.0.2/32", "10.4.0.2/24\n inet 10.2.0.1/32", "unknown"),
+    ] {
+        edited(&[at_a, ["b/interfaces.txt", old, new]], &[]).expect(&[(ACROSS, wanted)]);
     }
 }

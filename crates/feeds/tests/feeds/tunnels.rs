@@ -4,6 +4,7 @@ use hopcheck_feeds::Format;
 use serde_json::json;
 
 use crate::Model;
+use crate::by_hand::via;
 
 const ACROSS: &str = "a:lan 10.9.2.7";
 
@@ -272,5 +273,38 @@ fn a_forwarding_entry_is_needed_on_the_right_one_of_a_bridges_vxlan_devices() {
             &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)],
         )
         .expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn two_tunnel_ends_must_not_have_one_mac_address() {
+    let mac = |last| format!("\n link/ether 02:00:00:00:00:0{last}\n");
+    for (bridge, device, entry, wanted) in [
+        (2, 2, 2, "delivered b:lan"),
+        (1, 1, 1, "unknown"),
+        (2, 1, 2, "unknown"),
+        (1, 2, 1, "unknown"),
+    ] {
+        let edits = [
+            ["a/interfaces.txt", "\n bridge", &format!("{} bridge", mac(1))],
+            ["b/interfaces.txt", "\n bridge", &format!("{} bridge", mac(bridge))],
+            ["b/interfaces.txt", "\n vxlan", &format!("{} vxlan", mac(device))],
+        ];
+        let lladdr = format!("02:00:00:00:00:0{entry}");
+        let entry = json!([{"dst": "10.0.0.2", "dev": "br", "lladdr": lladdr, "state": ["NOARP"]}]);
+        edited(&edits, &[("a/neigh.json", &entry.to_string())]).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn a_route_by_hand_must_keep_to_the_port_that_a_forwarding_entry_names() {
+    let (mac, dst) = ("02:00:00:00:00:02", "10.0.0.2");
+    let neighbours = json!([{"dst": dst, "dev": "br", "lladdr": mac, "state": ["NOARP"]}]);
+    let entries = json!([{"mac": mac, "ifname": "vx", "dst": dst, "viaIf": "up"}]);
+    let [neighbours, entries] = [&neighbours, &entries].map(|it| it.to_string());
+    for (moved, wanted) in [(dst, "unknown"), ("10.0.0.0/8", "delivered b:lan")] {
+        overlay([""; 3], &[("a/neigh.json", &neighbours), ("a/fdb.json", &entries)])
+            .after_on("a", &[via(moved, &["lan"])])
+            .expect(&[(ACROSS, wanted)]);
     }
 }

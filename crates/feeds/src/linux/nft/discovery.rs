@@ -114,10 +114,9 @@ impl Message {
     }
 }
 
-/// Those of IPv6's questions and answers that arrive by a port, or that the router sends by it.
-pub fn discovery_headers(port: &Interface, arrives: bool) -> Vec<Match> {
-    let headers = |is_question| Message { family: Family::V6, is_question }.headers(port, arrives);
-    [true, false].map(headers).concat()
+/// Those of IPv6's questions, or of its answers, that arrive by a port, or that the router sends by it.
+pub fn discovery_headers(port: &Interface, arrives: bool, is_question: bool) -> Vec<Match> {
+    Message { family: Family::V6, is_question }.headers(port, arrives)
 }
 
 fn solicited_nodes() -> Prefix {
