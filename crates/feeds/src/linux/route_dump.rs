@@ -96,6 +96,12 @@ pub(super) fn parse(
             dumped.push((raw.get(), files::json(raw.get()).unwrap_or_default()));
         }
     } else {
+        if let Some(line) = text.lines().find(|it| has_numeric_type(it)) {
+            anyhow::bail!(
+                "{:?} has a number for its type; run `ip route` without `-N`",
+                line.trim()
+            );
+        }
         text.lines().for_each(|line| add_line(line, &mut dumped));
     }
     let mut routes: Vec<Result<IpRoute, String>> = Vec::new();
@@ -111,6 +117,13 @@ pub(super) fn parse(
         anyhow::bail!("{:?} is not a route; run `ip route` again", first.trim());
     }
     Ok(routes)
+}
+
+/// Such a line would pass for an MPLS label's, which has no prefix.
+fn has_numeric_type(line: &str) -> bool {
+    let mut words = line.split_whitespace();
+    words.next().is_some_and(|it| it.parse::<u8>().is_ok())
+        && words.next().is_some_and(|it| it == "default" || it.parse::<Prefix>().is_ok())
 }
 
 fn add_line<'a>(line: &'a str, dumped: &mut Vec<(&'a str, Fields)>) {

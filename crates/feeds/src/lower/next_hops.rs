@@ -291,7 +291,10 @@ impl<'a> NextHops<'a> {
         let live = own.filter(|it| !it.is_down);
         match live.and_then(|it| it.resolutions.get(&gateway)) {
             // A switch's own interfaces are newer than an entry that no packet has refreshed.
-            Some(Resolution::Failed) if !link.is_some_and(|it| it.1.surely_answers(gateway)) => {
+            Some(Resolution::Failed)
+                if !link.is_some_and(|it| it.1.surely_answers(gateway))
+                    || self.device.bridges_to_a_dead_port(interface) =>
+            {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
             Some(Resolution::Fixed { mac, is_by_hand })

@@ -335,3 +335,24 @@ fn a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast() {
         edited(&[at_a, ["b/interfaces.txt", old, new]], &[]).expect(&[(ACROSS, wanted)]);
     }
 }
+
+#[test]
+fn a_failed_entry_counts_on_a_bridge_with_a_member_that_is_down() {
+    for (cable, state, wanted) in [
+        ("NO-CARRIER,UP", "FAILED", "unknown"),
+        ("NO-CARRIER,UP", "REACHABLE", "delivered b:lan"),
+        ("UP,LOWER_UP", "FAILED", "delivered b:lan"),
+    ] {
+        let bridge =
+            format!("/30\n bridge\n3: p: <{cable}> master up\n4: vm: <UP,LOWER_UP> master up");
+        let entry = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["{state}"]}}]"#);
+        edited(
+            &[
+                ["a/interfaces.txt", "/30", &bridge],
+                ["cabling.json", r#"["a", "up", "b", "up"]"#, ""],
+            ],
+            &[("a/neigh.json", &entry)],
+        )
+        .expect(&[(ACROSS, wanted)]);
+    }
+}

@@ -74,3 +74,13 @@ fn a_large_table_that_one_router_alone_has_is_imported() {
         assert_eq!(base.values().map(|it| it.local.len()).max(), Some(COUNT as usize));
     });
 }
+
+#[test]
+fn a_route_with_a_number_for_its_type_is_refused_and_a_label_is_not() {
+    for line in ["6 10.1.2.0/25", "8 default", "2 ::1 dev lo table 255"] {
+        let files = [("r/routes.txt", format!("10.1.0.0/16 dev lan\n{line}"))];
+        let error = hopcheck_feeds::import(Format::Linux, &[folder(&files).path()]).err().unwrap();
+        assert!(format!("{error:#}").contains("without `-N`"), "{error:#}");
+    }
+    router("100 via inet 10.2.0.9 dev wan", &[]).expect(&[("r 192.0.2.1", "delivered r:wan")]);
+}
