@@ -14,6 +14,6 @@ It was later [widened](next-hops-that-cannot-be-found.md) to all checks of an as
 
 **Cost.** `unknown` even while the neighbour's entry is still good.
 
-The route back is looked up by the `ip rule`s, as for the router's own packet from the address that was asked for (`arp_filter_finds_the_route_back_by_a_rule_for_some_sources`). That follows the kernel's lookup as remembered, and wasn't held against real packets.
+The route back is looked up by the `ip rule`s, as for the router's own packet from the address that was asked for (`arp_filter_finds_the_route_back_by_a_rule_for_some_sources`). One such rule was held against real packets, outside the suite.
 
 **Still open.** Hosts on edge ports, which no dump lists.

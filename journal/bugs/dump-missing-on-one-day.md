@@ -13,4 +13,4 @@
 **Cost.** `unknown` where the answer could be wrong.
 
 **Still open.** A dump that no folder has is only a note. Nothing tells a router with no firewall from one whose firewall wasn't dumped, and doubting all would make every import of routes alone `unknown`.
-`a_firewall_that_was_not_dumped_is_not_taken_for_none` in `crates/feeds/tests/feeds/open_bugs.rs` is expected to fail: its second import has the very files of a router with no firewall.
+`known_issue_a_firewall_that_was_not_dumped_is_not_taken_for_none` in `crates/feeds/tests/feeds/open_bugs.rs` is expected to fail: its second import has the very files of a router with no firewall.

@@ -16,4 +16,4 @@
 | NAT for a packet that comes back to a router | The kernel applies its rules on a flow's first pass only. A state of the model is a switch, a port and a header, with no past, so no rule or doubt can pick out the second pass. No fix was built |
 | The kernel's checks for impossible sources | Tried, as filters that deny each router's own addresses, added to the import of a healthy fabric of five switches. On all ports, its audit had two `inconsistent` faults: a packet with one spine's address passes by the other. On edge ports alone, the audit was clean, but a `reach` intent that names no source was broken. An unmodelled rule would make every change `unknown`. The model would need a kind of header that nobody wants delivered |
 
-**Test.** `a_packet_from_the_routers_own_address_is_dropped` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail. The firewall has one there too, and the two rows below it in `packets/linux.rs`. For the first three, the right answer and the wrong one have the same dumps and the same question, so no test can tell them apart.
+**Test.** `known_issue_a_packet_from_the_routers_own_address_is_dropped` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail. The firewall has one there too, and the two rows below it in `packets/linux.rs`. For the first three, the right answer and the wrong one have the same dumps and the same question, so no test can tell them apart.

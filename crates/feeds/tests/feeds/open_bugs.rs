@@ -7,19 +7,19 @@ use crate::tunnels::{checked_overlay, overlay};
 
 #[test]
 #[should_panic(expected = "left: \"delivered b:lan\"")]
-fn a_vxlan_device_that_checks_sources_drops_one_that_no_tunnel_end_has() {
+fn known_issue_a_vxlan_device_that_checks_sources_drops_one_that_no_tunnel_end_has() {
     checked_overlay([""; 3]).expect(&[("a:lan 10.9.2.7 src=192.0.2.1", "denied b")]);
 }
 
 #[test]
 #[should_panic(expected = "left: \"delivered r:wan\"")]
-fn a_packet_from_the_routers_own_address_is_dropped() {
+fn known_issue_a_packet_from_the_routers_own_address_is_dropped() {
     router("", &[]).expect(&[("r:lan 192.0.2.1 src=10.2.0.1", "denied r")]);
 }
 
 #[test]
 #[should_panic(expected = "left: \"delivered r:wan\"")]
-fn a_firewall_that_was_not_dumped_is_not_taken_for_none() {
+fn known_issue_a_firewall_that_was_not_dumped_is_not_taken_for_none() {
     let rules = "*filter\n:FORWARD DROP [0:0]\nCOMMIT";
     let firewall = [("r/iptables-legacy.txt", rules)];
     router("", &firewall).expect(&[("r:lan 192.0.2.1", "denied r")]);
@@ -28,7 +28,7 @@ fn a_firewall_that_was_not_dumped_is_not_taken_for_none() {
 
 #[test]
 #[should_panic(expected = "its stand-in delivers")]
-fn a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing() {
+fn known_issue_a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing() {
     let model = router("10.9.0.0/16 nhid 7", &[]);
     let routes = &model.import.base.values().next().unwrap().routes;
     let action = routes.get(&(VrfId(0), "10.9.0.0/16".parse().unwrap()));
@@ -37,7 +37,7 @@ fn a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing() {
 
 #[test]
 #[should_panic(expected = "is declared local")]
-fn a_subnet_that_has_been_withdrawn_everywhere_is_not_local() {
+fn known_issue_a_subnet_that_has_been_withdrawn_everywhere_is_not_local() {
     let model = overlay(["a/routes.txt", "10.9.2.0/24", "10.9.3.0/24"], &[]);
     let mut local = model.import.base.values().flat_map(|it| it.local.keys());
     assert!(!local.any(|it| it == "default 10.9.2.0/24"), "it is declared local");
