@@ -103,7 +103,7 @@ impl Occasion<'_> {
 }
 
 /// A part of the entry that holds all that it shares with a route's headers.
-fn within(entry: Match, route: &Match) -> Option<Match> {
+pub(crate) fn within(entry: Match, route: &Match) -> Option<Match> {
     let part = Match { vrf: route.vrf, dst: route.dst, ..entry };
     entry.overlaps(route).then(|| if entry.covers(&part) { part } else { entry })
 }

@@ -54,7 +54,7 @@ impl Alarm {
         let is_by = |kind| standing.iter().any(|it| cuts_off(it) && it.kind == kind);
         if !is_by(kind)
             || is_by(self.witness.kind)
-            || !self.is_aftermath && !began_it()
+            || !self.is_aftermath && (!began_it() || self.has_a_home(before, after) == Some(true))
             || !lulls.all(is_cut_off)
         {
             return Ok(None);

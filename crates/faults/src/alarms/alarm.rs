@@ -70,6 +70,9 @@ pub(crate) struct Alarm {
     /// Another alarm carries on its witness's outage so.
     #[serde(default)]
     pub(super) has_an_aftermath: bool,
+    /// It follows the black holes of what its step cut off by a loop.
+    #[serde(default)]
+    pub(super) is_heir: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) kept: Option<Arc<Kept>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -183,6 +186,7 @@ impl Alarm {
             is_silent: false,
             is_aftermath: false,
             has_an_aftermath: false,
+            is_heir: false,
             kept: None,
             sequel: None,
             search: None,
@@ -263,6 +267,9 @@ impl Alarm {
         let (step, Due { given, lulls, .. }) = (&*due.step, due);
         let (at, now) = (&evidence.cuts.at, evidence.now);
         let is_dropped = self.before() < evidence.oldest;
+        if self.is_heir {
+            self.start_at_the_switches_of(step, now.oracle.network());
+        }
         self.sequel = due.sequel.as_ref().map(|it| it.0.after(step, &it.1, evidence.cuts).into());
         let stand_in = self.kept.as_ref().filter(|_| is_dropped).map(|it| {
             let (step, before) = it.around(now);
@@ -296,13 +303,18 @@ impl Alarm {
             self.was_reached = is_reached.then(|| self.header().clone());
         }
         let is_known = is_dropped && have_one_of(&standing, &self.findings);
-        let findings = if is_known { self.findings.clone() } else { self.brought(before, after) };
+        let findings = match self.is_heir {
+            _ if is_known => self.findings.clone(),
+            true => self.inherited([before, after], is_dropped),
+            false => self.brought(before, after),
+        };
         let (undone, others): (Vec<_>, Vec<_>) =
             lulls.iter().map(|lull| &at[lull]).partition(|cut| is_undone(cut));
         let end = (evidence.spent)() + LULLS_TIME;
         let has_lapsed = |cuts: &[&Cut]| {
             let mut cuts = cuts.iter().take_while(|_| (evidence.spent)() < end);
-            cuts.any(|cut| findings.is_empty() || !self.has_any(&findings, cut))
+            let at = if self.is_heir { Self::cut_off_either_way } else { Self::findings_at };
+            cuts.any(|cut| findings.is_empty() || !have_one_of(&at(self, cut), &findings))
         };
         let was_undone = has_lapsed(&undone);
         let is_foreign = findings.is_empty() || was_undone || has_lapsed(&others);
@@ -420,9 +432,8 @@ impl Alarm {
     }
 
     fn end(&mut self, phase: Phase) -> Option<Retrial> {
-        // Retrials that have left its sequel out can't tell that it is over, and nor can a loop's.
-        let is_unsettled =
-            phase == Phase::Over && (self.reach == Reach::Nothing || self.may_leave_losses());
+        // Retrials that have left its sequel out can't tell that it is over.
+        let is_unsettled = phase == Phase::Over && self.reach == Reach::Nothing;
         let phase = if is_unsettled { Phase::Unsettled } else { phase };
         (self.retrials, self.misled, self.reach) = Default::default();
         self.search.take_if(|_| phase != Phase::Unsettled);
@@ -450,11 +461,7 @@ impl Alarm {
     }
 
     fn stands(&self, cut: &Cut) -> bool {
-        !self.findings.is_empty() && self.has_any(&self.findings, cut)
-    }
-
-    fn has_any(&self, findings: &[Place], cut: &Cut) -> bool {
-        have_one_of(&self.findings_at(cut), findings)
+        !self.findings.is_empty() && have_one_of(&self.findings_at(cut), &self.findings)
     }
 
     /// The findings that the step brought. A header that nothing delivers has none but a dead end.
@@ -472,7 +479,15 @@ impl Alarm {
     }
 
     /// With black holes even if nothing delivers the header: a prefix that is lost everywhere is lost.
-    fn findings_at(&self, Cut { oracle, .. }: &Cut) -> BTreeSet<Place> {
+    fn findings_at(&self, cut: &Cut) -> BTreeSet<Place> {
+        self.places(cut, |it| (it.kind, it.intent.as_ref()) == self.witness.topic())
+    }
+
+    pub(super) fn places_cut_off(&self, cut: &Cut, kinds: &[Kind]) -> BTreeSet<Place> {
+        self.places(cut, |it| it.row == Row::CutsOff && kinds.contains(&it.kind))
+    }
+
+    fn places(&self, Cut { oracle, .. }: &Cut, keep: impl Fn(&Finding) -> bool) -> BTreeSet<Place> {
         let network = oracle.network();
         let Some(header) = self.header().resolve(network) else { return BTreeSet::new() };
         let starts: Vec<_> = self.starts.iter().filter_map(|it| network.switch_id(it)).collect();
@@ -488,11 +503,7 @@ impl Alarm {
         let Some(findings) = oracle.findings_from(&header, &starts) else {
             return [Place::UNTOLD].into();
         };
-        findings
-            .into_iter()
-            .filter(|it| (it.kind, it.intent.as_ref()) == self.witness.topic())
-            .map(place)
-            .collect()
+        findings.into_iter().filter(keep).map(place).collect()
     }
 
     fn is_excused_by<'a>(&self, excuses: impl Iterator<Item = &'a Expect>, now: &Cut) -> bool {

@@ -11,6 +11,7 @@ mod arrears;
 mod deferred;
 mod due;
 mod guesses;
+mod heirs;
 mod late;
 mod links;
 mod lulls;
@@ -260,12 +261,10 @@ impl Alarms {
             }
         }
         let searching = self.alarms.values_mut().rev().filter(|it| it.is_searching());
-        let mut guesses = Vec::new();
         for alarm in in_time(searching, spent) {
-            guesses.append(&mut alarm.search_routes(ledger, now.max(oldest), waivers)?);
+            alarm.search_routes(ledger, now.max(oldest), waivers)?;
         }
-        guesses.truncate(MOST_ALARMS.saturating_sub(self.alarms.len()));
-        guesses.into_iter().for_each(|it| self.add(it));
+        self.alarms.values_mut().for_each(|it| it.turn_to_losses(&network));
         self.young_ms = None;
         if !self.is_off {
             // What was taken in while alerts were off hasn't waited for the time that they ask.

@@ -62,7 +62,9 @@ pub(super) fn name(
         let named = || id_of(&Fault::new(alarms[&number].witness.clone(), unlisted.clone()));
         let id = cause.as_ref().map_or_else(named, id_of);
         let alike = |it: &&Alarm| {
-            (it.header() == alarms[&number].header() || alarms[&number].is_late)
+            (it.header() == alarms[&number].header()
+                || alarms[&number].is_late
+                || alarms[&number].is_heir)
                 && matches!(it.phase, Phase::Standing | Phase::Waived(_))
                 && (it.gravity != Gravity::Mild || alarms[&number].gravity == Gravity::Mild)
                 && it.alert.as_ref().is_some_and(|alert| alert.fault() == Some(id.as_str()))

@@ -5,7 +5,8 @@
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Expect, Header, Kind, Match, Network, Op, Position, Prefix, Step, VrfId, Waiver,
+    Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Step, SwitchId, VrfId,
+    Waiver,
 };
 
 use super::Alarms;
@@ -14,7 +15,7 @@ use crate::cuts::MOST_REPLAYED;
 use crate::growth::may_deliver;
 use crate::network_of;
 use crate::probes::listed_prefixes;
-use crate::waivers::is_about;
+use crate::waivers::{is_about, within};
 
 /// A loop keeps so many routes that later changes have retired, and one look reads as many.
 const MOST_RETIRED: usize = 1024;
@@ -25,44 +26,40 @@ impl Alarms {
         self.alarms.iter().map(|(&number, it)| (number, it.retired.len())).filter(|it| it.1 > 0)
     }
 
-    /// Has each loop keep the routes of its own whose loss a later step expects. The ledger may drop
-    /// that step before the loop ends, and its losses are sought.
+    /// Has each loop keep what later steps expect to be lost of its own destinations, until its heir
+    /// pages. The ledger may drop such a step before the loop ends.
     pub(super) fn note_retirements_of_loops(
         &mut self,
         ledger: &Ledger,
         now: Position,
     ) -> Result<(), Error> {
         let read = |it: &Alarm| it.retired_through.max(it.opened.position);
-        let loops = self.alarms.values_mut().filter(|it| it.witness.kind == Kind::Loop);
-        let loops = Vec::from_iter(loops.filter(|it| it.kept.is_some() && read(it) < now));
+        let loops = self.alarms.values_mut().filter(|it| {
+            it.witness.kind == Kind::Loop && it.kept.is_some() || it.is_heir && it.alert.is_none()
+        });
+        let loops = Vec::from_iter(loops.filter(|it| read(it) < now));
         let Some(after) = loops.iter().map(|it| read(it)).min() else { return Ok(()) };
         let after = after.max(Position(now.0.saturating_sub(MOST_REPLAYED))).max(ledger.oldest());
         let mut meant = Vec::new();
         for placed in ledger.steps(after).take(now.0.saturating_sub(after.0) as usize) {
             let placed = placed?;
-            for change in placed.step.changes.iter().filter(|it| !it.expect.is_empty()) {
-                let routes = change.ops.iter().filter_map(Op::route).filter(|&(vrf, dst)| {
-                    let own = Match::route(vrf, dst);
-                    change
-                        .expect
-                        .iter()
-                        .any(|it| it.kind == Kind::BlackHole && it.matching.covers(&own))
-                });
-                meant.extend(
-                    routes.take(MOST_RETIRED - meant.len()).map(|it| (placed.position, it)),
-                );
-            }
+            let all =
+                placed.step.changes.iter().flat_map(meant_by).take(MOST_RETIRED - meant.len());
+            meant.extend(all.map(|it| (placed.position, it)));
         }
         for alarm in loops {
             let after = read(alarm);
             alarm.retired_through = now;
-            let Some(kept) = alarm.kept.as_ref().filter(|_| !meant.is_empty()) else { continue };
-            let own = Vec::from_iter(kept.undo().ops().filter_map(|it| it.1.route()));
-            for &(_, (vrf, dst)) in meant.iter().filter(|it| it.0 > after) {
+            if meant.is_empty() {
+                continue;
+            }
+            let undo = alarm.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
+            let own = Vec::from_iter(routes_alone(&undo).map(|it| Match::route(it.0, it.1)));
+            for &(_, (matching, switch)) in meant.iter().filter(|it| it.0 > after) {
                 if alarm.retired.len() < MOST_RETIRED
-                    && own.iter().any(|it| it.0 == vrf && it.1.covers(dst))
+                    && (own.is_empty() || own.iter().any(|it| it.overlaps(&matching)))
+                    && switch.is_none_or(|at| undo.changes.iter().any(|it| it.switch == at))
                 {
-                    let matching = Match::route(vrf, dst);
                     alarm.keep_retired(Expect { kind: Kind::BlackHole, matching, intent: None });
                 }
             }
@@ -151,11 +148,28 @@ impl Alarm {
     }
 }
 
+/// The losses that a change expects, as far as its routes can bring them. What its other operations
+/// expect speaks only for the loops of its switch, and a port's blanket `expect` for none.
+fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Option<SwitchId>)> {
+    let entries = change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
+    entries.flat_map(move |&Expect { matching, .. }| {
+        let routes = change.ops.iter().filter_map(Op::route);
+        let parts = routes.filter_map(move |it| within(matching, &Match::route(it.0, it.1)));
+        let is_whole = change.ops.iter().any(|op| match op {
+            Op::SetPort { .. } => matching != Match::ANY,
+            _ => may_lose_more(op),
+        });
+        let whole = is_whole.then_some((matching, Some(change.switch)));
+        whole.into_iter().chain(parts.map(|it| (it, None)))
+    })
+}
+
+fn may_lose_more(op: &Op) -> bool {
+    op.route().is_none() && !matches!(op, Op::SetLocal { .. } | Op::DeleteLocal { .. })
+}
+
 /// The routes that a step writes, if it writes nothing else that its losses may be due to.
 pub(super) fn routes_alone(step: &Step) -> impl Iterator<Item = (VrfId, Prefix)> {
-    let may_lose_more = |op: &Op| {
-        op.route().is_none() && !matches!(op, Op::SetLocal { .. } | Op::DeleteLocal { .. })
-    };
     let is_alone = !step.ops().any(|it| may_lose_more(it.1));
     step.ops().filter(move |_| is_alone).filter_map(|it| it.1.route())
 }

@@ -1,12 +1,14 @@
 //! Looks for another witness among a step's own routes, when the shards' retrials can't tell of one.
 //!
-//! No audit lists a prefix that is lost everywhere, so its alarm mustn't be left to audits. Nor does
-//! a retrial find the other prefixes of a loop, once null routes have stopped that.
+//! No audit lists a prefix that is lost everywhere, so its alarm mustn't be left to audits.
 
 use std::collections::BTreeSet;
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{End, Header, Kind, Position, Prefix, Row, Step, SwitchId, Violation, Waiver};
+use hopcheck_model::{
+    End, Family, Header, KeyRange, Kind, Match, Op, Position, Prefix, Row, Step, SwitchId,
+    Violation, VrfId, Waiver,
+};
 use serde::{Deserialize, Serialize};
 
 use super::alarm::{Alarm, Phase};
@@ -18,12 +20,14 @@ use crate::waivers::covers;
 /// One look tries so many headers, times the network's switches.
 const MOST_WORK: usize = 100_000;
 /// It follows them from so many switches.
-const MOST_STARTS: usize = 8;
+pub(super) const MOST_STARTS: usize = 8;
+/// It reads so many rules, for where they divide those routes.
+const MOST_READ: usize = 200_000;
 
 /// How far the search has got since the alarm last stood.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Search {
-    /// The routes are tried in order, each with a few headers.
+    /// The routes are tried in order, each with a header for each of its parts.
     tried: Option<(Prefix, Header)>,
     has_met_a_waiver: bool,
     is_done: bool,
@@ -32,41 +36,36 @@ pub(super) struct Search {
 impl Alarm {
     pub(super) fn is_searching(&self) -> bool {
         self.phase == Phase::Unsettled
-            && (self.witness.kind == Kind::BlackHole || self.may_leave_losses())
+            && self.witness.kind == Kind::BlackHole
             && self.kept.is_some()
             && !self.is_guess
             && self.search.as_ref().is_none_or(|it| !it.is_done)
     }
 
-    /// Whether it is a loop that has mattered, whose step may have cut off other prefixes too.
-    pub(super) fn may_leave_losses(&self) -> bool {
-        self.witness.kind == Kind::Loop
-            && (self.alert.is_some() || self.has_an_aftermath)
-            && self
-                .kept
-                .as_ref()
-                .is_some_and(|it| it.undo().ops().nth(1).is_some() || !self.has_an_aftermath)
-            && !self.is_guess
-    }
-
     /// Tries the next routes that are left of its step and its sequel. One that the step cut off, and
-    /// that still is, becomes its witness. A loop returns a guess for each, whose aftermath then pages.
+    /// that still is, becomes its witness.
     pub(super) fn search_routes(
         &mut self,
         ledger: &Ledger,
         now: Position,
         waivers: &[Waiver],
-    ) -> Result<Vec<Alarm>, Error> {
+    ) -> Result<(), Error> {
         let (network, mut search) = (network_of(ledger)?, self.search.take().unwrap_or_default());
         let kept = self.kept.clone().expect("only then it searches");
         let undos = [kept.undo(), self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default()];
         let own = self.header().resolve(&network);
-        let routes = undos.iter().flat_map(Step::ops).filter_map(|(_, op)| op.route());
-        let all = routes.flat_map(|(vrf, dst)| {
+        let routes = BTreeSet::from_iter(
+            undos.iter().flat_map(Step::ops).filter_map(|it| destination(it.1)),
+        );
+        let starts = starts_of_parts(ledger, &routes, now)?;
+        let all = routes.iter().flat_map(|&(vrf, dst)| {
             let like = own.filter(|it| it.family == dst.family());
             let like = like.unwrap_or(Header::to(vrf, dst.family(), 0));
             let first = Header { vrf, dst: dst.bits(), ..like };
-            spread_over(first, &dst.to_string()).map(move |header| (dst, header))
+            let own =
+                starts.range((vrf, dst.family(), dst.bits())..=(vrf, dst.family(), dst.last()));
+            let parts = own.map(move |it| Header { dst: it.2, ..first });
+            spread_over(first, &dst.to_string()).chain(parts).map(move |header| (dst, header))
         });
         let untried = BTreeSet::from_iter(all.filter(|&it| Some(it) > search.tried));
         let most = MOST_WORK / network.switch_slots().clamp(400, MOST_WORK);
@@ -88,9 +87,8 @@ impl Alarm {
             Vec::from_iter(all.filter(|it| it.row == Row::CutsOff).map(|it| it.kind))
         };
         let loss = Violation { finding: Some(Row::CutsOff), blame: None, ..self.witness.clone() };
-        let kind = if is_dropped { Kind::BlackHole } else { self.witness.kind };
+        let kind = if self.is_heir && !is_dropped { Kind::Loop } else { Kind::BlackHole };
         search.is_done = next.len() < most;
-        let (mut guesses, mut guessed) = (Vec::new(), None);
         for &(dst, header) in &next {
             search.tried = Some((dst, header));
             let is_meant = covers(kept.expect.iter(), &loss, Some(header))
@@ -104,25 +102,18 @@ impl Alarm {
                         .iter()
                         .any(|it| it.1 == End::Delivered)
             };
-            let mut starts = starts.iter().filter(|_| !is_meant && guessed != Some(dst));
+            let mut starts = starts.iter().filter(|_| !is_meant);
             let Some(&start) = starts.find(is_its_doing) else { continue };
             let (named, addresses) = (header.named(&network), vec![dst.to_string()]);
             let witness = Violation { header: named, addresses, ..loss.clone() };
             let starts = vec![network.switch_name(start).clone()];
-            if self.witness.kind == Kind::Loop {
-                let mut guess = Alarm::new(self.opened.clone(), &witness, false);
-                (guess.starts, guess.kept, guess.is_guess) = (starts, Some(kept.clone()), true);
-                let is_followed =
-                    self.has_an_aftermath && own.is_some_and(|it| dst.holds(it.family, it.dst));
-                guesses.extend((!is_followed).then_some(guess));
-                guessed = Some(dst);
-            } else if covers(waivers.iter().map(|it| &it.expect), &loss, Some(header)) {
+            if covers(waivers.iter().map(|it| &it.expect), &loss, Some(header)) {
                 search.has_met_a_waiver = true;
             } else {
                 (self.witness, self.starts) = (witness, starts);
                 (self.phase, self.findings) = (Phase::Due, Vec::new());
                 self.search = Some(Search { is_done: false, ..search });
-                return Ok(guesses);
+                return Ok(());
             }
         }
         if search.is_done && search.has_met_a_waiver {
@@ -131,6 +122,40 @@ impl Alarm {
         } else {
             self.search = Some(search);
         }
-        Ok(guesses)
+        Ok(())
     }
+}
+
+/// The destinations of a route, or of a filter that is for some only.
+fn destination(op: &Op) -> Option<(VrfId, Prefix)> {
+    match op {
+        Op::SetFilter(it) => {
+            let Match { vrf, dst, .. } = it.matching;
+            Some((vrf.unwrap_or(VrfId(0)), dst?.enclosing()))
+        }
+        _ => op.route(),
+    }
+}
+
+/// The addresses in and around these routes at which any switch's rule begins, or has just ended.
+fn starts_of_parts(
+    ledger: &Ledger,
+    routes: &BTreeSet<(VrfId, Prefix)>,
+    now: Position,
+) -> Result<BTreeSet<(VrfId, Family, u128)>, Error> {
+    let scope = routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect();
+    let (mut starts, mut read) = (BTreeSet::new(), 0);
+    for rules in ledger.tables(&scope, now)? {
+        let rules = rules?;
+        read += rules.len();
+        rules.for_each(|_, op| {
+            let Some((vrf, dst)) = destination(op) else { return };
+            let ends = [Some(dst.bits()), dst.last().checked_add(1)].into_iter().flatten();
+            starts.extend(ends.map(|it| (vrf, dst.family(), it)));
+        });
+        if read > MOST_READ {
+            break;
+        }
+    }
+    Ok(starts)
 }

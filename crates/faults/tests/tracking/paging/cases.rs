@@ -319,8 +319,7 @@ fn a_loss_that_only_translated_sources_meet_pages_and_is_tracked() {
 }
 
 #[test]
-#[should_panic = "the rest is still lost"]
-fn known_issue_only_a_few_addresses_of_a_route_are_tried_if_the_retrial_is_too_complex() {
+fn each_part_of_a_route_is_tried_if_the_retrial_is_too_complex() {
     let (mut scene, whole) = (Scene::new(Settings::default()), "10.9.0.0/24");
     for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
         scene.lead(switch, whole, &[port]);
@@ -331,5 +330,7 @@ fn known_issue_only_a_few_addresses_of_a_route_are_tried_if_the_retrial_is_too_c
     for back in ["10.9.0.0/25", "10.9.0.192/26"] {
         scene.lead("tor2", back, &["h"]);
     }
-    assert_ne!(scene.settle(), 0, "the rest is still lost");
+    assert_eq!(scene.settle(), 1, "the rest is still lost");
+    scene.lead("tor2", "10.9.0.128/26", &["h"]);
+    assert_eq!(scene.settle(), 0);
 }

@@ -132,23 +132,40 @@ fn a_waiver_for_just_the_route_of_a_stopped_loop_retires_it() {
 }
 
 #[test]
-#[should_panic = "the other half is lost"]
-fn known_issue_a_stopped_loop_is_resolved_once_one_subnet_of_its_route_is_back() {
-    for half in HALVES {
+fn a_stopped_loop_pages_until_each_subnet_of_its_route_is_back() {
+    for [first, last] in [HALVES, [HALVES[1], HALVES[0]]] {
         let mut scene = stop_a_wide_loop();
-        scene.lead("tor2", half, &["h"]);
-        assert_ne!(scene.settle(), 0, "the other half is lost");
+        let labels = Vec::from_iter(scene.leader.paged.keys().cloned());
+        scene.leader.fail_over();
+        scene.lead("tor2", first, &["h"]);
+        for _ in 0..10 {
+            scene.round();
+            assert!(scene.leader.paged.keys().eq(&labels), "the other half is lost");
+        }
+        scene.lead("tor2", last, &["h"]);
+        assert_eq!(scene.settle(), 0);
     }
 }
 
 #[test]
-#[should_panic = "the other is lost"]
-fn known_issue_a_loop_that_is_stopped_before_it_pages_is_forgotten_with_its_witness() {
-    for back in HOSTS {
-        let mut scene = Scene::new(Default::default());
-        scene.world.submit("tor2", each(&HOSTS, json!({"ports": ["up1"]})));
-        scene.world.submit("tor2", each(&HOSTS, "discard".into()));
-        scene.lead("tor2", back, &["h"]);
-        assert_ne!(scene.settle(), 0, "the other is lost");
+fn a_loop_that_is_stopped_before_it_pages_is_not_forgotten_with_its_witness() {
+    let null_filters = HOSTS.map(|dst| {
+        json!({"op": "set_filter", "id": dst, "priority": 1, "match": {"dst": dst}, "action": "discard"})
+    });
+    let mend = |scene: &mut Scene, dst| {
+        let ops =
+            vec![route(dst, json!({"ports": ["h"]})), json!({"op": "delete_filter", "id": dst})];
+        scene.world.submit("tor2", ops);
+    };
+    for stop in [each(&HOSTS, "discard".into()), null_filters.into()] {
+        for [first, last] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
+            let mut scene = Scene::new(Default::default());
+            scene.world.submit("tor2", each(&HOSTS, json!({"ports": ["up1"]})));
+            scene.world.submit("tor2", stop.clone());
+            mend(&mut scene, first);
+            assert_eq!(scene.settle(), 1, "{last} is lost");
+            mend(&mut scene, last);
+            assert_eq!(scene.settle(), 0);
+        }
     }
 }

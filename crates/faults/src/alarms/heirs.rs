@@ -1,0 +1,78 @@
+//! When a loop is over, its alarm turns to the black holes that are left of its step.
+//!
+//! A loop can take a prefix from the only switch that delivered it. Whatever then stops the loop is
+//! safe, and no audit lists the loss. A retrial of the step finds all such headers, one after another.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::{End, Expect, Kind, Network, Op, Row, Step, Violation};
+
+use super::alarm::{Alarm, Phase, Place};
+use super::routes::MOST_STARTS;
+use crate::cuts::Cut;
+use crate::growth::may_deliver;
+
+impl Alarm {
+    /// Makes it its own heir, if it is a loop that has ended and may have left a loss.
+    pub(super) fn turn_to_losses(&mut self, network: &Network) {
+        let has_ended = matches!(self.phase, Phase::Over | Phase::Unsettled);
+        if !has_ended || self.witness.kind != Kind::Loop || self.is_late || self.is_guess {
+            return;
+        }
+        // A wave has very many brief loops, of routes that only led on to other switches.
+        let may_have_delivered = |(switch, op): (_, &Op)| match op {
+            Op::SetRoute { action, .. } => may_deliver(network, switch, action),
+            _ => true,
+        };
+        let undo = self.kept.as_ref().map(|it| it.undo());
+        let may_have_left_one =
+            undo.is_some_and(|it| self.alert.is_some() || it.ops().any(may_have_delivered));
+        if !may_have_left_one && !self.has_an_aftermath {
+            return;
+        }
+        let (kind, finding) = (Kind::BlackHole, Some(Row::CutsOff));
+        let witness = Violation { kind, finding, blame: None, ..self.witness.clone() };
+        let mut heir = Alarm::new(self.opened.clone(), &witness, false);
+        let meant = self.kept.iter().flat_map(|it| &it.expect).filter(|it| it.kind == Kind::Loop);
+        heir.retired = meant.map(|it| Expect { kind, ..it.clone() }).collect();
+        heir.retired.append(&mut self.retired);
+        (heir.starts, heir.kept) = (std::mem::take(&mut self.starts), self.kept.take());
+        (heir.retired_through, heir.is_heir) = (self.retired_through, true);
+        *self = heir;
+    }
+
+    /// A retrial's witness may begin at an entry that had lost the header before.
+    pub(super) fn start_at_the_switches_of(&mut self, step: &Step, network: &Network) {
+        for change in step.changes.iter().take(MOST_STARTS) {
+            let name = network.switch_name(change.switch);
+            self.starts.extend((!self.starts.contains(name)).then(|| name.clone()));
+        }
+    }
+
+    /// The entries that its step cut off by a loop, unless audits can list their loss.
+    pub(super) fn inherited(&self, [before, after]: [&Cut; 2], is_dropped: bool) -> Vec<Place> {
+        let has_looped =
+            |it: &_| is_dropped || self.places_cut_off(after, &[Kind::Loop]).contains(it);
+        let has_lost_its_home = self.has_a_home(before, after) == Some(false);
+        let [old, new] = [before, after].map(|it| self.cut_off_either_way(it));
+        new.difference(&old).filter(|it| has_lost_its_home && has_looped(it)).cloned().collect()
+    }
+
+    pub(super) fn cut_off_either_way(&self, cut: &Cut) -> BTreeSet<Place> {
+        self.places_cut_off(cut, &[Kind::Loop, Kind::BlackHole])
+    }
+
+    /// Whether a switch that delivered its witness's header `before` does so from its own starts
+    /// `after`, so that audits count its losses. `None` if none delivered it.
+    pub(super) fn has_a_home(&self, before: &Cut, after: &Cut) -> Option<bool> {
+        let network = before.oracle.network();
+        let header = self.header().resolve(network)?;
+        let deliverers = |cut: &Cut, starts: &[_]| {
+            let ends = cut.oracle.ends_from(&header, starts).into_iter();
+            Vec::from_iter(ends.filter(|it| it.1 == End::Delivered).map(|it| it.0))
+        };
+        let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
+        let homes = deliverers(before, &starts);
+        (!homes.is_empty()).then(|| !deliverers(after, &homes).is_empty())
+    }
+}
