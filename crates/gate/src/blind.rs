@@ -92,7 +92,7 @@ impl BlindSpots {
             !missing.is_nothing()
         });
         if generation > stored {
-            blind.aftermath = Some(Aftermath { until_us: u64::MAX, slots: 0 });
+            blind.aftermath = Some(Aftermath { slots: 0 });
             blind.has_news = true;
         }
         // A switch that is out of the network may be added again.

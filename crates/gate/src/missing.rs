@@ -35,11 +35,23 @@ pub type Stored = (
 
 /// After a restore, any new switch may be one that the lost history had.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "(u64, u32)", into = "(u64, u32)")]
 pub struct Aftermath {
-    /// When an earlier release would have ended it. It is only stored.
-    pub until_us: u64,
     /// The switches with lower ids have been made blind.
     pub slots: u32,
+}
+
+/// Its stored form begins with a time, at which some releases end it.
+impl From<(u64, u32)> for Aftermath {
+    fn from((_, slots): (u64, u32)) -> Self {
+        Self { slots }
+    }
+}
+
+impl From<Aftermath> for (u64, u32) {
+    fn from(aftermath: Aftermath) -> Self {
+        (u64::MAX, aftermath.slots)
+    }
 }
 
 /// This and its parts are stored formats.
@@ -256,6 +268,17 @@ mod tests {
         missing.note_refused(Report::Garbled(7), Seq(0));
         missing.fill_through(Seq(1));
         assert_eq!(missing.cause(), (BlindCause::Refused, Some(Seq(2))));
+    }
+
+    #[test]
+    fn a_stored_aftermath_has_a_time_before_its_slots() {
+        // Generation 5, with nothing missing, until 9 for the slots from 4, and through position 7.
+        let stored = vec![1, 5, 0, 0, 1, 9, 4, 1, 7];
+        let stored = read(&[(BLOB.into(), stored.into())].into(), 0);
+        let (name, again) = blobs::write(BLOB, &stored);
+        for (.., aftermath, through) in [stored, read(&[(name, again.unwrap())].into(), 0)] {
+            assert_eq!((aftermath.map(|it| it.slots), through), (Some(4), Some(Position(7))));
+        }
     }
 
     #[test]
