@@ -336,6 +336,11 @@ impl Leader {
     }
 
     /// All but what only the log and the ledger know.
+    /// Whether every shard has a replica that has caught up.
+    pub fn is_ready(&self) -> bool {
+        self.fleet.is_ready()
+    }
+
     pub fn status(&self) -> Status {
         let mut status = Status {
             term: self.term,

@@ -33,12 +33,11 @@ impl Alarm {
         let header = self.header().resolve(now.oracle.network());
         let Some(header) = header.filter(|_| is_own) else { return Ok(None) };
         // Once its step has been dropped, the latest cut stands in for those around that.
-        let kept = self.kept.as_ref().filter(|_| self.before() < evidence.oldest);
+        let kept = self.kept.as_ref().filter(|_| self.is_dropped(evidence.oldest));
         let sequel = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
         let stand_in = kept.map(|it| it.around(now).1.after(&sequel));
         let Some(before) = stand_in.as_ref().or(at.get(&self.before())) else { return Ok(None) };
         let after = if kept.is_some() { now } else { &at[&self.opened.position] };
-        let findings = |cut: &Cut| self.all_findings_at(cut);
         let cuts_off = |it: &Finding| it.row == Row::CutsOff;
         let is_cut_off = |cut: &Cut| self.is_cut_off(cut);
         let mut lulls = due.lulls.iter().map(|it| &at[it]).chain([after]);
@@ -50,7 +49,7 @@ impl Alarm {
             let was_reached = self.was_reached.as_ref() == Some(self.header());
             !is_cut_off(before) || kept.is_some() && (was_reached || delivers())
         };
-        let standing = findings(now);
+        let standing = self.all_findings_at(now);
         let is_by = |kind| standing.iter().any(|it| cuts_off(it) && it.kind == kind);
         if !is_by(kind)
             || is_by(self.witness.kind)
@@ -69,8 +68,38 @@ impl Alarm {
         if covers(self.rightful_links(ended, before, evidence).iter(), &loss, Some(header)) {
             return Ok(None);
         }
+        let Some(is_told) = self.hear_later_steps(ledger, after, evidence)? else {
+            return Ok(None);
+        };
+        // The last step that bears on the loss has an alarm of its own for it.
+        if is_told && kind == Kind::BlackHole
+            || kept.is_some_and(|it| covers(it.expect.iter(), &loss, Some(header)))
+        {
+            return Ok(None);
+        }
+        let opened = Moment { position: evidence.at, or_before: true, ..self.opened.clone() };
+        let mut alarm = Alarm::new(opened, &Violation { kind, ..loss }, true);
+        alarm.starts.clone_from(&self.starts);
+        alarm.retired.extend(self.retired.iter().filter(|it| it.matching.holds(&header)).cloned());
+        alarm.route = self.route.or_else(|| narrowest(routes_alone(&due.step), &header));
+        (alarm.is_aftermath, alarm.is_silent) = (true, kind == Kind::Loop);
+        Ok(Some(alarm))
+    }
+
+    /// `None` if a step since its own has expected its witness's loss. Otherwise, whether the last that
+    /// bears on the loss showed it in its verdict. `after` is the cut after its own.
+    pub(super) fn hear_later_steps(
+        &self,
+        ledger: &Ledger,
+        after: &Cut,
+        evidence: &Evidence,
+    ) -> Result<Option<bool>, Error> {
+        let loss = Violation { kind: Kind::BlackHole, ..self.witness.clone() };
+        let Some(header) = self.header().resolve(after.oracle.network()) else {
+            return Ok(Some(false));
+        };
         // What a port or a filter elsewhere expects says nothing of this header.
-        let sites = standing.into_iter().chain(findings(after));
+        let sites = [evidence.now, after].into_iter().flat_map(|it| self.all_findings_at(it));
         let sites = Vec::from_iter(sites.filter_map(|it| match it.site {
             Site::Switch(switch) | Site::Step(switch, _) => Some(switch),
             _ => None,
@@ -99,19 +128,7 @@ impl Alarm {
             is_told =
                 placed.position > self.opened.position && judgement.violations.iter().any(shows_it);
         }
-        // The last step that bears on the loss has an alarm of its own for it.
-        if is_told && kind == Kind::BlackHole
-            || kept.is_some_and(|it| covers(it.expect.iter(), &loss, Some(header)))
-        {
-            return Ok(None);
-        }
-        let opened = Moment { position: evidence.at, or_before: true, ..self.opened.clone() };
-        let mut alarm = Alarm::new(opened, &Violation { kind, ..loss }, true);
-        alarm.starts.clone_from(&self.starts);
-        alarm.retired.extend(self.retired.iter().filter(|it| it.matching.holds(&header)).cloned());
-        alarm.route = self.route.or_else(|| narrowest(routes_alone(&due.step), &header));
-        (alarm.is_aftermath, alarm.is_silent) = (true, kind == Kind::Loop);
-        Ok(Some(alarm))
+        Ok(Some(is_told))
     }
 
     /// Whether its witness's header has no way through from where its paths began.

@@ -73,6 +73,12 @@ pub(crate) struct Alarm {
     /// It follows the black holes of what its step cut off by a loop.
     #[serde(default)]
     pub(super) is_heir: bool,
+    /// Its step was in a part of the log that is lost, so it has only what it has `kept`.
+    #[serde(default)]
+    pub(super) is_adopted: bool,
+    /// See [`Loss::undo`](crate::alerts::Loss::undo).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) undo: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) kept: Option<Arc<Kept>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -187,6 +193,8 @@ impl Alarm {
             is_aftermath: false,
             has_an_aftermath: false,
             is_heir: false,
+            is_adopted: false,
+            undo: Vec::new(),
             kept: None,
             sequel: None,
             search: None,
@@ -211,6 +219,11 @@ impl Alarm {
 
     pub fn before(&self) -> Position {
         Position(self.opened.position.0.saturating_sub(1))
+    }
+
+    /// Whether the ledger lacks its step.
+    pub fn is_dropped(&self, oldest: Position) -> bool {
+        self.is_adopted || self.before() < oldest
     }
 
     /// The greatest is attended to first.
@@ -246,7 +259,7 @@ impl Alarm {
         let stands = self.stands(evidence.now);
         // A waiver may outlast the history, and the step may have been too large to keep.
         let is_all_it_has =
-            stands && !self.is_meant && self.before() < evidence.oldest && self.kept.is_none();
+            stands && !self.is_meant && self.is_dropped(evidence.oldest) && self.kept.is_none();
         let sequel = self.sequel.as_ref().filter(|_| self.kept.is_some() && stands);
         match &self.phase {
             _ if sequel.is_some_and(|it| it.is_behind(evidence.oldest, evidence.at)) => {
@@ -266,7 +279,7 @@ impl Alarm {
     pub(super) fn examine(&mut self, due: &Due, evidence: &Evidence) -> Option<Retrial> {
         let (step, Due { given, lulls, .. }) = (&*due.step, due);
         let (at, now) = (&evidence.cuts.at, evidence.now);
-        let is_dropped = self.before() < evidence.oldest;
+        let is_dropped = self.is_dropped(evidence.oldest);
         if self.is_heir {
             self.start_at_the_switches_of(step, now.oracle.network());
         }
@@ -515,7 +528,7 @@ impl Alarm {
     }
 
     /// The witness's prefix, if it has no longer routes inside it, or else its address.
-    fn own_destinations(&self, network: &Network) -> Option<Match> {
+    pub(super) fn own_destinations(&self, network: &Network) -> Option<Match> {
         let header = self.header().resolve(network)?;
         let mut listed = listed_prefixes(&self.witness).filter(|_| self.is_whole());
         let own = listed.find(|it| it.holds(header.family, header.dst));

@@ -47,14 +47,14 @@ impl Alarms {
         for ((_, position), number) in due {
             let alarm = self.alarm(number);
             // An aftermath has no step to go back to.
-            if alarm.is_aftermath && alarm.before() < oldest {
+            if alarm.is_aftermath && alarm.is_dropped(oldest) {
                 alarm.opened.position = now;
             }
             let (given, step) = match &alarm.kept {
-                Some(kept) if alarm.before() < oldest => {
+                Some(kept) if alarm.is_dropped(oldest) => {
                     (Given { own: kept.expect.clone(), waived: Vec::new() }, kept.undo().into())
                 }
-                _ if alarm.before() < oldest || position == Position(0) => {
+                _ if alarm.is_dropped(oldest) || position == Position(0) => {
                     alarm.phase = Phase::Unsettled;
                     continue;
                 }
@@ -83,7 +83,7 @@ impl Alarms {
         by_position.sort_by_key(|it| self.alarms[&it.number].opened.position);
         for Due { number, lulls, .. } in by_position {
             let alarm = &self.alarms[number];
-            if alarm.is_unproven() && alarm.before() >= oldest {
+            if alarm.is_unproven() && !alarm.is_dropped(oldest) {
                 *lulls = later.lulls_of(ledger, alarm)?;
             }
         }

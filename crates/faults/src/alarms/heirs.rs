@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{End, Expect, Kind, Network, Op, Row, Step, Violation};
 
-use super::alarm::{Alarm, Phase, Place};
+use super::alarm::{Alarm, Evidence, Phase, Place};
 use super::routes::MOST_STARTS;
 use crate::cuts::Cut;
 use crate::growth::may_deliver;
@@ -38,7 +39,29 @@ impl Alarm {
         heir.retired.append(&mut self.retired);
         (heir.starts, heir.kept) = (std::mem::take(&mut self.starts), self.kept.take());
         (heir.retired_through, heir.is_heir) = (self.retired_through, true);
+        heir.is_adopted = self.is_adopted;
         *self = heir;
+    }
+
+    /// Excuses an heir's witness if what stopped its loop is a port or a link that went as expected.
+    pub(super) fn heed_dead_ends(
+        &mut self,
+        ledger: &Ledger,
+        evidence: &Evidence,
+    ) -> Result<(), Error> {
+        let (now, network) = (evidence.now, evidence.now.oracle.network());
+        let is_new = self.is_heir && self.alert.is_none() && !self.is_dropped(evidence.oldest);
+        let Some(header) = self.header().resolve(network).filter(|_| is_new) else { return Ok(()) };
+        let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
+        let is_dead_end = |it: &(_, End)| matches!(it.1, End::NoLivePort | End::UnlinkedPort);
+        let after = &evidence.cuts.at[&self.opened.position];
+        if now.oracle.ends_from(&header, &starts).iter().any(is_dead_end)
+            && self.hear_later_steps(ledger, after, evidence)?.is_none()
+            && let Some(matching) = self.own_destinations(network)
+        {
+            self.keep_retired(Expect { kind: Kind::BlackHole, matching, intent: None });
+        }
+        Ok(())
     }
 
     /// A retrial's witness may begin at an entry that had lost the header before.

@@ -93,6 +93,9 @@ pub struct Alarms {
     /// When the service had the first of the verdicts that stand, but are too young to page.
     #[serde(skip)]
     young_ms: Option<u64>,
+    /// Verdicts up to this time are taken in even if they are too young to page.
+    #[serde(skip)]
+    early_ms: u64,
     #[serde(skip)]
     retrials: BTreeMap<u64, Arc<Retrial>>,
 }
@@ -126,6 +129,11 @@ impl Alarms {
             self.handle_off();
         }
         self.mark(head, now_ms);
+    }
+
+    /// Retention may drop a verdict before it is old enough to page, so those up to this time are followed.
+    pub fn handle_short_history(&mut self, early_ms: u64) {
+        self.early_ms = early_ms;
     }
 
     fn mark(&mut self, head: &Head, now_ms: u64) {
@@ -188,7 +196,7 @@ impl Alarms {
     /// Whether a round would do anything. Verdicts up to `old_ms` are old enough to page.
     pub fn has_work(&self, head: &Head, waivers: &[Waiver], old_ms: u64) -> bool {
         let has_moved = self.looked.0 != head.stored || self.looked.1 != waivers;
-        self.marks.front().is_some_and(|it| it.unix_ms <= old_ms)
+        self.marks.front().is_some_and(|it| it.unix_ms <= old_ms.max(self.early_ms))
             || self.young_ms.is_some_and(|it| it <= old_ms)
             || self.unread_notices.is_some()
             || !self.arrears.is_empty() && self.room_for_arrears() > 0
@@ -206,7 +214,7 @@ impl Alarms {
         (waivers, old_ms): (&[Waiver], u64),
         spent: &dyn Fn() -> Duration,
     ) -> Result<(), Error> {
-        self.take_deferred(ledger, waivers, old_ms)?;
+        self.take_deferred(ledger, waivers, old_ms.max(self.early_ms))?;
         self.take_verdicts(ledger, old_ms)?;
         let (now, network, oldest) = (ledger.head().stored, network_of(ledger)?, ledger.oldest());
         if self.unseen.is_empty() && (self.looked.0 != now || self.looked.1 != waivers) {
@@ -225,7 +233,7 @@ impl Alarms {
         if !(standing.is_empty() && due.is_empty()) {
             let around = due.iter().map(|it| &self.alarms[&it.number]);
             let around = around
-                .filter(|it| it.before() >= oldest)
+                .filter(|it| !it.is_dropped(oldest))
                 .flat_map(|it| [it.before(), it.opened.position]);
             let lulls = due.iter().flat_map(|it| it.lulls.iter().copied());
             let sequels = || due.iter().filter_map(|it| it.sequel.as_ref());
@@ -237,6 +245,7 @@ impl Alarms {
             let now = (now.max(oldest), &cuts.at[&now.max(oldest)]);
             let evidence = Evidence { cuts: &cuts, now: now.1, at: now.0, waivers, oldest, spent };
             for number in in_time(std::iter::from_fn(|| standing.pop()), spent) {
+                self.alarm(number).retire_in_part(waivers, &network);
                 self.alarm(number).look_again(&evidence);
             }
             self.unseen.splice(..0, standing);
@@ -251,12 +260,14 @@ impl Alarms {
                 }
                 let alarm = self.alarm(due.number);
                 kept -= alarm.size();
+                alarm.heed_dead_ends(ledger, &evidence)?;
                 let retrial = alarm.examine(due, &evidence);
                 alarm.sequel.take_if(|it| kept + it.size() > MOST_KEPT / 2);
                 if kept + alarm.size() > MOST_KEPT {
                     alarm.kept = None;
                 }
                 kept += alarm.size();
+                alarm.write_undo(&network);
                 self.retrials.extend(retrial.map(|it| (due.number, it.into())));
             }
         }
@@ -267,10 +278,11 @@ impl Alarms {
         self.alarms.values_mut().for_each(|it| it.turn_to_losses(&network));
         self.young_ms = None;
         if !self.is_off {
-            // What was taken in while alerts were off hasn't waited for the time that they ask.
-            let young = self.alarms.iter().filter(|(_, it)| {
-                it.alert.is_none() && it.opened.position <= self.began && it.opened.unix_ms > old_ms
-            });
+            // What was taken in early, or while alerts were off, hasn't waited for the time that they ask.
+            let young = self
+                .alarms
+                .iter()
+                .filter(|(_, it)| it.alert.is_none() && it.opened.unix_ms > old_ms);
             let (young, times): (Vec<u64>, Vec<u64>) =
                 young.map(|(&number, it)| (number, it.opened.unix_ms)).unzip();
             self.young_ms = times.into_iter().min();
@@ -332,12 +344,12 @@ impl Alarms {
             || has_waited
     }
 
-    /// Those that wait for a waiver to end, or for alerts to be turned on. Their steps may be gone from
+    /// Those that wait for a waiver to end, to come of age, or for alerts to be turned on. Their steps may be gone from
     /// the ledger by the time that a new leader would read them again.
     fn unheard(&self) -> impl Iterator<Item = &u64> {
         let waits = |it: &Alarm| match it.phase {
             Phase::Waived(_) => true,
-            _ => self.is_off && !it.findings.is_empty(),
+            _ => it.alert.is_none() && !it.findings.is_empty(),
         };
         self.alarms.iter().filter(move |(_, it)| waits(it)).map(|it| it.0)
     }
@@ -418,7 +430,8 @@ impl Alarms {
 
     fn take_verdicts(&mut self, ledger: &Ledger, old_ms: u64) -> Result<(), Error> {
         let (network, earlier) = (network_of(ledger)?, self.through);
-        while let Some(mark) = self.marks.front().copied().filter(|it| it.unix_ms <= old_ms) {
+        let taken_ms = old_ms.max(self.early_ms);
+        while let Some(mark) = self.marks.front().copied().filter(|it| it.unix_ms <= taken_ms) {
             self.arrears.push(self.through, mark.stored.min(self.began), None);
             self.arrears.push(self.through.max(self.began), mark.stored, Some(mark.unix_ms));
             self.through = self.through.max(mark.stored);

@@ -12,6 +12,8 @@ use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
 use crate::sieve::engine_for;
 
+const UNLISTED: &str = "has lost a destination that was reachable";
+
 /// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
 /// Those that are `unseen` may no longer stand, and those that it has no time for join them. Those
 /// that are `young` wait.
@@ -61,13 +63,18 @@ pub(super) fn name(
         let unlisted = unlisted_cause(first.unwrap_or(&alarms[&number]));
         let named = || id_of(&Fault::new(alarms[&number].witness.clone(), unlisted.clone()));
         let id = cause.as_ref().map_or_else(named, id_of);
+        let step_of = |it: &Alarm| (it.opened.switch.clone(), it.opened.seq);
+        let is_of_its_step = |it: &Alarm| step_of(it) == step_of(&alarms[&number]);
         let alike = |it: &&Alarm| {
             (it.header() == alarms[&number].header()
                 || alarms[&number].is_late
-                || alarms[&number].is_heir)
+                || alarms[&number].is_heir && is_of_its_step(it))
                 && matches!(it.phase, Phase::Standing | Phase::Waived(_))
                 && (it.gravity != Gravity::Mild || alarms[&number].gravity == Gravity::Mild)
-                && it.alert.as_ref().is_some_and(|alert| alert.fault() == Some(id.as_str()))
+                && it.alert.as_ref().is_some_and(|alert| {
+                    alert.fault() == Some(id.as_str())
+                        || alarms[&number].is_adopted && is_lost_alike(it)
+                })
         };
         // A finding that is new again has gone and come back, perhaps by another rule.
         let own = &alarms[&number];
@@ -79,7 +86,8 @@ pub(super) fn name(
         let (lapsed, others): (Vec<_>, Vec<_>) =
             alarms.iter().filter(|(_, it)| alike(it)).partition(|(_, it)| has_lapsed(it));
         let lapsed = Vec::from_iter(lapsed.into_iter().map(|it| *it.0));
-        let known = others.first().filter(|_| lapsed.is_empty()).and_then(|it| it.1.alert.clone());
+        let nearest = others.iter().min_by_key(|it| it.1.header() != own.header());
+        let known = nearest.filter(|_| lapsed.is_empty()).and_then(|it| it.1.alert.clone());
         let alarm = alarms.get_mut(&number).expect("it was listed");
         match &alarm.phase {
             Phase::Waived(ids) => alarm.waived_by.clone_from(ids),
@@ -133,8 +141,9 @@ fn cause_of(alarm: &Alarm, header: &Header, engine: &mut Engine) -> Option<Fault
 /// No audit lists the loss of a header that nothing delivers any more, or of a local prefix.
 fn unlisted_cause(alarm: &Alarm) -> String {
     let switch = alarm.opened.switch.as_ref().or(alarm.starts.first());
-    format!(
-        "{} has lost a destination that was reachable",
-        switch.map_or("the network", Name::as_str)
-    )
+    format!("{} {UNLISTED}", switch.map_or("the network", Name::as_str))
+}
+
+pub(super) fn is_unlisted(alert: &Alert) -> bool {
+    alert.annotations.get("summary").is_some_and(|it| it.ends_with(UNLISTED))
 }

@@ -6,14 +6,69 @@
 use std::collections::BTreeMap;
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Kind, Moment, Row, Violation};
+use hopcheck_model::json::{Json, parse_proposal};
+use hopcheck_model::{Change, Kind, Moment, Network, Position, Row, Seq, Violation, Waiver};
 
-use super::alarm::Alarm;
+use super::alarm::{Alarm, Phase};
+use super::retrial::Kept;
 use super::{Alarms, MOST_ALARMS};
 use crate::alerts::{Alert, Loss, Orphans, SHOWN_ADDRESSES};
 use crate::cuts::Cuts;
 use crate::network_of;
 use crate::sieve::engine_for;
+
+/// An alert has so many of the operations that take one step back, in so many bytes.
+const MOST_OPS: usize = 64;
+const MOST_BYTES: usize = 16_384;
+
+impl Alarm {
+    /// Puts what it has kept into names, which a restored log may have other ids for.
+    pub(super) fn write_undo(&mut self, network: &Network) {
+        let may_lose = matches!(self.witness.kind, Kind::Loop | Kind::BlackHole) && !self.is_guess;
+        let kept = self.kept.as_ref().filter(|_| may_lose && self.phase == Phase::Standing);
+        let Some(kept) = kept else { return };
+        let later = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
+        let mut expect = [&kept.expect[..], &self.retired].concat();
+        let (mut room, mut lines) = (MOST_OPS, Vec::new());
+        for Change { switch, mut ops, .. } in kept.undo().changes.into_iter().chain(later.changes) {
+            ops.truncate(room);
+            room -= ops.len();
+            if !ops.is_empty() {
+                let own = Change {
+                    expect: std::mem::take(&mut expect),
+                    ..Change::new(switch, Seq(1), ops)
+                };
+                lines.push(Json(network, &own).to_string());
+            }
+        }
+        let fits = lines.iter().map(String::len).sum::<usize>() <= MOST_BYTES;
+        self.undo = if fits { lines } else { Vec::new() };
+    }
+
+    /// One that follows all that a lost alert's step cut off. A loop has its alert by an audit.
+    fn of_lost_step(alert: &Alert, loss: &Loss, now: Position, network: &Network) -> Option<Self> {
+        let changes = loss.undo.iter().map(|it| parse_proposal(network, it.as_bytes()).ok());
+        let changes: Vec<Change> = changes.collect::<Option<_>>()?;
+        let switch = network.switch_name(changes.first()?.switch).clone();
+        let mut alarm = Self::of_loss(alert, loss, now);
+        (alarm.opened.switch, alarm.is_late) = (Some(switch), false);
+        (alarm.kept, alarm.is_adopted) = (Some(Kept::of_undo(changes).into()), true);
+        alarm.is_silent = alarm.witness.kind == Kind::Loop;
+        alarm.is_heir = !alarm.is_silent;
+        Some(alarm)
+    }
+
+    fn of_loss(alert: &Alert, loss: &Loss, now: Position) -> Self {
+        let kind = if alert.is_of_a_loop() { Kind::Loop } else { Kind::BlackHole };
+        let mut witness = Violation::new(kind, loss.header.clone(), Vec::new());
+        (witness.finding, witness.addresses) = (Some(Row::CutsOff), loss.destinations.clone());
+        let unix_ms = alert.starts_ms;
+        let opened = Moment { position: now, or_before: true, unix_ms, ..Moment::default() };
+        let mut alarm = Self::new(opened, &witness, true);
+        alarm.starts.clone_from(&loss.from);
+        alarm
+    }
+}
 
 impl Alarms {
     /// The generation of the log in which it last took such alerts over.
@@ -26,8 +81,13 @@ impl Alarms {
         let (network, now) = (network_of(ledger)?, ledger.head().stored);
         let followed = self.alarms.values().filter(|it| it.witness.kind == Kind::BlackHole);
         let followed = foldhash::HashSet::from_iter(followed.map(|it| it.header().clone()));
-        let losses =
-            orphans.alerts.iter().flat_map(|it| it.losses.iter().map(move |own| (it, own)));
+        let all = orphans.firing.iter().chain(&orphans.others);
+        let all = all.flat_map(|it| it.losses.iter().map(move |own| (it, own)));
+        let mut known = foldhash::HashSet::from_iter(self.alarms.values().map(|it| &it.undo));
+        let steps = all.clone().filter(|it| known.insert(&it.1.undo));
+        let steps = steps.filter_map(|it| Alarm::of_lost_step(it.0, it.1, now, &network));
+        let steps = Vec::from_iter(steps.take(MOST_ALARMS.saturating_sub(self.alarms.len())));
+        let losses = all.filter(|it| !it.0.is_of_a_loop());
         let losses = losses.filter(|it| !followed.contains(&it.1.header));
         let losses = losses.filter_map(|it| Some((it.1.header.resolve(&network)?, it)));
         let losses = Vec::from_iter(losses.take(MOST_ALARMS.saturating_sub(self.alarms.len())));
@@ -50,35 +110,46 @@ impl Alarms {
                 .or_default()
                 .extend(loss.destinations.iter().map(String::as_str));
         }
-        for &(_, (alert, Loss { header: named, from, destinations })) in &standing {
-            let mut witness = Violation::new(Kind::BlackHole, named.clone(), Vec::new());
-            witness.finding = Some(Row::CutsOff);
-            witness.addresses.clone_from(destinations);
-            let unix_ms = alert.starts_ms;
-            let opened = Moment { position: now, or_before: true, unix_ms, ..Moment::default() };
-            let mut alarm = Alarm::new(opened, &witness, true);
+        for &(_, (alert, loss)) in &standing {
+            let mut alarm = Alarm::of_loss(alert, loss, now);
             let labelled = alert.labels.get("position").and_then(|it| it.parse().ok());
             let position = labelled.or(alert.position).or(Some(now.0));
-            (alarm.starts, alarm.is_aftermath) = (from.clone(), true);
-            let alert = Alert { position, losses: Vec::new(), ..alert.clone() };
-            let left = &left[&alert.labels];
-            alarm.alert = Some(alert.naming(left));
+            let own = Alert { position, losses: Vec::new(), ..alert.clone() };
+            let fires = orphans.firing.contains(alert);
+            (alarm.alert, alarm.is_aftermath) =
+                (fires.then(|| own.naming(&left[&alert.labels])), true);
             self.add(alarm);
         }
+        steps.into_iter().for_each(|it| self.add(it));
         self.adopted = orphans.generation;
         Ok(())
     }
 
-    /// The witnesses of the black holes that fire, by their alert's position and root cause.
-    pub(crate) fn losses(&self) -> BTreeMap<(Option<u64>, Option<&str>), Vec<Loss>> {
-        let mut all = BTreeMap::<_, Vec<Loss>>::new();
-        for alarm in self.alarms.values().filter(|it| it.witness.kind == Kind::BlackHole) {
-            let Some(alert) = alarm.alert.as_ref().filter(|_| !alarm.is_waived) else { continue };
-            let own = all.entry((alert.position, alert.fault())).or_default();
-            if own.len() < SHOWN_ADDRESSES && own.iter().all(|it| it.header != *alarm.header()) {
-                let (header, from) = (alarm.header().clone(), alarm.starts.clone());
-                own.push(Loss { header, from, destinations: alarm.witness.addresses.clone() });
+    /// Whether it has yet to tell what is left of a lost alert's step.
+    pub(crate) fn is_adopting(&self, waivers: &[Waiver]) -> bool {
+        self.alarms.values().any(|it| it.is_adopted && !it.is_settled(waivers))
+    }
+
+    /// The alerts that fire, or else those that are waived, each with its alarms' witnesses.
+    pub(crate) fn with_losses(
+        &self,
+        is_waived: bool,
+    ) -> BTreeMap<(Option<u64>, Option<&str>), Alert> {
+        let mut all = BTreeMap::<_, Alert>::new();
+        for alarm in self.alarms.values().filter(|it| it.is_waived == is_waived) {
+            let Some(alert) = &alarm.alert else { continue };
+            let key = (alert.position, alert.fault());
+            let mut losses = all.remove(&key).map(|it| it.losses).unwrap_or_default();
+            let (header, undo) = (alarm.header().clone(), alarm.undo.clone());
+            if let Some(known) = losses.iter_mut().find(|it| it.header == header) {
+                known.undo = undo.max(std::mem::take(&mut known.undo));
+            } else if losses.len() < SHOWN_ADDRESSES
+                && (alarm.witness.kind == Kind::BlackHole || !undo.is_empty())
+            {
+                let (from, destinations) = (alarm.starts.clone(), alarm.witness.addresses.clone());
+                losses.push(Loss { header, from, destinations, undo });
             }
+            all.insert(key, Alert { losses, ..alert.clone() });
         }
         all
     }

@@ -5,12 +5,13 @@
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Step, SwitchId, VrfId,
+    Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Row, Step, SwitchId, VrfId,
     Waiver,
 };
 
 use super::Alarms;
 use super::alarm::{Alarm, Phase};
+use super::naming::is_unlisted;
 use crate::cuts::MOST_REPLAYED;
 use crate::growth::may_deliver;
 use crate::network_of;
@@ -75,23 +76,34 @@ impl Alarms {
     ) -> Result<(), Error> {
         let network = network_of(ledger)?;
         let standing = self.alarms.values_mut().filter(|it| it.phase == Phase::Standing);
-        let standing = standing.filter_map(|it| {
-            Some((it.sequel.clone()?, it.header().resolve(&network)?, &mut it.phase))
-        });
+        let standing = standing
+            .filter_map(|it| Some((it.sequel.clone()?, it.header().resolve(&network)?, it)));
         let mut standing = Vec::from_iter(standing);
         let Some(read) = standing.iter().map(|it| it.0.through).min() else { return Ok(()) };
         let after = after.max(read).max(Position(now.0.saturating_sub(MOST_REPLAYED)));
         let after = after.max(ledger.oldest());
         for placed in ledger.steps(after).take(now.0.saturating_sub(after.0) as usize) {
             let placed = placed?;
-            for change in &placed.step.changes {
-                for meant in change.expect.iter().filter(|it| it.kind == Kind::BlackHole) {
-                    for (sequel, header, phase) in &mut standing {
-                        if sequel.has(change.switch)
-                            && sequel.through < placed.position
-                            && meant.matching.holds(header)
-                        {
-                            **phase = Phase::Due;
+            for change in placed.step.changes.iter().filter(|it| !it.expect.is_empty()) {
+                let own = standing.iter_mut();
+                let mut own = own
+                    .filter(|it| it.0.has(change.switch) && it.0.through < placed.position)
+                    .peekable();
+                if own.peek().is_none() {
+                    continue;
+                }
+                let meant = || change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
+                let anew = lost_anew(ledger, placed.position, change, &network)?;
+                for (_, header, alarm) in own {
+                    if meant().any(|it| it.matching.holds(header)) {
+                        alarm.phase = Phase::Due;
+                    } else if let Some(anew) =
+                        anew.clone().filter(|_| alarm.retired.len() < MOST_RETIRED)
+                    {
+                        let undo = alarm.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
+                        let mut routes = undo.ops().filter_map(|it| it.1.route());
+                        if routes.any(|it| Match::route(it.0, it.1) == anew.matching) {
+                            alarm.keep_retired(anew);
                         }
                     }
                 }
@@ -101,20 +113,36 @@ impl Alarms {
     }
 }
 
+/// A route of the change whose loss it expects, if its verdict shows that to have been back till then.
+fn lost_anew(
+    ledger: &Ledger,
+    position: Position,
+    change: &Change,
+    network: &Network,
+) -> Result<Option<Expect>, Error> {
+    let witnesses =
+        ledger.exceptions(position..=position)?.into_values().flat_map(|it| it.violations);
+    let mut losses =
+        witnesses.filter(|it| (it.kind, it.finding) == (Kind::BlackHole, Some(Row::CutsOff)));
+    Ok(losses.find_map(|witness| {
+        let header = witness.header.resolve(network)?;
+        let dst = narrowest(change.ops.iter().filter_map(Op::route), &header)?;
+        let (kind, matching) = (Kind::BlackHole, Match::route(header.vrf, dst));
+        let is_meant =
+            change.expect.iter().any(|it| it.kind == kind && it.matching.covers(&matching));
+        (is_meant && witness.addresses == [dst.to_string()]).then_some(Expect {
+            kind,
+            matching,
+            intent: None,
+        })
+    }))
+}
+
 impl Alarm {
     /// Whoever waives just a prefix that has paged for being gone means it to be. What earlier or wider
     /// waivers keep from paging is still followed.
     pub(super) fn retire(&mut self, waivers: &[Waiver], network: &Network) {
-        let own = waivers.iter().filter(|it| is_about(&it.expect, &self.witness));
-        let lost = self.lost_routes(network);
-        let (retiring, others): (Vec<_>, Vec<_>) = own.partition(|it| {
-            let matching = &it.expect.matching;
-            let holds_it = |&(vrf, own): &(VrfId, Prefix)| {
-                matching.dst.is_some_and(|dst| own.covers(dst.enclosing()))
-                    && matching.overlaps(&Match::route(vrf, own))
-            };
-            !self.spared_by.contains(&it.id) && lost.iter().any(holds_it)
-        });
+        let (retiring, others) = self.retiring(waivers, network);
         self.is_waived = true;
         self.is_meant |= !retiring.is_empty();
         retiring.into_iter().for_each(|it| self.keep_retired(it.expect.clone()));
@@ -123,7 +151,34 @@ impl Alarm {
         }
     }
 
-    fn keep_retired(&mut self, entry: Expect) {
+    /// The same, for one prefix of several, while the alert goes on for the others.
+    pub(super) fn retire_in_part(&mut self, waivers: &[Waiver], network: &Network) {
+        let has_paged = !self.is_waived && self.alert.as_ref().is_some_and(is_unlisted);
+        if has_paged && waivers.iter().any(|it| !self.spared_by.contains(&it.id)) {
+            let retiring = self.retiring(waivers, network).0;
+            retiring.into_iter().for_each(|it| self.keep_retired(it.expect.clone()));
+        }
+    }
+
+    /// The waivers that retire something of it, and the others of its topic.
+    fn retiring<'a>(
+        &self,
+        waivers: &'a [Waiver],
+        network: &Network,
+    ) -> (Vec<&'a Waiver>, Vec<&'a Waiver>) {
+        let own = waivers.iter().filter(|it| is_about(&it.expect, &self.witness));
+        let lost = self.lost_routes(network);
+        own.partition(|it| {
+            let matching = &it.expect.matching;
+            let holds_it = |&(vrf, own): &(VrfId, Prefix)| {
+                matching.dst.is_some_and(|dst| own.covers(dst.enclosing()))
+                    && matching.overlaps(&Match::route(vrf, own))
+            };
+            !self.spared_by.contains(&it.id) && lost.iter().any(holds_it)
+        })
+    }
+
+    pub(super) fn keep_retired(&mut self, entry: Expect) {
         if !self.retired.contains(&entry) {
             self.retired.push(entry);
         }
@@ -140,10 +195,16 @@ impl Alarm {
             _ => None,
         });
         let mut lost = Vec::from_iter(routes_alone(&own).chain(delivered));
-        if let Some(least) = narrowest(lost.iter().copied(), &header) {
-            lost.retain(|it| it.0 != header.vrf || it.1 == least || !it.1.covers(least));
-        }
+        // Other switches' longer routes may divide the one that was lost. A filter's loss has none.
+        let has_filters =
+            own.ops().any(|it| matches!(it.1, Op::SetFilter(_) | Op::DeleteFilter { .. }));
+        let route = narrowest(lost.iter().copied().filter(|_| !has_filters), &header);
+        let route = route.or(self.route);
         lost.extend(listed_prefixes(&self.witness).chain(self.route).map(|it| (header.vrf, it)));
+        if let Some(least) = narrowest(lost.iter().copied(), &header) {
+            let is_over = |it: Prefix| it != least && it.covers(least) && Some(it) != route;
+            lost.retain(|it| it.0 != header.vrf || !is_over(it.1));
+        }
         lost
     }
 }

@@ -65,6 +65,13 @@ impl Kept {
         Self { changes: changes.collect(), edits, expect: expect.to_vec() }
     }
 
+    pub fn of_undo(changes: Vec<Change>) -> Self {
+        let expect = changes.iter().flat_map(|it| it.expect.iter().cloned()).collect();
+        let mut merged = std::collections::BTreeMap::<_, Vec<Op>>::new();
+        changes.into_iter().for_each(|it| merged.entry(it.switch).or_default().extend(it.ops));
+        Self { changes: merged.into_iter().collect(), edits: Vec::new(), expect }
+    }
+
     pub fn size(&self) -> usize {
         self.changes.iter().map(|it| it.1.len()).sum::<usize>()
             + self.edits.len()

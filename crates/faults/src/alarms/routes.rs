@@ -54,9 +54,7 @@ impl Alarm {
         let kept = self.kept.clone().expect("only then it searches");
         let undos = [kept.undo(), self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default()];
         let own = self.header().resolve(&network);
-        let routes = BTreeSet::from_iter(
-            undos.iter().flat_map(Step::ops).filter_map(|it| destination(it.1)),
-        );
+        let routes = destinations_of(ledger, &undos, now)?;
         let starts = starts_of_parts(ledger, &routes, now)?;
         let all = routes.iter().flat_map(|&(vrf, dst)| {
             let like = own.filter(|it| it.family == dst.family());
@@ -71,7 +69,7 @@ impl Alarm {
         let most = MOST_WORK / network.switch_slots().clamp(400, MOST_WORK);
         let next = Vec::from_iter(untried.into_iter().take(most));
 
-        let is_dropped = self.before() < ledger.oldest();
+        let is_dropped = self.is_dropped(ledger.oldest());
         let around = [self.before(), self.opened.position].into_iter().filter(|_| !is_dropped);
         let headers = next.iter().map(|it| it.1).collect();
         let cuts = Cuts::read(ledger, &around.chain([now]).collect(), headers, undos.iter())?;
@@ -116,7 +114,8 @@ impl Alarm {
                 return Ok(());
             }
         }
-        if search.is_done && search.has_met_a_waiver {
+        let is_waived = covers(waivers.iter().map(|it| &it.expect), &self.witness, own);
+        if search.is_done && (search.has_met_a_waiver || is_waived && !self.findings.is_empty()) {
             self.findings.clear();
             self.excuse(waivers);
         } else {
@@ -135,6 +134,27 @@ fn destination(op: &Op) -> Option<(VrfId, Prefix)> {
         }
         _ => op.route(),
     }
+}
+
+/// Those of the rules that the steps would put back, and of the filters that they would replace.
+fn destinations_of(
+    ledger: &Ledger,
+    undos: &[Step],
+    now: Position,
+) -> Result<BTreeSet<(VrfId, Prefix)>, Error> {
+    let ops = || undos.iter().flat_map(Step::ops);
+    let mut all = BTreeSet::from_iter(ops().filter_map(|it| destination(it.1)));
+    let filters = ops().filter(|it| matches!(it.1, Op::SetFilter(_) | Op::DeleteFilter { .. }));
+    let filters = foldhash::HashSet::from_iter(filters.map(|it| (it.0, it.1.written())));
+    if !filters.is_empty() {
+        let any = KeyRange::of(VrfId(0), Prefix::host(Family::V4, 0));
+        for rules in ledger.tables(&[any].into_iter().collect(), now)? {
+            rules?.for_each(|switch, op| {
+                all.extend(destination(op).filter(|_| filters.contains(&(switch, op.written()))));
+            });
+        }
+    }
+    Ok(all)
 }
 
 /// The addresses in and around these routes at which any switch's rule begins, or has just ended.

@@ -39,6 +39,9 @@ pub(crate) struct Loss {
     pub from: Vec<Name>,
     /// As its witness lists them.
     pub destinations: Vec<String>,
+    /// Lines of changes that take its step back, with what is excused as their `expect`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undo: Vec<String>,
 }
 
 pub(crate) fn is_of_an_unlinked_port(fault: &Fault) -> bool {
@@ -178,12 +181,18 @@ impl Alert {
 
     /// Whether one of its witnesses is for nothing that the other names.
     pub fn has_a_loss_beyond(&self, other: &Self) -> bool {
-        let named = Vec::from_iter(other.destinations());
+        let named = other.annotations.get("destinations").into_iter().flat_map(|it| it.split(", "));
+        // One that is named less its longer routes may lack any address.
+        let whole = Vec::from_iter(named.filter_map(|it| it.parse::<Prefix>().ok()));
         self.losses.iter().any(|loss| {
-            let mut own = loss.destinations.iter().filter_map(|it| prefix_of(it));
+            let own = prefix_of(&loss.header.dst.to_string());
             other.losses.iter().all(|it| it.header != loss.header)
-                && !own.any(|own| named.iter().any(|it| it.overlaps(own)))
+                && !own.is_some_and(|own| whole.iter().any(|it| it.covers(own)))
         })
+    }
+
+    pub fn is_of_a_loop(&self) -> bool {
+        self.labels.get("kind") == Some(&Kind::Loop.to_string())
     }
 
     /// The id of its root cause.

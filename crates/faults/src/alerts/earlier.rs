@@ -15,6 +15,8 @@ pub(super) struct Stored {
     home: Option<Home>,
     resync: Option<Resync>,
     alerts: BTreeMap<String, StoredEntry>,
+    waived: Vec<Alert>,
+    lost: Vec<Alert>,
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
     webhook: String,
@@ -31,8 +33,17 @@ struct StoredEntry {
 
 impl From<Stored> for Outbox {
     fn from(stored: Stored) -> Self {
-        let Stored { generation, home, resync, alerts: entries, mut webhooks, blind, webhook } =
-            stored;
+        let Stored {
+            generation,
+            home,
+            resync,
+            alerts: entries,
+            mut webhooks,
+            blind,
+            webhook,
+            waived,
+            lost,
+        } = stored;
         let (mut alerts, mut only) = (BTreeMap::new(), Webhook::default());
         for (key, StoredEntry { entry, ended_ms, is_due }) in entries {
             if let Some(ended_ms) = ended_ms {
@@ -45,7 +56,7 @@ impl From<Stored> for Outbox {
             alerts.insert(key, entry);
         }
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self { generation, home, resync, alerts, webhooks, blind, ..Self::default() }
+        Self { generation, home, resync, alerts, waived, lost, webhooks, blind, ..Self::default() }
     }
 }
 

@@ -45,6 +45,10 @@ pub struct Outbox {
     home: Option<Home>,
     resync: Option<Resync>,
     alerts: Firing,
+    /// Those of lost prefixes that waivers have silenced. A restore may lose the waivers.
+    waived: Vec<Alert>,
+    /// The alerts with witnesses that a lost part of the log had, until the alarms have had them.
+    lost: Vec<Alert>,
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
@@ -92,6 +96,7 @@ impl Outbox {
         (self.generation, &self.home) != (older.generation, &older.home)
             || self.resync.is_some() != older.resync.is_some()
             || !self.alerts.iter().map(brief).eq(older.alerts.iter().map(brief))
+            || (&self.waived, &self.lost) != (&older.waived, &older.lost)
             || self.blind.has_news_for(&older.blind)
             || !self.webhooks.keys().eq(older.webhooks.keys())
             || pairs.any(|(own, older)| own.has_news_for(older))
@@ -128,7 +133,7 @@ impl Outbox {
             }
         }
         if urls.is_empty() {
-            (self.alerts, self.blind, self.resync) = Default::default();
+            (self.alerts, self.waived, self.blind, self.resync) = Default::default();
         }
         let mut left = Vec::from_iter(self.webhooks.values().filter_map(|it| it.left_ms));
         left.sort_unstable();
@@ -146,14 +151,11 @@ impl Outbox {
         self.take_back(now_ms);
         let mut firing = BTreeSet::new();
         let additions = situation.of_additions(&self.alerts);
-        let of_alarms: BTreeMap<_, _> = additions
-            .iter()
-            .chain(alarms.alerts())
-            .map(|it| ((it.position, it.fault()), it))
-            .collect();
-        let mut losses = alarms.losses();
-        for (key @ (position, _), alert) in of_alarms {
-            let alert = Alert { losses: losses.remove(&key).unwrap_or_default(), ..alert.clone() };
+        let waived = alarms.with_losses(true).into_values();
+        self.waived = waived.filter(|it| !it.losses.is_empty()).collect();
+        let additions = additions.iter().map(|it| ((it.position, it.fault()), it.clone()));
+        let of_alarms = BTreeMap::from_iter(additions.chain(alarms.with_losses(false)));
+        for ((position, _), alert) in of_alarms {
             // Another outage with the same root cause needs other labels, or it would page no one.
             let mut apart = alert.clone();
             apart.labels.extend(position.map(|it| ("position".into(), it.to_string())));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Alert, BACKDATED_MS, Entry, Listed, Outbox, Situation, Webhook, is_alertmanager};
 
+const MOST_LOST: usize = 10_000;
 const LOST: &str = "hopcheck's log was restored, and has no such alert now";
 
 /// Where a cluster runs.
@@ -31,10 +32,12 @@ pub(super) struct Resync {
     is_settled: bool,
 }
 
-/// The lost alerts that nothing has fired again. See [`Alarms::adopt`](crate::Alarms::adopt).
+/// The lost alerts that have witnesses. See [`Alarms::adopt`](crate::Alarms::adopt).
 pub struct Orphans {
     pub generation: u64,
-    pub(crate) alerts: Vec<Alert>,
+    /// Those that go on, and that nothing has fired again.
+    pub(crate) firing: Vec<Alert>,
+    pub(crate) others: Vec<Alert>,
 }
 
 fn awaits_a_resync(spots: &[BlindSpot]) -> bool {
@@ -98,6 +101,7 @@ impl Outbox {
 
     /// Takes in what an outbox of an earlier generation had firing or had yet to end.
     pub fn handle_lost(&mut self, lost: Self, now_ms: u64) {
+        self.keep_lost(lost.waived.iter().chain(&lost.lost));
         for (url, webhook) in &lost.webhooks {
             let firing = lost.alerts.values().filter(|_| webhook.left_ms.is_none());
             self.take_lost(url, firing.map(|it| it.alert.clone()).collect(), now_ms);
@@ -115,14 +119,27 @@ impl Outbox {
     pub fn orphans(&self) -> Option<Orphans> {
         self.resync.as_ref().filter(|it| it.is_settled)?;
         let lost = self.alerts.values().filter(|it| it.is_lost && !it.alert.losses.is_empty());
-        let alerts = Vec::from_iter(lost.map(|it| it.alert.clone()));
-        (!alerts.is_empty()).then_some(Orphans { generation: self.generation, alerts })
+        let firing = Vec::from_iter(lost.map(|it| it.alert.clone()));
+        let goes_on = |own: &Alert| {
+            self.alerts
+                .get(&own.fingerprint())
+                .is_some_and(|it| it.is_lost && it.alert.losses == own.losses)
+        };
+        let others = Vec::from_iter(self.lost.iter().filter(|it| !goes_on(it)).cloned());
+        let orphans = Orphans { generation: self.generation, firing, others };
+        Some(orphans).filter(|it| !it.firing.is_empty() || !it.others.is_empty())
     }
 
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that
     /// can't be asked then gets every group whole.
     pub(super) fn follow_resync(&mut self, situation: &Situation) {
         let Situation { register, alarms, placed, after_ms, now_ms, .. } = *situation;
+        if alarms.adopted() == self.generation {
+            self.lost.clear();
+        } else if !self.lost.is_empty() {
+            // The backup may be from before alerts were turned on.
+            self.resync.get_or_insert_default();
+        }
         let Some(resync) = &mut self.resync else { return };
         if awaits_a_resync(situation.blind_spots) {
             *resync = Resync::default();
@@ -138,7 +155,9 @@ impl Outbox {
             return;
         }
         resync.is_settled = true;
-        if alarms.adopted() != self.generation && self.orphans().is_some() {
+        if alarms.adopted() != self.generation && self.orphans().is_some()
+            || alarms.is_adopting(situation.waivers)
+        {
             return;
         }
         self.resync = None;
@@ -154,7 +173,17 @@ impl Outbox {
         }
     }
 
+    /// Their losses may stand, whichever webhook had them, and whatever has their labels now.
+    fn keep_lost<'a>(&mut self, alerts: impl Iterator<Item = &'a Alert>) {
+        for alert in alerts.filter(|it| !it.losses.is_empty()) {
+            if self.lost.len() < MOST_LOST && self.lost.iter().all(|it| it.losses != alert.losses) {
+                self.lost.push(alert.clone());
+            }
+        }
+    }
+
     fn take_lost(&mut self, url: &str, alerts: Vec<Alert>, now_ms: u64) {
+        self.keep_lost(alerts.iter());
         if self.resync.is_some() && self.webhooks.get(url).is_some_and(|it| it.left_ms.is_none()) {
             for alert in alerts {
                 let entry = Entry { alert, over: None, is_lost: true };

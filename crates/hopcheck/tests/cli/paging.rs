@@ -254,6 +254,25 @@ fn a_waiver_that_retires_one_prefix_of_a_change_leaves_the_other_to_page_at_its_
 }
 
 #[test]
+fn an_alert_outlasts_an_outage_of_the_verifiers_that_its_dry_run_meets() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let filters = [22, 23].map(|dport| {
+        json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "action": "discard",
+            "match": {"dst": "10.1.1.0/25", "dport": dport}})
+    });
+    let verdict = cluster.submit(&change("tor1", 1, &filters)).exits(1).json().remove(0);
+    pager.until("firing", "tor1 has lost a destination");
+    let verifiers = ["verifier1", "verifier2", "verifier3"];
+    verifiers.iter().for_each(|it| cluster.kill(it));
+    waive(&cluster, json!({"dport": verdict["violations"][0]["header"]["dport"]}));
+    // Longer than a dry run may take.
+    std::thread::sleep(std::time::Duration::from_secs(13));
+    verifiers.iter().for_each(|it| cluster.restart(it));
+    assert_only_one_fires_throughout(&cluster, &mut pager);
+}
+
+#[test]
 fn what_is_left_of_an_edit_pages_although_its_root_cause_fires() {
     let hosts = [("h8", "10.8.0.0/24"), ("h9", "10.9.0.0/24")];
     let cluster = fabric_with(&[

@@ -24,8 +24,10 @@ const PAUSE_FACTOR: u32 = 2;
 const RETRIALS: Duration = Duration::from_millis(500);
 /// One that takes longer counts as too complex, so that it holds up no page for long.
 const RETRIAL: Duration = Duration::from_secs(10);
-/// With alerts off, a verdict is looked at when it is this old.
-const AFTER_WHILE_OFF_MS: u64 = 10_000;
+/// While a shard has no replica, one gets only this long, and is tried again.
+const RETRIAL_IN_AN_OUTAGE: Duration = Duration::from_secs(1);
+/// Once the history is half full, a verdict is looked at when it is this old, whatever alerts ask.
+const EARLY_MS: u64 = 10_000;
 
 /// Never returns.
 pub async fn follow(serving: &Background<'_>) {
@@ -72,16 +74,18 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
         true => alarms.handle_progress_while_off(&head, now_ms),
         false => alarms.handle_progress(&head, now_ms),
     }
+    if serving.node.ledger.is_half_full() {
+        alarms.handle_short_history(now_ms.saturating_sub(EARLY_MS));
+    }
     serving.office.desk.tracking.latest().inspect(|it| alarms.handle_dates(it));
     let (started, mut pause) = (Instant::now(), Duration::ZERO);
     while let Some((number, retrial)) = alarms.poll_retrial().filter(|_| pause < RETRIALS) {
-        let judgement = timeout(RETRIAL, retry(serving, &retrial)).await;
-        let judgement = judgement.unwrap_or_else(|_| Ok(Judgement::too_complex()))?;
+        let Some(judgement) = retry_in_time(serving, &retrial).await? else { break };
         alarms.handle_retried(number, &judgement, &*serving.network()?);
         pause = started.elapsed();
     }
     pause = pause.min(RETRIALS);
-    let old_ms = now_ms.saturating_sub(if is_off { AFTER_WHILE_OFF_MS } else { settings.after_ms });
+    let old_ms = now_ms.saturating_sub(if is_off { EARLY_MS } else { settings.after_ms });
     let orphans = serving.office.desk.tracking.orphans.borrow().clone();
     let orphans = orphans.filter(|it| !is_off && it.generation != alarms.adopted());
     let register = serving.office.desk.tracking.latest().filter(|it| alarms.can_learn_from(it));
@@ -97,6 +101,27 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     let (own, spent) = round.await.ok_or(Stop::Retry)??;
     *alarms = own;
     Ok(pause.max(spent * PAUSE_FACTOR))
+}
+
+/// `None` if a shard wasn't there to try it, which says nothing of how complex it is.
+async fn retry_in_time(
+    serving: &Background<'_>,
+    retrial: &Retrial,
+) -> Result<Option<Judgement>, Stop> {
+    let is_ready = || serving.office.call(|leader| leader.is_ready());
+    let was_ready = is_ready().await?;
+    let limit = if was_ready { RETRIAL } else { RETRIAL_IN_AN_OUTAGE };
+    let mut answer = std::pin::pin!(retry(serving, retrial));
+    let started = Instant::now();
+    while started.elapsed() < limit {
+        if let Ok(judgement) = timeout(LOOK_EVERY, &mut answer).await {
+            return judgement.map(Some);
+        }
+        if was_ready && !is_ready().await? {
+            return Ok(None);
+        }
+    }
+    Ok(was_ready.then(Judgement::too_complex))
 }
 
 async fn retry(

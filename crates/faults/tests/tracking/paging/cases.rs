@@ -8,7 +8,7 @@ use hopcheck_model::{Expect, Judgement, Kind, Match, VrfId};
 use serde_json::{Value, json};
 
 use super::leader::{AFTER_MS, Leader};
-use super::world::{World, port, route, unroute};
+use super::world::{World, null_filter, port, route, unroute};
 
 /// Two of tor2's hosts.
 pub const HOSTS: [&str; 2] = ["10.0.0.6", "10.0.0.7"];
@@ -333,4 +333,33 @@ fn each_part_of_a_route_is_tried_if_the_retrial_is_too_complex() {
     assert_eq!(scene.settle(), 1, "the rest is still lost");
     scene.lead("tor2", "10.9.0.128/26", &["h"]);
     assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn so_is_each_filter() {
+    for back in HOSTS {
+        let mut scene = Scene::new(Settings::default());
+        scene.leader.is_overtaxed = true;
+        scene.world.submit("tor2", HOSTS.map(null_filter).into());
+        scene.world.submit("tor2", vec![json!({"op": "delete_filter", "id": back})]);
+        assert_eq!(scene.settle(), 1);
+        scene.waive("10.0.0.0/8");
+        assert_eq!(scene.settle(), 0);
+        scene.world.waivers.clear();
+        assert_eq!(scene.settle(), 1);
+    }
+}
+
+#[test]
+fn a_loss_pages_in_its_time_although_the_history_is_shorter_than_that() {
+    let mut scene = Scene::forgetful();
+    (scene.leader.after_ms, scene.now_ms) = (100 * AFTER_MS, 200 * AFTER_MS);
+    scene.settle();
+    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    assert_eq!(scene.settle(), 0);
+    scene.age();
+    scene.leader.fail_over();
+    assert_eq!(scene.settle(), 0);
+    scene.now_ms += 100 * AFTER_MS;
+    assert_eq!(scene.settle(), 1);
 }

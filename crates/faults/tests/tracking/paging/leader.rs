@@ -71,8 +71,10 @@ impl Leader {
 
     /// It leads a restored log, and hears what fired in the part that is lost.
     pub fn restore_after(&mut self, lost: Self, now_ms: u64) {
-        self.outbox.handle_settings(&[URL.into()], now_ms);
+        let urls = Vec::from_iter((!self.is_off).then(|| URL.into()));
+        self.outbox.handle_settings(&urls, now_ms);
         self.outbox.handle_generation(Home { cluster: "c".into(), addresses: [].into() }, 1);
+        self.outbox.handle_settings(&urls, now_ms);
         self.outbox.handle_lost(lost.outbox, now_ms);
         self.paged = lost.paged;
     }
@@ -144,6 +146,9 @@ impl Leader {
         match self.is_off {
             true => self.alarms.handle_progress_while_off(&ledger.head(), now_ms),
             false => self.alarms.handle_progress(&ledger.head(), now_ms),
+        }
+        if ledger.is_half_full() {
+            self.alarms.handle_short_history(now_ms - AFTER_MS);
         }
         self.alarms.handle_dates(&self.tracker.register);
         self.retry(ledger);

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::cases::{HOSTS, Scene};
-use super::world::{port, route};
+use super::world::{null_filter, port, route};
 
 fn each(hosts: &[&str], action: Value) -> Vec<Value> {
     Vec::from_iter(hosts.iter().map(|it| route(it, action.clone())))
@@ -132,6 +132,17 @@ fn a_waiver_for_just_the_route_of_a_stopped_loop_retires_it() {
 }
 
 #[test]
+fn a_waiver_for_a_part_of_it_leaves_the_rest_to_page() {
+    for part in HALVES {
+        let mut scene = stop_a_wide_loop();
+        scene.waive(part);
+        assert_eq!(scene.settle(), 1);
+        scene.world.waivers.clear();
+        assert_eq!(scene.settle(), 1);
+    }
+}
+
+#[test]
 fn a_stopped_loop_pages_until_each_subnet_of_its_route_is_back() {
     for [first, last] in [HALVES, [HALVES[1], HALVES[0]]] {
         let mut scene = stop_a_wide_loop();
@@ -149,15 +160,12 @@ fn a_stopped_loop_pages_until_each_subnet_of_its_route_is_back() {
 
 #[test]
 fn a_loop_that_is_stopped_before_it_pages_is_not_forgotten_with_its_witness() {
-    let null_filters = HOSTS.map(|dst| {
-        json!({"op": "set_filter", "id": dst, "priority": 1, "match": {"dst": dst}, "action": "discard"})
-    });
     let mend = |scene: &mut Scene, dst| {
         let ops =
             vec![route(dst, json!({"ports": ["h"]})), json!({"op": "delete_filter", "id": dst})];
         scene.world.submit("tor2", ops);
     };
-    for stop in [each(&HOSTS, "discard".into()), null_filters.into()] {
+    for stop in [each(&HOSTS, "discard".into()), HOSTS.map(null_filter).into()] {
         for [first, last] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
             let mut scene = Scene::new(Default::default());
             scene.world.submit("tor2", each(&HOSTS, json!({"ports": ["up1"]})));

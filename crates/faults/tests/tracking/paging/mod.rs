@@ -214,7 +214,11 @@ fn known_issue_an_alert_ends_a_moment_before_the_next_for_its_outage_begins() {
 }
 
 #[test]
-#[should_panic = "pages, but only"]
-fn known_issue_a_loss_that_an_old_change_has_a_part_in_pages_before_its_time() {
+fn a_loss_that_audits_list_waits_its_time_although_it_takes_turns_with_a_loop() {
     check_in_every_way(&[2907]);
+}
+
+#[test]
+fn a_loop_that_an_expected_port_stops_leaves_no_page() {
+    check_in_every_way(&[7010]);
 }

@@ -46,8 +46,7 @@ fn a_loss_that_the_resync_shows_again_keeps_its_one_alert() {
 }
 
 #[test]
-#[should_panic = "it is still lost"]
-fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_has_lasted_through_a_restore() {
+fn a_null_route_does_not_end_the_alert_of_a_loop_that_has_lasted_through_a_restore() {
     let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
     lost.lead("tor2", NEW, &["h"]);
     for each in [&mut lost, &mut scene] {
@@ -61,12 +60,13 @@ fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_has_lasted_through_a_r
     scene.settle();
     assert_eq!(scene.settle(), 1);
     scene.world.submit("tor2", vec![route(NEW, "discard".into())]);
-    assert_ne!(scene.settle(), 0, "it is still lost");
+    assert_eq!(scene.settle(), 1, "it is still lost");
+    deliver(&mut scene, NEW);
+    assert_eq!(scene.settle(), 0);
 }
 
 #[test]
-#[should_panic = "the other is still lost"]
-fn known_issue_only_the_witnesses_of_a_lost_alert_are_followed() {
+fn every_prefix_of_a_lost_alert_is_followed() {
     let both = [NEW, "10.9.2.0/24"];
     for back in both {
         let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
@@ -82,8 +82,91 @@ fn known_issue_only_the_witnesses_of_a_lost_alert_are_followed() {
         for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
             scene.lead(switch, back, &[port]);
         }
-        assert_ne!(scene.settle(), 0, "the other is still lost");
+        assert_eq!(scene.settle(), 1, "the other is still lost");
+        both.iter().for_each(|it| deliver(&mut scene, it));
+        assert_eq!(scene.settle(), 0);
     }
+}
+
+fn deliver(scene: &mut Scene, dst: &str) {
+    for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+        scene.lead(switch, dst, &[port]);
+    }
+}
+
+/// tor2 gains a prefix and loses it, which pages. The backup has what `before` does, and the lost
+/// part of the log what `after` does.
+fn restore_a_loss(dst: &str, before: impl Fn(&mut Scene), after: impl Fn(&mut Scene)) -> Scene {
+    let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+    lost.lead("tor2", dst, &["h"]);
+    before(&mut scene);
+    for each in [&mut lost, &mut scene] {
+        each.world.submit("tor2", vec![route(dst, "discard".into())]);
+        each.settle();
+    }
+    assert_eq!(lost.settle(), 1);
+    after(&mut lost);
+    scene.now_ms = scene.now_ms.max(lost.now_ms);
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene
+}
+
+#[test]
+fn a_waiver_for_a_part_of_a_restored_loss_leaves_the_rest_to_page() {
+    let mut scene = restore_a_loss(NEW, |_| (), |_| ());
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
+    scene.waive("10.9.0.0/25");
+    assert_eq!(scene.settle(), 1);
+    scene.world.waivers.clear();
+    scene.leader.fail_over();
+    assert_eq!(scene.settle(), 1);
+    scene.waive("10.9.0.128/25");
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn a_loss_pages_again_if_the_restore_has_lost_its_waiver() {
+    let waive = |lost: &mut Scene| {
+        lost.waive("10.0.0.0/8");
+        assert_eq!(lost.settle(), 0);
+    };
+    let mut scene = restore_a_loss(NEW, |_| (), waive);
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
+    deliver(&mut scene, NEW);
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn an_alert_of_the_backup_hides_no_later_one_with_its_labels() {
+    // The second holds the older prefix.
+    for newer in [NEW, "10.0.0.0/20"] {
+        let lose =
+            |it: &mut Scene| _ = it.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+        let mut scene = restore_a_loss(newer, lose, |_| ());
+        scene.lead("tor2", HOSTS[0], &["h"]);
+        scene.settle();
+        assert_eq!(scene.settle(), 1, "{newer}");
+        deliver(&mut scene, newer);
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
+fn a_lost_alert_comes_back_if_its_webhook_is_newer_than_the_backup() {
+    let mut lost = Scene::new(Default::default());
+    lost.lead("tor2", NEW, &["h"]);
+    lost.world.submit("tor2", vec![route(NEW, "discard".into())]);
+    assert_eq!(lost.settle(), 1);
+    let mut scene = Scene { now_ms: lost.now_ms, ..Scene::new(Default::default()) };
+    scene.leader.is_off = true;
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.leader.fail_over();
+    scene.leader.is_off = false;
+    scene.world.submit("tor2", vec![route(NEW, "discard".into())]);
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
 }
 
 #[test]

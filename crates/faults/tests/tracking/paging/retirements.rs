@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
-use super::world::{port, route};
+use super::world::{null_filter, port, route};
 
 #[test]
 fn a_shorter_route_over_a_lost_prefix_lets_no_wide_waiver_retire_it() {
@@ -22,6 +22,20 @@ fn a_shorter_route_over_a_lost_prefix_lets_no_wide_waiver_retire_it() {
             assert_eq!(scene.settle(), 1, "{steps:?}");
         }
     }
+}
+
+#[test]
+fn nor_does_one_over_a_prefix_that_a_filter_has_lost() {
+    let mut scene = Scene::new(Default::default());
+    scene.lead("tor2", "0.0.0.0/0", &["h2"]);
+    scene.world.submit("tor2", vec![null_filter(HOSTS[0])]);
+    let pages = scene.settle();
+    scene.lead("tor2", "0.0.0.0/0", &["h", "h2"]);
+    scene.settle();
+    scene.waive("10.0.0.0/8");
+    assert!(scene.settle() < pages);
+    scene.world.waivers.clear();
+    assert_eq!(scene.settle(), pages);
 }
 
 #[test]
@@ -50,8 +64,7 @@ fn two_prefixes_of_one_change_are_retired_together() {
 }
 
 #[test]
-#[should_panic = "each has been waived"]
-fn known_issue_two_prefixes_of_one_change_are_not_retired_in_turn() {
+fn or_in_turn() {
     let mut scene = Scene::new(Default::default());
     scene.lose_both("tor2", "discard".into());
     assert_eq!(scene.settle(), 1);
@@ -65,8 +78,7 @@ fn known_issue_two_prefixes_of_one_change_are_not_retired_in_turn() {
 }
 
 #[test]
-#[should_panic = "what is left was expected"]
-fn known_issue_an_expected_loss_keeps_the_alert_of_an_older_one_up() {
+fn an_expected_loss_keeps_no_alert_of_an_older_one_up() {
     let mut scene = Scene::forgetful();
     let [shown, other] = scene.lose_both("tor2", "discard".into());
     assert_eq!(scene.settle(), 1);

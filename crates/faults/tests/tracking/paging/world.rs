@@ -67,6 +67,11 @@ pub fn route(dst: &str, action: Value) -> Value {
     json!({"op": "set_route", "dst": dst, "action": action})
 }
 
+/// Its id is its destination.
+pub fn null_filter(dst: &str) -> Value {
+    json!({"op": "set_filter", "id": dst, "priority": 1, "match": {"dst": dst}, "action": "discard"})
+}
+
 pub fn unroute(dst: &str) -> Value {
     json!({"op": "delete_route", "dst": dst})
 }
