@@ -63,12 +63,16 @@ pub(super) fn name(
         let unlisted = unlisted_cause(first.unwrap_or(&alarms[&number]));
         let named = || id_of(&Fault::new(alarms[&number].witness.clone(), unlisted.clone()));
         let id = cause.as_ref().map_or_else(named, id_of);
-        let step_of = |it: &Alarm| (it.opened.switch.clone(), it.opened.seq);
-        let is_of_its_step = |it: &Alarm| step_of(it) == step_of(&alarms[&number]);
+        let is_of_one_outage = |it: &Alarm| match &alarms[&number] {
+            own if own.is_heir || own.is_aftermath => {
+                let step_of =
+                    |it: &Alarm| (it.opened.switch.clone(), it.opened.seq, it.opened.unix_ms);
+                step_of(it) == step_of(own)
+            }
+            own => own.is_late,
+        };
         let alike = |it: &&Alarm| {
-            (it.header() == alarms[&number].header()
-                || alarms[&number].is_late
-                || alarms[&number].is_heir && is_of_its_step(it))
+            (it.header() == alarms[&number].header() || is_of_one_outage(it))
                 && matches!(it.phase, Phase::Standing | Phase::Waived(_))
                 && (it.gravity != Gravity::Mild || alarms[&number].gravity == Gravity::Mild)
                 && it.alert.as_ref().is_some_and(|alert| {

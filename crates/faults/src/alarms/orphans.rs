@@ -71,7 +71,7 @@ impl Alarm {
 }
 
 impl Alarms {
-    /// The generation of the log in which it last took such alerts over.
+    /// The [batch](Orphans::batch) of such alerts that it last took over.
     pub fn adopted(&self) -> u64 {
         self.adopted
     }
@@ -121,7 +121,7 @@ impl Alarms {
             self.add(alarm);
         }
         steps.into_iter().for_each(|it| self.add(it));
-        self.adopted = orphans.generation;
+        self.adopted = orphans.batch;
         Ok(())
     }
 
@@ -131,11 +131,12 @@ impl Alarms {
     }
 
     /// The alerts that fire, or else those that are waived, each with its alarms' witnesses.
+    /// One that names what is no longer among those names them instead.
     pub(crate) fn with_losses(
         &self,
         is_waived: bool,
     ) -> BTreeMap<(Option<u64>, Option<&str>), Alert> {
-        let mut all = BTreeMap::<_, Alert>::new();
+        let (mut all, mut left) = (BTreeMap::<_, Alert>::new(), BTreeMap::<_, Vec<&str>>::new());
         for alarm in self.alarms.values().filter(|it| it.is_waived == is_waived) {
             let Some(alert) = &alarm.alert else { continue };
             let key = (alert.position, alert.fault());
@@ -150,6 +151,15 @@ impl Alarms {
                 losses.push(Loss { header, from, destinations, undo });
             }
             all.insert(key, Alert { losses, ..alert.clone() });
+            let standing = alarm.witness.addresses.iter().filter(|_| !alarm.findings.is_empty());
+            left.entry(key).or_default().extend(standing.map(String::as_str));
+        }
+        for (key, left) in left.into_iter().filter(|it| !it.1.is_empty()) {
+            all.entry(key).and_modify(|it| {
+                if it.named().any(|own| !left.contains(&own)) {
+                    *it = it.clone().naming(&left);
+                }
+            });
         }
         all
     }

@@ -146,9 +146,12 @@ impl Alert {
         self
     }
 
-    /// Whether it sends its reader to another rule.
+    /// Whether it sends its reader to another rule, or to none of the destinations that it did.
     pub fn blames_otherwise_than(&self, older: &Self) -> bool {
+        let has_moved = self.named().next().is_some()
+            && self.named().all(|own| older.named().all(|it| it != own));
         self.annotations.get("blame") != older.annotations.get("blame")
+            || self.position.is_some() && has_moved
     }
 
     pub fn is_critical(&self) -> bool {
@@ -173,17 +176,20 @@ impl Alert {
         self
     }
 
+    /// Its destinations, as witnesses word them.
+    pub fn named(&self) -> impl Iterator<Item = &str> {
+        self.annotations.get("destinations").into_iter().flat_map(|it| it.split(", "))
+    }
+
     /// The prefixes that it names.
     pub fn destinations(&self) -> impl Iterator<Item = Prefix> {
-        let named = self.annotations.get("destinations").into_iter();
-        named.flat_map(|it| it.split(", ")).filter_map(prefix_of)
+        self.named().filter_map(prefix_of)
     }
 
     /// Whether one of its witnesses is for nothing that the other names.
     pub fn has_a_loss_beyond(&self, other: &Self) -> bool {
-        let named = other.annotations.get("destinations").into_iter().flat_map(|it| it.split(", "));
         // One that is named less its longer routes may lack any address.
-        let whole = Vec::from_iter(named.filter_map(|it| it.parse::<Prefix>().ok()));
+        let whole = Vec::from_iter(other.named().filter_map(|it| it.parse::<Prefix>().ok()));
         self.losses.iter().any(|loss| {
             let own = prefix_of(&loss.header.dst.to_string());
             other.losses.iter().all(|it| it.header != loss.header)

@@ -57,8 +57,8 @@ impl Situation<'_> {
         let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *self;
         // A cause takes over the alert of an alarm that has ended, unless it has one of its own.
         let mut own = BTreeMap::<&str, &Alert>::new();
-        for Entry { alert, .. } in unheld {
-            let Some(id) = alert.fault() else { continue };
+        let unheld = Vec::from_iter(unheld.filter_map(|it| Some((it.alert.fault()?, &it.alert))));
+        for &(id, alert) in &unheld {
             if own.get(id).is_none_or(|it| it.position.is_some()) {
                 own.insert(id, alert);
             }
@@ -126,8 +126,8 @@ impl Situation<'_> {
             !untold.is_empty() && (excused.contains(id) || !register.open.contains_key(*id))
         };
         let ending =
-            own.iter().filter(|(id, alert)| is_ending(id) && goes_on(alert, register, &untold));
-        causes.undecided.extend(ending.map(|(&id, _)| id.into()));
+            unheld.iter().filter(|(id, alert)| is_ending(id) && goes_on(alert, register, &untold));
+        causes.undecided.extend(ending.map(|it| it.0.into()));
         for record in register.cleared.iter().filter(|it| register.is_unconfirmed(it)) {
             let id = record.tracked.id.as_str();
             let fires =

@@ -17,6 +17,7 @@ pub(super) struct Stored {
     alerts: BTreeMap<String, StoredEntry>,
     waived: Vec<Alert>,
     lost: Vec<Alert>,
+    lost_count: u64,
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
     webhook: String,
@@ -43,6 +44,7 @@ impl From<Stored> for Outbox {
             webhook,
             waived,
             lost,
+            lost_count,
         } = stored;
         let (mut alerts, mut only) = (BTreeMap::new(), Webhook::default());
         for (key, StoredEntry { entry, ended_ms, is_due }) in entries {
@@ -56,7 +58,18 @@ impl From<Stored> for Outbox {
             alerts.insert(key, entry);
         }
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self { generation, home, resync, alerts, waived, lost, webhooks, blind, ..Self::default() }
+        Self {
+            generation,
+            home,
+            resync,
+            alerts,
+            waived,
+            lost,
+            lost_count,
+            webhooks,
+            blind,
+            ..Self::default()
+        }
     }
 }
 

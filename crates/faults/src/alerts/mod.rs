@@ -49,6 +49,8 @@ pub struct Outbox {
     waived: Vec<Alert>,
     /// The alerts with witnesses that a lost part of the log had, until the alarms have had them.
     lost: Vec<Alert>,
+    /// How many it has ever taken in.
+    lost_count: u64,
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,

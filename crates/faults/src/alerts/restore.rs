@@ -34,7 +34,8 @@ pub(super) struct Resync {
 
 /// The lost alerts that have witnesses. See [`Alarms::adopt`](crate::Alarms::adopt).
 pub struct Orphans {
-    pub generation: u64,
+    /// Differs with the log's generation, and with each alert that a log node hands over late.
+    pub batch: u64,
     /// Those that go on, and that nothing has fired again.
     pub(crate) firing: Vec<Alert>,
     pub(crate) others: Vec<Alert>,
@@ -126,7 +127,7 @@ impl Outbox {
                 .is_some_and(|it| it.is_lost && it.alert.losses == own.losses)
         };
         let others = Vec::from_iter(self.lost.iter().filter(|it| !goes_on(it)).cloned());
-        let orphans = Orphans { generation: self.generation, firing, others };
+        let orphans = Orphans { batch: self.batch(), firing, others };
         Some(orphans).filter(|it| !it.firing.is_empty() || !it.others.is_empty())
     }
 
@@ -134,10 +135,10 @@ impl Outbox {
     /// can't be asked then gets every group whole.
     pub(super) fn follow_resync(&mut self, situation: &Situation) {
         let Situation { register, alarms, placed, after_ms, now_ms, .. } = *situation;
-        if alarms.adopted() == self.generation {
+        if alarms.adopted() == self.batch() {
             self.lost.clear();
         } else if !self.lost.is_empty() {
-            // The backup may be from before alerts were turned on.
+            // They came late, or the backup is from before alerts were turned on.
             self.resync.get_or_insert_default();
         }
         let Some(resync) = &mut self.resync else { return };
@@ -155,7 +156,7 @@ impl Outbox {
             return;
         }
         resync.is_settled = true;
-        if alarms.adopted() != self.generation && self.orphans().is_some()
+        if alarms.adopted() != self.batch() && self.orphans().is_some()
             || alarms.is_adopting(situation.waivers)
         {
             return;
@@ -173,11 +174,16 @@ impl Outbox {
         }
     }
 
+    fn batch(&self) -> u64 {
+        self.generation.wrapping_add(self.lost_count << 32)
+    }
+
     /// Their losses may stand, whichever webhook had them, and whatever has their labels now.
     fn keep_lost<'a>(&mut self, alerts: impl Iterator<Item = &'a Alert>) {
         for alert in alerts.filter(|it| !it.losses.is_empty()) {
             if self.lost.len() < MOST_LOST && self.lost.iter().all(|it| it.losses != alert.losses) {
                 self.lost.push(alert.clone());
+                self.lost_count += 1;
             }
         }
     }

@@ -87,7 +87,7 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     pause = pause.min(RETRIALS);
     let old_ms = now_ms.saturating_sub(if is_off { EARLY_MS } else { settings.after_ms });
     let orphans = serving.office.desk.tracking.orphans.borrow().clone();
-    let orphans = orphans.filter(|it| !is_off && it.generation != alarms.adopted());
+    let orphans = orphans.filter(|it| !is_off && it.batch != alarms.adopted());
     let register = serving.office.desk.tracking.latest().filter(|it| alarms.can_learn_from(it));
     if register.is_none() && orphans.is_none() && !alarms.has_work(&head, &waivers, old_ms) {
         return Ok(pause);

@@ -178,7 +178,7 @@ impl Leader {
     fn examine(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
         let head = ledger.head();
         self.alarms.learn_from(ledger, &self.tracker.register, now_ms - self.after_ms).unwrap();
-        let orphans = self.outbox.orphans().filter(|it| it.generation != self.alarms.adopted());
+        let orphans = self.outbox.orphans().filter(|it| it.batch != self.alarms.adopted());
         orphans.iter().for_each(|it| self.alarms.adopt(ledger, it).unwrap());
         if self.alarms.has_work(&head, waivers, now_ms - self.after_ms) {
             let spent = Cell::new(Duration::ZERO);

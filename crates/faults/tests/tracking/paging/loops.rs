@@ -103,6 +103,18 @@ fn a_prefix_that_was_retired_long_ago_does_not_page_when_its_loop_ends() {
     }
 }
 
+#[test]
+fn a_stopped_loop_pages_apart_from_an_earlier_loss_of_its_switch() {
+    let mut scene = Scene::new(Default::default());
+    scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", each(&HOSTS[1..], json!({"ports": ["up1"]})));
+    assert_eq!(scene.settle(), 2);
+    scene.world.submit("tor2", each(&HOSTS[1..], "discard".into()));
+    assert_eq!(scene.settle(), 2);
+    assert_eq!(scene.leader.paged("destinations"), ["10.0.0.6/32", "10.0.0.7/32"].into());
+}
+
 /// Two subnets under one route.
 const WIDE: &str = "10.9.0.0/23";
 const HALVES: [&str; 2] = ["10.9.0.0/24", "10.9.1.0/24"];

@@ -185,7 +185,7 @@ fn an_excused_or_young_loss_pages_no_one_beside_a_link_a_flap_or_a_second_entry(
 
 #[test]
 fn an_alert_lasts_until_the_next_although_its_cause_stays_open_for_an_expected_loss() {
-    check_in_every_way(&[2420, 3402, 3804, 5751, 6125]);
+    check_in_every_way(&[2420, 3402, 3804, 5751, 6125, 8156]);
 }
 
 #[test]

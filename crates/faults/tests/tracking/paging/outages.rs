@@ -294,3 +294,13 @@ fn a_route_that_goes_in_a_flap_pages_behind_more_losses_than_dry_runs_rule_out()
     scene.lead("tor2", &pair[1], &["h"]);
     assert_eq!(scene.settle(), 0);
 }
+
+#[test]
+fn an_alert_names_what_is_still_lost_once_the_prefix_that_it_showed_is_back() {
+    let mut scene = Scene::new(Settings::default());
+    let [shown, other] = scene.lose_both("tor2", "discard".into());
+    assert_eq!(scene.settle(), 1);
+    scene.lead("tor2", shown, &["h"]);
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(scene.leader.paged("destinations"), [&*format!("{other}/32")].into());
+}

@@ -154,6 +154,23 @@ fn an_alert_of_the_backup_hides_no_later_one_with_its_labels() {
 }
 
 #[test]
+fn a_copy_of_the_lost_alerts_is_heeded_although_it_comes_after_the_resyncs() {
+    let mut scene = restore_a_loss("10.8.0.0/24", |_| (), |_| ());
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
+    let mut late = Scene { now_ms: scene.now_ms, ..Scene::new(Default::default()) };
+    late.lead("tor1", NEW, &["h"]);
+    for each in [&mut late, &mut scene] {
+        each.world.submit("tor1", vec![route(NEW, "discard".into())]);
+        each.settle();
+    }
+    late.leader.paged.append(&mut scene.leader.paged);
+    scene.leader.restore_after(late.leader, scene.now_ms);
+    scene.settle();
+    assert_eq!(scene.settle(), 2);
+}
+
+#[test]
 fn a_lost_alert_comes_back_if_its_webhook_is_newer_than_the_backup() {
     let mut lost = Scene::new(Default::default());
     lost.lead("tor2", NEW, &["h"]);
