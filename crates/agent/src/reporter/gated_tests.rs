@@ -1,9 +1,12 @@
 //! A controller and a switch take turns, and the record is held against what they did.
 
+use std::time::Instant;
+
 use hopcheck_model::{Action, Filter, Match, Stage};
 
 use super::tests::{claim, route};
 use super::*;
+use crate::inheritance::Inheritance;
 
 mod steps;
 

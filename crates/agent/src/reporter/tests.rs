@@ -1,6 +1,9 @@
-use hopcheck_model::{Action, Family, Filter, Prefix, Stage, VrfId};
+use std::time::Instant;
+
+use hopcheck_model::{Action, Family, Filter, Prefix, Stage, VrfId, limits};
 
 use super::*;
+use crate::inheritance::Inheritance;
 use crate::names::stands_for;
 
 pub(super) fn route(number: u32, is_there: bool) -> Vec<Op> {
