@@ -7,5 +7,6 @@
 - **Fix.** Undone steps always end with the last that was gated. A filter's steps end one by one as the router shows them. A restart doubts a reported write only if the earlier agent's rule still stands.
 - **Tests.** `steps_that_are_all_installed_leave_no_doubt` plays every history of up to four steps, with a restart anywhere. Also `a_write_after_steps_that_were_installed_is_not_doubted`.
 - **Tried and undone.** Dropping all of a key's steps at a restart if no rule stands lost the second half of a plan that had come back to its start half way.
-- **Cost.** An agent that dies between a step's report and its rule leaves no doubt. Installations aren't in the record, so after a restart, steps that were installed can look as if they had been taken back.
+- **Cost.** Installations aren't in the record, so after a restart, steps that were installed can look as if they had been taken back.
   If the router then by itself writes one of their earlier values within `--install-within-s`, that is still doubted. The rule ends at the first comparison after that wait.
+  `known_issue_a_write_after_steps_that_were_installed_before_a_restart_is_not_doubted` shows it, and [restart-forgets-gated-names](restart-forgets-gated-names.md) says why installations aren't recorded.

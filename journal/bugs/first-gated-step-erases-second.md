@@ -15,7 +15,9 @@
 - **Third fix.** Any `unsafe` report ended the doubt (`lineman`, a model, by reading). Now only one from before the rule does, since a fault that is found while the rule stands isn't hidden by it.
   A test of all short histories showed three more ways for the last step to leave the cut, now closed: a write that came before the steps were read passed the last step like it, not the first; a step that was gated
   amid others and altered nothing in the record was missed; and a restart dropped all steps of a route that had moved. The tests are in `reporter/gated_tests/steps.rs`. See also [finished-steps-stay-in-doubt](finished-steps-stay-in-doubt.md).
-- **Left.** Both have an expected failure there, and no fix was tried. Each needs the cluster to keep a doubt that stops the gate but hides no fault, which no rule does.
-  - If the step itself is `unsafe`, the rule ends so that the fault pages, and the later steps are out of the cut (`known_issue_the_step_after_an_unsafe_one_is_heeded`).
-  - The rule follows the write as a change of its own, so that the write gets a firm verdict. A gated change can come between the two (`known_issue_no_gated_change_comes_between_a_steps_report_and_its_doubt`).
+- **Fourth fix,** of two ways that were left.
+  - An `unsafe` step ended the rule so that its fault would page, and the later steps were then out of the cut. But alerts take no account of unmodelled rules, so the rule now stays.
+    The test is `an_unsafe_step_pages_and_the_gate_stays_unsure_of_the_next`. It costs this: until the next step or the end of the wait, the gate passes no repair of those packets.
+  - A gated change could come between a step's report and its rule. They now have one time, and the first is sent last, so the cluster holds the other and places both in one go. A resync has the rule in itself.
+    The test is `no_gated_change_comes_between_a_steps_report_and_its_doubt`, against a model of the log. A write of over 56 MiB is too large to be held, and goes as before.
 - A step by a group is reported as it happens.

@@ -9,5 +9,6 @@
 - **A second reader's finds in the fix** (a model), mended and in `reporter/gated_tests.rs`. An id such as `route leak` was taken for the agent's own, by a list of first words. A filter that the router had added
   again took the id of a gated deletion, and so left the cut. After a resync had reported the router's own route, the next restart erased a later gated step for it.
 - **Left.** A gated route that was installed, and put back while no agent ran, looks as if it were yet to be installed, and stays recorded for `--install-within-s`. Only a report of each installation could tell.
-  `known_issue_an_installed_route_that_goes…` shows it.
+  `known_issue_an_installed_route_that_goes…` shows it. No fix was tried, for this reason: the record and the router are the same in both histories, so the agent would have to record each installation. That takes the `seq` which a controller that gates, installs and gates again
+  is about to use, so one of the two would often be refused, and a refused report makes the switch blind. An agent that is killed just after the installation would still leave no trace.
 - **Cost.** One or two more questions at the start. An earlier agent's id stays on a rule that has moved to another chain meanwhile.

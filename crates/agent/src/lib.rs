@@ -231,9 +231,6 @@ async fn report(
                 }
                 Event::Answered { id, verdict } => {
                     reporter.handle_recorded(id);
-                    if verdict.result == Outcome::Unsafe && !verdict.expected {
-                        reporter.handle_alarm(id);
-                    }
                     tell(&verdict)?;
                 }
                 Event::Held { id, .. } => {

@@ -2,7 +2,8 @@
 //!
 //! They may be a plan that is yet to be installed, or a change that was taken back, and nothing tells
 //! which. So if the switch takes one, that is reported like any other write. The steps after it may
-//! then follow or not, and their packets are unmodelled until they have, or are given up.
+//! then follow or not, and their packets are unmodelled until they have, or are given up. That stops the
+//! gate, and hides no fault: alerts take no account of unmodelled rules.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -96,11 +97,6 @@ impl Undone {
 
     pub fn give_up(&mut self, patience: Duration, now: Instant) {
         self.all.retain(|it| now - it.since < patience);
-    }
-
-    /// Says whether there were any.
-    pub fn give_up_those_begun(&mut self) -> bool {
-        self.all.extract_if(.., |it| it.is_amid).count() > 0
     }
 
     /// Forgets the steps that the switch has passed, and returns the rules that must stand now.

@@ -58,14 +58,6 @@ impl Reporter {
         }
     }
 
-    /// A report was `unsafe`. No doubt about steps that may follow is to keep its fault from paging.
-    /// One that stood when the fault was found doesn't hide it.
-    pub fn handle_alarm(&mut self, id: u64) {
-        if id <= self.last_doubt_id && self.awaited.undone.give_up_those_begun() {
-            self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
-        }
-    }
-
     /// The cluster had recorded up to this `seq`.
     pub fn acknowledged_seq(&self) -> Seq {
         self.seq

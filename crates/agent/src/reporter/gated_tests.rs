@@ -15,6 +15,8 @@ struct Scene {
     /// What the switch has, and all that is recorded.
     switch: Tables,
     log: Vec<Change>,
+    /// The log's length after each report had come. A gated change may take the next place then.
+    pauses: Vec<usize>,
     now: Instant,
 }
 
@@ -28,7 +30,7 @@ impl Scene {
     /// The switch has route 0, and the agent knows of the controller.
     fn new() -> Scene {
         let (switch, log, now) = (Tables::default(), Vec::new(), Instant::now());
-        let mut scene = Scene { reporter: reporter(0), switch, log, now };
+        let mut scene = Scene { reporter: reporter(0), switch, log, pauses: Vec::new(), now };
         scene.write(route(0, true));
         scene.gate(route(9, true));
         scene.write(route(9, true));
@@ -36,11 +38,15 @@ impl Scene {
     }
 
     fn settle(&mut self) {
+        let mut held = BTreeMap::new();
         loop {
             if let Some((id, change)) = self.reporter.poll_change() {
-                assert_eq!(change.seq.0, self.log.len() as u64 + 1);
-                self.log.push(change.clone());
-                self.reporter.handle_recorded(id);
+                assert!(held.insert(change.seq.0, (id, change.clone())).is_none());
+                while let Some((id, change)) = held.remove(&(self.log.len() as u64 + 1)) {
+                    self.log.push(change);
+                    self.reporter.handle_recorded(id);
+                }
+                self.pauses.push(self.log.len());
             } else if let Some(Reading { after, .. }) = self.reporter.poll_fetch() {
                 let changes = Some(self.log[after.0 as usize..].to_vec());
                 self.reporter.handle_recorded_changes(
@@ -49,7 +55,7 @@ impl Scene {
                     self.now,
                 );
             } else {
-                return;
+                return assert!(held.is_empty(), "a report has the wrong `seq`");
             }
         }
     }

@@ -57,8 +57,6 @@ pub struct Reporter {
     acknowledged: BTreeSet<u64>,
     unsent: VecDeque<u64>,
     last_id: u64,
-    /// That of the last report that began a doubt about gated steps.
-    last_doubt_id: u64,
     /// Since when the switch has had changes that no report has.
     behind_us: Option<i64>,
     /// How many those are.
@@ -121,7 +119,6 @@ impl Reporter {
             acknowledged: BTreeSet::new(),
             unsent: VecDeque::new(),
             last_id: 0,
-            last_doubt_id: 0,
             behind_us: None,
             merged: 0,
             unseen_us: None,

@@ -54,10 +54,8 @@ impl Reporter {
             let awaited = self.awaited.ops().cloned();
             let named = self.names.applied_to(&self.actual, &self.ports).to_ops();
             let ops = [Op::Clear].into_iter().chain(up).chain(named).chain(awaited);
-            let ops =
-                ops.chain(self.ended_local.iter().map(end)).chain([self.claim.clone()]).collect();
-            self.send(ops, true);
-            return self.send_doubts(rules.to_ops());
+            let ops = ops.chain(rules.to_ops()).chain(self.ended_local.iter().map(end));
+            return self.send(ops.chain([self.claim.clone()]).collect(), true);
         };
         let mut ops = recorded.ops_to_reach(&self.names.applied_to(&self.actual, &self.ports));
         ops.extend(Vec::from_iter(
@@ -71,17 +69,26 @@ impl Reporter {
         );
         let (ending, beginning) = (standing.ops_to_reach(&rules).into_iter())
             .partition(|op| matches!(op, Op::DeleteUnmodelled { .. }));
+        let first = self.unsent.len();
         self.send_aside(ending);
         if !ops.is_empty() {
             self.send(ops, false);
         }
-        self.send_doubts(beginning);
+        self.send_aside(beginning);
+        self.keep_together(first);
     }
 
-    fn send_doubts(&mut self, rules: Vec<Op>) {
-        if !rules.is_empty() {
-            self.send_aside(rules);
-            self.last_doubt_id = self.last_id;
+    /// Lets no gated change come between a write and the rules around it, which are unsent from this
+    /// place on. They get one time, and the first goes last, so the cluster holds the others until it has all.
+    fn keep_together(&mut self, first: usize) {
+        let ids = &mut self.unsent.make_contiguous()[first..];
+        let is_piece = |id| self.under_way[id].ops.contains(&Doubt::Pieces.end());
+        // Pieces are too large to be held.
+        if ids.len() > 1 && !ids.iter().any(is_piece) {
+            ids.rotate_left(1);
+            for id in ids {
+                self.under_way.entry(*id).and_modify(|it| it.time_us = self.time_us);
+            }
         }
     }
 

@@ -23,14 +23,16 @@ pub(super) fn claim() -> Op {
     Op::DeleteUnmodelled { id: "this agent".into() }
 }
 
-/// Has everything recorded that there is to send.
+/// Has everything recorded that there is to send, and returns it in the order of the record.
 fn sent(reporter: &mut Reporter) -> Vec<Change> {
     let next = || {
         let (id, change) = reporter.poll_change().map(|(id, it)| (id, it.clone()))?;
         reporter.handle_recorded(id);
         Some(change)
     };
-    std::iter::from_fn(next).collect()
+    let mut all = Vec::from_iter(std::iter::from_fn(next));
+    all.sort_by_key(|it| it.seq);
+    all
 }
 
 /// One that has resynced, and is reading what was recorded.
@@ -206,13 +208,10 @@ fn a_route_is_in_doubt_between_steps_that_end_where_the_switch_stood() {
 }
 
 #[test]
-fn that_doubt_ends_with_the_wait_or_with_an_alarm() {
+fn that_doubt_ends_with_the_wait() {
     let (mut reporter, end) = half_way();
     reporter.install_within = Duration::ZERO;
     handle_gated(&mut reporter, &[]);
-    assert_eq!(Vec::from_iter(sent(&mut reporter).into_iter().map(|it| it.ops)), [end]);
-    let (mut reporter, end) = half_way();
-    reporter.handle_alarm(reporter.last_id - 1);
     assert_eq!(Vec::from_iter(sent(&mut reporter).into_iter().map(|it| it.ops)), [end]);
 }
 

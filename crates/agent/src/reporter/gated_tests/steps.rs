@@ -111,60 +111,43 @@ fn a_write_after_steps_that_were_installed_is_not_doubted() {
     }
 }
 
-/// The switch has taken the first of two steps that end where it stood. Returns the id of that report too.
-fn amid_steps() -> (Scene, u64) {
+#[test]
+fn no_gated_change_comes_between_a_steps_report_and_its_doubt() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        scene.gate_all(&[route(1, true), route(1, false)]);
+        scene.write(route(1, true));
+        if restarts {
+            scene.restart(1, Vec::new());
+        }
+        scene.write(route(1, false));
+        let mut doubts = 0;
+        for length in std::mem::take(&mut scene.pauses).into_iter().rev().take_while(|&it| it > 3) {
+            scene.log.truncate(length);
+            doubts += scene.doubted().len();
+            assert!(
+                scene.action(1).is_none() || scene.doubted() == [to(1)],
+                "a change that is gated here is judged without the second step"
+            );
+        }
+        assert!(doubts > 0);
+    }
+}
+
+#[test]
+fn a_steps_report_and_its_doubt_fall_due_together() {
     let mut scene = Scene::new();
     scene.gate_all(&[route(1, true), route(1, false)]);
-    let id = scene.reporter.last_id + 1;
-    scene.write(route(1, true));
-    (scene, id)
-}
-
-impl Scene {
-    /// Whether the gate would heed that route 1 may yet be deleted.
-    fn heeds_the_second_step(&self) -> bool {
-        self.action(1).is_none() || self.doubted() == [to(1)]
+    for is_there in [true, false] {
+        assert_eq!(scene.write(route(1, is_there)).len(), 2);
+        let [.., first, second] = &scene.log[..] else { unreachable!() };
+        assert_eq!(first.time_us, second.time_us);
     }
 }
 
 #[test]
-fn a_fault_that_is_found_in_spite_of_the_doubt_does_not_end_it() {
-    let (mut scene, _) = amid_steps();
-    scene.write(route(2, true));
-    scene.reporter.handle_alarm(scene.reporter.last_id);
-    scene.settle();
-    assert_eq!(scene.doubted(), [to(1)]);
-}
-
-#[test]
-fn a_restart_brings_back_no_doubt_that_would_hide_a_fault() {
-    let (mut scene, id) = amid_steps();
-    scene.reporter.handle_alarm(id);
-    scene.settle();
-    scene.restart(1, Vec::new());
-    assert_eq!(scene.doubted(), []);
-}
-
-#[test]
-#[should_panic = "the second step has left the cut"]
-fn known_issue_the_step_after_an_unsafe_one_is_heeded() {
-    let (mut scene, id) = amid_steps();
-    assert!(scene.heeds_the_second_step());
-    scene.reporter.handle_alarm(id);
-    scene.settle();
-    assert!(scene.heeds_the_second_step(), "the second step has left the cut");
-}
-
-#[test]
-#[should_panic = "a change that is gated here is judged without the second step"]
-fn known_issue_no_gated_change_comes_between_a_steps_report_and_its_doubt() {
-    let (mut scene, _) = amid_steps();
-    // A controller may take the `seq` after any report.
-    while scene.log.last().is_some_and(|it| it.time_us.is_some()) {
-        assert!(
-            scene.heeds_the_second_step(),
-            "a change that is gated here is judged without the second step"
-        );
-        scene.log.pop();
-    }
+#[should_panic = "the router's own write is doubted"]
+fn known_issue_a_write_after_steps_that_were_installed_before_a_restart_is_not_doubted() {
+    let scene = play(&words("ga wa g0 w0 R wa"), false, true);
+    assert_eq!(scene.doubted(), [], "the router's own write is doubted");
 }

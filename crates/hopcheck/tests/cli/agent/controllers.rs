@@ -1,6 +1,7 @@
 //! A controller gates changes of a switch that has an agent.
 
 use super::pair::{H2, Pair, SELDOM};
+use crate::harness::webhook::Pager;
 use crate::harness::{change, eventually, route};
 use hopcheck_needs::needs;
 use serde_json::{Value, json};
@@ -250,6 +251,38 @@ fn the_gate_is_unsure_of_a_route_between_steps_that_end_where_the_router_stood()
     eventually("it is in doubt", || (pair.traced(H2) == "unmodelled").then_some(()));
     assert!(pair.shown().contains(r#""dst":"10.1.2.0/24","action":{"ports":["up2"]}"#));
     pair.batch("route replace 10.1.2.0/24 via 10.2.1.2");
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_unsafe_step_pages_and_the_gate_stays_unsure_of_the_next() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    let mut pager = Pager::of(&pair.cluster, "2s");
+    gate(&pair, route("10.1.2.0/24", &["up2"]));
+    gate(&pair, route("10.1.2.0/24", &["up1"]));
+    pair.until_all_is_reported();
+    // Since the steps passed, r2 has begun to send back what comes by that link.
+    let back = json!({"op": "set_filter", "id": "back", "priority": 0, "ports": ["up2"],
+        "match": {"dst": H2}, "action": {"ports": ["up2"]}});
+    pair.cluster.run("submit", &["-"], &change("r2", 1, &[back])).exits(0);
+    pair.until_known();
+    pair.batch("route replace 10.1.2.0/24 via 10.2.2.2");
+    pager.until("firing", "packets go round r1, r2");
+    pair.until_all_is_reported();
+
+    // This mends that loop, and makes another with the second step.
+    let moved = json!({"op": "set_filter", "id": "back", "priority": 0, "ports": ["up1"],
+        "match": {"dst": H2}, "action": {"ports": ["up1"]}});
+    let verdict = eventually("the gate decides", || {
+        let line = change("r2", 2, std::slice::from_ref(&moved));
+        let verdict = pair.cluster.run("submit", &["--if-safe", "-"], &line).json().remove(0);
+        (verdict["reason"] != "blind_spot").then_some(verdict)
+    });
+    assert_eq!((&verdict["recorded"], &verdict["reason"]), (&json!(false), &json!("unmodelled")));
+    pair.batch("route replace 10.1.2.0/24 via 10.2.1.2");
+    pager.until("resolved", "packets go round r1, r2");
     pair.until_traced(H2, "delivered");
 }
 
