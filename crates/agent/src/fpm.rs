@@ -45,8 +45,10 @@ impl Server {
     pub fn serve(&self, inputs: &Inputs) {
         let mut last_refused = None;
         for stream in self.listener.incoming().flatten() {
-            let user = socket_owner::of_far_end(&stream);
-            if user.is_some_and(|it| self.users.contains(&it)) {
+            let owner = socket_owner::of_far_end(&stream);
+            let user = owner.map(|it| it.user);
+            if let Some(owner) = owner.filter(|it| self.users.contains(&it.user)) {
+                inputs.send(Input::ZebraConnected(owner.process()));
                 relay(stream, inputs);
             } else if last_refused.replace(user) != Some(user) {
                 tracing::warn!(
@@ -59,7 +61,6 @@ impl Server {
 }
 
 fn relay(stream: TcpStream, inputs: &Inputs) {
-    inputs.send(Input::ZebraConnected);
     let mut stream = BufReader::new(stream);
     let error = loop {
         // Zebra must never wait. It sends everything again when it has reconnected.

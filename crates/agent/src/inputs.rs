@@ -13,6 +13,7 @@ use crate::dumps::Dumps;
 use crate::gateways::{Forget, Gateways, Poll};
 use crate::neighbours::{Neighbours, News};
 use crate::observer::Observations;
+use crate::process::Process;
 use crate::{bpf, fpm, netlink};
 
 /// The kernel's multicast groups for links, `tc`, addresses, rules, forwarding, routes and next hops.
@@ -45,7 +46,7 @@ pub enum Input {
     Lost,
     /// Nothing is known to have happened.
     Compare,
-    ZebraConnected,
+    ZebraConnected(Option<Process>),
     Zebra(Vec<u8>),
     ZebraGone,
 }

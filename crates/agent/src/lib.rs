@@ -19,6 +19,7 @@ mod netlink;
 mod next_hops;
 mod observer;
 mod owner;
+mod process;
 mod record;
 mod reporter;
 mod route;

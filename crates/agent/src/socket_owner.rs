@@ -1,24 +1,40 @@
-//! Finds out which user has opened a connection over loopback.
+//! Finds out who has opened a connection over loopback.
 
 use std::net::{IpAddr, SocketAddr, TcpStream};
 
+use crate::process::Process;
+
 const ESTABLISHED: &str = "01";
 
+#[derive(Clone, Copy)]
+pub struct Owner {
+    pub user: u32,
+    inode: u64,
+}
+
+impl Owner {
+    /// `None` if it is in another PID namespace, or the agent may not look at its files.
+    pub fn process(self) -> Option<Process> {
+        let name = format!("socket:[{}]", self.inode);
+        Process::neighbours().find(|it| it.descriptors(&name).next().is_some())
+    }
+}
+
 /// `None` if that end has been closed.
-pub fn of_far_end(stream: &TcpStream) -> Option<u32> {
+pub fn of_far_end(stream: &TcpStream) -> Option<Owner> {
     let ends = [stream.peer_addr().ok()?, stream.local_addr().ok()?];
     let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter();
     tables.filter_map(|it| std::fs::read_to_string(it).ok()).find_map(|it| owner(&it, ends))
 }
 
 /// A socket that has been closed is listed as root's, so only an open one counts.
-fn owner(table: &str, ends: [SocketAddr; 2]) -> Option<u32> {
+fn owner(table: &str, ends: [SocketAddr; 2]) -> Option<Owner> {
     let ends = ends.map(|it| Some((it.ip().to_canonical(), it.port())));
     table.lines().find_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
         [_, own, other, ESTABLISHED, _, _, _, user, _, inode, ..]
             if inode != "0" && [own, other].map(address) == ends =>
         {
-            user.parse().ok()
+            Some(Owner { user: user.parse().ok()?, inode: inode.parse().ok()? })
         }
         _ => None,
     })
@@ -45,8 +61,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let near = listener.accept().unwrap().0;
-        assert_eq!(of_far_end(&near), Some(nix::unistd::geteuid().as_raw()));
+        assert_eq!(of_far_end(&near).map(|it| it.user), Some(nix::unistd::geteuid().as_raw()));
         far.shutdown(Shutdown::Both).unwrap();
-        assert_eq!(of_far_end(&near), None);
+        assert!(of_far_end(&near).is_none());
     }
 }

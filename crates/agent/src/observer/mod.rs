@@ -240,8 +240,10 @@ impl Observer {
                 self.forget(Forget::Hosts(self.router.departed_hosts()));
             }
             Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
-            Event::Other(Input::ZebraConnected) => self.handle_zebra(at, true),
-            Event::Other(Input::ZebraGone) => self.handle_zebra(at, false),
+            Event::Other(Input::ZebraConnected(process)) => {
+                self.handle_zebra_connected(at, process)
+            }
+            Event::Other(Input::ZebraGone) => self.handle_zebra_gone(at),
             Event::Kernel(KernelEvent::Reconfigured(_)) | Event::Other(_) => {}
         }
         Ok(())

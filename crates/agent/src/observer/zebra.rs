@@ -12,11 +12,13 @@ use crate::doubts::Doubt;
 use crate::events::{How, RouteEvent};
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, Dump, NEW_NEXT_HOP, NEW_ROUTE};
 use crate::next_hops::{NextHops, UNSENT};
+use crate::process::Process;
 use crate::route::Route;
 use crate::router::Router;
 
 /// Zebra doesn't mark the end of the routes that it sends on connecting, and rests for a second
 /// whenever its buffer is full. They have ended when the table has grown by few prefixes in this long.
+/// Only the time counts in which zebra has nothing else to do.
 const SETTLED: Duration = Duration::from_secs(3);
 const FEW_PREFIXES: usize = 100;
 /// It has only stalled if the kernel has routes of FRR's that it hasn't sent. Another may have put
@@ -29,6 +31,8 @@ const FRR_PROTOCOLS: [RangeInclusive<u8>; 3] = [11..=11, 42..=42, 186..=198];
 pub(super) struct Zebra {
     stage: Stage,
     next_hops: NextHops,
+    /// If the agent can see it.
+    process: Option<Process>,
 }
 
 #[derive(Default)]
@@ -75,14 +79,18 @@ impl Zebra {
 }
 
 impl Observer {
-    pub(super) fn handle_zebra(&mut self, at: Instant, is_connected: bool) {
-        let stage = match is_connected {
-            true => {
-                Stage::Sending { prefixes: 0, calm: Duration::ZERO, at, lacking: None, looks: 0 }
-            }
-            false => Stage::Away,
-        };
-        self.zebra = Some(Zebra { stage, ..Zebra::default() });
+    pub(super) fn handle_zebra_connected(&mut self, at: Instant, process: Option<Process>) {
+        let stage =
+            Stage::Sending { prefixes: 0, calm: Duration::ZERO, at, lacking: None, looks: 0 };
+        self.forget_zebras_routes(at, Zebra { stage, process, ..Zebra::default() });
+    }
+
+    pub(super) fn handle_zebra_gone(&mut self, at: Instant) {
+        self.forget_zebras_routes(at, Zebra::default());
+    }
+
+    fn forget_zebras_routes(&mut self, at: Instant, next: Zebra) {
+        self.zebra = Some(next);
         self.router.routes = Default::default();
         self.doubt_without_zebra(at);
     }
@@ -95,11 +103,16 @@ impl Observer {
     }
 
     pub(super) fn see_if_zebra_has_settled(&mut self) -> anyhow::Result<()> {
-        let Some(Zebra { stage, .. }) = &mut self.zebra else { return Ok(()) };
+        let Some(Zebra { stage, process, .. }) = &mut self.zebra else { return Ok(()) };
         let Stage::Sending { prefixes, calm, at, lacking, looks } = stage else { return Ok(()) };
         let (now, count) = (Instant::now(), self.router.routes.prefixes().len());
-        // A time in which the agent was held up says nothing of zebra.
-        *calm += (now - std::mem::replace(at, now)).min(10 * TICK);
+        if now - *at >= TICK {
+            // A time in which the agent was held up says nothing of zebra.
+            let time = (now - std::mem::replace(at, now)).min(10 * TICK);
+            if !process.as_ref().is_some_and(Process::is_occupied) {
+                *calm += time;
+            }
+        }
         if count > *prefixes + FEW_PREFIXES {
             (*prefixes, *calm, *looks) = (count, Duration::ZERO, 0);
         } else if *calm >= SETTLED * (*looks + 1) {

@@ -131,6 +131,11 @@ impl Nodes {
         nix::sys::signal::kill(nix::unistd::Pid::from_raw(id.cast_signed()), signal).unwrap();
     }
 
+    pub fn is_stopped(&self, router: &str, name: &str) -> bool {
+        let id = self.processes[&format!("{router} {name}")].id();
+        fs::read_to_string(format!("/proc/{id}/stat")).unwrap().contains(") T ")
+    }
+
     /// `None` while it runs.
     pub fn exit_code(&mut self, router: &str, name: &str) -> Option<i32> {
         self.processes.get_mut(&format!("{router} {name}")).unwrap().try_wait().unwrap()?.code()

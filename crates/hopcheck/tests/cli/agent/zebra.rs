@@ -3,6 +3,7 @@
 use super::pair::{H2, Pair};
 use crate::harness::eventually;
 use hopcheck_needs::needs;
+use nix::sys::signal::Signal;
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpStream};
 use std::time::Duration;
@@ -110,10 +111,40 @@ fn a_zebra_that_stalls_has_not_sent_all_while_the_kernel_has_more_of_its_routes(
     );
 }
 
+#[needs("root", "nft", "ping", "python3")]
+#[test]
+fn a_zebra_that_is_stopped_has_not_sent_all_although_it_has_no_route_in_the_kernel() {
+    const ZEBRA: &str = "import os, signal, socket, sys
+stream = socket.create_connection(('127.0.0.1', 2620))
+stream.sendall(open(sys.argv[1], 'rb').read())
+os.kill(os.getpid(), signal.SIGSTOP)
+stream.sendall(open(sys.argv[2], 'rb').read())
+signal.pause()";
+    let mut pair = started();
+    eventually("the rule is set", || pair.shown().contains("set_unmodelled").then_some(()));
+    let mut zebra = pair.command("r1", "python3");
+    zebra.args(["-c", ZEBRA]);
+    for (name, bytes) in [("first", to_r2(&pair, 1)), ("rest", to_h2(1))] {
+        std::fs::write(pair.path("r1", name), bytes).unwrap();
+        zebra.arg(pair.path("r1", name));
+    }
+    pair.spawn("r1", "zebra", zebra);
+    eventually("it has stopped", || pair.is_stopped("r1", "zebra").then_some(()));
+    // The stall. A slow machine can only make this test ask less.
+    std::thread::sleep(Duration::from_secs(7));
+    pair.signal("r1", "zebra", Signal::SIGCONT);
+    pair.until_traced(H2, "delivered");
+    let lost = pair.cluster.run("history", &["--prefix", "10.1.2.0/24", "--exact"], "").exits(0);
+    assert!(
+        lost.json().len() == 1 && lost.stdout.contains(r#""clear""#),
+        "only the resync writes it"
+    );
+}
+
 #[needs("root", "nft", "ping")]
 #[test]
 #[should_panic(expected = "the route counts as lost")]
-fn known_issue_a_stall_is_noticed_although_zebra_has_no_route_in_the_kernel() {
+fn known_issue_a_stall_is_noticed_although_zebra_sleeps_and_has_no_route_in_the_kernel() {
     let pair = started();
     let mut zebra = connect(&pair);
     zebra.write_all(&to_r2(&pair, 1)).unwrap();
