@@ -11,7 +11,7 @@ use netlink_packet_core::{
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteFlags, RouteMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
-use netlink_sys::protocols::{NETLINK_ROUTE, NETLINK_XFRM};
+use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
 use nix::libc;
 
 pub const NEW_ROUTE: u16 = 24;
@@ -23,6 +23,8 @@ const GET_LINK: u16 = 18;
 const GET_ROUTE: u16 = 26;
 const GET_NEIGHBOUR: u16 = 30;
 const GET_POLICY: u16 = 0x15;
+/// `NFNL_MSG_HOOK_GET`.
+const GET_HOOK: u16 = 12 << 8;
 const DONE: u16 = 3;
 const ERROR: u16 = 2;
 /// nftables's `NFT_MSG_NEWGEN`.
@@ -108,15 +110,25 @@ impl Dump {
             .context("the kernel couldn't list its IPsec policies")
     }
 
+    /// The functions on one of netfilter's hooks. A kernel that can't list them says `EINVAL`.
+    pub fn of_hook(family: u8, hook: u32) -> anyhow::Result<Dump> {
+        const NUMBER: u16 = 1;
+        let attribute = [8, NUMBER].map(u16::to_ne_bytes).concat();
+        let payload = [&[family, 0, 0, 0], &attribute[..], &hook.to_be_bytes()].concat();
+        Self::ask_once(NETLINK_NETFILTER, GET_HOOK, &payload)
+    }
+
     fn ask(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
-        crate::dumps::thrice(|| {
-            let socket = subscribe(protocol, &[])?;
-            // The kernel makes its datagrams as large as the largest buffer that it has been given.
-            socket.send(&request(NOTHING, NLM_F_ACK, 0, &[]), 0)?;
-            socket.recv(&mut Vec::with_capacity(DATAGRAM_BYTES), 0)?;
-            socket.send(&request(kind, NLM_F_DUMP, 0, payload), 0)?;
-            Self::read(|| Ok(socket.recv_from_full()?.0))
-        })
+        crate::dumps::thrice(|| Self::ask_once(protocol, kind, payload))
+    }
+
+    fn ask_once(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
+        let socket = subscribe(protocol, &[])?;
+        // The kernel makes its datagrams as large as the largest buffer that it has been given.
+        socket.send(&request(NOTHING, NLM_F_ACK, 0, &[]), 0)?;
+        socket.recv(&mut Vec::with_capacity(DATAGRAM_BYTES), 0)?;
+        socket.send(&request(kind, NLM_F_DUMP, 0, payload), 0)?;
+        Self::read(|| Ok(socket.recv_from_full()?.0))
     }
 
     fn read(mut receive: impl FnMut() -> io::Result<Vec<u8>>) -> anyhow::Result<Dump> {

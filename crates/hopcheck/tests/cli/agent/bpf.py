@@ -1,6 +1,7 @@
 """Has a BPF program drop all that arrives by the named port, until this process ends.
 
 The second argument is the hook. That of netfilter is for all IPv4 that is forwarded.
+With a third, the link is pinned at that path instead, and the process ends.
 """
 
 import ctypes
@@ -10,7 +11,7 @@ import socket
 import struct
 import sys
 
-PROG_LOAD, LINK_CREATE = 5, 28
+PROG_LOAD, OBJ_PIN, LINK_CREATE = 5, 6, 28
 HOOKS = {"tcx": (3, 46, 2), "xdp": (6, 37, 1), "netfilter": (32, 45, 0)}
 PROGRAM_TYPE, HOOK, DROP = HOOKS[sys.argv[2]]
 IPV4, FORWARD, PRIORITY = 2, 2, 7
@@ -29,7 +30,11 @@ licence = ctypes.create_string_buffer(b"MIT")
 addresses = ctypes.addressof(code), ctypes.addressof(licence)
 program = bpf(PROG_LOAD, struct.pack("IIQQ44xI", PROGRAM_TYPE, 2, *addresses, HOOK))
 if sys.argv[2] == "netfilter":
-    bpf(LINK_CREATE, struct.pack("7I", program, 0, HOOK, 0, IPV4, FORWARD, PRIORITY))
+    link = bpf(LINK_CREATE, struct.pack("7I", program, 0, HOOK, 0, IPV4, FORWARD, PRIORITY))
 else:
-    bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), HOOK))
-signal.pause()
+    link = bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), HOOK))
+if len(sys.argv) > 3:
+    path = ctypes.create_string_buffer(sys.argv[3].encode())
+    bpf(OBJ_PIN, struct.pack("QI", ctypes.addressof(path), link))
+else:
+    signal.pause()

@@ -49,23 +49,47 @@ fn the_mask_on_an_ipsec_policys_port_is_read() {
     }
 }
 
-#[needs("root", "nft", "ping", "python3", "setpriv")]
-#[test]
-#[should_panic(expected = "the program goes unseen")]
-fn known_issue_a_program_on_netfilter_is_noticed_without_cap_sys_admin() {
-    let mut pair = Pair::imported("");
-    let mut program = pair.command("r1", "python3");
-    program.args(["-c", include_str!("bpf.py"), "host", "netfilter"]);
-    pair.spawn("r1", "bpf", program);
-    eventually("it drops", || (!pair.pings(H2)).then_some(()));
-    let mut agent = pair.command("r1", "setpriv");
-    agent
-        .args(["--bounding-set=-sys_admin", "--inh-caps=-sys_admin"])
-        .arg(hopcheck().get_program());
+/// Runs a script, whose `$0` is the text of `bpf.py`, and then r1's agent with the mounts that it has made.
+fn start_without_cap_sys_admin(pair: &mut Pair, script: &str) {
+    let mut agent = pair.command("r1", "sh");
+    let setpriv = r#"exec setpriv --bounding-set=-sys_admin --inh-caps=-sys_admin "$@""#;
+    agent.args(["-ec", &format!("{script}\n{setpriv}"), include_str!("bpf.py")]);
+    agent.arg(hopcheck().get_program());
     agent.args(["agent", "--switch", "r1", "--server", &pair.cluster.server]);
     pair.spawn("r1", "agent", agent);
     pair.until_all_is_reported();
-    assert!(pair.shown().contains("BPF in netfilter"), "the program goes unseen");
+}
+
+fn attach(pair: &mut Pair, node: &str) {
+    let mut program = pair.command(node, "python3");
+    program.args(["-c", include_str!("bpf.py"), "host", "netfilter"]);
+    pair.spawn(node, "bpf", program);
+}
+
+#[needs("root", "nft", "ping", "python3", "setpriv")]
+#[test]
+fn a_program_on_netfilter_is_noticed_without_cap_sys_admin() {
+    let mut pair = Pair::imported("");
+    // A host forwards nothing, so this one drops nothing.
+    attach(&mut pair, "h2");
+    attach(&mut pair, "r1");
+    eventually("it drops", || (!pair.pings(H2)).then_some(()));
+    start_without_cap_sys_admin(&mut pair, "");
+    pair.until_traced(H2, "unmodelled");
+    assert!(pair.shown().contains("BPF in netfilter"));
+    pair.kill("r1", "bpf");
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping", "python3", "setpriv")]
+#[test]
+fn a_pinned_program_on_netfilter_is_noticed_without_cap_sys_admin() {
+    let mut pair = Pair::imported("");
+    let pins = pair.path("r1", "pins");
+    let mount = format!("mkdir {pins}; mount -t bpf bpf {pins}; mkdir {pins}/own");
+    let script = format!(r#"{mount}; python3 -c "$0" host netfilter {pins}/own/link"#);
+    start_without_cap_sys_admin(&mut pair, &script);
+    assert!(pair.shown().contains("BPF in netfilter") && !pair.pings(H2));
 }
 
 #[needs("root", "nft", "ping", "iptables-legacy")]
