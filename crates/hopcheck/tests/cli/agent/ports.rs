@@ -115,6 +115,28 @@ fn a_gateway_that_did_not_answer_starts_afresh_once_its_link_has_been_down() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+#[should_panic(expected = "the gateway is still doubted")]
+fn known_issue_a_gateway_that_has_come_back_is_believed_before_a_packet_is_sent_to_it() {
+    let pair = started("echo 50 > /proc/sys/net/ipv4/neigh/host/retrans_time_ms");
+    pair.batch("route add 10.9.0.0/24 via 10.1.1.99");
+    eventually("it is unmodelled", || {
+        pair.pings("10.9.0.1");
+        (pair.traced("10.9.0.1") == "unmodelled").then_some(())
+    });
+    eventually("the kernel has given up", || {
+        let entry = pair.sh("r1", "ip neigh show 10.1.1.99");
+        (!entry.contains("INCOMPLETE")).then_some(())
+    });
+    pair.sh("h1", "ip addr add 10.1.1.99/24 dev eth");
+    // Ten polls. No longer wait would change the answer.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let firm =
+        eventually("r1 is known", || Some(pair.traced("10.9.0.1")).filter(|it| it != "blind"));
+    assert_eq!(firm, "delivered", "the gateway is still doubted");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
     let pair = started("");
     let fix = |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1"));

@@ -87,6 +87,21 @@ fn a_route_that_went_with_its_link_stays_gone_when_another_comes_for_its_prefix(
 
 #[needs("root", "nft", "ping")]
 #[test]
+#[should_panic(expected = "a verdict is unknown")]
+fn known_issue_ports_that_come_up_together_leave_no_gap() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(SELDOM);
+    pair.batch("link set up1 down\nlink set up2 down");
+    pair.until_all_is_reported();
+    let before = pair.seq();
+    pair.unseen("link set up1 up\nlink set up2 up");
+    pair.until_all_is_reported();
+    let is_a_gap = |it: &Value| it["seq"].as_u64() > Some(before) && !it["meta"].is_null();
+    assert!(!pair.verdicts().iter().any(is_a_gap), "a verdict is unknown");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_container_that_joins_a_bridge_leaves_no_gap_and_two_ports_that_change_do() {
     let mut pair = Pair::imported(
         "ip link add br0 type bridge; ip addr add 172.17.0.1/16 dev br0; ip link set br0 up",
