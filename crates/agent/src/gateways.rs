@@ -42,7 +42,7 @@ pub struct Gateways {
 
 /// What the observer knows to be not worth remembering.
 pub enum Forget {
-    /// They are no route's next hop. So no more are kept than there are next hops.
+    /// They have been no route's next hop since they failed.
     Hosts(Vec<Neighbour>),
     /// The link of this interface has gone down, and may come back with anything on it.
     Link(u32),
@@ -127,6 +127,10 @@ fn forwarding_entries() -> anyhow::Result<ForwardingEntries> {
 }
 
 impl Gateways {
+    pub fn has_failed(&self, neighbour: &Neighbour) -> bool {
+        self.resolutions.get(neighbour) == Some(&Resolution::Failed)
+    }
+
     /// Whether what becomes of the routes with these next hops may be otherwise with `other`.
     pub fn differ_for(&self, other: &Gateways, mut hops: impl Iterator<Item = Neighbour>) -> bool {
         let (is_sent_otherwise, mut seen) =

@@ -82,16 +82,7 @@ impl Router {
         old.differ_for(&self.gateways, self.next_hops())
     }
 
-    /// The failed neighbours whose entries are gone, and which are no route's next hop.
-    pub fn departed_hosts(&self) -> Vec<Neighbour> {
-        let mut all = self.gateways.collected.clone();
-        if !all.is_empty() {
-            self.next_hops().for_each(|it| _ = all.remove(&it));
-        }
-        all.into_iter().collect()
-    }
-
-    fn next_hops(&self) -> impl Iterator<Item = Neighbour> {
+    pub fn next_hops(&self) -> impl Iterator<Item = Neighbour> {
         let routes =
             self.routes.iter().map(|it| it.1).chain(self.own_routes.iter().map(|it| &it.1));
         routes.flat_map(|it| &it.hops).filter_map(|it| Some((it.interface, it.gateway?)))

@@ -24,7 +24,7 @@ use self::zebra::Zebra;
 use crate::doubts::Doubt;
 use crate::dumps::Dumps;
 use crate::events::{KernelEvent, Link, Reconfiguration, RouteEvent};
-use crate::gateways::Forget;
+use crate::gateways::{Forget, Neighbour};
 use crate::inputs::{Input, Queue, Timed};
 use crate::neighbours::Neighbours;
 use crate::netlink;
@@ -66,6 +66,8 @@ pub struct Observer {
     polled: Dumps,
     /// `None` until it runs.
     forget: Option<mpsc::Sender<Forget>>,
+    /// The failed neighbours that have been a route's next hop since they failed. That route may come back.
+    dead_gateways: BTreeSet<Neighbour>,
     listener: Option<(Neighbours, Observations)>,
     /// As the listener has been told, and up to when.
     tables: Tables,
@@ -88,6 +90,7 @@ impl Observer {
             router: Router::new(Dumps::of_announced()?, false)?,
             polled,
             forget: None,
+            dead_gateways: BTreeSet::new(),
             listener: None,
             tables: Tables::default(),
             told_at: Instant::now(),
@@ -207,6 +210,16 @@ impl Observer {
         drop(self.forget.as_ref().map(|it| it.send(what)));
     }
 
+    fn forget_departed_hosts(&mut self) {
+        let gateways = &self.router.gateways;
+        self.dead_gateways.retain(|it| gateways.has_failed(it));
+        if gateways.resolutions.keys().any(|it| gateways.has_failed(it)) {
+            self.dead_gateways.extend(self.router.next_hops().filter(|it| gateways.has_failed(it)));
+        }
+        let hosts = gateways.collected.difference(&self.dead_gateways).copied().collect();
+        self.forget(Forget::Hosts(hosts));
+    }
+
     fn uses(&self, next_hop: &NextHopUse) -> bool {
         self.router.routes.count_uses(std::iter::empty())(next_hop) > 0
     }
@@ -237,7 +250,7 @@ impl Observer {
                 if self.router.replace_gateways(gateways) {
                     self.tell_everything(at)?;
                 }
-                self.forget(Forget::Hosts(self.router.departed_hosts()));
+                self.forget_departed_hosts();
             }
             Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
             Event::Other(Input::ZebraConnected(process)) => {
@@ -258,6 +271,8 @@ impl Observer {
             around.map(|it| self.with_routes_as_told(self.router.route_tables(&prefixes, it)));
         let mut is_clear = true;
         for event in events {
+            let hops = event.route.hops.iter().filter_map(|it| Some((it.interface, it.gateway?)));
+            self.dead_gateways.extend(hops.filter(|it| self.router.gateways.has_failed(it)));
             self.expiry = reading::earliest(self.expiry, reading::look_after(&event.route));
             match self.zebra {
                 Some(_) => self.router.routes.apply_zebras(event),

@@ -115,6 +115,29 @@ fn a_gateway_that_did_not_answer_starts_afresh_once_its_link_has_been_down() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_dead_gateway_is_remembered_while_its_route_is_away() {
+    let pair = started("echo 50 > /proc/sys/net/ipv4/neigh/host/retrans_time_ms");
+    let until_failed = |dst| {
+        eventually("it is unmodelled", || {
+            pair.pings(dst);
+            (pair.traced(dst) == "unmodelled").then_some(())
+        })
+    };
+    pair.batch("route add 10.9.0.0/24 via 10.1.1.99");
+    until_failed("10.9.0.1");
+    pair.batch("route del 10.9.0.0/24\nneigh del 10.1.1.99 dev host");
+    // Each is seen by a later poll, which has heard what to forget.
+    pair.batch("route add 10.8.0.0/24 via 10.1.1.98\nroute add 10.7.0.0/24 via 10.1.1.97");
+    ["10.8.0.1", "10.7.0.1"].into_iter().for_each(until_failed);
+    pair.batch("route add 10.9.0.0/24 via 10.1.1.99");
+    pair.until_all_is_reported();
+    let firm =
+        eventually("r1 is known", || Some(pair.traced("10.9.0.1")).filter(|it| it != "blind"));
+    assert_eq!(firm, "unmodelled");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 #[should_panic(expected = "the gateway is still doubted")]
 fn known_issue_a_gateway_that_has_come_back_is_believed_before_a_packet_is_sent_to_it() {
     let pair = started("echo 50 > /proc/sys/net/ipv4/neigh/host/retrans_time_ms");
