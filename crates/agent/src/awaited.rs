@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Name, Op, Tables};
+use hopcheck_model::{Match, Name, Op, Tables};
 
 use crate::inheritance::Earlier;
 use crate::names::{View, stands_for};
@@ -78,9 +78,22 @@ impl Awaited {
         }
     }
 
-    /// Takes what is awaited out of a report that would bring the record to the switch's tables.
-    pub fn spare(&self, report: &mut Vec<Op>) {
-        let keys = HashSet::<_>::from_iter(self.ops.iter().map(|it| it.0.written()));
+    /// Takes what is awaited out of a report that would bring the record to the switch's tables. So too an
+    /// undone step that the switch has taken, while the record is further on in the plan for its packets:
+    /// the two together are no state of the switch's.
+    pub fn spare(&self, report: &mut Vec<Op>, switch: View) {
+        let packets = |ops: &[Op]| {
+            let all = Vec::from_iter(switch.packets_of(ops).into_iter().map(|it| it.0));
+            if all.is_empty() { vec![Match::ANY] } else { all }
+        };
+        let is_overtaken = |(steps, since): &(&[Op], Instant)| {
+            let own = packets(steps);
+            let later = self.ops.iter().filter(|it| it.1 >= *since && !it.0.is_of_a_premise());
+            let mut later = later.flat_map(|it| packets(std::slice::from_ref(&it.0)));
+            later.any(|it| own.iter().any(|own| own.overlaps(&it)))
+        };
+        let overtaken = self.undone.begun().filter(is_overtaken).map(|it| &it.0[0]);
+        let keys = HashSet::<_>::from_iter(self.ops().chain(overtaken).map(Op::written));
         report.retain(|op| !keys.contains(&op.written()));
     }
 
@@ -191,14 +204,22 @@ impl Awaited {
         }
     }
 
-    /// Gives up on what has been awaited for this long. Says whether there was any.
-    pub fn give_up(&mut self, patience: Duration, now: Instant) -> bool {
+    /// Gives up on what has been awaited for this long. Says whether there was any that could have shown.
+    pub fn give_up(
+        &mut self,
+        (patience, now): (Duration, Instant),
+        is_idle: impl Fn(&Name) -> bool,
+    ) -> bool {
         self.undone.give_up(patience, now);
         let overdue = self.ops.extract_if(.., |(_, since)| now - *since >= patience);
         let log = |(op, _): &(Op, _)| {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         };
-        overdue.filter(|it| !it.0.is_of_a_premise()).inspect(log).count() > 0
+        let could_show = |(op, _): &(Op, _)| match op {
+            Op::SetFilter(it) => !is_idle(&it.id),
+            op => !op.is_of_a_premise(),
+        };
+        overdue.filter(could_show).inspect(log).count() > 0
     }
 
     fn key_of(&self, op: &Op) -> u64 {

@@ -9,6 +9,7 @@ mod clock;
 mod doubts;
 mod dumps;
 mod events;
+mod filter_order;
 mod fpm;
 mod gateways;
 mod inheritance;

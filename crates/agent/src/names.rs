@@ -2,12 +2,15 @@
 //!
 //! A router knows neither: its routes list their ports, and its filters get ids from the agent. The
 //! record keeps the controller's names, or its next change under one would alter nothing, and pass.
+//! Likewise it keeps their priorities, and the filters that are idle on the switch.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Filter, Hook, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
+
+use crate::filter_order::{as_idle, set_priorities};
 
 /// For each name, what the switch may have under it: the recorded value, last, and those before it
 /// while that is awaited. `None` stands for a deletion.
@@ -19,6 +22,10 @@ pub struct Names {
     filters: Values<Arc<Filter>>,
     /// The routes that are recorded as going by a group.
     routes: BTreeMap<(VrfId, Prefix), Name>,
+    /// Of their groups' values, the one that each has come to. One that goes back has left its group.
+    reached: BTreeMap<(VrfId, Prefix), usize>,
+    /// The filters that the switch was seen to lack where they would have acted.
+    missed: BTreeSet<Name>,
     /// Until the switch has been read, the filters that were recorded, under whose ids ever.
     inherited: Vec<Arc<Filter>>,
     /// The ids of those that still are.
@@ -83,10 +90,14 @@ impl View<'_> {
 impl Names {
     /// A controller has recorded this.
     pub fn handle_recorded(&mut self, op: &Op) {
+        _ = op.route().map(|key| self.reached.remove(&key));
         match op.clone() {
             Op::SetGroup { id, ports } => self.groups.entry(id).or_default().push(Some(ports)),
             Op::DeleteGroup { id } => self.groups.entry(id).or_default().push(None),
-            Op::SetFilter(it) => self.filters.entry(it.id.clone()).or_default().push(Some(it)),
+            Op::SetFilter(it) => {
+                self.missed.remove(&it.id);
+                self.filters.entry(it.id.clone()).or_default().push(Some(it));
+            }
             Op::DeleteFilter { id } => self.filters.entry(id).or_default().push(None),
             Op::SetRoute { vrf, dst, action: Action::Group(id) } => {
                 self.routes.insert((vrf, dst), id);
@@ -137,15 +148,52 @@ impl Names {
                 named.to_mut().routes.insert(*key, Action::Group(id.clone()));
             }
         }
+        let mut priorities = BTreeMap::new();
         for (id, values) in self.filters.iter().filter(|it| !actual.filters.contains_key(it.0)) {
-            let is_given = |own: &&Arc<Filter>| {
-                actual.filters.contains_key(&own.id)
-                    && values.iter().flatten().any(|it| stands_for(own, it, ports))
+            let given = |own: &Arc<Filter>| {
+                let value = values.iter().flatten().rfind(|it| stands_for(own, it, ports))?;
+                actual.filters.contains_key(&own.id).then(|| (own.clone(), value.priority))
             };
-            if let Some(own) = named.filters.values().find(is_given).cloned() {
+            if let Some((own, priority)) = named.filters.values().find_map(given) {
                 let filters = &mut named.to_mut().filters;
                 filters.remove(&own.id);
                 filters.insert(id.clone(), Filter { id: id.clone(), ..Filter::clone(&own) }.into());
+                priorities.insert(id, priority);
+            }
+        }
+        if !priorities.is_empty() {
+            set_priorities(named.to_mut(), &priorities);
+        }
+        named
+    }
+
+    /// The controller's filters that the named tables lack, and that would be idle there.
+    pub fn idle_in(&self, named: &Tables, ports: &[Name]) -> BTreeMap<Name, Arc<Filter>> {
+        let last = self.filters.values().filter_map(|it| it.last()?.as_ref());
+        let lacking =
+            last.filter(|it| !named.filters.contains_key(&it.id) && !self.missed.contains(&it.id));
+        lacking.filter_map(|it| Some((it.id.clone(), as_idle(named, it, ports)?.into()))).collect()
+    }
+
+    /// What the record is to have for these tables, but for the operations that are awaited.
+    pub fn follow<'a, 'b>(
+        &mut self,
+        (actual, ports): (&'a Tables, &[Name]),
+        awaited: impl Iterator<Item = &'b Op>,
+    ) -> Cow<'a, Tables> {
+        for (key, id) in &self.routes {
+            let first = self.values_shown(key, id, actual).next();
+            self.reached.extend(first.filter(|&it| it > 0).map(|it| (*key, it)));
+        }
+        let mut named = self.applied_to(actual, ports);
+        for (id, filter) in self.idle_in(&named, ports) {
+            named.to_mut().filters.insert(id, filter);
+        }
+        let lacking = self.filters.keys().filter(|id| !named.filters.contains_key(*id));
+        self.missed = lacking.cloned().collect();
+        for op in awaited {
+            if let Op::SetFilter(it) = op {
+                self.missed.remove(&it.id);
             }
         }
         named
@@ -153,8 +201,20 @@ impl Names {
 
     /// Which of the group's values the route has, the latest if several.
     fn value_shown(&self, key: &(VrfId, Prefix), id: &Name, actual: &Tables) -> Option<usize> {
-        let Some(Action::Ports(own)) = actual.routes.get(key) else { return None };
-        self.groups.get(id)?.iter().rposition(|it| it.as_ref() == Some(own))
+        self.values_shown(key, id, actual).last()
+    }
+
+    fn values_shown(
+        &self,
+        key: &(VrfId, Prefix),
+        id: &Name,
+        actual: &Tables,
+    ) -> impl Iterator<Item = usize> {
+        let own = actual.routes.get(key);
+        let is_own = move |it: &PortSet| matches!(own, Some(Action::Ports(own)) if own == it);
+        let values = self.groups.get(id).into_iter().flatten().enumerate();
+        let ahead = values.skip(self.reached.get(key).copied().unwrap_or_default());
+        ahead.filter(move |it| it.1.as_ref().is_some_and(is_own)).map(|it| it.0)
     }
 
     /// Whether some route still has earlier ports of this group.
@@ -176,6 +236,7 @@ impl Names {
                 _ => {}
             }
         }
+        self.reached.retain(|key, _| groups.contains(&&self.routes[key]));
         settle(&mut self.groups, &groups);
         settle(&mut self.filters, &filters);
     }

@@ -75,9 +75,14 @@ impl Undone {
         self.all.retain(|it| it.steps.len() > 1);
     }
 
+    /// The steps that the switch is amid, each with the time since which they are known.
+    pub fn begun(&self) -> impl Iterator<Item = (&[Op], Instant)> {
+        self.all.iter().filter(|it| it.is_amid).map(|it| (&it.steps[..], it.since))
+    }
+
     /// The last of these for each key whose steps the switch is amid.
     pub fn amid<'a>(&self, ops: &'a [Op]) -> impl Iterator<Item = &'a Op> {
-        let keys = self.all.iter().filter(|it| it.is_amid).map(|it| it.steps[0].written());
+        let keys = self.begun().map(|it| it.0[0].written());
         keys.filter_map(|key| ops.iter().rfind(|it| it.written() == key))
     }
 

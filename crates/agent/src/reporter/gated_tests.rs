@@ -8,6 +8,7 @@ use super::tests::{claim, route};
 use super::*;
 use crate::inheritance::Inheritance;
 
+mod filters;
 mod steps;
 
 struct Scene {

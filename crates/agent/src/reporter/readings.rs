@@ -140,7 +140,9 @@ impl Reporter {
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, View { actual, names, ports: &self.ports });
-        let has_given_up = self.awaited.give_up(self.install_within, now);
+        let idle = names.idle_in(&named, &self.ports);
+        let has_given_up =
+            self.awaited.give_up((self.install_within, now), |id| idle.contains_key(id));
         let is_filter = |op: &&Op| matches!(op, Op::SetFilter(_));
         names.keep_for(self.awaited.ops().chain(self.awaited.undone.ops().filter(is_filter)));
         self.is_flagged |= has_given_up;

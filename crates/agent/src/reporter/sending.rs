@@ -30,6 +30,7 @@ impl Reporter {
             self.send_gap(since_us);
         }
         self.awaited.handle_caught_up();
+        let named = self.names.follow((&self.actual, &self.ports), self.awaited.ops());
         let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
         let rules = match self.has_tables {
             true => self.awaited.undone.follow(switch),
@@ -52,16 +53,15 @@ impl Reporter {
             let up = self.ports.iter().filter(|port| !self.actual.down.contains(*port));
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.ops().cloned();
-            let named = self.names.applied_to(&self.actual, &self.ports).to_ops();
-            let ops = [Op::Clear].into_iter().chain(up).chain(named).chain(awaited);
+            let ops = [Op::Clear].into_iter().chain(up).chain(named.to_ops()).chain(awaited);
             let ops = ops.chain(rules.to_ops()).chain(self.ended_local.iter().map(end));
             return self.send(ops.chain([self.claim.clone()]).collect(), true);
         };
-        let mut ops = recorded.ops_to_reach(&self.names.applied_to(&self.actual, &self.ports));
+        let mut ops = recorded.ops_to_reach(&named);
         ops.extend(Vec::from_iter(
             self.ending_local.keys().map(end).filter(|op| !ops.contains(op)),
         ));
-        self.awaited.spare(&mut ops);
+        self.awaited.spare(&mut ops, switch);
         // The switch's own write gets a firm verdict, so no rule that is about gated steps goes with it.
         let standing = undone::rules_in(recorded);
         ops.retain(

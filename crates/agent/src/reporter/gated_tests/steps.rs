@@ -146,6 +146,44 @@ fn a_steps_report_and_its_doubt_fall_due_together() {
 }
 
 #[test]
+fn a_step_is_not_reported_on_top_of_later_ones_for_its_packets() {
+    let by_the_port = set(1, Action::Ports(["p"].into_iter().collect()));
+    let begin = || {
+        let mut scene = Scene::new();
+        scene.gate_all(&[port(false), port(true), by_the_port.clone()]);
+        scene.write(port(false));
+        assert!(scene.cut().down.is_empty(), "the route never led to a port that was down");
+        assert_eq!(scene.doubted(), [Match::ANY]);
+        scene
+    };
+    let mut scene = begin();
+    scene.write(port(true));
+    scene.write(by_the_port.clone());
+    assert_eq!(scene.cut(), scene.switch);
+
+    // The port has failed by itself.
+    let mut scene = begin();
+    assert_eq!(scene.write(by_the_port.clone()), [port(false)]);
+    let mut scene = begin();
+    scene.wait(PATIENCE);
+    assert_eq!(scene.cut(), scene.switch);
+}
+
+#[test]
+fn a_route_that_goes_back_to_its_groups_earlier_ports_is_reported_while_another_lags() {
+    let ports = |port: &str| hopcheck_model::PortSet::from_iter([port]);
+    let group = |port| vec![Op::SetGroup { id: "g".into(), ports: ports(port) }];
+    let (by_group, by) = (Action::Group("g".into()), |port| Action::Ports(ports(port)));
+    let mut scene = Scene::new();
+    scene.gate([group("a"), set(1, by_group.clone()), set(2, by_group.clone())].concat());
+    scene.write([set(1, by("a")), set(2, by("a"))].concat());
+    scene.gate(group("b"));
+    assert!(scene.write(set(1, by("b"))).is_empty());
+    assert_eq!(scene.write(set(1, by("a"))), [set(1, by("a"))]);
+    assert_eq!(scene.write(set(1, by("b"))), [set(1, by_group)]);
+}
+
+#[test]
 #[should_panic = "the router's own write is doubted"]
 fn known_issue_a_write_after_steps_that_were_installed_before_a_restart_is_not_doubted() {
     let scene = play(&words("ga wa g0 w0 R wa"), false, true);

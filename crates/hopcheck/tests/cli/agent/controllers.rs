@@ -49,9 +49,10 @@ fn a_gated_filter_keeps_its_id_and_only_a_missing_one_is_flagged() {
         let ops = pair.shown().parse::<Value>().unwrap()["ops"].as_array().unwrap().clone();
         Vec::from_iter(ops.into_iter().filter(|it| it["action"] == "deny"))
     };
+    pair.until_all_is_reported();
     eventually("the agent's copies stand in their place", || {
         let all = denials();
-        let is_own = |it: &Value| it["priority"] != 7 && it["id"] == "by source";
+        let is_own = |it: &Value| it["priority"] == 7 && it["id"] == "by source";
         (all.len() == 2 && all.iter().any(is_own) && all.iter().any(|it| it["id"] == "installed"))
             .then_some(())
     });

@@ -1,0 +1,77 @@
+//! Where a controller's filters may stand among the switch's, with no packet's fate altered.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Filter, Hook, Match, Name, Stage, Tables};
+
+/// Gives some filters these priorities, unless the switch has them in another order that matters.
+pub fn set_priorities(tables: &mut Tables, priorities: &BTreeMap<&Name, i64>) {
+    let wanted = |it: &Filter| priorities.get(&it.id).copied().unwrap_or(it.priority);
+    let keeps_its_place = |own: &Filter| {
+        let keeps_order = |other: &Filter| {
+            acts_before(own, other)
+                == ((Reverse(wanted(own)), &own.id) < (Reverse(wanted(other)), &other.id))
+        };
+        rivals(tables, own).filter(|it| it.action != own.action).all(keeps_order)
+            && doubts(tables, own).all(|it| (own.priority > it) == (wanted(own) > it))
+    };
+    if priorities.keys().all(|id| keeps_its_place(&tables.filters[*id])) {
+        for filter in tables.filters.values_mut().filter(|it| wanted(it) != it.priority) {
+            let priority = wanted(filter);
+            Arc::make_mut(filter).priority = priority;
+        }
+    }
+}
+
+/// The filter as it may be added to the tables, if it is **idle** there: it lies under a wider one, or
+/// permits what nothing would stop. The lowering leaves such rules out, so the switch may well have it.
+pub fn as_idle(tables: &Tables, own: &Filter, ports: &[Name]) -> Option<Filter> {
+    let has = |it: &Filter, port: &Name| it.ports.as_ref().is_none_or(|all| all.contains(port));
+    let covers = |it: &&Filter| {
+        it.matching.covers(&in_vrf_of(own, it))
+            && ports.iter().all(|port| has(it, port) || !has(own, port))
+    };
+    let (before, after): (Vec<_>, Vec<_>) =
+        rivals(tables, own).partition(|it| acts_before(it, own));
+    let under = |wider: &Filter| {
+        let ports = own.ports.clone().or(wider.ports.clone());
+        Filter { matching: in_vrf_of(own, wider), ports, ..own.clone() }
+    };
+    let stops_nothing = own.action == Action::Permit
+        && after.iter().all(|it| it.action == Action::Permit)
+        && doubts(tables, own).all(|it| it >= own.priority);
+    if stops_nothing { Some(own.clone()) } else { before.into_iter().find(covers).map(under) }
+}
+
+/// The agent names the VRF where a controller leaves it out.
+fn in_vrf_of(filter: &Filter, other: &Filter) -> Match {
+    Match { vrf: filter.matching.vrf.or(other.matching.vrf), ..filter.matching }
+}
+
+fn acts_before(a: &Filter, b: &Filter) -> bool {
+    (Reverse(a.priority), &a.id) < (Reverse(b.priority), &b.id)
+}
+
+/// The filters that may match one of its packets.
+fn rivals<'a>(tables: &'a Tables, own: &Filter) -> impl Iterator<Item = &'a Filter> {
+    let all = tables.filters.values().map(|it| &**it);
+    let shares_a_port = |it: &Filter| match (&it.ports, &own.ports) {
+        (Some(a), Some(b)) => a.iter().any(|port| b.contains(port)),
+        _ => true,
+    };
+    all.filter(move |it| {
+        it.stage == own.stage && it.matching.overlaps(&own.matching) && shares_a_port(it)
+    })
+}
+
+/// The priorities of the unmodelled rules that may.
+fn doubts(tables: &Tables, own: &Filter) -> impl Iterator<Item = i64> {
+    let priority = |hook: &Hook, wanted: Stage| match *hook {
+        Hook::Filter { stage, priority, .. } if stage == wanted => Some(priority),
+        _ => None,
+    };
+    let all = tables.unmodelled.values().filter(|it| it.matching.overlaps(&own.matching));
+    all.filter_map(move |it| priority(it.hook.as_ref()?, own.stage))
+}

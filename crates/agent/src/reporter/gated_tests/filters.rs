@@ -1,0 +1,86 @@
+//! A controller's filters keep their priorities, and stay while they are idle.
+
+use hopcheck_model::Action::{Deny, Permit};
+
+use super::*;
+
+/// For route 5's address, or for all.
+fn rule(id: &str, priority: i64, is_wide: bool, action: Action) -> Vec<Op> {
+    let (id, matching) = (id.into(), if is_wide { Match::ANY } else { to(5) });
+    let filter = Filter { id, stage: Stage::In, priority, ports: None, matching, action };
+    vec![Op::SetFilter(filter.into())]
+}
+
+impl Scene {
+    /// In the order in which they act.
+    fn ranking(&self) -> String {
+        let mut all = Vec::from_iter(self.cut().filters.into_values());
+        all.sort_by_key(|it| -it.priority);
+        Vec::from_iter(all.iter().map(|it| format!("{} {}", it.id, it.priority))).join(", ")
+    }
+}
+
+/// The switch permits one address, and denies the rest.
+fn with_an_exception() -> Scene {
+    let mut scene = Scene::new();
+    scene.gate([rule("allow", 100, false, Permit), rule("block", 50, true, Deny)].concat());
+    scene.write([rule("nft 1", 0, false, Permit), rule("nft 2", -1, true, Deny)].concat());
+    scene
+}
+
+#[test]
+fn filters_keep_their_gated_priorities_while_the_switch_has_them_in_that_order() {
+    let mut scene = with_an_exception();
+    assert_eq!(scene.ranking(), "allow 100, block 50");
+    scene.restart(scene.log.len(), Vec::new());
+    assert_eq!(scene.ranking(), "allow 100, block 50");
+    scene.write(rule("nft 3", 1, false, Action::Discard));
+    assert_eq!(scene.ranking(), "nft 3 1, allow 0, block -1");
+    scene.write(lift("nft 3"));
+    assert_eq!(scene.ranking(), "allow 100, block 50");
+}
+
+#[test]
+fn a_permit_that_alters_nothing_yet_stays_until_it_is_seen_to_be_missing() {
+    let mut scene = Scene::new();
+    scene.gate(rule("allow", 100, false, Permit));
+    scene.wait(PATIENCE);
+    assert_eq!(scene.ranking(), "allow 100");
+    assert!(scene.log.iter().all(|it| it.meta.is_none()));
+    scene.write(rule("nft 2", 0, true, Deny));
+    assert_eq!(scene.ranking(), "nft 2 0");
+    scene.write(lift("nft 2"));
+    assert_eq!(scene.ranking(), "");
+}
+
+#[test]
+fn a_filter_stays_while_it_lies_under_a_wider_one() {
+    let mut scene = Scene::new();
+    scene.gate(rule("host", 90, false, Deny));
+    scene.write(rule("nft 1", 0, false, Deny));
+    scene.gate(rule("wide", 100, true, Deny));
+    scene.write([lift("nft 1"), rule("nft 2", 0, true, Deny)].concat());
+    scene.wait(PATIENCE);
+    assert_eq!(scene.ranking(), "wide 100, host 90");
+    scene.gate(lift("wide"));
+    assert_eq!(scene.ranking(), "host 90");
+    assert!(scene.write([lift("nft 2"), rule("nft 1", 0, false, Deny)].concat()).is_empty());
+}
+
+#[test]
+#[should_panic = "it has left the cut"]
+fn known_issue_an_idle_filter_outlasts_a_restart() {
+    let mut scene = Scene::new();
+    scene.gate(rule("allow", 100, false, Permit));
+    scene.wait(PATIENCE);
+    scene.restart(scene.log.len(), Vec::new());
+    assert_eq!(scene.ranking(), "allow 100", "it has left the cut");
+}
+
+#[test]
+#[should_panic = "it is still in the cut"]
+fn known_issue_a_permit_that_is_flushed_with_its_deny_leaves_the_cut() {
+    let mut scene = with_an_exception();
+    scene.write([lift("nft 1"), lift("nft 2")].concat());
+    assert_eq!(scene.ranking(), "", "it is still in the cut");
+}

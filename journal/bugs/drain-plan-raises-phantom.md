@@ -1,0 +1,8 @@
+# A gated step was reported on top of the rest of its plan
+
+- **Found by** the model tester `splicer`.
+- **It showed** as a firm black hole while pings worked. A plan drained a port, shut it, brought it up and moved the routes back, and all four steps were gated before the first was installed.
+- **Cause.** The port's steps ended where the router stood, so the first was reported when it came. The cut already had the last route, which the router didn't.
+- **Fix.** While a later gated change for the same packets is awaited, such a step only puts them in doubt. It is reported once that change is installed or given up (`Awaited::spare`).
+- **Test.** `a_step_is_not_reported_on_top_of_later_ones_for_its_packets`.
+- **Cost.** A port that fails by itself just then is `unknown`, with a warning, until the first comparison after `--install-within-s`.
