@@ -127,7 +127,7 @@ async fn report(
         let span = (met.1, settings.install_within);
         let inheritance =
             record::inheritance(client, (&settings.switch, met.0.clone()), span).await;
-        let unseen_us = unseen_since_us(client, &settings.switch, &met.3).await;
+        let unseen_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
         anyhow::Ok((met, inheritance, unseen_us.or(reported.map(|it| it.0 + 1))))
     };
     let ((network, last_seq, interfaces, mut clock), inheritance, unseen_us) = tokio::select! {
@@ -367,16 +367,6 @@ async fn interfaces(client: &Client) -> Answer {
         }
         tokio::time::sleep(5 * RETRY).await;
     }
-}
-
-/// For a stale switch, when its tables were last known, as far back as the past is judged again.
-async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option<i64> {
-    let status = record::status(client).await;
-    let own = status["stale"].as_array()?.iter().find(|it| it["switch"] == switch)?;
-    // The report has to arrive within the window too.
-    let window_us = status["rewind_us"].as_i64()? / 20 * 19;
-    let behind_us = own["behind_us"].as_i64().map_or(window_us, |it| it.min(window_us));
-    Some(clock.time_us(std::time::Instant::now()) - behind_us)
 }
 
 /// The cluster's clock, and the switch's last `seq`, and the one that it `had` before that was read.

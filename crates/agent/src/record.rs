@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hopcheck_api::{AgentClaim, Destination, HistoryRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Client, Error, Stub};
@@ -10,6 +10,7 @@ use hopcheck_model::{Change, Network, Seq, Tables, json};
 use serde_json::Value;
 
 use crate::RETRY;
+use crate::clock::Clock;
 use crate::inheritance::{Inheritance, gated_ops};
 use crate::reporter::Reading;
 
@@ -47,8 +48,26 @@ async fn persist<T>(what: &str, attempt: impl AsyncFn() -> anyhow::Result<T>) ->
     }
 }
 
-pub async fn status(client: &Client) -> Value {
+async fn status(client: &Client) -> Value {
     persist("the cluster's status", async || Ok(client.status().await?.parse()?)).await
+}
+
+/// For a stale switch, when its tables were last known, as far back as the past is judged again.
+pub async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option<i64> {
+    let asked_us = clock.time_us(Instant::now());
+    let status = status(client).await;
+    last_known_us(&status, switch, [asked_us, clock.time_us(Instant::now())])
+}
+
+/// The status is of some time between these two. A result that is too late would vouch for tables that were gone.
+fn last_known_us(status: &Value, switch: &str, [asked_us, now_us]: [i64; 2]) -> Option<i64> {
+    let own = |list| status[list].as_array()?.iter().find(|it| it["switch"] == switch);
+    // The report has to arrive within the window too.
+    let earliest_us = now_us - status["rewind_us"].as_i64()? / 20 * 19;
+    let Some(behind_us) = own("stale")?["behind_us"].as_i64() else { return Some(earliest_us) };
+    let spot = own("blind_spots").filter(|it| it["cause"] == "stale");
+    let known_us = spot.and_then(|it| it["since_us"].as_i64()).unwrap_or(asked_us - behind_us);
+    Some(earliest_us.max(known_us + 1))
 }
 
 async fn blindness(client: &Client, switch: &str) -> Blindness {
@@ -176,4 +195,25 @@ async fn tables(
     };
     let answer = client.tables(request, take).await;
     Ok(if is_past { unless_rejected(answer)? } else { Some(answer?) }.and(found))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_status_does_not_shorten_the_time_that_no_agent_saw() {
+        // It was made at 1,000, and its answer took until 1,500.
+        let known = |behind_us: Option<i64>, cause| {
+            let status = serde_json::json!({
+                "rewind_us": 1000,
+                "stale": [{"switch": "a", "behind_us": behind_us}],
+                "blind_spots": [{"switch": "a", "cause": cause, "since_us": 1000 - behind_us.unwrap_or(0)}],
+            });
+            assert_eq!(last_known_us(&status, "b", [990, 1500]), None);
+            last_known_us(&status, "a", [990, 1500]).unwrap()
+        };
+        assert_eq!([known(Some(200), "stale"), known(Some(200), "refused")], [801, 791]);
+        assert_eq!([known(Some(900), "stale"), known(None, "stale")], [550, 550]);
+    }
 }
