@@ -82,7 +82,7 @@ impl View<'_> {
     }
 
     fn routes_by(self, group: &Name, ports: &PortSet) -> impl Iterator<Item = (VrfId, Prefix)> {
-        let has_them = move |key| matches!(self.actual.routes.get(key), Some(Action::Ports(own)) if own == ports);
+        let has_them = move |key| goes_by(self.actual, key, ports);
         self.names.routes.iter().filter(move |it| it.1 == group && has_them(it.0)).map(|it| *it.0)
     }
 }
@@ -210,8 +210,7 @@ impl Names {
         id: &Name,
         actual: &Tables,
     ) -> impl Iterator<Item = usize> {
-        let own = actual.routes.get(key);
-        let is_own = move |it: &PortSet| matches!(own, Some(Action::Ports(own)) if own == it);
+        let is_own = move |it: &PortSet| goes_by(actual, key, it);
         let values = self.groups.get(id).into_iter().flatten().enumerate();
         let ahead = values.skip(self.reached.get(key).copied().unwrap_or_default());
         ahead.filter(move |it| it.1.as_ref().is_some_and(is_own)).map(|it| it.0)
@@ -240,6 +239,13 @@ impl Names {
         settle(&mut self.groups, &groups);
         settle(&mut self.filters, &filters);
     }
+}
+
+/// Whether the route has these ports. Those that are down don't count: a router takes them out of its routes.
+fn goes_by(actual: &Tables, key: &(VrfId, Prefix), ports: &PortSet) -> bool {
+    let Some(Action::Ports(own)) = actual.routes.get(key) else { return false };
+    let is_up = |port: &&str| !actual.down.contains(*port);
+    own.iter().filter(is_up).eq(ports.iter().filter(is_up))
 }
 
 fn settle<T>(all: &mut Values<T>, awaited: &[&Name]) {

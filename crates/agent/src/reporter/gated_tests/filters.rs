@@ -84,3 +84,16 @@ fn known_issue_a_permit_that_is_flushed_with_its_deny_leaves_the_cut() {
     scene.write([lift("nft 1"), lift("nft 2")].concat());
     assert_eq!(scene.ranking(), "", "it is still in the cut");
 }
+
+#[test]
+#[should_panic = "its gated deletion alters nothing"]
+fn known_issue_a_filter_that_the_switch_shows_in_another_shape_is_lifted_by_its_id() {
+    let Op::SetFilter(it) = &ban("guard")[0] else { unreachable!() };
+    let mut scene = Scene::new();
+    scene.gate(vec![Op::SetFilter(Filter { stage: Stage::Out, ..Filter::clone(it) }.into())]);
+    // As the lowering has it under `rp_filter`.
+    scene.write(ban("nft 1"));
+    scene.wait(PATIENCE);
+    scene.gate(lift("guard"));
+    assert_eq!(scene.ranking(), "", "its gated deletion alters nothing");
+}
