@@ -10,4 +10,5 @@
 - **Cost.** One question to the log, and its round trip, for the second report of a burst.
 - **Left.** A controller whose first change comes in the midst of a burst, or after that question (`known_issue_no_report_overtakes…`). Only the cluster could refuse what follows a refusal, and the contract has it judge later lines. The refusal makes the switch blind until its resync.
   Reading the record before each burst would end that too, but would put a second call into every quiet switch's latency, and would leave the rest of the burst open.
-  The agent alone can close it only by sending one report at a time. Each waits for the others' progress, some 10 ms, so a burst of a few reports would make the switch stale, and its alarms `unknown`. That is reasoned, and wasn't measured.
+- **Tried and undone.** Sending one report at a time closes it. But each waits for the other switches' progress: with four agents, the alarm behind a burst of 1,000 routes took 4.1 s instead of 0.1 s (one run each, debug builds, a busy machine).
+  At that rate 15,000 routes outlast the window of rewinds, and the switch is blind throughout, which is worse than the bug.
