@@ -19,4 +19,4 @@ A ledger finds those switches in its tables when it starts, so no stored format 
 **Cost.** Protocol 9. Each replica holds such a switch's routes, at an estimated 60 bytes each, and is sent each change to them. The gate takes that change to conflict with any other. So where every router has `rp_filter`, more shards share the judging but not that memory.
 Building a replica there reads all the ledger's routes once more, and a log node reads its groups, filters and premises at each start. None of this was timed.
 
-**Left.** Within the one dry run that gives a switch its first such premise, a later line sees only its shard's routes. A rewind takes these doubts as they are now.
+**Left.** Within the one dry run that gives a switch its first such premise, a later line sees only its shard's routes. A rewind takes these doubts as they are now. A step whose verdict an earlier release hadn't stored when it stopped may miss the other shards, until they are next built. None of the three has a test.

@@ -1,0 +1,167 @@
+//! Writes down what the lowered rules take for granted, so that a change by hand can't outdate them unseen.
+//!
+//! Each premise is as loose as it can be: it tells ports apart only where some rule does.
+
+mod leaving;
+mod routes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
+use hopcheck_model::{Subject, Tables, Target};
+
+pub(super) use self::leaving::Leaving;
+use self::routes::each_table;
+use super::fib::Fibs;
+use super::next_hops::has_data_ports;
+use super::{Surroundings, arp};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, ReversePath, host};
+
+/// For the filters that were worked out from the routes.
+pub(super) fn of_filters(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    leaving: &BTreeMap<Family, Leaving>,
+    tables: &mut Tables,
+) {
+    for routes in each_table(device, around, fibs) {
+        if fibs.is_copied_by_rules(routes.name, routes.family) {
+            let why = "its policy routing was worked out from another route";
+            routes.declare((Subject::Destinations, None, why), |_| None, tables);
+        } else if let Some(leaving) = leaving.get(&routes.family) {
+            let is_steered = !fibs.rules(routes.family).iter().all(|it| it.is_for_all());
+            let is_by_port = leaving.tells_ports_apart || !leaving.subnets.is_empty();
+            if is_by_port {
+                routes.declare_leaving(leaving, tables);
+            }
+            if !tables.filters.is_empty() && (!is_by_port || is_steered || leaving.acts_on_unrouted)
+            {
+                routes.declare_own_addresses(leaving, is_steered, tables);
+            }
+        }
+        if let Some(leaving) = leaving.get(&routes.family) {
+            routes.declare_mapped(leaving, tables);
+        }
+        if routes.family == Family::V4 {
+            routes.declare_reverse_paths(tables);
+        }
+    }
+}
+
+/// A management port is an edge port, but delivers only what the dumps route or steer to it.
+pub(super) fn of_management(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) {
+    let managing = device.ports().filter(|it| it.1.kind == InterfaceKind::Management);
+    let never = PortSet::from_iter(managing.map(|it| it.0));
+    for routes in each_table(device, around, fibs) {
+        if never.is_empty() || !has_data_ports(device, routes.name) {
+            continue;
+        }
+        let is_own = |action: &Action| matches!(action, Action::Ports(ports) if ports.iter().any(|it| never.contains(it)));
+        let filters = tables.filters.values().filter(|it| is_own(it.action.forwarding()));
+        let steered = filters.flat_map(|it| Target::around(&it.matching)).filter(|it| {
+            it.vrf.is_none_or(|it| it == routes.vrf) && it.dst.family() == routes.family
+        });
+        let own = routes.of(tables).filter(|it| is_own(it.1)).map(|it| it.0);
+        let own = own.chain(steered.map(|it| it.dst)).map(|it| (it, PortSet::default()));
+        let root = (Prefix::all(routes.family), never.clone());
+        for (dst, never) in Vec::from_iter([root].into_iter().chain(own)) {
+            let leads = Leads::By { each: Vec::new(), never, unrouted: true };
+            let why = "its route leaves by a management port, which reaches only its own subnet";
+            routes.add(dst, leads, &(Subject::Route, None, why), tables);
+        }
+    }
+}
+
+/// With `arp_filter` or `rp_filter`, a port answers a neighbour only while the route to that passes.
+pub(super) fn of_arp_filters(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) {
+    for routes in each_table(device, around, fibs).filter(|it| it.family == Family::V4) {
+        for (port, peer) in &around.peers {
+            let name =
+                device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
+            let own = device.interfaces.get(name).filter(|it| !it.is_down);
+            let own = own.filter(|it| it.has_arp_filter || it.reverse_path.is_some());
+            let Some(own) = own.filter(|it| it.vrf() == *routes.name) else { continue };
+            let why = "whether it answers this neighbour's ARP was worked out from another route";
+            let topic =
+                (Subject::Prefix(Prefix::all(Family::V4)), Some([port].into_iter().collect()), why);
+            let is_loose = !own.has_arp_filter && own.reverse_path == Some(ReversePath::Loose);
+            for asker in arp::askers(own, &peer.askers).map(host) {
+                let each = vec![routes.ports(|it| is_loose || it == name)];
+                let never = routes.ports(|it| own.has_arp_filter && it != name);
+                let leads = Leads::By { each, never, unrouted: false };
+                let id = format!("ARP from {asker} on {port}");
+                routes.add_if_true(id, (asker, leads), &topic, tables);
+            }
+        }
+    }
+}
+
+/// A forwarding entry names the port for a tunnel's end, and the model follows the route to that.
+pub(super) fn of_tunnel_exit(
+    (device, around, fibs): (&Device, &Surroundings, &Fibs),
+    (end, port): (Prefix, &Name),
+    tables: &mut Tables,
+) {
+    let why = "its forwarding entry names a port that its route doesn't take";
+    let mut all = each_table(device, around, fibs);
+    if let Some(routes) = all.find(|it| *it.name == DEFAULT_VRF && it.family == end.family()) {
+        let (each, never) = (vec![routes.ports(|it| it == port)], PortSet::default());
+        let (id, leads) =
+            (format!("tunnel to {end} via {port}"), Leads::By { each, never, unrouted: true });
+        routes.add_if_true(id, (end, leads), &(Subject::Prefix(end), None, why), tables);
+    }
+}
+
+pub(super) fn of_ports(device: &Device, tables: &mut Tables) {
+    for port in &device.watched_ports {
+        let claim = Claim::Port { port: port.clone(), up: !tables.down.contains(port) };
+        let why = "its groups were worked out for another state of this port".into();
+        let premise = Premise { id: id_of(port), claim, why };
+        tables.apply(&Op::SetPremise(premise.into()));
+    }
+}
+
+fn id_of(port: &Name) -> Name {
+    format!("port {port}").into()
+}
+
+/// For the difference of two dumps, the second of which has these tables. An import of earlier dumps
+/// may have claimed that a port is down, for a group that neither of these has any more.
+pub(crate) fn end_premises_of_repaired_ports(tables: &Tables, ops: &mut Vec<Op>) {
+    let repaired = ops.iter().filter_map(|op| match op {
+        Op::SetPort { port, up: true } => Some(id_of(port)),
+        _ => None,
+    });
+    let ended = repaired.filter(|id| !tables.premises.by_id().contains_key(id));
+    let ends = ended.map(|id| Op::DeletePremise { id }).filter(|op| !ops.contains(op));
+    ops.extend(Vec::from_iter(ends));
+}
+
+/// Likewise. A premise is true only beside the longer ones inside it, and a base may have none of them.
+pub(crate) fn restate_inner_premises(tables: &Tables, ops: &mut Vec<Op>) {
+    let place = |premise: &Premise| match premise.claim {
+        Claim::Routes { subject, vrf, dst, .. } => Some(((subject, vrf), dst)),
+        Claim::Port { .. } => None,
+    };
+    let set = BTreeSet::from_iter(ops.iter().filter_map(|op| match op {
+        Op::SetPremise(it) => place(it),
+        _ => None,
+    }));
+    let is_inner = |own @ (topic, dst): (_, Prefix)| {
+        let around = |length| (topic, Prefix::new(dst.family(), dst.bits(), length));
+        !set.contains(&own) && (0..dst.length()).any(|it| set.contains(&around(it)))
+    };
+    let all = tables.premises.by_id().values().take_while(|_| !set.is_empty());
+    ops.extend(all.filter(|it| place(it).is_some_and(is_inner)).cloned().map(Op::SetPremise));
+}
