@@ -1,17 +1,21 @@
 """Has a BPF program drop all that arrives by the named port, until this process ends.
 
 The second argument is the hook. That of netfilter is for all IPv4 that is forwarded.
-With a third, the link is pinned at that path instead, and the process ends.
+With a third, the link is pinned at that path until the parent ends, and the process leaves the namespace.
+It keeps the link open, since one that is only pinned counts for every other agent on the machine.
 """
 
 import ctypes
+import os
 import platform
 import signal
 import socket
 import struct
 import sys
+import time
 
 PROG_LOAD, OBJ_PIN, LINK_CREATE = 5, 6, 28
+CLONE_NEWNET = 0x40000000
 HOOKS = {"tcx": (3, 46, 2), "xdp": (6, 37, 1), "netfilter": (32, 45, 0)}
 PROGRAM_TYPE, HOOK, DROP = HOOKS[sys.argv[2]]
 IPV4, FORWARD, PRIORITY = 2, 2, 7
@@ -34,7 +38,14 @@ if sys.argv[2] == "netfilter":
 else:
     link = bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), HOOK))
 if len(sys.argv) > 3:
+    parent = os.getppid()
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
     path = ctypes.create_string_buffer(sys.argv[3].encode())
     bpf(OBJ_PIN, struct.pack("QI", ctypes.addressof(path), link))
+    while os.getppid() == parent:
+        time.sleep(0.1)
+    os.unlink(sys.argv[3])
+    # The kernel lets go of a pin's link a little later.
+    time.sleep(5)
 else:
     signal.pause()

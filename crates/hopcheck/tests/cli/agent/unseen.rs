@@ -87,7 +87,8 @@ fn a_pinned_program_on_netfilter_is_noticed_without_cap_sys_admin() {
     let mut pair = Pair::imported("");
     let pins = pair.path("r1", "pins");
     let mount = format!("mkdir {pins}; mount -t bpf bpf {pins}; mkdir {pins}/own");
-    let script = format!(r#"{mount}; python3 -c "$0" host netfilter {pins}/own/link"#);
+    let pin = format!(r#"python3 -c "$0" host netfilter {pins}/own/link"#);
+    let script = format!("{mount}; {pin} & until [ -e {pins}/own/link ]; do sleep 0.1; done");
     start_without_cap_sys_admin(&mut pair, &script);
     assert!(pair.shown().contains("BPF in netfilter") && !pair.pings(H2));
 }
