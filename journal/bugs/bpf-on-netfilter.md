@@ -9,3 +9,4 @@
   The tests are in `agent::unseen`. The kernel of the tests lacks `nfnetlink_hook`, so that part was written from the kernel's source, and has only read made-up messages.
 - **Cost.** A system call for each link, five times a second. With neither the capability nor the module, one for each open file and pin, which makes all polls rarer on a host that has very many. A link's namespace is guessed from the processes that have it open.
 - **Left.** With neither, a link that only another namespace's process or mount keeps, or that the agent's user may not read. Nothing that it may ask tells of those.
+- **A trap for tests.** A link that is only pinned counts for every agent on the machine, and failed three other tests. So the test keeps it open from another namespace.

@@ -119,8 +119,9 @@ impl Filters<'_> {
         } else {
             &self.device.policy.orders[..]
         };
-        let flows = self.flows(&orders[0]);
+        // Policy routing picks the leaving port. `rp_filter` follows the routes too, but acts before the lookup.
         let may_use_both = orders.len() == 1 && !self.follows_routes.get();
+        let flows = self.flows(&orders[0]);
         let [mut arriving, leaving] =
             match may_use_both.then(|| self.by_stage(&flows)).transpose()?.flatten() {
                 Some(lists) => lists,
@@ -232,6 +233,7 @@ impl Filters<'_> {
     fn by_stage(&self, flows: &[Flow]) -> Result<Option<[Outcomes; 2]>, TooMany> {
         let (mut arriving, mut leaving) = (Vec::new(), Vec::new());
         let (mut tells_ports_apart, mut pinned) = (false, Vec::new());
+        let followed_routes = self.follows_routes.get();
         // An `out` filter tells the device's own packets by their source.
         let own_sources = Vec::from_iter(
             self.device.addresses().filter(|it| !it.is_loopback() && !is_link_local(*it)),
@@ -280,7 +282,7 @@ impl Filters<'_> {
                 Ok(all.into_iter().chain([ended(entry)]).collect())
             })?;
             // Only the routes inside those subnets have a say in them.
-            self.follows_routes.set(false);
+            self.follows_routes.set(followed_routes);
             arriving.splice(0..0, own);
         }
         // An `out` filter would take a tunnel's packets for forwarded ones, and never see those inside.

@@ -91,7 +91,7 @@ fn known_issue_a_filter_that_the_switch_shows_in_another_shape_is_lifted_by_its_
     let Op::SetFilter(it) = &ban("guard")[0] else { unreachable!() };
     let mut scene = Scene::new();
     scene.gate(vec![Op::SetFilter(Filter { stage: Stage::Out, ..Filter::clone(it) }.into())]);
-    // As the lowering has it under `rp_filter`.
+    // As the lowering has it on a router with a tunnel.
     scene.write(ban("nft 1"));
     scene.wait(PATIENCE);
     scene.gate(lift("guard"));

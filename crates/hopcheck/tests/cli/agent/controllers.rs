@@ -73,6 +73,25 @@ fn a_gated_filter_keeps_its_id_and_only_a_missing_one_is_flagged() {
     eventually("it is flagged", || is_flagged(&pair).then_some(()));
 }
 
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_gated_out_filter_keeps_its_id_beside_rp_filter() {
+    let mut pair = Pair::imported(
+        "echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter
+        nft 'add table inet t; add chain inet t c { type filter hook forward priority 0; }'",
+    );
+    pair.start_agent(PATIENT);
+    let guard = json!({"op": "set_filter", "id": "guard", "stage": "out", "priority": 0,
+        "ports": ["up1"], "match": {"dst": H2}, "action": "deny"});
+    gate(&pair, guard);
+    pair.sh("r1", &format!("nft add rule inet t c oifname up1 ip daddr {H2} drop"));
+    pair.until_all_is_reported();
+    pair.until_traced(H2, "denied");
+    gate(&pair, json!({"op": "delete_filter", "id": "guard"}));
+    let firm = eventually("r1 is known", || Some(pair.traced(H2)).filter(|it| it != "blind"));
+    assert_eq!(firm, "delivered", "the gate has judged the lifting");
+}
+
 const GATED: &str = "10.7.0.0/24";
 const PATIENT: &[&str] = &["--compare-every-s", "3600", "--install-within-s", "3600"];
 
