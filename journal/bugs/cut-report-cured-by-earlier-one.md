@@ -7,5 +7,4 @@
 - **Tests.** `a_report_that_was_held_does_not_mend_a_later_one_with_no_seq`, in `crates/gate/src/missing.rs`.
 - **Cost.** If the cut report was the one that the held ones wait for, the switch stays blind until one more report.
 - **The same for a refused one,** found by the model tester `notary`: report 1 was refused, 2 was cut, and the mended 1 ended the blind spot. It now follows those too (`nor_does_one_that_was_refused`).
-- **Left.** An earlier report that hadn't come at all ends the blind spot (`known_issue_an_earlier_report_does_not_mend_a_refused_one_with_no_readable_seq`). The cluster gets the same two lines as when the cut one is mended
-  and sent again, which is the documented cure. The only safe rule for both is to demand a resync after every such line, and a controller that can't make one would stay blind for good.
+- **Replaced by** [garbled-reports-counted](garbled-reports-counted.md), for a `seq` that is unreadable.

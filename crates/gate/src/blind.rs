@@ -100,8 +100,8 @@ impl BlindSpots {
         blind
     }
 
-    /// A report was refused, and leaves a gap. If its `seq` is unreadable or used up, the switch is
-    /// blind until one more change than had come.
+    /// A report was refused, and leaves a gap. If its `seq` is used up, the switch is blind until one
+    /// more change than had come.
     pub fn handle_refused(&mut self, switch: SwitchId, report: Report, received: Seq, now_us: u64) {
         self.note(switch, now_us).note_refused(report, received);
         self.next_log_us = 0;
@@ -110,9 +110,9 @@ impl BlindSpots {
     /// The same for a switch that the network has never had. It is blind if it is added.
     pub fn handle_refused_unadded(&mut self, name: Name, report: Report, now_us: u64) {
         let missing = self.unadded.entry(name).or_insert_with(|| Missing::new(now_us));
-        let before = missing.gap();
+        let before = missing.clone();
         missing.note_refused(report, Seq(0));
-        self.has_news |= missing.gap() != before;
+        self.has_news |= *missing != before;
         self.next_log_us = 0;
         if self.unadded.len() > MOST_UNADDED {
             let oldest = self.unadded.iter().min_by_key(|it| it.1.since_us).map(|it| it.0.clone());

@@ -28,6 +28,7 @@ mod dry_run;
 mod edit;
 mod explain;
 mod footprints;
+mod garbled;
 mod gate;
 mod given_up;
 mod interface;

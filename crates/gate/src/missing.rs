@@ -1,23 +1,24 @@
 //! What the log lacks of one switch. Each cause is kept apart, and ends only by its own cure.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopcheck_messages::BlindCause;
 use hopcheck_model::{Change, Name, Position, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::{self, Blobs};
+use crate::garbled::Garbled;
 
 /// A [`Stored`].
-pub const BLOB: &str = "gate.lacking";
+pub const BLOB: &str = "gate.unreported";
+/// Where the same was kept while a garbled report was given a `seq`.
+const NUMBERED_BLOB: &str = "gate.lacking";
 /// Where release 0.5.0 kept the same, with one gap for each switch.
 const ONE_GAP_BLOB: &str = "gate.missing";
 /// Where releases up to 0.4.0 kept the gaps and the clashes.
 const OLD_BLOBS: [&str; 2] = ["gate.blind", "gate.clashes"];
 /// A switch with more reports than this missing needs a resync.
 const MOST_CLASHES: usize = 64;
-/// Past this many, a garbled report counts anew each time that it is sent.
-const MOST_GARBLED: usize = 1024;
 /// No switch has this many reports on their way, and a resync can skip them at no cost. A refused `seq`
 /// that is further ahead is itself malformed, and mustn't force the switch's numbers towards their limit.
 const MOST_OVERTAKEN: u64 = 1_000_000_000;
@@ -25,13 +26,8 @@ const MOST_OVERTAKEN: u64 = 1_000_000_000;
 /// The last generation of the log that has been noted, what is missing of each switch, the same for
 /// names that no switch has had, what is left of that generation's restore, and the last position that
 /// all this takes account of.
-pub type Stored = (
-    u64,
-    BTreeMap<SwitchId, Missing>,
-    BTreeMap<Name, Missing>,
-    Option<Aftermath>,
-    Option<Position>,
-);
+pub type Stored<M = Missing> =
+    (u64, BTreeMap<SwitchId, M>, BTreeMap<Name, M>, Option<Aftermath>, Option<Position>);
 
 /// After a restore, any new switch may be one that the lost history had.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,7 +51,7 @@ impl From<Aftermath> for (u64, u32) {
 }
 
 /// This and its parts are stored formats.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Missing {
     /// In Unix time.
     pub since_us: u64,
@@ -70,22 +66,20 @@ pub struct Missing {
     refused_in_turn: Seq,
     /// The log has been restored, and may have lost any of its changes.
     pub is_restored: bool,
-    /// The digests of the garbled reports that this leader has counted.
-    #[serde(skip)]
-    garbled: BTreeSet<u64>,
+    garbled: Garbled,
 }
 
 /// What a refused report is known by.
 #[derive(Clone, Copy)]
 pub enum Report {
     Seq(Seq),
-    /// Its `seq` can't be read, so it has only a digest.
-    Garbled(u64),
+    /// Its `seq` can't be read. This is the digest of its operations, if those can.
+    Garbled(Option<u64>),
 }
 
 /// Reports that another change has taken the `seq` of. They leave no gap, so later changes of the
 /// switch show nothing about them.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Clashes {
     /// Each one's `seq`, by the digest of its operations.
     reports: BTreeMap<u64, Seq>,
@@ -96,7 +90,7 @@ struct Clashes {
 /// What a switch needs because a report was refused or is held.
 pub enum Lack {
     Seq(Seq),
-    /// Those of a report whose `seq` another change has.
+    /// Those of a report whose `seq` another change has, or couldn't be read.
     Ops,
 }
 
@@ -113,7 +107,7 @@ impl Missing {
     }
 
     pub fn is_nothing(&self) -> bool {
-        self.gap().is_none() && !self.has_clashes() && !self.is_restored
+        self.lack().is_none() && !self.is_restored
     }
 
     /// The last `seq` that was refused or is held.
@@ -122,24 +116,21 @@ impl Missing {
     }
 
     pub fn lack(&self) -> Option<Lack> {
-        self.gap().map(Lack::Seq).or(self.has_clashes().then_some(Lack::Ops))
+        let lacks_ops = self.has_clashes() || !self.garbled.is_empty();
+        self.gap().map(Lack::Seq).or(lacks_ops.then_some(Lack::Ops))
     }
 
     /// `received` is the switch's last `seq` that had come before it.
     pub fn note_refused(&mut self, report: Report, received: Seq) {
         let last = received.max(self.held.unwrap_or_default());
         // Without a usable `seq`, it may be later than every report that has come.
-        let next = last.max(self.refused_in_turn).next();
-        let (seq, needed) = match report {
-            Report::Seq(seq) => (seq, if seq > received { seq } else { next }),
-            Report::Garbled(digest) if self.garbled.contains(&digest) => (Seq(0), last.next()),
-            Report::Garbled(digest) => {
-                self.garbled.extend((self.garbled.len() < MOST_GARBLED).then_some(digest));
-                (next, next)
-            }
-        };
-        self.refused = self.refused.max(Some(needed));
+        let latest = last.max(self.refused_in_turn);
         self.refused_after = self.refused_after.max(last);
+        let seq = match report {
+            Report::Seq(seq) => seq,
+            Report::Garbled(ops) => return self.garbled.note(ops, latest),
+        };
+        self.refused = self.refused.max(Some(if seq > received { seq } else { latest.next() }));
         if may_follow(seq, self.refused_after.max(self.refused_in_turn)) {
             self.refused_in_turn = seq;
         }
@@ -169,7 +160,11 @@ impl Missing {
     pub fn mend(&mut self, change: &Change) -> bool {
         let mut is_news = self.fill_through(change.seq);
         is_news |= change.may_skip() && std::mem::take(&mut self.is_restored);
+        is_news |= change.may_skip() && self.garbled.mend_before(change.seq)
+            || self.garbled.mend_first(|| change.ops_digest(), change.seq);
         if change.may_skip() && self.refused_after < change.seq {
+            // An agent's is newer than any refused `seq` that those came after.
+            is_news |= change.is_an_agents_resync() && self.garbled.mend_before(Seq(u64::MAX));
             let is_overtaken = self.has_overtaken(change);
             is_news |= self.refused.take_if(|_| !is_overtaken).is_some() || self.has_clashes();
             self.clashes = Clashes::default();
@@ -178,7 +173,6 @@ impl Missing {
         }
         if self.refused.is_none() {
             self.refused_in_turn = Seq(0);
-            self.garbled.clear();
         }
         is_news
     }
@@ -188,6 +182,7 @@ impl Missing {
         match self.refused {
             _ if self.is_restored => (BlindCause::Restored, None),
             _ if self.clashes.has_more => (BlindCause::Clash, None),
+            _ if !self.garbled.is_empty() => (BlindCause::Refused, None),
             Some(seq) => (BlindCause::Refused, Some(seq)),
             None if self.has_clashes() => {
                 (BlindCause::Clash, self.clashes.reports.values().min().copied())
@@ -222,11 +217,36 @@ fn may_follow(seq: Seq, earlier: Seq) -> bool {
     earlier < seq && seq.0 - earlier.0 <= MOST_OVERTAKEN
 }
 
+/// A [`Missing`] in [`NUMBERED_BLOB`].
+type Numbered = (u64, Option<Seq>, Option<Seq>, Clashes, Seq, Seq, bool);
+
+fn converted<K: Ord>(all: BTreeMap<K, Numbered>) -> BTreeMap<K, Missing> {
+    let convert =
+        |(since_us, refused, held, clashes, refused_after, refused_in_turn, is_restored)| {
+            let garbled = Garbled::default();
+            Missing {
+                since_us,
+                refused,
+                held,
+                clashes,
+                refused_after,
+                refused_in_turn,
+                is_restored,
+                garbled,
+            }
+        };
+    all.into_iter().map(|(key, it)| (key, convert(it))).collect()
+}
+
 /// As any release stored it.
 pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
     type OneGap = (u64, Option<(Seq, Gap)>, Clashes, bool);
     if let Some(stored) = blobs::read(blobs, BLOB) {
         return stored;
+    }
+    if let Some(stored) = blobs::read::<Stored<Numbered>>(blobs, NUMBERED_BLOB) {
+        let (generation, all, unadded, aftermath, through) = stored;
+        return (generation, converted(all), converted(unadded), aftermath, through);
     }
     if let Some((generation, all)) = blobs::read::<(_, BTreeMap<_, OneGap>)>(blobs, ONE_GAP_BLOB) {
         let convert = |(switch, (since_us, gap, clashes, is_restored)): (_, OneGap)| {
@@ -246,7 +266,16 @@ pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
 
 #[cfg(test)]
 mod tests {
+    use hopcheck_model::json;
+
     use super::*;
+
+    fn change(seq: u64) -> Change {
+        let network =
+            json::parse_network(br#"{"switches": [{"name": "a"}], "links": []}"#).unwrap();
+        let line = format!(r#"{{"switch": "a", "seq": {seq}, "ops": []}}"#);
+        json::parse_line_of_changes(&network, line.as_bytes(), true).unwrap()
+    }
 
     #[test]
     fn a_report_that_was_held_does_not_mend_a_later_one_with_no_seq() {
@@ -265,9 +294,23 @@ mod tests {
     fn nor_does_one_that_was_refused() {
         let mut missing = Missing::default();
         missing.note_refused(Report::Seq(Seq(1)), Seq(0));
-        missing.note_refused(Report::Garbled(7), Seq(0));
-        missing.fill_through(Seq(1));
-        assert_eq!(missing.cause(), (BlindCause::Refused, Some(Seq(2))));
+        missing.note_refused(Report::Garbled(Some(change(1).ops_digest())), Seq(0));
+        missing.mend(&change(1));
+        assert_eq!(missing.cause(), (BlindCause::Refused, None));
+        missing.mend(&change(2));
+        assert!(missing.is_nothing());
+    }
+
+    #[test]
+    fn what_was_stored_before_garbled_reports_were_kept_apart_is_kept() {
+        // Generation 5, through position 9. Since 7, switch 0 needs seq 4, and so does the unadded `a`.
+        let one = [7, 1, 4, 0, 0, 0, 3, 4, 0];
+        let stored = [&[1, 5, 1, 0], &one[..], &[1, 1, b'a'], &one, &[0, 1, 9]].concat();
+        let (generation, all, unadded, _, through) =
+            read(&[(NUMBERED_BLOB.into(), stored.into())].into(), 0);
+        assert_eq!((generation, through), (5, Some(Position(9))));
+        let causes = all.values().chain(unadded.values()).map(Missing::cause);
+        assert_eq!(Vec::from_iter(causes), [(BlindCause::Refused, Some(Seq(4))); 2]);
     }
 
     #[test]

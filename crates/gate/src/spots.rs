@@ -62,6 +62,11 @@ impl Spot {
             (BlindCause::Refused, Some(seq)) => {
                 format!("a report was refused; it needs seq {seq} or a resync")
             }
+            (BlindCause::Refused, None) => {
+                "a report with no readable seq was refused; it needs a resync, or if nothing else was \
+                 wrong, the same ops with a later seq than any that had come"
+                    .into()
+            }
             (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),
             (BlindCause::Clash, Some(seq)) => format!(
                 "a second report with seq {seq} was refused; it needs those ops under a new seq, \

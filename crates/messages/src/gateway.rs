@@ -54,8 +54,8 @@ pub struct Refused {
     /// Set if a copy of it could pass after an edit of the network or with more rights, or could make
     /// its switch blind again.
     pub sending: Option<Sending>,
-    /// Of its text and its id. It tells apart reports whose `seq`s can't be read.
-    pub digest: u64,
+    /// The digest of its operations, if they can be read and its `seq` can't.
+    pub ops: Option<u64>,
     /// Set if it was to be a gated step by itself.
     pub attempt: Option<Attempt>,
     pub verdict: Box<Verdict>,

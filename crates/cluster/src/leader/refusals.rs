@@ -51,13 +51,13 @@ impl Leader {
     }
 
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
-        let Refused { ticket, reporter, others, sending, digest, attempt, verdict } = line;
+        let Refused { ticket, reporter, others, sending, ops, attempt, verdict } = line;
         attempt.into_iter().for_each(|it| self.gating.gate.handle_refused(it));
         let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
-        let reports = reporter.map(|it| (it, verdict.seq)).into_iter().chain(others);
-        for (name, seq) in reports.filter(|_| !is_copy) {
-            let report =
-                seq.filter(|&it| it != Seq(0)).map_or(Report::Garbled(digest), Report::Seq);
+        let others = others.into_iter().map(|(name, seq)| (name, seq, None));
+        let reports = reporter.map(|it| (it, verdict.seq, ops)).into_iter().chain(others);
+        for (name, seq, ops) in reports.filter(|_| !is_copy) {
+            let report = seq.filter(|&it| it != Seq(0)).map_or(Report::Garbled(ops), Report::Seq);
             match self.network.past_switch_id(&name) {
                 Some(switch) => self.note_gap(switch, report),
                 None => self.gating.blind.handle_refused_unadded(name, report, self.now_us),

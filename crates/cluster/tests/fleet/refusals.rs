@@ -122,7 +122,7 @@ fn a_late_copy_of_a_refused_report_leaves_a_resynced_switch_known() {
             reporter,
             others: Vec::new(),
             sending,
-            digest: 0,
+            ops: None,
             attempt: None,
             verdict,
         }])

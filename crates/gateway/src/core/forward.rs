@@ -249,7 +249,7 @@ impl Core {
                     reporter: None,
                     others: Vec::new(),
                     sending: is_for_rights.then_some(sending),
-                    digest: 0,
+                    ops: None,
                     attempt: None,
                     verdict,
                 }

@@ -1,14 +1,14 @@
 //! Reads a line, and says what the leader is to know of a bad one.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
-use foldhash::quality::FixedState;
 use hopcheck_api::Key;
 use hopcheck_messages::{Attempt, Refused, Ticket};
 use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere, reporters_of};
 use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Verdict, VrfId, limits};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use super::{CallId, Core, Mode};
 
@@ -29,6 +29,8 @@ struct Bad {
     /// Whether some other network would take it.
     could_pass: bool,
     others: BTreeMap<Name, Option<Seq>>,
+    /// As [`Refused::ops`].
+    ops: Option<u64>,
     by: Arc<Parser>,
 }
 
@@ -46,9 +48,23 @@ impl Parser {
             let change = past.and_then(|past| parse_line_of_changes(past, json, needs_seq).ok());
             change.ok_or_else(|| {
                 let others = self.other_reporters(json, &refusal);
-                Bad { refusal, could_pass, others, by: self.clone() }
+                let is_garbled = needs_seq && refusal.seq.is_none_or(|it| it == Seq(0));
+                let ops = is_garbled.then(|| self.ops_digest(json)).flatten();
+                Bad { refusal, could_pass, others, ops, by: self.clone() }
             })
         }))
+    }
+
+    /// For a line that is one object with sound operations, whatever its other fields are.
+    fn ops_digest(&self, json: &[u8]) -> Option<u64> {
+        #[derive(Serialize, Deserialize)]
+        struct Bare<'a> {
+            #[serde(borrow)]
+            switch: &'a RawValue,
+            ops: &'a RawValue,
+        }
+        let bare = serde_json::to_vec(&serde_json::from_slice::<Bare>(json).ok()?).ok()?;
+        Some(parse_line_of_changes(&self.network, &bare, false).ok()?.ops_digest())
     }
 
     /// What a bad line may report beside what its refusal names.
@@ -76,10 +92,11 @@ impl Core {
         };
         let reporter =
             self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
-        let mut others = Vec::new();
+        let (mut others, mut ops) = (Vec::new(), None);
         if let (Some(Parsed(Err(bad))), Mode::Record) =
             (entry.line.parsed.as_deref(), settings.mode)
         {
+            ops = bad.ops;
             others.extend(
                 bad.others
                     .clone()
@@ -93,10 +110,9 @@ impl Core {
         let sending = could_pass
             .then(own)
             .or_else(|| (reporter.is_some() || !others.is_empty()).then(malformed));
-        let digest = FixedState::default().hash_one((entry.line.id, entry.line.json.trim_ascii()));
         let attempt = (settings.mode == Mode::IfSafe)
             .then_some(Attempt { line: entry.line.id, ..settings.attempt });
-        Refused { ticket, reporter, others, sending, digest, attempt, verdict }
+        Refused { ticket, reporter, others, sending, ops, attempt, verdict }
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.

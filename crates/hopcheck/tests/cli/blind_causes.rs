@@ -99,7 +99,10 @@ fn so_does_one_that_is_laid_out_over_many_lines_or_packed_and_cut() {
     let report: Value = change("spine1", 1, &[route("10.1.2.0/24", &["t1"])]).parse().unwrap();
     cluster.submit(&format!("{report:#}\n")).exits(2);
     assert_eq!(blind(&cluster), ["spine1"]);
+    // The line that names the switch has neither `seq` nor `ops`.
     cluster.submit(&change("spine1", 1, &[])).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
+    cluster.submit(&resync(json!({"seq": 2}))).exits(0);
     assert!(blind(&cluster).is_empty());
 
     // A gzip header and one stored block, which isn't the last.
@@ -145,44 +148,82 @@ fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
     assert!(blind(&cluster).is_empty());
 }
 
+/// A report that differs from those with other numbers.
+fn numbered(seq: u64) -> String {
+    change("spine1", seq, &[route(&format!("10.1.2.{seq}"), &["t2"])])
+}
+
+fn quoted(seq: u64) -> String {
+    numbered(seq).replace(&format!(r#""seq":{seq}"#), &format!(r#""seq":"{seq}""#))
+}
+
 #[test]
 fn each_report_with_an_unreadable_seq_needs_one_of_its_own_however_often_it_is_sent() {
     let mut cluster = Cluster::fabric(&[]);
-    let quoted = |seq: u64| line("spine1", json!({"seq": seq.to_string()}), &[]);
     for _ in 0..2 {
         cluster.submit(&(quoted(1) + &quoted(2))).exits(2);
     }
-    cluster.submit(&(good(1) + &quoted(2))).exits(2);
+    cluster.submit(&(numbered(1) + &quoted(2))).exits(2);
     cluster.submit(&quoted(3)).exits(2);
     cluster.change_leader();
-    cluster.submit(&good(2)).exits(0);
+    cluster.submit(&numbered(2)).exits(0);
     assert_eq!(blind(&cluster), ["spine1"]);
-    cluster.submit(&good(3)).exits(0);
+    cluster.submit(&numbered(3)).exits(0);
     assert!(blind(&cluster).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "blind after a resync")]
-fn known_issue_a_resync_mends_a_garbled_file_that_was_sent_to_two_leaders() {
-    let mut cluster = Cluster::fabric(&[]);
-    let file = ["1", "2", "3"].map(|seq| line("spine1", json!({"seq": seq}), &[])).concat();
-    cluster.submit(&file).exits(2);
-    cluster.change_leader();
-    cluster.submit(&file).exits(2);
-    cluster.submit(&[1, 2, 3].map(good).concat()).exits(0);
+fn an_earlier_report_does_not_mend_a_refused_one_with_no_readable_seq() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&quoted(2)).exits(2);
+    cluster.submit(&numbered(1)).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
+    cluster.submit(&numbered(2)).exits(0);
+    assert!(blind(&cluster).is_empty());
+
+    // With unreadable operations too, nothing can show which report it was.
+    cluster.submit(&bad("spine1", 4).replace(r#""seq":4"#, r#""seq":"four""#)).exits(2);
+    cluster.submit(&numbered(3)).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
     cluster.submit(&resync(json!({"seq": 4}))).exits(0);
-    assert!(blind(&cluster).is_empty(), "blind after a resync");
+    assert!(blind(&cluster).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "the third report is missing")]
-fn known_issue_two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
+fn a_file_with_some_garbled_seqs_is_mended_by_the_same_file_without() {
     let cluster = Cluster::fabric(&[]);
-    for port in ["t2", "t1", "t2"] {
-        cluster.submit(&line("spine1", json!({}), &[route("10.1.2.1", &[port])])).exits(2);
+    cluster
+        .submit(&[numbered(1), quoted(2), numbered(3), quoted(4), numbered(5)].concat())
+        .exits(2);
+    cluster.submit(&[1, 2, 3, 4, 5].map(numbered).concat()).exits(0);
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
+fn a_garbled_file_that_was_sent_to_two_leaders_is_mended_by_its_reports_or_by_a_resync() {
+    for mend in [[1, 2, 3].map(numbered).concat(), resync(json!({"seq": 1}))] {
+        let mut cluster = Cluster::fabric(&[]);
+        let file = [1, 2, 3].map(quoted).concat();
+        cluster.submit(&file).exits(2);
+        cluster.change_leader();
+        cluster.submit(&file).exits(2);
+        cluster.submit(&mend).exits(0);
+        assert!(blind(&cluster).is_empty(), "{mend}");
     }
-    cluster.submit(&(good(1) + &good(2))).exits(0);
-    assert_eq!(blind(&cluster), ["spine1"], "the third report is missing");
+}
+
+#[test]
+fn two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
+    let cluster = Cluster::fabric(&[]);
+    let ops = ["t2", "t1", "t2"].map(|port| [route("10.1.9.1", &[port])]);
+    for ops in &ops {
+        cluster.submit(&line("spine1", json!({}), ops)).exits(2);
+    }
+    for (seq, ops) in (1..).zip(&ops) {
+        assert_eq!(blind(&cluster), ["spine1"], "report {seq} is missing");
+        cluster.submit(&change("spine1", seq, ops));
+    }
+    assert!(blind(&cluster).is_empty());
 }
 
 #[test]

@@ -8,7 +8,6 @@ use hopcheck_api::{Change, SubmitOptions, SubmitRequest};
 use hopcheck_client::Stub;
 use serde_json::json;
 
-use crate::blind_causes::bad;
 use crate::harness::*;
 use crate::late_copies::via;
 use crate::overload::sizes::stock_client;
@@ -73,17 +72,6 @@ async fn known_issue_a_stock_client_gets_a_verdict_with_very_long_witnesses() {
     let mut client = stock_client(&cluster).await;
     let verdict = call(&mut client, SubmitOptions::default(), (1, &onward(0, 1))).await.unwrap();
     assert_eq!(verdict.result(), hopcheck_api::Outcome::Unsafe);
-}
-
-/// The earlier report looks just like the garbled one, mended and sent again.
-#[test]
-#[should_panic = "the switch is trusted"]
-fn known_issue_an_earlier_report_does_not_mend_a_refused_one_with_no_readable_seq() {
-    let cluster = Cluster::fabric(&[]);
-    cluster.submit(&bad("spine1", 2).replace(r#""seq":2"#, r#""seq":"two""#)).exits(2);
-    assert_ne!(cluster.status()["blind_spots"], json!([]));
-    cluster.submit(&change("spine1", 1, &[])).exits(0);
-    assert!(cluster.status()["blind_spots"] != json!([]), "the switch is trusted");
 }
 
 /// A healthy receiver may answer a probe in the same way.
