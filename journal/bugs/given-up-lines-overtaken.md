@@ -8,4 +8,6 @@
 - **Cost.** None.
 - **A gRPC client that resent only the later lines** still reordered them. The leader now remembers each line that it drops while held, and answers its submission's later ones of that switch `held` until it has come again
   (`gate/src/given_up.rs`; `a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out`). It keeps 262,144.
-- **Left.** A new leader doesn't know of them (`known_issue_a_line_with_no_seq_stays_behind_a_held_one_through_a_failover`). Logging them ahead of each `held` wouldn't free a client from the rule either: a line that got `deadline` may have reached no node.
+- **A new leader didn't know of them.** They are now logged ahead of the `held`, as `gate.held-lines`, until they are decided or replaced (`gate/src/held_lines.rs`; `cli/held_lines.rs`).
+  That costs such an answer one entry of the log, of up to about 120 KiB. The log keeps 4,096.
+- **What stays the client's task.** A line that got `deadline` may have reached no node, so the client must send it again ahead of its switch's later ones.

@@ -167,13 +167,14 @@ impl<T: Clone> Gate<T> {
             }
             None if let Some(line) = self.queue.given_up.before(&candidate) => {
                 self.queue.given_up.insert(&candidate);
+                self.memory.held.insert(&candidate, view.now_us);
                 let why = format!("waits for line {line}, which was held too, to be sent again");
                 let verdict = Verdict {
                     result: Outcome::Unknown,
                     detail: Some(why),
                     ..Verdict::refused(None, None, Reason::Held)
                 };
-                self.out.actions.push(Action::Answer(candidate.asker, verdict));
+                self.out.answers.push((candidate.asker, vec![verdict]));
             }
             None => {
                 if candidate.turn.is_some() {

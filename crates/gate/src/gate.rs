@@ -80,8 +80,10 @@ impl<T: Clone> Gate<T> {
     /// any step is placed.
     pub fn new(blobs: &Blobs, position: Position, turned_down: u64) -> Self {
         let (actions, answers, answered) = Default::default();
+        let (memory, mut queue) = (Memory::new(blobs, position, turned_down), Queue::new());
+        memory.held.iter().for_each(|(line, switch)| queue.given_up.inherit(line, switch));
         Self {
-            queue: Queue::new(),
+            queue,
             line: Line::new(),
             rounds: Rounds::default(),
             explanations: Vec::new(),
@@ -89,7 +91,7 @@ impl<T: Clone> Gate<T> {
             reservation: Reservation::default(),
             walks: Walks::default(),
             dry_runs: DryRuns::new(),
-            memory: Memory::new(blobs, position, turned_down),
+            memory,
             retries: Retries::new(),
             port_checks: PortChecks::new(),
             undos: Undos::new(),
@@ -105,6 +107,7 @@ impl<T: Clone> Gate<T> {
         sort_by_seq(&mut changes);
         let (asker, step) = unzip(changes);
         let id = attempt_id(attempt, step.changes.iter());
+        self.memory.held.remove(attempt.into(), Some(id));
         let numbered = step.changes.iter().filter(|change| change.seq != Seq(0)).count();
         if numbered != 0 && numbered != step.changes.len() {
             self.out.refuse(asker, "give every line of an atomic step a seq, or none");
@@ -123,6 +126,13 @@ impl<T: Clone> Gate<T> {
     /// A line that was refused before it could come here holds up no later one.
     pub fn handle_refused(&mut self, attempt: Attempt) {
         self.queue.given_up.remove(attempt);
+        self.memory.held.remove(attempt.into(), None);
+    }
+
+    /// These may be about to be told `held`. Says whether that must wait for the next actions to be committed.
+    pub fn note_told_held(&mut self, is_told: impl Fn(&T) -> bool, now_us: u64) -> bool {
+        let told = self.queue.parked().filter(|(.., it)| it.asker.tags().iter().any(&is_told));
+        told.fold(false, |is_news, (.., it)| self.memory.held.insert(it, now_us) | is_news)
     }
 
     /// A dry run of a plan's changes, in its order.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use hopcheck_messages::Attempt;
 use hopcheck_model::SwitchId;
 
+use crate::KeyedLine;
 use crate::candidate::Candidate;
 use crate::memory::Fate;
 
@@ -26,10 +27,21 @@ pub struct GivenUp {
 
 impl GivenUp {
     pub fn insert<T>(&mut self, candidate: &Candidate<T>) {
-        let (origin, Some(switch)) = (candidate.origin, candidate.turns().next()) else { return };
+        if let Some(switch) = candidate.turns().next() {
+            self.insert_line(candidate.origin, switch, candidate.fate.clone());
+        }
+    }
+
+    /// For one that an earlier leader held. No copy of it has come yet.
+    pub fn inherit(&mut self, KeyedLine { key, line }: KeyedLine, switch: SwitchId) {
+        let origin = Attempt { submission: key, line, ..Attempt::default() };
+        self.insert_line(origin, switch, Arc::default());
+    }
+
+    fn insert_line(&mut self, origin: Attempt, switch: SwitchId, fate: Arc<Fate>) {
         self.remove(origin);
         self.switches.insert((origin.submission, origin.line), switch);
-        self.fates.insert((origin.submission, switch, origin.line), candidate.fate.clone());
+        self.fates.insert((origin.submission, switch, origin.line), fate);
         self.oldest_first.push_back(origin);
         if self.oldest_first.len() > MOST_LINES
             && let Some(oldest) = self.oldest_first.pop_front()

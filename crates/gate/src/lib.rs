@@ -31,6 +31,7 @@ mod footprints;
 mod garbled;
 mod gate;
 mod given_up;
+mod held_lines;
 mod interface;
 mod line;
 mod lookup;

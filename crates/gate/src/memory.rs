@@ -15,6 +15,7 @@ use hopcheck_messages::Sending;
 use hopcheck_model::{Name, Position, Seq, Shelf, ShelfKey, Step, SwitchId, Verdict};
 
 use crate::blobs::{self, Blob, Blobs};
+use crate::held_lines::HeldLines;
 use crate::ring::{Ring, read_pages};
 use crate::shelves::{self, Shelves};
 use crate::{Action, Ground, KeyedLine};
@@ -50,6 +51,7 @@ pub struct Memory {
     lines: Ring<KeyedLine>,
     refused: Ring<Ground>,
     orders: Ring<Result<(), String>>,
+    pub(crate) held: HeldLines,
     pub(crate) shelves: Shelves,
     /// By attempt. Those that no candidate has any more are swept out once there are `most_fates`.
     fates: HashMap<u64, Weak<Fate>>,
@@ -69,6 +71,7 @@ impl Memory {
             lines: Ring::read(blobs, "gate.keyed-lines", Shelf::Lines),
             refused: Ring::read(blobs, "gate.refused", Shelf::Refused),
             orders: Ring::read(blobs, "gate.orders", Shelf::Orders),
+            held: HeldLines::new(blobs),
             shelves: Shelves::default(),
             fates: HashMap::default(),
             most_fates: 0,
@@ -172,6 +175,7 @@ impl Memory {
     /// From now on every copy of the attempt gets this verdict. Searches list it only if it has a step.
     pub(crate) fn turn_down(&mut self, attempt: u64, step: Option<Arc<Step>>, verdict: Verdict) {
         self.last_number += 1;
+        self.held.remove_attempt(attempt);
         self.turned_down.insert(attempt, self.last_number, 1);
         self.unlogged.push((step.unwrap_or_default(), verdict));
         if let Some(fate) = self.fates.get(&attempt).and_then(Weak::upgrade) {
@@ -193,6 +197,7 @@ impl Memory {
 
     pub(crate) fn record_line(&mut self, position: Position, line: KeyedLine) {
         self.lines.insert(position.0, line, 1);
+        self.held.remove(line, None);
     }
 
     /// By position, those that the ledger may lack.
@@ -213,6 +218,7 @@ impl Memory {
         rings.append(&mut self.recorded.take_blobs());
         rings.append(&mut self.lines.take_blobs());
         rings.append(&mut self.refused.take_blobs());
+        rings.extend(self.held.take_blob());
         let steps = std::mem::take(&mut self.unlogged);
         let deletions: Vec<_> = self.outdated.drain(..).map(|name| (name, None)).collect();
         let actions = [

@@ -49,10 +49,14 @@ impl Leader {
     }
 
     /// A sender may give up on a held report, so its blind spot is committed first. So is a switch's
-    /// being a source, since nobody sends its progress again.
+    /// being a source, since nobody sends its progress again, and a gated line that later ones must follow.
     pub(super) fn take_barrier(&mut self, barrier: Barrier) {
         self.take_sequenced();
         self.log_roster();
+        if !barrier.1.is_empty() {
+            let is_told = |it: &Tag| it.link == barrier.0.link;
+            self.holding.has_unlogged |= self.gating.gate.note_told_held(is_told, self.now_us);
+        }
         if self.has_unplaced() {
             self.gating.barriers.push(barrier);
         } else if std::mem::take(&mut self.holding.has_unlogged) || self.gating.has_untold() {

@@ -376,8 +376,3 @@ fn a_held_line_that_comes_again_and_is_refused_holds_up_no_later_one() {
     let again = submit("typo").exits(2).json();
     assert!(again.iter().any(|it| it["recorded"] == true), "{again:?}");
 }
-
-#[tokio::test]
-async fn a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out() {
-    assert_eq!(crate::open_bugs::seqs_if_a_held_line_is_left_out(|_| {}).await, [1, 2]);
-}

@@ -14,6 +14,7 @@ mod faults;
 mod fleet;
 mod gate;
 mod harness;
+mod held_lines;
 mod import;
 mod intents;
 mod late_copies;

@@ -9,12 +9,11 @@ use hopcheck_client::Stub;
 use serde_json::json;
 
 use crate::harness::*;
-use crate::late_copies::via;
 use crate::overload::sizes::stock_client;
 use crate::webhooks::{alert_to, until_failing};
 
 /// Sends one line in a call of its own, and returns its verdict.
-async fn call(
+pub async fn call(
     client: &mut Stub,
     options: SubmitOptions,
     (id, line): (u64, &str),
@@ -28,30 +27,6 @@ async fn call(
             return Ok(verdict);
         }
     }
-}
-
-/// The `seq`s of a held line and of the one behind it, which is sent again first and alone.
-pub async fn seqs_if_a_held_line_is_left_out(meanwhile: impl FnOnce(&mut Cluster)) -> [u64; 2] {
-    let mut cluster = Cluster::fabric(&[]);
-    let mut client = stock_client(&cluster).await;
-    let first = via(0, "up1").replacen('{', r#"{"after": {"spine1": 1}, "#, 1);
-    let mut gate = async |line: (u64, &str)| {
-        let options = SubmitOptions { if_safe: true, attempt: 7, ..Default::default() };
-        call(&mut client, options, line).await.unwrap()
-    };
-    assert!(gate((1, &first)).await.json.contains("held"));
-    meanwhile(&mut cluster);
-    gate((2, &via(0, "up2"))).await;
-    cluster.submit(&change("spine1", 1, &[])).exits(0);
-    [gate((1, &first)).await.seq, gate((2, &via(0, "up2"))).await.seq]
-}
-
-/// Only the leader that dropped the first line knows of it.
-#[tokio::test]
-#[should_panic = "the lines are recorded out of order"]
-async fn known_issue_a_line_with_no_seq_stays_behind_a_held_one_through_a_failover() {
-    let seqs = seqs_if_a_held_line_is_left_out(Cluster::change_leader).await;
-    assert!(seqs != [2, 1], "the lines are recorded out of order");
 }
 
 /// A verdict is never split.
