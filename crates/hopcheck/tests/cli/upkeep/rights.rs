@@ -61,6 +61,18 @@ fn a_narrow_local_prefix_hides_no_outage_of_another_switch() {
     assert!(!is_listed());
 }
 
+/// The contract lets any change carry an `expect`, and the agent needs one for its links.
+#[test]
+#[should_panic = "it excused its own fault"]
+fn known_issue_a_switchs_credential_does_not_excuse_its_own_fault() {
+    let cluster = secured();
+    let null_route = json!({"op": "set_route", "dst": "10.1.2.0/24", "action": "discard"});
+    let expect = json!([{"kind": "black_hole", "match": {"dst": "10.1.2.0/24"}}]);
+    let line = json!({"switch": "spine1", "seq": 1, "ops": [null_route], "expect": expect});
+    let run = run_as(&cluster, "spines", "submit --if-safe -", &line.to_string());
+    assert!(run.json()[0]["recorded"] != true, "it excused its own fault");
+}
+
 #[test]
 fn one_credentials_refusal_does_not_hold_for_anothers_line() {
     let cluster = secured();
