@@ -9,5 +9,4 @@
 - **Cost.** With rewrites and a blind switch, a change after which packets fare worse from any switch needs an `expect`, even if no tunnel ends there.
 - **A moved end.** A change that leads a delivered address to another `decap`, from a blind switch's links, is harm too, since no shard has both the tunnel and what it may carry
   (`the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move`). So while a switch is blind, moving a tunnel's end or adding an anycast one needs an `expect`.
-- **Left.** A blind switch that makes the very first tunnel of a network that has plain `decap` routes and no other rewrite (`known_issue_a_blind_switch_could_make_the_networks_first_tunnel`).
-  Only a `decap` route's own shard knows of it. To assume tunnels everywhere would hold up harmless changes in every network without any. The ledger would have to store that one exists, and find that out for old data. That wasn't built.
+- **Followed by** [blind-first-tunnel](blind-first-tunnel.md).

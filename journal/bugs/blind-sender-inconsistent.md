@@ -8,5 +8,5 @@
 - **Cost.** While a switch is blind, each new route takes the walk from its links too.
 - **Its own ports and rules.** What the blind switch's last known tables deliver or deny counts as one more path, and for `agree` its entries count by those tables too
   (`so_is_differing_from_what_it_was_last_known_to_do_by_itself`, `a_blind_switchs_entries_must_agree_with_each_other`).
-- **The limit.** It might have begun to deliver or deny anything by itself since. To allow for that would hold up every new `deny` and every new route, and harmless changes must pass.
-  A black hole that only moves loses no packet that wasn't lost, and is no harm.
+- **Followed by** [blind-switch-acts-by-itself](blind-switch-acts-by-itself.md) and [blind-sender-meets-known-acl](blind-sender-meets-known-acl.md).
+- **No harm.** A black hole that only moves loses no packet that wasn't lost.

@@ -2,8 +2,14 @@
 //!
 //! Such a switch may send any header over any of its links. So the states at their far ends count as
 //! one more entry, which the known tables may never lead to. In a network with rewrites it may also put
-//! a packet into a tunnel, and any switch's route lookup counts too. What its last known tables deliver or
-//! deny counts as one more path beside those. So a header's tunnel may be in use, and mustn't end elsewhere.
+//! a packet into a tunnel, and any switch's route lookup counts too. So a header's tunnel may be in use,
+//! and mustn't end elsewhere.
+//!
+//! Packets mustn't fare worse from there. If they fare better, no other path that they could take may deny
+//! them. One packet may come to several blind switches, so those paths are all the links and the last
+//! known rules of all of them.
+
+use std::collections::BTreeSet;
 
 use hopcheck_model::{Action, End, Kind, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
@@ -11,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::intents::broken_for_blind;
 use crate::judge::Expectations;
 use crate::sets::{Bdd, Set};
-use crate::store::{Plane, Side, Sided};
+use crate::store::{Plane, Side, Sided, View};
 use crate::walk::{Class, Graph, Vertex, VertexId, Walker};
 
 /// For each vertex of a graph, the headers with a path from it that ends so.
@@ -34,10 +40,10 @@ struct Harm {
     faulty: Set,
     /// That is a fault only if they are delivered on another path.
     denied: Set,
-    delivered: Set,
     /// That is a fault only if they are denied on another path, which needn't be new.
     newly_delivered: Set,
-    still_denied: Set,
+    /// They are no longer delivered from some root, expectedly or not.
+    undelivered: Set,
     /// They were delivered, and now also reach another end of a tunnel.
     diverted: Set,
 }
@@ -77,12 +83,18 @@ impl TunnelEnd {
     }
 }
 
+/// Where a switch's own traffic begins.
+fn own_starts(view: View, switch: SwitchId) -> impl Iterator<Item = Vertex> {
+    let ports = view.entry_ports(switch).chain([None]);
+    ports.map(move |port| Vertex::Door(view.door(switch, port)))
+}
+
 /// The switches whose tables aren't known.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Blind {
     /// In id order.
     pub switches: Vec<SwitchId>,
-    /// The network has rewrites, in any shard. Only one shard knows where a tunnel to an address would end.
+    /// The network has rewrites or a `decap`, in any shard. Only one shard knows where a tunnel to an address would end.
     pub may_tunnel: bool,
 }
 
@@ -97,6 +109,8 @@ pub(crate) struct Arrivals<'a> {
     blind: &'a Blind,
     /// Each blind switch that has a link to a known one, with the states that its links lead to.
     by_link: Vec<(SwitchId, Vec<Sided<Vertex>>)>,
+    /// The states that links between two blind switches lead to, after the step.
+    at_blind: Vec<Vertex>,
     /// Where a packet may come out of a tunnel.
     by_tunnel: Vec<Sided<Vertex>>,
 }
@@ -123,7 +137,14 @@ impl<'a> Arrivals<'a> {
             Some((switch, Vec::from_iter(arrivals))).filter(|it| !it.1.is_empty())
         };
         let senders = blind.switches.iter().copied().filter(|&it| is_there(it));
-        let by_link = Vec::from_iter(senders.filter_map(arrivals_of));
+        let by_link = Vec::from_iter(senders.clone().filter_map(arrivals_of));
+        let ports = senders.flat_map(|it| views.after.network.switch(it).ports.values());
+        let at_blind = Vec::from_iter(ports.filter_map(|port| match port {
+            Port::Link { peer, peer_port } if blind.has(*peer) => {
+                Some(Vertex::Door(views.after.door(*peer, Some(peer_port))))
+            }
+            _ => None,
+        }));
         let slots = if blind.may_tunnel && !by_link.is_empty() {
             plane.network().switch_slots()
         } else {
@@ -131,11 +152,16 @@ impl<'a> Arrivals<'a> {
         };
         let ends = (0..slots as u32).map(SwitchId).filter(|&it| is_known(it));
         let by_tunnel = ends.map(|it| Sided::from_fn(|_| Vertex::Routes(it))).collect();
-        Self { blind, by_link, by_tunnel }
+        Self { blind, by_link, at_blind, by_tunnel }
     }
 
     pub fn is_blind(&self, switch: SwitchId) -> bool {
         self.blind.has(switch)
+    }
+
+    /// The blind ones that the network has.
+    fn switches(&self, view: View) -> impl Iterator<Item = SwitchId> {
+        self.blind.switches.iter().copied().filter(move |&it| view.network.has_switch(it))
     }
 
     pub fn all(&self) -> impl Iterator<Item = Sided<Vertex>> {
@@ -181,56 +207,82 @@ impl<'a> BlindSenders<'a> {
         visits: &mut usize,
     ) -> Option<SwitchId> {
         let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
-        let Harm { faulty, denied, newly_delivered, diverted, .. } =
+        let Harm { faulty, denied, newly_delivered, undelivered, diverted } =
             self.harm(&mut walker.bdd, class, changed, graphs, &fates);
-        let worse = walker.bdd.union(&[faulty, denied, newly_delivered, diverted]);
+        let worse = walker.bdd.union(&[faulty, denied, newly_delivered, undelivered, diverted]);
         class.pick(&mut walker.bdd, worse)?;
         let view = class.plane.view(Side::After);
-        let own_starts = |switch| {
-            let ports = view.entry_ports(switch).chain([None]);
-            ports.map(move |port| Vertex::Door(view.door(switch, port)))
-        };
         let graphs = Sided::from_fn(|side: Side| {
-            let senders = self.arrivals.by_link.iter().filter(|_| side == Side::After);
-            let own = senders.flat_map(|it| own_starts(it.0));
-            let roots = self.arrivals.all().map(|pair| pair[side]).chain(own);
+            let own = self.arrivals.switches(view).flat_map(|it| own_starts(view, it));
+            let own = own.chain(self.arrivals.at_blind.iter().copied());
+            let roots = self.arrivals.all().map(|pair| pair[side]);
+            let roots = roots.chain(own.filter(|_| side == Side::After));
             Graph::explore(walker, class.plane.view(side), class, roots)
         });
         *visits += graphs.before.len() + graphs.after.len();
         let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
-        let filtering = graphs.after.endings().iter().filter(|it| it.by_filter);
-        let filtering = std::collections::BTreeSet::from_iter(filtering.map(|it| it.switch));
+        let (delivered, denied) =
+            self.other_paths(walker, class, (&graphs.after, &fates.after), visits);
+        let bdd = &mut walker.bdd;
         self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
-            // No link takes the rest, so those too are denied on all paths.
-            let sendable = walker.permitted_on_some_link(view, class, switch);
-            let bdd = &mut walker.bdd;
-            let mut harm = self.harm(bdd, class, &roots, &graphs, &fates);
-            // Its own `in` filter that ends one path of a state ends all of them.
-            let unfiltered =
-                (self.arrivals.is_blind(switch) && filtering.contains(&switch)).then(|| {
-                    *visits += graphs.after.len();
-                    [End::Delivered, End::Denied].map(|end| {
-                        graphs.after.ending_in(bdd, |it| {
-                            it.end == end && !(it.by_filter && it.switch == switch)
-                        })
-                    })
-                });
-            let all = [&fates.after.delivered, &fates.after.denied];
-            let [delivered, denied] = unfiltered.as_ref().map_or(all, <[_; 2]>::each_ref);
-            for start in own_starts(switch).map(|it| graphs.after.id(it)) {
-                bdd.grow_by(&mut harm.delivered, delivered[start]);
-                let denied = bdd.and(denied[start], sendable);
-                bdd.grow_by(&mut harm.still_denied, denied);
-            }
-            let closed = bdd.and(harm.denied, harm.delivered);
+            let harm = self.harm(bdd, class, &roots, &graphs, &fates);
+            let closed = bdd.and(harm.denied, delivered);
             let mut harmed = bdd.or(harm.faulty, closed);
             // From all tunnels' ends, any new route would meet some ACL that is far away.
             if place < self.arrivals.by_link.len() {
-                let opened = bdd.and(harm.newly_delivered, harm.still_denied);
+                let opened = bdd.and(harm.newly_delivered, denied);
                 harmed = bdd.union(&[harmed, opened, harm.diverted]);
             }
             class.pick(bdd, harmed).map(|_| switch)
         })
+    }
+
+    /// The headers that some path from a blind switch may deliver after the step, and those that one may deny.
+    fn other_paths(
+        &self,
+        walker: &mut Walker,
+        class: &Class,
+        (graph, fates): (&Graph, &Fates),
+        visits: &mut usize,
+    ) -> (Set, Set) {
+        let (arrivals, view) = (&self.arrivals, class.plane.view(Side::After));
+        let (mut delivered, mut denied) = (Set::NONE, Set::NONE);
+        let by_link = arrivals.by_link.iter().flat_map(|it| &it.1).map(|it| it.after);
+        for root in by_link.chain(arrivals.at_blind.iter().copied()).map(|it| graph.id(it)) {
+            walker.bdd.grow_by(&mut delivered, fates.delivered[root]);
+            walker.bdd.grow_by(&mut denied, fates.denied[root]);
+        }
+        for root in &arrivals.by_tunnel {
+            walker.bdd.grow_by(&mut delivered, fates.delivered[graph.id(root.after)]);
+        }
+        let filtering = graph.endings().iter().filter(|it| it.by_filter);
+        let filtering = BTreeSet::from_iter(filtering.map(|it| it.switch));
+        let fed = BTreeSet::from_iter(arrivals.at_blind.iter().filter_map(|it| it.switch()));
+        for switch in arrivals.switches(view) {
+            // No link takes the rest, so those are denied on all paths.
+            let (sendable, on_all_links) = walker.permitted_on_links(view, class, switch);
+            let bdd = &mut walker.bdd;
+            // But to a blind neighbour's packets, all of them are just one path.
+            let is_fed = fed.contains(&switch);
+            bdd.grow_by_excess(&mut denied, if is_fed { Set::ALL } else { sendable }, on_all_links);
+            // Its own `in` filter that ends one path of a state ends all of them.
+            let unfiltered = filtering.contains(&switch).then(|| {
+                *visits += graph.len();
+                [End::Delivered, End::Denied].map(|end| {
+                    graph.ending_in(bdd, |it| {
+                        it.end == end && !(it.by_filter && it.switch == switch)
+                    })
+                })
+            });
+            let own =
+                unfiltered.as_ref().map_or([&fates.delivered, &fates.denied], <[_; 2]>::each_ref);
+            for start in own_starts(view, switch).map(|it| graph.id(it)) {
+                bdd.grow_by(&mut delivered, own[0][start]);
+                let own_denied = bdd.and(own[1][start], sendable);
+                bdd.grow_by(&mut denied, own_denied);
+            }
+        }
+        (delivered, denied)
     }
 
     fn harm(
@@ -241,38 +293,50 @@ impl<'a> BlindSenders<'a> {
         graphs: &Sided<Graph>,
         Sided { before, after }: &Sided<Fates>,
     ) -> Harm {
-        let [mut lost, mut looping, mut denied, mut delivered] = [Set::NONE; 4];
-        let [mut newly_delivered, mut still_denied] = [Set::NONE; 2];
+        let [mut lost, mut looping, mut denied, mut newly_delivered] = [Set::NONE; 4];
+        let [mut undelivered, mut closed, mut still_lost, mut still_looping] = [Set::NONE; 4];
         for root in roots {
             let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));
             bdd.grow_by_excess(&mut lost, after.lost[new], before.lost[old]);
             bdd.grow_by_excess(&mut looping, after.looping[new], before.looping[old]);
             bdd.grow_by_excess(&mut denied, after.denied[new], before.denied[old]);
-            let undelivered = bdd.minus(before.delivered[old], after.delivered[new]);
-            for (total, own) in [(&mut lost, after.lost[new]), (&mut looping, after.looping[new])] {
-                let own = bdd.and(undelivered, own);
-                bdd.grow_by(total, own);
-            }
-            bdd.grow_by(&mut delivered, after.delivered[new]);
             bdd.grow_by_excess(&mut newly_delivered, after.delivered[new], before.delivered[old]);
-            bdd.grow_by(&mut still_denied, after.denied[new]);
+            bdd.grow_by(&mut still_lost, after.lost[new]);
+            bdd.grow_by(&mut still_looping, after.looping[new]);
+            let own = bdd.minus(before.delivered[old], after.delivered[new]);
+            bdd.grow_by(&mut undelivered, own);
+            let own = bdd.and(own, after.denied[new]);
+            bdd.grow_by(&mut closed, own);
+        }
+        // With their last delivery gone, a fault on any other path cuts them off.
+        for (total, standing) in [(&mut lost, still_lost), (&mut looping, still_looping)] {
+            let cut_off = bdd.and(undelivered, standing);
+            bdd.grow_by(total, cut_off);
         }
         let kinds = [
             (lost, Kind::BlackHole),
             (looping, Kind::Loop),
+            // The blind switch may have begun to deliver them by itself too.
+            (closed, Kind::Inconsistent),
             (denied, Kind::Inconsistent),
             (newly_delivered, Kind::Inconsistent),
             (diverted(bdd, roots, graphs, (before, after)), Kind::BlackHole),
         ];
-        let [lost, looping, denied, newly_delivered, diverted] = kinds.map(|(set, kind)| {
-            if set.is_empty() {
-                return set;
-            }
-            let unexpected = self.expectations.unexpected(bdd, class, kind, None);
-            bdd.and(set, unexpected)
-        });
-        let faulty = bdd.or(lost, looping);
-        Harm { faulty, denied, delivered, newly_delivered, still_denied, diverted }
+        let [lost, looping, closed, denied, newly_delivered, diverted] =
+            kinds.map(|(set, kind)| {
+                if set.is_empty() {
+                    return set;
+                }
+                let unexpected = self.expectations.unexpected(bdd, class, kind, None);
+                bdd.and(set, unexpected)
+            });
+        Harm {
+            faulty: bdd.union(&[lost, looping, closed]),
+            denied,
+            newly_delivered,
+            undelivered,
+            diverted,
+        }
     }
 }
 

@@ -117,7 +117,8 @@ impl<T: Clone> DryRuns<T> {
         let trial = Trial {
             steps: steps.collect(),
             blind,
-            may_tunnel: !view.targets.is_empty(),
+            may_tunnel: view.targets.may_tunnel()
+                || run.steps.iter().any(|it| view.targets.is_first_to_tunnel(it)),
             asked_us: [(0, run.asked.time_us)].into(),
             reveals: run.reveals.iter().map(|(&it, &first)| (it, first, usize::MAX)).collect(),
             ..Trial::default()

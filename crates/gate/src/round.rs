@@ -148,7 +148,11 @@ impl<T: Clone> Gate<T> {
         let mut trial = Trial {
             steps: self.rounds.uncommitted(view),
             blind: view.spots_with(network).known_us(asked_us.unwrap_or(0)),
-            may_tunnel: !view.targets.is_empty(),
+            may_tunnel: view.targets.may_tunnel()
+                || self
+                    .line
+                    .counted_on()
+                    .any(|it| view.targets.is_first_to_tunnel(&it.candidate.step)),
             wants_reaches: view.targets.is_empty(),
             ..Trial::default()
         };
@@ -190,9 +194,12 @@ impl<T: Clone> Gate<T> {
 
 /// Whether the step alters more than tables, or makes shards fetch the tables of a new target.
 /// Those come from the ledger, so such a step is neither judged on top of uncommitted ones nor
-/// given to a round.
+/// given to a round. Nor is a first tunnel end, which alters what blind switches could send.
 pub fn must_settle(step: &Step, targets: &Targets) -> bool {
-    !step.edits.is_empty() || step.intents.is_some() || targets.lacks_one_of(step)
+    !step.edits.is_empty()
+        || step.intents.is_some()
+        || targets.lacks_one_of(step)
+        || targets.is_first_to_tunnel(step)
 }
 
 fn is_large(step: &Step) -> bool {

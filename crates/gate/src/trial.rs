@@ -20,7 +20,7 @@ pub struct Trial {
     pub intruded: Scope,
     /// The blind switches in id order, each with the time up to which its tables are known.
     pub blind: Arc<[(SwitchId, u64)]>,
-    /// The network has rewrites, so those switches could send packets through tunnels.
+    /// The network has rewrites or a `decap`, so those switches could send packets through tunnels.
     pub may_tunnel: bool,
     /// When the steps from each of these on were asked about.
     pub asked_us: BTreeMap<usize, u64>,

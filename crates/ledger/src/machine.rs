@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_log::{Index, Machine, SnapshotWriter};
-use hopcheck_model::{Judgement, Position, Seq, SwitchId, Targets};
+use hopcheck_model::{Judgement, Position, Scope, Seq, SwitchId, Targets};
 use parking_lot::MutexGuard;
 
 use crate::background::Background;
@@ -67,6 +67,22 @@ impl LedgerMachine {
         Ok(())
     }
 
+    /// For a snapshot of a release that didn't note them.
+    fn find_tunnel_ends(&self) -> Result<(), Error> {
+        let head = self.ledger.head();
+        if head.targets.may_tunnel()
+            || !matches!(head.base, Base::Done { .. }) && head.position == Position(0)
+        {
+            return Ok(());
+        }
+        let mut found = Targets::default();
+        for rules in self.ledger.tables(&Scope::everything(), head.position)? {
+            rules?.note_targets(&mut found);
+        }
+        self.ledger.state().head.targets.has_tunnel_end = found.has_tunnel_end;
+        Ok(())
+    }
+
     fn session(&mut self) -> Result<&mut Session, Error> {
         let session = self.session.as_mut().ok_or(Error::Interrupted)?;
         session.store.require_intact()?;
@@ -96,10 +112,13 @@ impl Machine for LedgerMachine {
         let dir = self.dir.join(self.restores.to_string());
         let store = Store::create(dir, self.ledger.progress_sender().clone())?;
         let state = snapshot.map(|snapshot| manifest::restore(snapshot, &store)).transpose()?;
-        let state = state.unwrap_or_default();
+        let (state, lacks_tunnel_ends) = state.unwrap_or_default();
         self.ledger.shelf_filters().replace(Filters::of(&state.archive.segments)?);
         let replaced = std::mem::replace(&mut *self.ledger.state(), state);
         drop(replaced);
+        if lacks_tunnel_ends {
+            self.find_tunnel_ends()?;
+        }
         let background = Background::start(&self.ledger, &store)?;
         let ledger = self.ledger.clone();
         self.session = Some(Session { ledger, store, background, open: Unsealed::default() });
@@ -311,9 +330,7 @@ impl Unsealed {
             setup.apply(position, step)?;
             self.has_setup |= setup.since == position;
             state.head.targets.note_followed(step.ops());
-            if step.entangled {
-                state.head.targets.note(step.ops().map(|(_, op)| op));
-            }
+            state.head.targets.note(step.ops().map(|(_, op)| op));
         }
         let switches = setup.network.switch_slots();
         state.cut.resize(switches, Seq(0));

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hopcheck_model::{Position, Scope, Seq};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::archive::Archive;
 use crate::file::{FileReader, FileWriter};
@@ -25,6 +25,13 @@ struct Manifest {
     last_segment: u64,
     parts: Vec<Summary>,
     turned_down: u64,
+    /// That of the head's targets. Earlier releases' manifests end before it.
+    #[serde(deserialize_with = "unless_ended")]
+    has_tunnel_end: Option<bool>,
+}
+
+fn unless_ended<'de, D: Deserializer<'de>>(from: D) -> Result<Option<bool>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 /// Captures a state whose open segment is empty, and returns what writes it into a folder.
@@ -37,6 +44,7 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
         last_segment: state.last_segment,
         parts: Vec::new(),
         turned_down: state.turned_down,
+        has_tunnel_end: Some(state.head.targets.has_tunnel_end),
     };
     let archive = state.archive.clone();
     let unwritten: Vec<_> = state.sealed.iter().map(|sealed| sealed.file.clone()).collect();
@@ -53,10 +61,11 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
     }
 }
 
-/// Reads a snapshot, and links its files into the store. No history is replayed.
-pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<State, Error> {
+/// Reads a snapshot, and links its files into the store. No history is replayed. Also says whether
+/// the snapshot is too old to tell if the network has a tunnel end.
+pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<(State, bool), Error> {
     let file = FileReader::open(&snapshot.join(FILE_NAME))?;
-    let Manifest { mut head, cut, clock, oldest, last_segment, parts, turned_down } =
+    let Manifest { mut head, cut, clock, oldest, last_segment, parts, turned_down, has_tunnel_end } =
         file.read_root()?;
     let mut archive = Archive { oldest, ..Archive::default() };
     for summary in parts {
@@ -72,9 +81,62 @@ pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<State, Erro
             head.targets.note_followed(rules?.others.iter().map(|(_, switch, op)| (*switch, op)));
         }
     }
+    head.targets.has_tunnel_end = has_tunnel_end.unwrap_or_default();
     let archive = Arc::new(archive);
     let mut state =
         State { head, cut, clock, archive, last_segment, turned_down, ..State::default() };
     state.reopen();
-    Ok(state)
+    Ok((state, has_tunnel_end.is_none()))
+}
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_log::Machine;
+    use hopcheck_model::{Action, Network, Op, Rewrite};
+
+    use super::*;
+    use crate::{Entry, LedgerMachine, Rules, Settings};
+
+    #[test]
+    fn a_tunnel_end_is_known_from_a_snapshot_whether_or_not_that_says_so() {
+        for (action, is_end) in
+            [(Action::Rewrite(Rewrite::decap().into()), true), (Action::Deliver, false)]
+        {
+            let mut network = Network::default();
+            let (switch, vrf) =
+                (network.add_switch("a", false).unwrap(), network.add_vrf("default").unwrap());
+            let op = Op::SetRoute { vrf, dst: "10.0.0.1".parse().unwrap(), action };
+            let (dir, snapshot) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+            let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
+            machine.restore(None).unwrap();
+            let rules = Entry::BaseRules(Rules::from_iter([(switch, &op)]));
+            let entries = [
+                Entry::Start(network.into()),
+                Entry::BaseBegin { load: 1 },
+                rules,
+                Entry::BaseDone,
+            ];
+            entries
+                .iter()
+                .zip(1..)
+                .for_each(|(it, index)| machine.apply(index, it.encode()).unwrap());
+            machine.snapshot().unwrap()(snapshot.path()).unwrap();
+            let mut may_tunnel = || {
+                machine.restore(Some(snapshot.path())).unwrap();
+                machine.ledger().head().targets.may_tunnel()
+            };
+            assert_eq!(may_tunnel(), is_end);
+
+            let path = snapshot.path().join(FILE_NAME);
+            let manifest = FileReader::open(&path).unwrap().read_root().unwrap();
+            let Manifest { head, cut, clock, oldest, last_segment, parts, turned_down, .. } =
+                manifest;
+            std::fs::remove_file(&path).unwrap();
+            let mut file = FileWriter::create(path.clone()).unwrap();
+            let root =
+                file.write(&(head, cut, clock, oldest, last_segment, parts, turned_down)).unwrap();
+            file.finish(root, &path).unwrap();
+            assert_eq!(may_tunnel(), is_end, "from an earlier release");
+        }
+    }
 }

@@ -68,6 +68,10 @@ impl Action {
 }
 
 impl Op {
+    fn ends_tunnels(&self) -> bool {
+        self.rewrite().is_some_and(|it| it.decap)
+    }
+
     /// Where the rewrite that this installs sends packets, each with the rule's own destinations.
     pub fn targets(&self) -> Vec<(Target, Target)> {
         let Some(rewrite) = self.rewrite() else { return Vec::new() };
@@ -90,11 +94,25 @@ pub struct Targets {
     /// only for which steps are entangled. A ledger finds them again in its tables.
     #[serde(skip)]
     followed: BTreeSet<SwitchId>,
+    /// Some rule that was noted decapsulates, though no tunnel may lead to it. A snapshot stores this apart.
+    #[serde(skip)]
+    pub has_tunnel_end: bool,
 }
 
 impl Targets {
     pub fn is_empty(&self) -> bool {
         self.prefixes.is_empty()
+    }
+
+    /// Whether a switch whose tables aren't known could send packets through a tunnel.
+    pub fn may_tunnel(&self) -> bool {
+        self.has_tunnel_end || !self.is_empty()
+    }
+
+    /// Whether the step is the first to allow for that.
+    pub fn is_first_to_tunnel(&self, step: &Step) -> bool {
+        !self.may_tunnel()
+            && step.ops().any(|(_, op)| op.ends_tunnels() || !op.targets().is_empty())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Target> {
@@ -117,8 +135,12 @@ impl Targets {
 
     /// Adds the targets of the rewrites that the operations install, and says whether the set grew.
     pub fn note<'a>(&mut self, ops: impl IntoIterator<Item = &'a Op>) -> bool {
-        let targets = ops.into_iter().flat_map(Op::targets);
-        targets.fold(false, |grew, (target, _)| self.insert(target) | grew)
+        let mut grew = false;
+        for op in ops {
+            self.has_tunnel_end |= op.ends_tunnels();
+            op.targets().into_iter().for_each(|(target, _)| grew |= self.insert(target));
+        }
+        grew
     }
 
     /// Adds the switches that the operations give a premise which reaches far.

@@ -39,15 +39,23 @@ impl Walker {
         !self.guards.split(&mut self.bdd, guard, view.plane.settings.work_limit).acted_on
     }
 
-    /// The headers that a switch's `out` filters let onto any of its links, up or down.
-    pub fn permitted_on_some_link(&mut self, view: View, class: &Class, switch: SwitchId) -> Set {
+    /// The headers that a switch's `out` filters let onto any of its links, up or down, and onto all.
+    pub fn permitted_on_links(
+        &mut self,
+        view: View,
+        class: &Class,
+        switch: SwitchId,
+    ) -> (Set, Set) {
         let ports = view.network.switch(switch).ports.iter();
         let permitted =
             ports.filter(|it| matches!(it.1, Port::Link { .. })).map(|(port, faces)| {
                 self.permitted(view, class, None, Spoke::of(view, switch, port, Some(faces)))
             });
         let permitted = Vec::from_iter(permitted);
-        self.bdd.union(&permitted)
+        (
+            self.bdd.union(&permitted),
+            permitted.iter().fold(Set::ALL, |all, &it| self.bdd.and(all, it)),
+        )
     }
 
     /// The actions that act at a vertex of a switch, and the headers left over. A door hands those

@@ -134,7 +134,6 @@ fn so_is_differing_from_what_it_was_last_known_to_do_by_itself() {
     let (delivers, closes) = (to("mid", json!("deliver")), ban("mid", "set_filter"));
     let own_port = to("leaf1", json!({"ports": ["h"]}));
     both_exit(&chain(&(own_port + &delivers)), &closes, 3);
-    both_exit(&chain(&delivers), &closes, 0);
     both_exit(&chain(&to("leaf1", json!("deny"))), &delivers, 3);
     both_exit(&chain(""), &delivers, 0);
 }
@@ -194,17 +193,76 @@ fn the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move() {
     both_exit(&cluster, &proposal("mid", "10.255.0.3/32", json!("decap")), 0);
 }
 
-/// Only the shard that has a `decap` route knows of it, and nothing here leads to `far` without a tunnel.
+/// Nothing here leads to `far` without a tunnel, and only one shard has the `decap` route.
 #[test]
-#[should_panic = "it passed"]
-fn known_issue_a_blind_switch_could_make_the_networks_first_tunnel() {
+fn a_blind_switch_could_make_the_networks_first_tunnel() {
     let via = |switch, dst, port| proposal(switch, dst, json!({"ports": [port]}));
-    let ready = [
-        via("far", "10.1.2.0/24", "leaf2"),
-        proposal("far", "10.255.0.3/32", json!("decap")),
-        via("mid", "10.255.0.3/32", "far"),
-    ];
+    let ready = via("far", "10.1.2.0/24", "leaf2") + &via("mid", "10.255.0.3/32", "far");
+    let ends = |seq| {
+        change("far", seq, &[json!({"op": "set_route", "dst": "10.255.0.3", "action": "decap"})])
+    };
     let harmful = proposal("far", "10.1.2.0/25", json!("discard"));
-    let run = chain(&ready.concat()).run("submit", &["--dry-run", "-"], &harmful);
-    assert!(run.code != 0, "it passed");
+    let mut cluster = chain(&(ends(0) + &ready));
+    both_exit(&cluster, &harmful, 3);
+    both_exit(&cluster, &via("far", "10.1.2.0/25", "leaf2"), 0);
+    cluster.change_leader();
+    both_exit(&cluster, &harmful, 3);
+
+    let mut cluster = chain(&ready);
+    cluster.run("submit", &["--dry-run", "-"], &harmful).exits(0);
+    let both = cluster.run("submit", &["--dry-run", "-"], &(ends(1) + &harmful)).exits(3);
+    assert_eq!(both.json()[1]["reason"], "blind_spot");
+    cluster.submit(&ends(1)).exits(0);
+    both_exit(&cluster, &harmful, 3);
+    cluster.change_leader();
+    both_exit(&cluster, &harmful, 3);
+}
+
+/// Its missing report may send the prefix out of its own edge port as well as to `mid`.
+#[test]
+fn a_blind_switch_could_have_begun_to_deliver_what_a_change_denies() {
+    let cluster = chain(&proposal("mid", "10.1.9.0/24", json!("deliver")));
+    let closes = ban("mid", "set_filter");
+    both_exit(&cluster, &closes, 3);
+    // Nothing that leaf1 can send comes to `far`, and nothing delivers the other prefix.
+    both_exit(&cluster, &ban("far", "set_filter"), 0);
+    both_exit(&cluster, &closes.replace("10.1.9.", "10.1.8.").replace("ban", "other"), 0);
+    // leaf2 has no route, so a packet that is sent both ways would also be cut off.
+    for (kinds, code) in [(&["inconsistent"][..], 3), (&["inconsistent", "black_hole"], 0)] {
+        let expect = kinds.iter().map(|it| json!({"kind": it, "match": {"dst": "10.1.9.0/24"}}));
+        let meant = format!(r#"{{"expect": {}, "#, Value::from_iter(expect));
+        both_exit(&cluster, &closes.replacen('{', &meant, 1), code);
+    }
+}
+
+#[test]
+fn a_known_acl_counts_although_no_known_route_of_a_blind_switch_leads_to_it() {
+    let delivers = proposal("leaf2", "10.1.9.0/24", json!("deliver"));
+    let mut on_uplink: Value = ban("leaf1", "set_filter").parse().unwrap();
+    (on_uplink["ops"][0]["stage"], on_uplink["ops"][0]["ports"]) = (json!("out"), json!(["mid"]));
+    both_exit(&chain(&format!("{on_uplink}\n")), &delivers, 3);
+    // The ACL is a second blind switch's, or lies behind that.
+    let on_all_links =
+        ban("mid", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
+    for acl in [ban("mid", "set_filter"), on_all_links, ban("far", "set_filter")] {
+        let cluster = chain(&acl);
+        cluster.submit(&bad("mid", 1)).exits(2);
+        both_exit(&cluster, &delivers, 3);
+        both_exit(&cluster, &proposal("leaf2", "10.1.8.0/24", json!("deliver")), 0);
+    }
+}
+
+/// The gate can't tell this from any other new route, and the packets only fare better for it.
+#[test]
+#[should_panic = "the two are inconsistent"]
+fn known_issue_a_blind_switch_could_have_begun_to_deny_what_a_change_delivers() {
+    let dst = "10.1.9.0/24";
+    let cluster = chain("");
+    let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("mid", dst, json!("deliver")));
+    let acl = json!({
+        "op": "set_filter", "id": "f", "priority": 1, "stage": "out", "ports": ["leaf2"],
+        "match": {"dst": dst}, "action": "deny",
+    });
+    let report = cluster.submit(&change("leaf1", 1, &[acl, route(dst, &["leaf2", "mid"])]));
+    assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
 }

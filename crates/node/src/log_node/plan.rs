@@ -69,7 +69,7 @@ pub async fn serve(
     let (names, targets) = (network.clone(), head.targets.clone());
     let whole = Step { changes: wanted.changes.clone().into(), ..Step::default() };
     let planner = crate::process::blocking(move || {
-        let blind = Blind { switches, may_tunnel: !head.targets.is_empty() };
+        let blind = Blind { switches, may_tunnel: head.targets.may_tunnel() };
         let mut shards = Shards { scripts, targets: head.targets.clone(), blind };
         let last_seq = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
         wanted.plan(&mut shards, (&network, head.targets), effort, last_seq)
