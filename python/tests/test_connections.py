@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import multiprocessing
 import socket
 import threading
 import time
@@ -130,3 +131,56 @@ def test_a_gateway_that_a_large_call_keeps_busy_is_given_time() -> None:
 def test_a_plan_fails_like_any_question_if_no_gateway_answers() -> None:
     with pytest.raises(Unreachable):
         in_time(lambda: Client(f"127.0.0.1:{free_ports()}", timeout_s=0.1).plan([CHANGE]))
+
+
+def in_a_fork(work: Callable[[], object]) -> object:
+    context = multiprocessing.get_context("fork")
+    receiver, sender = context.Pipe(duplex=False)
+    child = context.Process(target=lambda: sender.send(work()), daemon=True)
+    child.start()
+    assert receiver.poll(PATIENCE_S)
+    child.join()
+    return receiver.recv()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_process_leaves_the_idle_connection_to_its_parent() -> None:
+    def respond(request: BaseHTTPRequestHandler) -> bytes:
+        request.close_connection = False
+        whole = answer({"result": "safe", "meta": request.client_address[1]})
+        return whole.replace(b"connection: close\r\n", b"")
+
+    with gateway(respond) as address, Client(address) as client:
+
+        def port() -> object:
+            return client.submit([CHANGE])[0].raw["meta"]
+
+        parents = port()
+        assert in_a_fork(port) != parents
+        assert port() == parents
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_process_takes_no_verdict_from_its_parents_watch() -> None:
+    has_forked = threading.Event()
+
+    def respond(request: BaseHTTPRequestHandler) -> bytes:
+        first, second = ({"result": "safe", "position": position} for position in (1, 2))
+        is_resumed = "skip=1" in request.path
+        whole = answer(second) if is_resumed else answer(first, second)
+        whole = whole.replace(b"\r\n", b"\r\nhopcheck-from: 1\r\nhopcheck-log: 7\r\n", 1)
+        if is_resumed:
+            return whole
+        cut = whole.rindex(b"{")
+        request.wfile.write(whole[:cut])
+        has_forked.wait()
+        return whole[cut:]
+
+    with gateway(respond) as address, Client(address) as client:
+        lines = client.watch(1)
+        assert next(lines).position == 1
+        try:
+            assert in_a_fork(lambda: next(lines).position) == 2
+        finally:
+            has_forked.set()
+        assert [it.position for it in lines] == [2]

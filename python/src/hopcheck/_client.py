@@ -83,7 +83,7 @@ def _attempt() -> int:
 
 
 class Client:
-    """A connection to a cluster. Several threads may share it.
+    """A connection to a cluster. Several threads may share it, and so may forked processes.
 
     `servers` is one or more `host:port`, with commas between, and `credential` a file made by
     `hopcheck certs`. They default to `HOPCHECK_SERVER` and `HOPCHECK_CREDENTIAL`. A call that only
@@ -357,6 +357,7 @@ class Client:
         """
         skip, log = 0, None
         while True:
+            pid = os.getpid()
             path = _path("watch", **{"from": start}, until=until, skip=skip, log=log)
             try:
                 with self._gateways.open("GET", path, None, math.inf) as response:
@@ -372,6 +373,8 @@ class Client:
                             skip = skip + 1 if raw["position"] == start else 1
                             start = raw["position"]
                         yield (Verdict if "result" in raw else Notice).from_json(raw)
+                        if os.getpid() != pid:
+                            raise Interrupted("the connection is the parent process's")
                     return
             except Interrupted:
                 continue

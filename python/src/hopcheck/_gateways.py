@@ -48,6 +48,7 @@ class _Connection(HTTPConnection):
         super().__init__(address, timeout=timeout_s)
         self._tls = tls
         self.holder: Holder | None = None
+        self.pid = os.getpid()
 
     def connect(self) -> None:
         super().connect()
@@ -118,10 +119,7 @@ class Gateways:
     ) -> Iterator[HTTPResponse]:
         """One attempt. It ends at `until`, or once its gateway has been outdone for `grace_s`."""
         address, done, outdone = self._current, threading.Event(), threading.Event()
-        try:
-            connection = self._idle[address].pop()
-        except IndexError:
-            connection = _Connection(address, self._tls, _CONNECT_S)
+        connection = self._connection(address)
         try:
             if connection.sock is None:
                 connection.connect()
@@ -151,6 +149,14 @@ class Gateways:
         finally:
             done.set()
         self._idle[address].append(connection)
+
+    def _connection(self, address: str) -> _Connection:
+        """Never one from before a fork, whose answers would go to whichever process reads first."""
+        with contextlib.suppress(IndexError):
+            while (idle := self._idle[address].pop()).pid != os.getpid():
+                idle.close()
+            return idle
+        return _Connection(address, self._tls, _CONNECT_S)
 
     def _lease_left_s(self, holder: Holder | None) -> float:
         if holder is None:
