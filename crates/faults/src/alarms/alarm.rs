@@ -70,9 +70,14 @@ pub(crate) struct Alarm {
     /// Another alarm carries on its witness's outage so.
     #[serde(default)]
     pub(super) has_an_aftermath: bool,
-    /// It follows the black holes of what its step cut off by a loop.
+    /// It has changed its kind, to follow what its step cut off. That was by a loop, unless it says so.
     #[serde(default)]
     pub(super) is_heir: bool,
+    #[serde(default)]
+    pub(super) began_as_a_loss: bool,
+    /// It has been standing or waived since it last changed its kind.
+    #[serde(default)]
+    pub(super) has_stood: bool,
     /// Its step was in a part of the log that is lost, so it has only what it has `kept`.
     #[serde(default)]
     pub(super) is_adopted: bool,
@@ -193,6 +198,8 @@ impl Alarm {
             is_aftermath: false,
             has_an_aftermath: false,
             is_heir: false,
+            began_as_a_loss: false,
+            has_stood: false,
             is_adopted: false,
             undo: Vec::new(),
             kept: None,
@@ -245,6 +252,10 @@ impl Alarm {
             Phase::Waived(ids) => ids.iter().eq(waivers.iter().map(|it| &it.id)),
             _ => self.alert.is_some() && !self.is_waived,
         }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.phase, Phase::Over | Phase::Unsettled) && !self.is_searching()
     }
 
     /// Whether its witness must be shown to have stood with no break.
@@ -453,6 +464,7 @@ impl Alarm {
         if phase == Phase::Standing && std::mem::take(&mut self.is_waived) {
             self.alert = None;
         }
+        self.has_stood |= matches!(phase, Phase::Standing | Phase::Waived(_));
         self.phase = phase;
         None
     }

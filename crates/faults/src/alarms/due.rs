@@ -65,8 +65,9 @@ impl Alarms {
                     (Given::to(ledger, &own)?, own.step)
                 }
             };
-            let has_one =
-                alarm.witness.kind == Kind::BlackHole && !alarm.is_late && !alarm.is_guess;
+            let has_one = (alarm.witness.kind == Kind::BlackHole || alarm.is_heir)
+                && !alarm.is_late
+                && !alarm.is_guess;
             let sequel = has_one.then(|| {
                 let sequel = alarm.sequel.clone();
                 let sequel =

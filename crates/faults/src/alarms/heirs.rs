@@ -1,23 +1,22 @@
-//! When a loop is over, its alarm turns to the black holes that are left of its step.
+//! When an alarm's loops are over it turns to the black holes that are left of its step, and back.
 //!
-//! A loop can take a prefix from the only switch that delivered it. Whatever then stops the loop is
+//! A step can take a prefix from the only switch that delivered it. Whatever then stops its loop is
 //! safe, and no audit lists the loss. A retrial of the step finds all such headers, one after another.
 
 use std::collections::BTreeSet;
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{End, Expect, Kind, Network, Op, Row, Step, Violation};
+use hopcheck_model::{End, Expect, Kind, Network, Op, Position, Row, Step, Violation};
 
-use super::alarm::{Alarm, Evidence, Phase, Place};
+use super::alarm::{Alarm, Evidence, Place};
 use super::routes::MOST_STARTS;
 use crate::cuts::Cut;
 use crate::growth::may_deliver;
 
 impl Alarm {
-    /// Makes it its own heir, if it is a loop that has ended and may have left a loss.
-    pub(super) fn turn_to_losses(&mut self, network: &Network) {
-        let has_ended = matches!(self.phase, Phase::Over | Phase::Unsettled);
-        if !has_ended || self.witness.kind != Kind::Loop || self.is_late || self.is_guess {
+    /// Makes it its own heir of the other kind, if it has ended and its step may have left such.
+    pub(super) fn turn_to_the_other_kind(&mut self, network: &Network, now: Position) {
+        if !self.has_ended() || self.is_late || self.is_guess {
             return;
         }
         // A wave has very many brief loops, of routes that only led on to other switches.
@@ -26,21 +25,40 @@ impl Alarm {
             _ => true,
         };
         let undo = self.kept.as_ref().map(|it| it.undo());
-        let may_have_left_one =
-            undo.is_some_and(|it| self.alert.is_some() || it.ops().any(may_have_delivered));
-        if !may_have_left_one && !self.has_an_aftermath {
-            return;
-        }
-        let (kind, finding) = (Kind::BlackHole, Some(Row::CutsOff));
+        let has_mattered = self.has_an_aftermath || undo.is_some() && self.alert.is_some();
+        let kind = match self.witness.kind {
+            Kind::Loop if self.is_heir && !self.has_stood => return,
+            Kind::Loop if has_mattered || self.is_heir => Kind::BlackHole,
+            Kind::Loop if undo.is_some_and(|it| it.ops().any(may_have_delivered)) => {
+                Kind::BlackHole
+            }
+            Kind::BlackHole if has_mattered => Kind::Loop,
+            _ => return,
+        };
+        let finding = Some(Row::CutsOff);
         let witness = Violation { kind, finding, blame: None, ..self.witness.clone() };
         let mut heir = Alarm::new(self.opened.clone(), &witness, false);
+        heir.retired = std::mem::take(&mut self.retired);
         let meant = self.kept.iter().flat_map(|it| &it.expect).filter(|it| it.kind == Kind::Loop);
-        heir.retired = meant.map(|it| Expect { kind, ..it.clone() }).collect();
-        heir.retired.append(&mut self.retired);
+        for entry in meant.filter(|_| !self.is_heir && kind == Kind::BlackHole) {
+            heir.keep_retired(Expect { kind, ..entry.clone() });
+        }
         (heir.starts, heir.kept) = (std::mem::take(&mut self.starts), self.kept.take());
-        (heir.retired_through, heir.is_heir) = (self.retired_through, true);
-        heir.is_adopted = self.is_adopted;
+        (heir.sequel, heir.is_adopted, heir.is_heir) = (self.sequel.take(), self.is_adopted, true);
+        // The change that made the loop pages for that.
+        heir.is_silent = kind == Kind::Loop;
+        heir.began_as_a_loss = if self.is_heir { self.began_as_a_loss } else { heir.is_silent };
+        heir.retired_through = if heir.is_silent { now } else { self.retired_through };
         *self = heir;
+    }
+
+    /// How its step cut off the headers that it stands for.
+    pub(super) fn first_kind(&self) -> Kind {
+        match self.is_heir {
+            true if self.began_as_a_loss => Kind::BlackHole,
+            true => Kind::Loop,
+            false => self.witness.kind,
+        }
     }
 
     /// Excuses an heir's witness if what stopped its loop is a port or a link that went as expected.
@@ -50,7 +68,11 @@ impl Alarm {
         evidence: &Evidence,
     ) -> Result<(), Error> {
         let (now, network) = (evidence.now, evidence.now.oracle.network());
-        let is_new = self.is_heir && self.alert.is_none() && !self.is_dropped(evidence.oldest);
+        let is_new = self.is_heir
+            && !self.is_silent
+            && !self.began_as_a_loss
+            && self.alert.is_none()
+            && !self.is_dropped(evidence.oldest);
         let Some(header) = self.header().resolve(network).filter(|_| is_new) else { return Ok(()) };
         let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
         let is_dead_end = |it: &(_, End)| matches!(it.1, End::NoLivePort | End::UnlinkedPort);
@@ -72,13 +94,13 @@ impl Alarm {
         }
     }
 
-    /// The entries that its step cut off by a loop, unless audits can list their loss.
+    /// The entries that its step cut off, unless audits can list their loss.
     pub(super) fn inherited(&self, [before, after]: [&Cut; 2], is_dropped: bool) -> Vec<Place> {
-        let has_looped =
-            |it: &_| is_dropped || self.places_cut_off(after, &[Kind::Loop]).contains(it);
+        let is_its_own =
+            |it: &_| is_dropped || self.places_cut_off(after, &[self.first_kind()]).contains(it);
         let has_lost_its_home = self.has_a_home(before, after) == Some(false);
         let [old, new] = [before, after].map(|it| self.cut_off_either_way(it));
-        new.difference(&old).filter(|it| has_lost_its_home && has_looped(it)).cloned().collect()
+        new.difference(&old).filter(|it| has_lost_its_home && is_its_own(it)).cloned().collect()
     }
 
     pub(super) fn cut_off_either_way(&self, cut: &Cut) -> BTreeSet<Place> {

@@ -275,7 +275,10 @@ impl Alarms {
         for alarm in in_time(searching, spent) {
             alarm.search_routes(ledger, now.max(oldest), waivers)?;
         }
-        self.alarms.values_mut().for_each(|it| it.turn_to_losses(&network));
+        let ended = self.alarms.values().filter(|it| it.has_ended() && !it.is_late);
+        let unsettled = ended.filter(|it| it.phase == Phase::Unsettled);
+        self.unsettled.extend(unsettled.map(|it| it.opened.position));
+        self.alarms.values_mut().for_each(|it| it.turn_to_the_other_kind(&network, now));
         self.young_ms = None;
         if !self.is_off {
             // What was taken in early, or while alerts were off, hasn't waited for the time that they ask.
@@ -294,11 +297,7 @@ impl Alarms {
                 waivers,
             )?;
         }
-        let ended = self.alarms.extract_if(.., |_, it| {
-            matches!(it.phase, Phase::Over | Phase::Unsettled) && !it.is_searching()
-        });
-        let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled && !it.is_late);
-        self.unsettled.extend(unsettled.map(|(_, it)| it.opened.position));
+        self.alarms.retain(|_, it| !it.has_ended());
         while self.unsettled.len() > MOST_ALARMS {
             self.unsettled.pop_first();
         }

@@ -85,7 +85,7 @@ impl Alarm {
             Vec::from_iter(all.filter(|it| it.row == Row::CutsOff).map(|it| it.kind))
         };
         let loss = Violation { finding: Some(Row::CutsOff), blame: None, ..self.witness.clone() };
-        let kind = if self.is_heir && !is_dropped { Kind::Loop } else { Kind::BlackHole };
+        let kind = if is_dropped { Kind::BlackHole } else { self.first_kind() };
         search.is_done = next.len() < most;
         for &(dst, header) in &next {
             search.tried = Some((dst, header));

@@ -115,6 +115,30 @@ fn a_stopped_loop_pages_apart_from_an_earlier_loss_of_its_switch() {
     assert_eq!(scene.leader.paged("destinations"), ["10.0.0.6/32", "10.0.0.7/32"].into());
 }
 
+#[test]
+fn each_prefix_pages_until_it_is_back_however_loops_and_null_routes_take_turns() {
+    let (looped, null) = (json!({"ports": ["up1"]}), Value::from("discard"));
+    let turns = [&looped, &null, &looped, &null];
+    for ([first, last], turns) in [HOSTS, [HOSTS[1], HOSTS[0]]]
+        .into_iter()
+        .flat_map(|it| [(it, &turns[..]), (it, &turns[1..])])
+    {
+        for ages in [false, true] {
+            let mut scene = if ages { Scene::forgetful() } else { Scene::new(Default::default()) };
+            for &action in turns {
+                scene.world.submit("tor2", each(&HOSTS, action.clone()));
+                assert_eq!(scene.settle(), 1);
+                ages.then(|| scene.age());
+                scene.leader.fail_over();
+            }
+            scene.lead("tor2", first, &["h"]);
+            assert_eq!(scene.settle(), 1, "{last} is lost");
+            scene.lead("tor2", last, &["h"]);
+            assert_eq!(scene.settle(), 0);
+        }
+    }
+}
+
 /// Two subnets under one route.
 const WIDE: &str = "10.9.0.0/23";
 const HALVES: [&str; 2] = ["10.9.0.0/24", "10.9.1.0/24"];
