@@ -9,6 +9,7 @@ use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{End, Expect, Kind, Network, Op, Position, Row, Step, Violation};
 
 use super::alarm::{Alarm, Evidence, Place};
+use super::retirements::narrowest;
 use super::routes::MOST_STARTS;
 use crate::cuts::Cut;
 use crate::growth::may_deliver;
@@ -61,8 +62,9 @@ impl Alarm {
         }
     }
 
-    /// Excuses an heir's witness if what stopped its loop is a port or a link that went as expected.
-    pub(super) fn heed_dead_ends(
+    /// Excuses an heir's witness by a later `expect` that no route of its own shows: that of a port
+    /// or a link which stopped its loop, or of a change to the address that it is translated into.
+    pub(super) fn heed_later_steps(
         &mut self,
         ledger: &Ledger,
         evidence: &Evidence,
@@ -77,7 +79,10 @@ impl Alarm {
         let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
         let is_dead_end = |it: &(_, End)| matches!(it.1, End::NoLivePort | End::UnlinkedPort);
         let after = &evidence.cuts.at[&self.opened.position];
-        if now.oracle.ends_from(&header, &starts).iter().any(is_dead_end)
+        let undo = self.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
+        let own = narrowest(undo.ops().filter_map(|it| it.1.route()), &header);
+        let may_be_translated = evidence.cuts.has_rewrites && own.is_none();
+        if (may_be_translated || now.oracle.ends_from(&header, &starts).iter().any(is_dead_end))
             && self.hear_later_steps(ledger, after, evidence)?.is_none()
             && let Some(matching) = self.own_destinations(network)
         {

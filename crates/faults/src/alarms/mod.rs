@@ -260,7 +260,7 @@ impl Alarms {
                 }
                 let alarm = self.alarm(due.number);
                 kept -= alarm.size();
-                alarm.heed_dead_ends(ledger, &evidence)?;
+                alarm.heed_later_steps(ledger, &evidence)?;
                 let retrial = alarm.examine(due, &evidence);
                 alarm.sequel.take_if(|it| kept + it.size() > MOST_KEPT / 2);
                 if kept + alarm.size() > MOST_KEPT {

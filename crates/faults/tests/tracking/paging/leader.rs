@@ -87,6 +87,13 @@ impl Leader {
         self.fail_over();
     }
 
+    /// The same for its alarms, which keep nothing of their steps.
+    pub fn upgrade_alarms(&mut self) {
+        let json = serde_json::to_string(&self.stored_alarms).unwrap();
+        self.stored_alarms = serde_json::from_str(&json.replace(r#""kept":"#, r#""_":"#)).unwrap();
+        self.fail_over();
+    }
+
     /// Takes in an audit that lists no fault, and gave up on this destination.
     pub fn hear_nothing_but(&mut self, ledger: &Ledger, too_complex: &str, now_ms: u64) {
         let audit = Audit { faults: Vec::new(), too_complex: vec![too_complex.into()] };

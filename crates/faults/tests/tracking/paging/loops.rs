@@ -213,3 +213,15 @@ fn a_loop_that_is_stopped_before_it_pages_is_not_forgotten_with_its_witness() {
         }
     }
 }
+
+/// Nothing tells such a loop from one of unused addresses any more.
+#[test]
+#[should_panic = "it is still lost"]
+fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_had_aged_out_before_an_upgrade() {
+    let mut scene = Scene::forgetful();
+    make_a_loop(&mut scene, &HOSTS[..1]);
+    scene.age();
+    scene.leader.upgrade_alarms();
+    scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
+    assert_ne!(scene.settle(), 0, "it is still lost");
+}

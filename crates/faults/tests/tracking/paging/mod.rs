@@ -219,6 +219,6 @@ fn a_loss_that_audits_list_waits_its_time_although_it_takes_turns_with_a_loop() 
 }
 
 #[test]
-fn a_loop_that_an_expected_port_stops_leaves_no_page() {
-    check_in_every_way(&[7010]);
+fn a_loop_that_an_expected_change_stops_leaves_no_page() {
+    check_in_every_way(&[7010, 21024, 21798]);
 }

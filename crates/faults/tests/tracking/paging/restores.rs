@@ -196,3 +196,15 @@ fn known_issue_a_drill_under_the_real_name_posts_once_every_switch_has_resynced_
     let is_held = outbox.hold(drill, &[], 4).is_some() || outbox.original(drill, &[]).is_some();
     assert!(is_held, "it may be a drill");
 }
+
+#[test]
+fn a_lost_alert_goes_on_although_the_restored_log_has_no_change_at_all() {
+    let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+    lost.lead("tor2", NEW, &["h"]);
+    lost.world.submit("tor2", vec![route(NEW, "discard".into())]);
+    assert_eq!(lost.settle(), 1);
+    scene.now_ms = lost.now_ms;
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
+}
