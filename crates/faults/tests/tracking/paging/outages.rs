@@ -4,7 +4,7 @@ use hopcheck_ledger::Settings;
 use serde_json::{Value, json};
 
 use super::cases::{HOSTS, Scene};
-use super::world::{LINK_SUBNETS, port, route, unroute};
+use super::world::{LINK_SUBNETS, World, port, route, unroute};
 
 fn subnets(second: usize, count: usize) -> Vec<String> {
     Vec::from_iter((0..count).map(|it| format!("10.{second}.{}.0/24", 2 * it)))
@@ -303,4 +303,14 @@ fn an_alert_names_what_is_still_lost_once_the_prefix_that_it_showed_is_back() {
     scene.lead("tor2", shown, &["h"]);
     assert_eq!(scene.settle(), 1);
     assert_eq!(scene.leader.paged("destinations"), [&*format!("{other}/32")].into());
+}
+
+/// Only tor1 sends to the address that it translates, and only through spine1.
+#[test]
+#[should_panic = "it is cut off"]
+fn known_issue_a_second_break_on_the_only_way_to_an_address_hides_the_first() {
+    let mut scene = Scene { world: World::new(3), ..Scene::new(Settings::default()) };
+    assert!(!scene.world.submit("spine1", port("t2", false)).is_safe());
+    assert!(scene.world.submit("tor1", port("up1", false)).is_safe());
+    assert_ne!(scene.settle(), 0, "it is cut off");
 }
