@@ -33,6 +33,17 @@ fn lines(lines: Lines) -> Answer<JsonLines> {
     Ok(Response::new(stream::iter(JsonLines::pack(lines?)).map(Ok).boxed()))
 }
 
+/// A later request may only repeat a call's options. To pass over others would record a change that
+/// was meant to be gated, or only tried.
+fn check_options<T: PartialEq>(first: &T, later: Option<&T>) -> Result<(), Status> {
+    if later.is_some_and(|it| it != first) {
+        let problem = "a request's `options` differ from the first's, so its changes weren't taken; \
+            make a call for each set of options";
+        return Err(Status::invalid_argument(problem));
+    }
+    Ok(())
+}
+
 impl Peer {
     /// The response begins at once, as some clients send nothing until it has.
     pub fn submit(
@@ -41,12 +52,15 @@ impl Peer {
     ) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
         let opened = requests.into_future().map(move |(first, rest)| {
             let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options.clone());
-            let SubmitOptions { if_safe, attempt, deadline_ms, acks, key, sending } =
-                options.unwrap_or_default();
+            let options = options.unwrap_or_default();
+            let SubmitOptions { if_safe, attempt, deadline_ms, acks, ref key, sending } = options;
             self.is_gated.get_or_init(|| if_safe);
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
             let settings =
-                Settings { acks, ..self.settings(mode, attempt, &key, sending, deadline_ms) };
+                Settings { acks, ..self.settings(mode, attempt, key, sending, deadline_ms) };
+            let rest = rest.map(move |request| {
+                request.and_then(|it| check_options(&options, it.options.as_ref()).map(|()| it))
+            });
             call::answer(self.worker, settings, stream::iter(first).chain(rest))
                 .map_ok(|it| it.encode())
         });
@@ -144,7 +158,8 @@ impl Hopcheck for Service {
         loop {
             let unfinished = || Status::invalid_argument("no request said `complete`");
             let request = requests.try_next().await?.ok_or_else(unfinished)?;
-            options.get_or_insert(request.options.unwrap_or_default());
+            let first = options.get_or_insert_with(|| request.options.clone().unwrap_or_default());
+            check_options(first, request.options.as_ref())?;
             bytes += request.changes.iter().map(|change| change.json.len()).sum::<usize>();
             changes.extend(request.changes);
             check_file(changes.len(), bytes)?;

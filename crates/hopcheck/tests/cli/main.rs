@@ -13,6 +13,7 @@ mod decisions;
 mod faults;
 mod fleet;
 mod gate;
+mod grpc_options;
 mod harness;
 mod held_lines;
 mod import;
