@@ -148,8 +148,9 @@ impl Session {
         });
     }
 
-    /// Reports progress, after the lines already queued. It replaces a report not yet sent. A
-    /// session that reports for one switch sends most as datagrams, if those get through.
+    /// Reports progress, after the lines already queued. It replaces a report not yet sent, unless a
+    /// resync came between. A session that reports for one switch sends most as datagrams, if those
+    /// get through.
     pub fn mark(&self, mark: Mark) {
         let mut state = self.shared.state.lock();
         if state.beacon.as_mut().is_some_and(|beacon| beacon.carry(&mark)) {

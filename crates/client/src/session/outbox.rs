@@ -31,6 +31,12 @@ pub struct Mark {
     pub sign_off: bool,
 }
 
+impl From<&Mark> for Progress {
+    fn from(&Mark { ref switch, time_us, seq, sign_off }: &Mark) -> Self {
+        Self { switch: switch.to_string(), time_us, seq: seq.0, sign_off }
+    }
+}
+
 struct Pending {
     id: u64,
     line: Bytes,
@@ -41,6 +47,9 @@ struct Pending {
     is_overdue: bool,
     /// Held and overdue lines leave the window: what they wait for may be further on in the input.
     is_in_window: bool,
+    /// For a resync, the progress report from just before it, and the last call that had that. It says
+    /// that no report was lost, which a later one doesn't, so it goes first in every call.
+    mark_before: Option<Box<(Mark, Option<u64>)>>,
 }
 
 /// Most lines are told from timed ones without being parsed.
@@ -101,11 +110,22 @@ impl Outbox {
             self.window_lines += 1;
             self.window_bytes += line.len();
         }
+        let mark_before = self.mark_before(&line).map(|mark| Box::new((mark.clone(), None)));
+        let (position, hold) = (None, None);
         let pending =
-            Pending { id, line, position: None, hold: None, is_overdue: false, is_in_window };
+            Pending { id, line, position, hold, is_overdue: false, is_in_window, mark_before };
         let number = self.pending.push(pending);
         self.unsent.push_back(number);
         self.deadlines.extend(deadline.map(|deadline| (deadline, number)));
+    }
+
+    fn mark_before(&self, line: &[u8]) -> Option<&Mark> {
+        if self.marks.is_empty() {
+            return None;
+        }
+        let (switch, seq) = resend::resync_in(line)?;
+        let (mark, _) = self.marks.get(&switch)?;
+        (!mark.sign_off && seq.0.checked_sub(1) == Some(mark.seq.0)).then_some(mark)
     }
 
     pub fn mark(&mut self, mark: Mark) {
@@ -217,7 +237,15 @@ impl Outbox {
         while bytes < REQUEST_BYTES
             && let Some(number) = self.unsent.pop_front()
         {
-            if let Some(pending) = self.pending.get(number) {
+            if let Some(pending) = self.pending.get_mut(number) {
+                if let Some((mark, call)) = pending.mark_before.as_deref_mut()
+                    && call.replace(self.calls) != Some(self.calls)
+                {
+                    // A request's progress follows its changes.
+                    request.progress.push(Progress::from(&*mark));
+                    self.unsent.push_front(number);
+                    break;
+                }
                 bytes += pending.line.len();
                 self.last_sent = self.last_sent.max(number);
                 request.changes.push(Change { id: number, json: pending.line.clone() });
@@ -235,9 +263,7 @@ impl Outbox {
             request.wants_beacon = std::mem::take(&mut self.has_lone_mark) && self.marks.len() == 1;
             for (mark, is_sent) in self.marks.values_mut().filter(|(_, is_sent)| !is_sent) {
                 *is_sent = true;
-                let Mark { switch, time_us, seq, sign_off } = mark;
-                let (switch, time_us, sign_off) = (switch.to_string(), *time_us, *sign_off);
-                request.progress.push(Progress { switch, time_us, seq: seq.0, sign_off });
+                request.progress.push(Progress::from(&*mark));
             }
         }
         if std::mem::take(&mut self.has_unsent_timed) {

@@ -40,6 +40,13 @@ impl Waits {
     }
 }
 
+/// The line's switch and `seq`, if it is a resync. Most others aren't parsed.
+pub(super) fn resync_in(line: &[u8]) -> Option<(Name, Seq)> {
+    let text = str::from_utf8(line).ok().filter(|it| it.contains("resync"))?;
+    let Waits { switch, seq, resync, .. } = serde_json::from_str(text).ok()?;
+    switch.zip(seq).filter(|_| resync == Some(true))
+}
+
 pub(super) struct Order {
     pub numbers: Vec<u64>,
     /// All the lines of each switch in which a resync may pass some.

@@ -147,3 +147,30 @@ fn a_call_that_breaks_before_it_hears_of_a_hold_does_not_undo_giving_up() {
         .unwrap();
     assert!(gives_up(&mut outbox) && gives_up(&mut outbox));
 }
+
+/// What each call says, of a source that couldn't send from before its second line until after it.
+fn said_after_a_stall(second: &str) -> [String; 2] {
+    let mark = |time_us, seq| Mark { switch: "a".into(), time_us, seq: Seq(seq), sign_off: false };
+    let mut outbox = outbox(&[("a", 1)], None);
+    (1..=100).for_each(|time_us| outbox.lone_mark(mark(time_us, 1)));
+    outbox.push(2, format!(r#"{{"switch": "a", {second}, "ops": []}}"#).into(), None);
+    (102..=200).for_each(|time_us| outbox.lone_mark(mark(time_us, 2)));
+    [(); 2].map(|()| {
+        outbox.restart();
+        let said = std::iter::from_fn(|| outbox.poll_request()).flat_map(|request| {
+            let lines = request.changes.into_iter().map(|it| format!("a{}", it.id));
+            lines.chain(request.progress.into_iter().map(|it| format!("t{}", it.time_us)))
+        });
+        Vec::from_iter(said).join(" ")
+    })
+}
+
+#[test]
+fn the_progress_from_before_a_resync_goes_ahead_of_it_in_every_call() {
+    assert_eq!(said_after_a_stall(r#""seq": 2, "resync": true"#), ["a1 t100 a2 t200"; 2]);
+}
+
+#[test]
+fn any_other_progress_is_merged() {
+    assert_eq!(said_after_a_stall(r#""seq": 2, "resync": false"#), ["a1 a2 t200"; 2]);
+}
