@@ -137,10 +137,10 @@ impl Window<'_> {
                 continue;
             }
             let lacking = || movers.iter().copied().filter(|&index| !cut[index]);
-            // No clock says when a later edit was made, so a way may go without it.
-            let can_wait = |it: usize| {
-                steps[it].stamp.at_us > until_us || it > self.own && steps[it].is_edit()
-            };
+            // No clock says when a later edit was made, but it was no later than the steps after it.
+            let last = last_of(&cut);
+            let can_wait =
+                |it: usize| steps[it].stamp.at_us > until_us || it > last && steps[it].is_edit();
             if lacking().all(can_wait) {
                 self.go_before(start);
                 let Some(witness) = self.engine.witness_of(own, &mut new, &standing) else {
