@@ -27,6 +27,24 @@ fn replicas_that_are_short_of_cores_seldom_go_back() {
 }
 
 #[test]
+fn a_gated_change_that_outlasts_the_time_between_stalls_is_decided() {
+    for stall_ticks in [15, 150] {
+        let (mut world, mut ring) = start(29, &THREE[..2], Some(1));
+        world.run_until("both replicas are up", |it| it.leader.status().redundant);
+        world.verifiers.values_mut().for_each(|it| it.question_ticks = 7 * stall_ticks);
+        world.submit_if_safe(ring.nothing());
+        world.submit_if_safe(ring.change_of(1));
+        for tick in 0..100 * stall_ticks {
+            for (turn, verifier) in (0..).zip(world.verifiers.values_mut()) {
+                verifier.paused = tick / stall_ticks % 4 == 2 * turn;
+            }
+            world.tick();
+        }
+        assert!(world.is_answered(), "with stalls of {stall_ticks} ticks");
+    }
+}
+
+#[test]
 fn a_hot_shard_is_cut_only_once_cores_are_free() {
     let (mut world, mut ring) = start(21, &THREE[..2], None);
     for (busy, is_cut) in [(0.9, false), (0.3, true)] {

@@ -32,6 +32,9 @@ pub struct Verifier {
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
+    /// How many ticks it takes over a question, in which it goes on reporting.
+    pub question_ticks: u64,
+    ticks_at_question: u64,
     /// How far its clock is behind the leader's.
     pub behind_us: u64,
     started_us: u64,
@@ -165,6 +168,8 @@ impl World {
             gone_back: 0,
             busy: 0.0,
             is_slow: false,
+            question_ticks: 0,
+            ticks_at_question: 0,
             behind_us: 0,
             settings: hopcheck_engine::Settings {
                 quick_visits: self.quick_visits,
@@ -409,6 +414,7 @@ impl Verifier {
             if self.is_slow { usize::from(now_us.is_multiple_of(5 * TICK_US)) } else { usize::MAX };
         while room > 0
             && rng.random_bool(0.99)
+            && !self.spends_tick_on_question()
             && let Some(message) = self.inbox.pop_front()
         {
             room -= usize::from(matches!(message, ToVerifier::Replica(..)));
@@ -430,6 +436,14 @@ impl Verifier {
                 _ => {}
             }
         }
+    }
+
+    fn spends_tick_on_question(&mut self) -> bool {
+        let is_next =
+            matches!(self.inbox.front(), Some(ToVerifier::Replica(_, ToReplica::Ask { .. })));
+        let is_at_it = is_next && self.ticks_at_question < self.question_ticks;
+        self.ticks_at_question = if is_at_it { self.ticks_at_question + 1 } else { 0 };
+        is_at_it
     }
 
     fn handle(&mut self, message: ToVerifier, ledger: &Ledger) {

@@ -32,6 +32,8 @@ pub struct Turn {
     pub askers: Vec<QuestionId>,
     pub question: Question,
     pub lane: Lane,
+    /// When its turn came.
+    pub since_us: u64,
 }
 
 struct Waiting {
@@ -84,6 +86,7 @@ impl Lanes {
                 askers: alike.map(|(id, _)| id).collect(),
                 question,
                 lane: Lane::Audit,
+                since_us: now_us,
             });
         }
         if let Some(since_us) = self.long_since_us.take_if(|_| !is_busy(Lane::Long))
@@ -109,7 +112,7 @@ impl Lanes {
             return turns;
         };
         let Waiting { id, question, .. } = self.trials.remove(index);
-        turns.push(Turn { askers: vec![id], question, lane });
+        turns.push(Turn { askers: vec![id], question, lane, since_us: now_us });
         turns
     }
 }

@@ -3,17 +3,18 @@
 //! The question travels in the feed, so a replica meets it exactly after the steps before it. The
 //! shard's other replicas go on judging meanwhile, which hides a long answer, and `lanes` says whose
 //! turn it is. If a replica fails,
-//! the whole question is put again at a later position, since the others have moved on.
+//! the whole question is put again at a later position, since the others have moved on. The
+//! older a question, the longer a silence it sits out, so it ends however often replicas stall.
 
 use std::collections::BTreeMap;
 
 use hopcheck_model::{Name, Position};
 
-use super::Fleet;
 use super::cursor::Cursor;
 use super::deal::STALLED_US;
 use super::lanes::{Lane, Lanes, Turn};
-use super::shard::{Duty, Shard};
+use super::shard::{Duty, Replica, Shard};
+use super::{Fleet, LOST_US};
 use crate::ShardId;
 use crate::leader::LinkId;
 use crate::message::{Question, Response};
@@ -50,7 +51,7 @@ struct Part {
     shard: ShardId,
     verifier: Name,
     link: LinkId,
-    /// Others wait for it, so it goes to another replica as soon as this one falls silent.
+    /// Others wait for it, so it soon goes to another replica if this one falls silent.
     is_relied_on: bool,
     response: Option<Response>,
 }
@@ -82,7 +83,7 @@ impl Questions {
 
     /// The replica has begun to follow afresh, so what it was asked before may be lost.
     pub fn forget_link(&mut self, link: LinkId, shard: ShardId) {
-        self.restart_where(|part| part.link == link && part.shard == shard);
+        self.restart_where(|part, _| part.link == link && part.shard == shard);
     }
 
     /// Whether the replica has a question to answer that may be long.
@@ -92,8 +93,9 @@ impl Questions {
         parts.any(|part| part.link == link && part.shard == shard && part.response.is_none())
     }
 
-    fn restart_where(&mut self, is_stuck: impl Fn(&Part) -> bool) {
-        let is_stuck = |it: &Try| it.parts.iter().any(|p| p.response.is_none() && is_stuck(p));
+    fn restart_where(&mut self, is_stuck: impl Fn(&Part, &Turn) -> bool) {
+        let is_stuck =
+            |it: &Try| it.parts.iter().any(|p| p.response.is_none() && is_stuck(p, &it.turn));
         let stuck = self.tries.iter().filter(|(_, attempt)| is_stuck(attempt));
         for wire_id in stuck.map(|(&wire_id, _)| wire_id).collect::<Vec<_>>() {
             self.restart(wire_id);
@@ -118,7 +120,12 @@ impl Fleet {
     pub fn ask_now(&mut self, question: Question, lane: Lane) -> QuestionId {
         self.questions.ids += 1;
         let id = QuestionId(self.questions.ids);
-        self.questions.unasked.push(Turn { askers: vec![id], question, lane });
+        self.questions.unasked.push(Turn {
+            askers: vec![id],
+            question,
+            lane,
+            since_us: self.now_us,
+        });
         id
     }
 
@@ -143,7 +150,10 @@ impl Fleet {
     }
 
     fn is_at_hand(&self, shard: &Shard, cursor: &Cursor) -> bool {
-        cursor.is_well && !self.questions.occupies(cursor.link, shard.id)
+        let is_own = |it: &&Replica| it.cursor.as_ref().is_some_and(|own| own.id == cursor.id);
+        cursor.is_well
+            && !self.questions.occupies(cursor.link, shard.id)
+            && shard.replicas.iter().filter(is_own).all(|it| !self.is_silent(&it.verifier))
     }
 
     /// Where a question that is out is being answered.
@@ -222,20 +232,23 @@ impl Fleet {
     /// The first is always the same while it is up, so that questions never occupy all replicas at
     /// once. One that lags only because it is answering is still the one to ask.
     fn respondents(&self, shard: &Shard) -> impl Iterator<Item = usize> {
-        let can_respond = |it: &super::Replica| it.cursor.is_some() && self.is_up(&it.verifier);
+        let can_respond = |it: &Replica| it.cursor.is_some() && self.is_up(&it.verifier);
         (0..shard.replicas.len()).filter(move |&index| can_respond(&shard.replicas[index]))
     }
 
     pub(super) fn restart_stuck_questions(&mut self) {
         let mut questions = std::mem::take(&mut self.questions);
-        questions.restart_where(|part| {
+        questions.restart_where(|part, turn| {
             let shard = self.shards.iter().find(|shard| shard.id == part.shard);
             let is_there = shard.is_some_and(|shard| {
                 shard.replicas.iter().any(|replica| replica.verifier == part.verifier)
             });
+            let is_missed =
+                !self.is_up(&part.verifier) || part.is_relied_on && self.is_silent(&part.verifier);
+            // That is as long as the question had been out when the silence began.
+            let patience_us = (self.now_us.saturating_sub(turn.since_us) / 2).min(LOST_US);
             !is_there
-                || !self.is_up(&part.verifier)
-                || part.is_relied_on && self.is_silent(&part.verifier)
+                || is_missed && self.silence_us(&part.verifier) >= patience_us
                 || self.verifiers[&part.verifier].link != Some(part.link)
         });
         self.questions = questions;
