@@ -12,4 +12,4 @@ nothing out. An intent that an edit has emptied is exported with `may_be_empty`,
 
 **Tests.** `a_trial_leaves_no_filter_of_a_removed_switch_behind` in `compare/tests/bounds.rs`, and `questions::an_export_keeps_what_names_a_removed_switch_or_vrf`.
 
-**Cost.** Three optional fields in files. A command of 09f60b3 can't read a network that has had a removal.
+**Cost.** Three optional fields in files. Over gRPC only a client that asks gets them: see [old-agent-stops-after-upgrade](old-agent-stops-after-upgrade.md).

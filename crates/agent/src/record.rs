@@ -141,7 +141,12 @@ pub async fn inheritance(
 
     let read = async |position, within: Vec<Destination>| {
         let attempt = async || {
-            let request = TablesRequest { position, switch: switch.into(), within: within.clone() };
+            let request = TablesRequest {
+                position,
+                switch: switch.into(),
+                within: within.clone(),
+                ..TablesRequest::default()
+            };
             Ok(tables(client, request, &known).await?)
         };
         persist("this switch's tables", attempt).await

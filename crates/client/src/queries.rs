@@ -67,7 +67,8 @@ impl Client {
 
     /// The network as it is now, in the format of a network file.
     pub async fn network(&self) -> Result<String, Error> {
-        Ok(self.lines(async |mut stub| stub.network(NetworkRequest {}).await).await?.concat())
+        let request = NetworkRequest { with_removed: true };
+        Ok(self.lines(async |mut stub| stub.network(request).await).await?.concat())
     }
 
     /// The switches whose interfaces have changed since the answer that gave `after`, or all if that

@@ -9,12 +9,13 @@ use crate::{Client, Error};
 
 impl Client {
     /// Hands over the responses in order. One with a `position` is the first: after a failure the
-    /// tables start again, at the same position.
+    /// tables start again, at the same position. They include what edits have removed.
     pub async fn tables(
         &self,
         mut request: TablesRequest,
         mut take: impl FnMut(TablesResponse) -> std::io::Result<()>,
     ) -> Result<(), Error> {
+        request.with_removed = true;
         let attempt = async |mut route: Route| {
             let mut responses = route.stub.tables(request.clone()).await?.into_inner();
             loop {

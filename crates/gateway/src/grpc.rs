@@ -243,8 +243,8 @@ impl Hopcheck for Service {
         lines(self.0.questions.status().await.map(|status| vec![json(&status)]))
     }
 
-    async fn network(&self, _: Request<NetworkRequest>) -> Answer<JsonLines> {
-        lines(self.0.questions.network().await)
+    async fn network(&self, request: Request<NetworkRequest>) -> Answer<JsonLines> {
+        lines(self.0.questions.network(request.get_ref().with_removed).await)
     }
 
     async fn intents(&self, request: Request<IntentsRequest>) -> Answer<JsonLines> {

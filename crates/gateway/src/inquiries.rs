@@ -11,7 +11,7 @@ use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
 use tonic::Status;
 
-use crate::questions::{Broken, Lines, Questions, json};
+use crate::questions::{Broken, Lines, Questions, json, network_line};
 
 const DEFAULT_PATHS: u32 = 1000;
 const OPS_PER_LINE: usize = 1000;
@@ -115,6 +115,7 @@ impl Questions {
         request: api::TablesRequest,
     ) -> BoxStream<'static, Result<TablesResponse, Status>> {
         let (switch, at) = (name(request.switch), request.position.map(Position));
+        let with_removed = request.with_removed;
         let request = Request::Tables { switch, at, within: destinations(request.within) };
         let questions = self.clone();
         self.stream(async move |sender| {
@@ -126,9 +127,13 @@ impl Questions {
                     Ok(Some(Reply::Tables { position, network: own, intents })) => {
                         network = own;
                         response.position = Some(position.0);
-                        response.network = json(&Json(&network, &*network));
+                        response.network = network_line(&network, with_removed);
+                        let is_present = |vrf| network.has_vrf(vrf);
+                        let intents = intents
+                            .iter()
+                            .filter(|it| with_removed || it.matching.vrf.is_none_or(is_present));
                         let line = |it| hopcheck_model::json::held_intent_line(&network, it);
-                        response.intents = intents.iter().map(line).collect();
+                        response.intents = intents.map(line).collect();
                     }
                     Ok(Some(Reply::Cut { seqs, .. })) => {
                         let named = |(id, seq): (SwitchId, Seq)| {
@@ -136,7 +141,10 @@ impl Questions {
                         };
                         response.seqs = seqs.into_iter().map(named).collect();
                     }
-                    Ok(Some(Reply::Rules(rules))) => {
+                    Ok(Some(Reply::Rules(mut rules))) => {
+                        for (switch, ops) in rules.iter_mut().filter(|_| !with_removed) {
+                            ops.retain(|op| is_in_force(&network, *switch, op));
+                        }
                         for line in rules
                             .into_iter()
                             .flat_map(|(switch, ops)| base_lines(&network, switch, ops))
@@ -163,6 +171,16 @@ impl Questions {
             }
         })
     }
+}
+
+/// Whether the rule's switch and VRF are present.
+fn is_in_force(network: &Network, switch: SwitchId, op: &Op) -> bool {
+    let vrf = match op {
+        Op::SetFilter(filter) => filter.matching.vrf,
+        Op::SetUnmodelled(rule) => rule.matching.vrf,
+        op => op.route().map(|(vrf, _)| vrf),
+    };
+    network.has_switch(switch) && vrf.is_none_or(|vrf| network.has_vrf(vrf))
 }
 
 fn base_lines(network: &Network, switch: SwitchId, ops: Vec<Op>) -> Vec<String> {

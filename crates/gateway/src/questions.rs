@@ -140,8 +140,9 @@ impl Questions {
         status.await?.ok_or_else(|| Status::internal("the leader sent no status"))
     }
 
-    pub async fn network(&self) -> Lines {
-        self.ask(Request::Cut(None), |network, _| vec![json(&Json(network, network))]).await
+    pub async fn network(&self, with_removed: bool) -> Lines {
+        self.ask(Request::Cut(None), move |network, _| vec![network_line(network, with_removed)])
+            .await
     }
 
     pub async fn cut(&self, position: Option<Position>) -> Lines {
@@ -175,4 +176,9 @@ impl Questions {
         })
         .await
     }
+}
+
+pub(crate) fn network_line(network: &Network, with_removed: bool) -> String {
+    let network = if with_removed { network } else { &network.without_removed() };
+    json(&Json(network, network))
 }

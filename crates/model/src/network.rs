@@ -132,6 +132,13 @@ impl Network {
         self.vrfs.iter().filter(|it| !it.present && !it.name.is_empty()).map(|it| &it.name)
     }
 
+    /// A copy in which removed switches and VRFs have no names.
+    pub fn without_removed(&self) -> Network {
+        let kept = |it: &Arc<Switch>| if it.present { it.clone() } else { Arc::default() };
+        let vrfs = self.vrfs.iter().map(|it| if it.present { it.clone() } else { Vrf::default() });
+        Stored { switches: self.switches.iter().map(kept).collect(), vrfs: vrfs.collect() }.into()
+    }
+
     /// Each link once.
     pub fn links(&self) -> impl Iterator<Item = [(SwitchId, &Name); 2]> {
         self.switches().flat_map(|(id, switch)| {

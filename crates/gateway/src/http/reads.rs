@@ -52,7 +52,7 @@ pub(super) async fn status(State(gateway): Shared, _: Query<Nothing>) -> Answer 
 }
 
 pub(super) async fn network(State(gateway): Shared, _: Query<Nothing>) -> Answer {
-    Ok(object(gateway.patiently(gateway.questions.network()).await?.concat()))
+    Ok(object(gateway.patiently(gateway.questions.network(true)).await?.concat()))
 }
 
 pub(super) async fn audit(State(gateway): Shared, _: Query<Nothing>) -> Answer {
@@ -91,7 +91,8 @@ pub(super) async fn tables(State(gateway): Shared, Query(of): Query<Switch>) -> 
         return Err(Status::invalid_argument("`switch` is empty").into());
     }
     let (position, within) = (gateway.locate(position).await?, super::inquiries::within(dst, vrf)?);
-    let responses = gateway.questions.tables(TablesRequest { position, switch, within });
+    let responses =
+        gateway.questions.tables(TablesRequest { position, switch, within, with_removed: true });
     Ok(lines(gateway.patiently(responses.map_ok(|it| it.base).try_concat()).await?))
 }
 

@@ -1,6 +1,7 @@
 //! `trace`, `diff`, `show`, `export` and `plan`, on files and at a cluster's past positions.
 
 use crate::harness::{Cluster, Run, change, fabric, route};
+use hopcheck_api::{NetworkRequest, TablesRequest};
 use serde_json::{Value, json};
 
 const FILES: [&str; 5] = ["--json", "--network", "network.json", "--base", "base.jsonl"];
@@ -158,6 +159,31 @@ fn an_export_keeps_what_names_a_removed_switch_or_vrf() {
     // The spine comes back with its routes, so nothing is lost on it.
     Run::new(&cluster.dir.path().join("cut"), &check.concat(), &line).exits(0);
     edit(back).exits(0);
+}
+
+/// As an agent or a command of the last release, which refuses a network with unknown fields.
+#[test]
+fn a_client_that_does_not_ask_is_told_nothing_of_removed_switches_or_vrfs() {
+    let cluster = Cluster::fabric(&[]);
+    let edit = |edits: Value| cluster.run("edit", &["-"], &json!({"edits": edits}).to_string());
+    edit(json!([{"op": "add_vrf", "vrf": "red"}])).exits(0);
+    let tenant = json!({"op": "set_route", "vrf": "red", "dst": "10.9.0.0/24", "action": "deny"});
+    cluster.submit(&change("tor1", 1, &[tenant])).exits(0);
+    edit(json!([{"op": "remove_vrf", "vrf": "red"}, {"op": "remove_switch", "switch": "spine2"}]));
+
+    let (network, tables) = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut client = crate::overload::sizes::stock_client(&cluster).await;
+        let mut network = client.network(NetworkRequest::default()).await.unwrap().into_inner();
+        let mut tables = client.tables(TablesRequest::default()).await.unwrap().into_inner();
+        (network.message().await.unwrap().unwrap(), tables.message().await.unwrap().unwrap())
+    });
+    assert_eq!(network.lines, [tables.network.as_str()]);
+    assert!(!tables.network.contains("removed"), "{}", tables.network);
+    assert!(tables.complete && !tables.base.is_empty());
+    let network = hopcheck_model::json::parse_network(tables.network.as_bytes()).unwrap();
+    for line in tables.base {
+        hopcheck_model::json::parse_base_line(&network, line.as_bytes()).unwrap();
+    }
 }
 
 #[test]

@@ -32,6 +32,7 @@ impl ShowArgs {
             position: client.locate(self.at).await?,
             switch: self.switch.clone(),
             within: self.within.destinations(),
+            ..TablesRequest::default()
         };
         let mut tables = TablesResponse::default();
         let take = |response: TablesResponse| {
@@ -115,6 +116,7 @@ impl ExportArgs {
             position: client.locate(self.at).await?,
             switch: String::new(),
             within: self.within.destinations(),
+            ..TablesRequest::default()
         };
         let spinner = progress::spinner("exporting");
         client.tables(request, take).await?;
