@@ -235,7 +235,7 @@ impl Leader {
 
     fn hand_in_trials(&mut self) {
         self.gating.trials.retain(|&id, asked| {
-            let Some(Responses { position, parts }) = self.fleet.take_responses(asked.question)
+            let Some(Responses { position, parts, .. }) = self.fleet.take_responses(asked.question)
             else {
                 return true;
             };

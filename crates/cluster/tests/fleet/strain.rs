@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hopcheck_cluster::ShardId;
+use hopcheck_cluster::message::Question;
 use hopcheck_model::{Change, Meta};
 
 use crate::ring::Ring;
@@ -42,6 +43,19 @@ fn a_gated_change_that_outlasts_the_time_between_stalls_is_decided() {
         }
         assert!(world.is_answered(), "with stalls of {stall_ticks} ticks");
     }
+}
+
+#[test]
+fn an_outage_is_no_part_of_what_an_audit_took() {
+    let (mut world, _) = start(30, &THREE[..2], Some(1));
+    world.run_until("both replicas are up", |it| it.leader.status().redundant);
+    world.verifiers.values_mut().for_each(|it| (it.question_ticks, it.paused) = (50, true));
+    let audit = world.leader.ask(Question::Audit);
+    (0..9000).for_each(|_| world.tick());
+    world.verifiers.values_mut().for_each(|it| it.paused = false);
+    (0..1000).for_each(|_| world.tick());
+    let took = world.leader.take_responses(audit).unwrap().took;
+    assert!((500..2000).contains(&took.as_millis()), "{took:?}");
 }
 
 #[test]

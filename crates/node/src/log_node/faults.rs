@@ -34,7 +34,8 @@ const CALM_RATE: f64 = 200.0;
 /// A tracker in doubt has the shards audited at once if an alert waits for that, or else once the log
 /// has been calm for this long: in small tables, and in large ones.
 const CALM: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
-/// But no sooner after the last audit than this many times as long as it took.
+/// But no sooner after the last audit than this many times as long as the shards and the tracker
+/// were at it.
 const AUDIT_PAUSE_FACTOR: u32 = 10;
 /// And this often if the log is never calm.
 const AUDIT_EVERY: Duration = Duration::from_secs(600);
@@ -165,11 +166,13 @@ async fn track(serving: &Background<'_>) {
             || lacks_an_answer && tracker.holds_the_tables()
         {
             _ if head.is_loading() => Ok(Duration::ZERO),
-            _ if needs_the_shards && is_due => audit(serving, &mut state).await.map(|it| {
-                (audited_at, audit_time) =
-                    (Instant::now(), started.elapsed().min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR));
-                it.2
-            }),
+            _ if needs_the_shards && is_due => {
+                audit(serving, &mut state).await.map(|(.., cost)| {
+                    audit_time = (cost.shards + cost.tracker).min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR);
+                    audited_at = Instant::now();
+                    cost.tracker
+                })
+            }
             true => advance(serving, &mut state, head.stored, Audited::No).await,
             false => Ok(Duration::ZERO),
         };
@@ -252,38 +255,47 @@ enum Audited {
     Beyond(Arc<Excuses>, Audit),
 }
 
+/// What an audit cost. Waiting for a shard that is down costs nothing.
+struct Cost {
+    /// How long they were at it.
+    shards: Duration,
+    /// Its processor time.
+    tracker: Duration,
+}
+
 /// Has the shards audited, and brings the tracker to that cut. Then it asks them what the excuses
 /// leave of each fault, unless the tracker can tell. Returns the first audit, the register at its
-/// cut, and the processor time of it all.
+/// cut, and the cost of it all.
 async fn audit<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
-) -> Result<(Audit, Register, Duration), Stop> {
-    let (position, audit) = ask(serving, Question::Audit).await?;
+) -> Result<(Audit, Register, Cost), Stop> {
+    let (position, audit, mut shards) = ask(serving, Question::Audit).await?;
     let mut spent = advance(serving, state, position, Audited::Whole(audit.clone())).await?;
     let mut register = state.0.register.clone();
     let asked = register.question(&in_force(serving).await?.0).map(Arc::new);
     if let Some(asked) = asked.filter(|_| !state.0.holds_the_tables()) {
-        let (position, left) = ask(serving, Question::AuditBeyond(asked.clone())).await?;
+        let (position, left, took) = ask(serving, Question::AuditBeyond(asked.clone())).await?;
+        shards += took;
         register.handle_answer(&asked, &left, &*serving.network()?);
         spent += advance(serving, state, position, Audited::Beyond(asked, left)).await?;
     }
-    Ok((audit, register, spent))
+    Ok((audit, register, Cost { shards, tracker: spent }))
 }
 
 /// Returns once the verdicts up to the audit's position are stored.
 async fn ask<S: Sync>(
     serving: &Serving<'_, S>,
     question: Question,
-) -> Result<(Position, Audit), Stop> {
+) -> Result<(Position, Audit, Duration), Stop> {
     let base = serving.node.ledger.head().base;
-    let (position, audit) = serving.audit_by(question).await?;
+    let (position, audit, took) = serving.audit_by(question).await?;
     let mut progress = serving.node.ledger.progress();
     progress.wait_for(|it| it.stored >= position).await.map(drop).map_err(|_| Stop::Retry)?;
     if serving.node.ledger.head().base != base {
         return Err(Error::Loading.into());
     }
-    Ok((position, audit))
+    Ok((position, audit, took))
 }
 
 async fn advance<S: Sync>(

@@ -162,7 +162,7 @@ async fn declare(
             }
         },
     }
-    let (_, audit) = serving.audit_by(Question::AuditIntents).await?;
+    let (_, audit, _) = serving.audit_by(Question::AuditIntents).await?;
     Ok(audit.faults.iter().map(line).chain(too_complex(&audit.too_complex)).collect())
 }
 

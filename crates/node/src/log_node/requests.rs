@@ -4,6 +4,7 @@
 //! acknowledged before the request was made.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopcheck_cluster::message::{Question, Reply, Request, Response};
 use hopcheck_cluster::{Leader, Order, QuestionId, Responses, Taken};
@@ -141,9 +142,10 @@ impl<S> Serving<'_, S> {
         Ok(self.office.until(move |leader| leader.take_responses(id)).await?)
     }
 
-    /// Joins the shards' answers to a question that they answer with an audit.
-    pub async fn audit_by(&self, question: Question) -> Result<(Position, Audit), Stop> {
-        let Responses { position, parts } = self.ask(question).await?;
+    /// Joins the shards' answers to a question that they answer with an audit. Also returns how long
+    /// they were at it.
+    pub async fn audit_by(&self, question: Question) -> Result<(Position, Audit, Duration), Stop> {
+        let Responses { position, parts, took } = self.ask(question).await?;
         let (mut faults, mut too_complex) = (Vec::new(), Vec::new());
         for part in parts {
             match part {
@@ -160,7 +162,7 @@ impl<S> Serving<'_, S> {
         faults
             .iter_mut()
             .for_each(|it| super::past::fill_seqs(&mut it.witness.paths, &network, &seqs));
-        Ok((position, Audit { faults, too_complex }))
+        Ok((position, Audit { faults, too_complex }, took))
     }
 }
 
@@ -209,7 +211,7 @@ impl Serving<'_> {
     async fn audit(&mut self) -> Result<(), Stop> {
         self.must_have_base()?;
         let blind = self.await_all_switches(true).await?;
-        let (position, Audit { faults, too_complex }) = self.audit_by(Question::Audit).await?;
+        let (position, Audit { faults, too_complex }, _) = self.audit_by(Question::Audit).await?;
         self.send(Reply::Faults { position, faults }).await?;
         let switches = self.read(move |it| {
             super::past::unmodelled_switches(it, &[position], &Scope::everything())

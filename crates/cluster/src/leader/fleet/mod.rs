@@ -265,7 +265,7 @@ impl Fleet {
                 self.reviews.handle_response(question, id, found);
             }
             FromReplica::Respond { id: question, response } => {
-                self.questions.handle_response(question, id, response);
+                self.questions.handle_response(question, id, response, self.now_us);
             }
         }
     }

@@ -7,6 +7,7 @@
 //! older a question, the longer a silence it sits out, so it ends however often replicas stall.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopcheck_model::{Name, Position};
 
@@ -28,6 +29,8 @@ pub struct Responses {
     /// At or after the last position that was committed when the question was put.
     pub position: Position,
     pub parts: Vec<Response>,
+    /// How long the shards were at it, without the wait for a turn or for a shard that was down.
+    pub took: Duration,
 }
 
 #[derive(Default)]
@@ -44,6 +47,7 @@ pub struct Questions {
 struct Try {
     turn: Turn,
     position: Position,
+    put_us: u64,
     parts: Vec<Part>,
 }
 
@@ -57,7 +61,13 @@ struct Part {
 }
 
 impl Questions {
-    pub fn handle_response(&mut self, wire_id: u64, shard: ShardId, response: Option<Response>) {
+    pub fn handle_response(
+        &mut self,
+        wire_id: u64,
+        shard: ShardId,
+        response: Option<Response>,
+        now_us: u64,
+    ) {
         let Some(attempt) = self.tries.get_mut(&wire_id) else { return };
         if response.is_none() {
             return self.restart(wire_id);
@@ -66,9 +76,11 @@ impl Questions {
             part.response = response;
         }
         if attempt.parts.iter().all(|part| part.response.is_some()) {
-            let Try { turn, position, parts } = self.tries.remove(&wire_id).expect("just seen");
+            let Try { turn, position, put_us, parts } =
+                self.tries.remove(&wire_id).expect("just seen");
             let parts = parts.into_iter().filter_map(|part| part.response).collect();
-            self.finish(turn, Responses { position, parts });
+            let took = Duration::from_micros(now_us.saturating_sub(put_us));
+            self.finish(turn, Responses { position, parts, took });
         }
     }
 
@@ -204,9 +216,12 @@ impl Fleet {
                 }
             }
             if parts.is_empty() {
-                self.questions.finish(turn, Responses { position, parts: Vec::new() });
+                self.questions
+                    .finish(turn, Responses { position, parts: Vec::new(), took: Duration::ZERO });
             } else {
-                self.questions.tries.insert(wire_id, Try { turn, position, parts });
+                self.questions
+                    .tries
+                    .insert(wire_id, Try { turn, position, put_us: self.now_us, parts });
             }
         }
     }
