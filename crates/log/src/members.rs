@@ -81,7 +81,8 @@ fn refuse_a_log_of_their_own(replica: &Replica, raft: &Raft, wanted: &Members) -
         return Err(Declined::failed(
             "nothing was changed: these nodes have founded a log of their own, which has \
              no base. If they are to replace others, stop them, empty their folders, and replace \
-             one node at a time",
+             one node at a time. To replace a sole node, first add the new one beside it, and \
+             then remove the old one",
         ));
     }
     Ok(())
