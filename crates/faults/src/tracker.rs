@@ -80,7 +80,8 @@ impl Tracker {
         now_ms: u64,
         is_late: &dyn Fn() -> bool,
     ) -> Result<(), Error> {
-        let base = ledger.head().base;
+        // A round may begin at the oldest position, and each next one would meet a drop again.
+        let (_held, base) = (ledger.hold_history(), ledger.head().base);
         if self.register.base != base {
             *self =
                 Self::new(std::mem::take(&mut self.register).rebased(base, now_ms), self.limits);
@@ -150,6 +151,7 @@ impl Tracker {
 
     /// Takes in an audit at the position that the tracker has reached.
     pub fn reconcile(&mut self, ledger: &Ledger, audit: &Audit, now_ms: u64) -> Result<(), Error> {
+        let _held = ledger.hold_history();
         if self.is_in_doubt() {
             let listing = Listing::of(&self.register);
             self.take_audit(ledger, audit, now_ms)?;

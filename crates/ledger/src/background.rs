@@ -241,15 +241,16 @@ impl Worker {
         let mut state = self.ledger.state();
         let mut archive = Archive::clone(&state.archive);
         add(&mut archive, &mut state);
+        let held_from = self.ledger.held_from();
         let present = Present {
-            stored: state.head.stored,
+            stored: held_from.map_or(state.head.stored, |it| it.min(state.head.stored)),
             elapsed_us: state.clock.elapsed_us,
             quiet_us: state.shelved_at_us.saturating_sub(state.clock.last_unix_us.unwrap_or(0)),
             has_no_attempts: state.turned_down == 0 && self.ledger.shelf_filters().is_empty(),
         };
         // This keeps the files until the lock is gone, since removing one can take long.
         let untrimmed = archive.clone();
-        if !self.ledger.is_history_held() {
+        if held_from != Some(Position(0)) {
             archive.trim(&present, self.ledger.settings());
         }
         state.archive = Arc::new(archive);

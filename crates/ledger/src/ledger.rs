@@ -1,6 +1,6 @@
 //! The handle through which a node reads its ledger.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use hopcheck_model::{Position, Seq};
@@ -23,14 +23,14 @@ struct Shared {
     settings: Settings,
     /// While a segment is being written, the time from which that counts as stuck.
     stuck_from: Mutex<Option<Instant>>,
-    /// Each [`HeldHistory`] has a clone.
-    holds: Arc<()>,
+    /// Where each [`HeldHistory`] begins.
+    holds: Mutex<Vec<Weak<Position>>>,
     shelf_filters: ShelfFilters,
 }
 
-/// While one lives, retention drops nothing.
+/// While one lives, retention drops nothing after its position.
 pub struct HeldHistory {
-    _hold: Arc<()>,
+    _from: Arc<Position>,
 }
 
 /// What the ledger has on disk.
@@ -51,7 +51,7 @@ impl Ledger {
             progress: Default::default(),
             settings,
             stuck_from: Mutex::default(),
-            holds: Arc::default(),
+            holds: Mutex::default(),
             shelf_filters: ShelfFilters::default(),
         }))
     }
@@ -79,12 +79,26 @@ impl Ledger {
 
     /// For a long read that can't do without what was retained when it began.
     pub fn hold_history(&self) -> HeldHistory {
-        HeldHistory { _hold: self.0.holds.clone() }
+        self.hold_from(Position(0))
+    }
+
+    /// For one that will read the cut at which a question is answered, and what follows. Older
+    /// history still goes, however these overlap.
+    pub fn hold_present(&self) -> HeldHistory {
+        let stored = self.state().head.stored;
+        self.hold_from(stored)
+    }
+
+    fn hold_from(&self, position: Position) -> HeldHistory {
+        let (from, mut holds) = (Arc::new(position), self.0.holds.lock());
+        holds.retain(|it| it.strong_count() > 0);
+        holds.push(Arc::downgrade(&from));
+        HeldHistory { _from: from }
     }
 
     /// To be asked under the lock on the state, so that a holder's first read sees any last drop.
-    pub(crate) fn is_history_held(&self) -> bool {
-        Arc::strong_count(&self.0.holds) > 1
+    pub(crate) fn held_from(&self) -> Option<Position> {
+        self.0.holds.lock().iter().filter_map(|it| it.upgrade().map(|from| *from)).min()
     }
 
     pub fn head(&self) -> Head {

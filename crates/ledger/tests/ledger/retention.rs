@@ -127,7 +127,17 @@ fn history_that_is_held_is_dropped_only_afterwards() {
     let held = node.ledger().hold_history();
     assert_eq!(go_on(&mut node), Position(0));
     drop(held);
-    assert!(go_on(&mut node) > Position(0));
+    let oldest = go_on(&mut node);
+    assert!(oldest > Position(0));
+
+    // Holds of the present that overlap keep only what follows the earlier one.
+    let mut held = node.ledger().hold_present();
+    for _ in 0..2 {
+        let (next, from) = (node.ledger().hold_present(), node.ledger().head().stored);
+        drop(std::mem::replace(&mut held, next));
+        assert!((Position(from.0 - BATCHES)..=from).contains(&go_on(&mut node)));
+    }
+    assert!(node.ledger().oldest() > oldest);
 }
 
 /// Turns down 100 changes a second, and records none. Returns the node, and how many it still has.

@@ -94,6 +94,7 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     }
     let (ledger, mut own) = (serving.node.ledger.clone(), std::mem::take(alarms));
     let round = in_background("alarms".into(), STACK_BYTES, async move {
+        let _held = ledger.hold_history();
         register.iter().try_for_each(|it| own.learn_from(&ledger, it, old_ms))?;
         orphans.iter().try_for_each(|it| own.adopt(&ledger, it))?;
         own.round(&ledger, (&waivers, old_ms), &thread_time).map(|()| (own, thread_time()))

@@ -191,6 +191,7 @@ async fn track(serving: &Background<'_>) {
 }
 
 pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<Vec<String>, Stop> {
+    let _held = serving.node.ledger.hold_present();
     let (audit, register) = match serving.office.desk.tracking.latest().filter(|_| quick) {
         Some(register) => (None, register),
         None => {
@@ -270,6 +271,7 @@ async fn audit<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
 ) -> Result<(Audit, Register, Cost), Stop> {
+    let _held = serving.node.ledger.hold_present();
     let (position, audit, mut shards) = ask(serving, Question::Audit).await?;
     let mut spent = advance(serving, state, position, Audited::Whole(audit.clone())).await?;
     let mut register = state.0.register.clone();

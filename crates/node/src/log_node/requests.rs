@@ -145,6 +145,7 @@ impl<S> Serving<'_, S> {
     /// Joins the shards' answers to a question that they answer with an audit. Also returns how long
     /// they were at it.
     pub async fn audit_by(&self, question: Question) -> Result<(Position, Audit, Duration), Stop> {
+        let _held = self.node.ledger.hold_present();
         let Responses { position, parts, took } = self.ask(question).await?;
         let (mut faults, mut too_complex) = (Vec::new(), Vec::new());
         for part in parts {
@@ -211,13 +212,16 @@ impl Serving<'_> {
     async fn audit(&mut self) -> Result<(), Stop> {
         self.must_have_base()?;
         let blind = self.await_all_switches(true).await?;
+        let held = self.node.ledger.hold_present();
         let (position, Audit { faults, too_complex }, _) = self.audit_by(Question::Audit).await?;
-        self.send(Reply::Faults { position, faults }).await?;
         let switches = self.read(move |it| {
             super::past::unmodelled_switches(it, &[position], &Scope::everything())
         });
         let gaps =
             [inquiries::too_complex(&too_complex), inquiries::unmodelled(switches.await?), blind];
+        // A slow reader must not keep history.
+        drop(held);
+        self.send(Reply::Faults { position, faults }).await?;
         self.send(Reply::Lines(gaps.into_iter().flatten().collect())).await
     }
 }

@@ -1,5 +1,6 @@
 //! What random histories don't reach: limits, and steps that the ledger has dropped.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use hopcheck_faults::Limits;
@@ -362,4 +363,27 @@ fn a_loss_pages_in_its_time_although_the_history_is_shorter_than_that() {
     assert_eq!(scene.settle(), 0);
     scene.now_ms += 100 * AFTER_MS;
     assert_eq!(scene.settle(), 1);
+}
+
+#[test]
+fn a_round_of_the_tracker_ends_although_retention_would_drop_what_it_reads() {
+    let mut scene = Scene::forgetful();
+    scene.age();
+    scene.lead("tor2", HOSTS[0], &["nowhere"]);
+    let (ledger, world) = (scene.world.ledger(), RefCell::new(&mut scene.world));
+    let to = ledger.head().stored;
+    // Whenever the round looks at its clock, several segments' worth of steps have come.
+    let is_late = || {
+        for _ in 0..200 {
+            world.borrow_mut().submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
+        }
+        while ledger.usage().backlog > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        false
+    };
+    scene.leader.tracker.advance(&ledger, to, scene.now_ms, &is_late).unwrap();
+    assert_eq!(scene.leader.tracker.register.through, to);
+    assert!(scene.leader.tracker.register.open_count() > 0);
+    scene.age();
 }

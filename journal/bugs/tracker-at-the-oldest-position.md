@@ -1,0 +1,14 @@
+# `faults` fails, and alerts hang, under a short retention
+
+**Found by** the model tester `scribe`, as a lead. Its load script shows it with no fault, with `--retention 2 --flood 300`.
+
+**How it showed.** `faults` failed with "position N is no longer retained", dozens of times in 100 s. In one of the tester's runs no alert resolved until the load stopped.
+
+**Cause.** A round of the tracker that is behind, or that dates a new fault, reads from the oldest retained position. If retention dropped that meanwhile, the round was thrown away,
+and the next began at the new oldest one. The alarms' rounds read there too, and an audit could outlast its own cut.
+
+**Fix.** A round holds the history while it computes. An audit holds it only from the present on, so that audits which overlap can't stop retention.
+
+**Tests.** `cases::a_round_of_the_tracker_ends_although_retention_would_drop_what_it_reads` in `faults/tests/tracking/paging`, and the ledger's `history_that_is_held_is_dropped_only_afterwards`.
+
+**Cost.** The leader drops nothing when it writes a segment during a round, so its history can be past `max_mib` until a later segment.
