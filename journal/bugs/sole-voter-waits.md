@@ -13,3 +13,5 @@ at a reboot, and gateways forget the members when they restart.
 **What was done.** The message advised `log recover`, and now says to start the new node, or take it out of the file. The manual's steps edit the running node's file last, and it now says why.
 
 **Test.** The script is an expected failure. `a_sole_voter_first_hears_the_other_nodes_of_its_cluster_file` has the other side.
+
+**Checked again** by a second model developer, who found no way round: the two starts have the same inputs, so any rule that lets the first go on lets the second lose acknowledged changes.

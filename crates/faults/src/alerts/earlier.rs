@@ -58,6 +58,7 @@ impl From<Stored> for Outbox {
             alerts.insert(key, entry);
         }
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
+        webhooks.values_mut().for_each(Webhook::handle_takeover);
         Self {
             generation,
             home,

@@ -29,6 +29,8 @@ use crate::register::Register;
 
 /// An alarm's end waits this long for the tracker to name the change that mended it.
 const NAMING_MS: u64 = 3000;
+/// A post that the last leader had begun has timed out by then.
+const LATE_POST_MS: u64 = 30_000;
 /// A former webhook is tried for this long. Past so many, the one that left first is given up.
 const FORMER_MS: u64 = 86_400_000;
 const MOST_FORMER: usize = 32;
@@ -224,7 +226,11 @@ impl Outbox {
     }
 
     /// Has every firing alert sent again to each Alertmanager, which forgets them when it restarts.
+    /// Any webhook is told again of what a late post of the last leader would have undone.
     pub fn repeat(&mut self, now_ms: u64) {
+        if self.led_ms.is_some_and(|it| it + LATE_POST_MS <= now_ms) {
+            current(&mut self.webhooks).for_each(|it| it.overrule_inherited(&self.alerts));
+        }
         let all = self.webhooks.iter_mut().filter(|(url, _)| is_alertmanager(url));
         for (_, webhook) in all.filter(|(_, it)| it.left_ms.is_none()) {
             self.alerts.keys().for_each(|key| webhook.owe_firing(key));

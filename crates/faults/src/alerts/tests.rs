@@ -233,3 +233,36 @@ fn a_blind_spot_is_as_old_as_the_leaders_have_seen_it_whatever_its_own_date() {
         assert!(!fires(&mut outbox, 130_000, None) && !fires(&mut outbox, 131_000, Some(0)));
     }
 }
+
+/// The former leader may have been paused just before it posted what it had stored.
+#[test]
+fn news_that_a_former_leader_may_post_late_is_put_right() {
+    for (is_firing, has_turned) in [(true, true), (false, true), (true, false), (false, false)] {
+        let (alert, mut outbox) = (Alert::of_backlog(0), Outbox::default());
+        outbox.handle_settings(&["w".into()], 0);
+        let tell = |outbox: &mut Outbox, is_firing: bool| match is_firing {
+            true => _ = outbox.fire(alert.clone()),
+            false => {
+                outbox.alerts.clear();
+                current(&mut outbox.webhooks).for_each(|it| it.owe_end(alert.clone(), 1));
+            }
+        };
+        let post = |outbox: &mut Outbox| {
+            let due = outbox.poll_notification("w", 1)?;
+            outbox.handle_sent("w");
+            Some(due.alerts[0].1.is_none())
+        };
+        tell(&mut outbox, is_firing != has_turned);
+        let next: &mut Outbox = &mut stored::decode(&stored::encode(&outbox)).unwrap();
+        next.led_ms = Some(0);
+        assert_eq!(post(next), Some(is_firing != has_turned));
+        if has_turned {
+            tell(next, is_firing);
+            assert_eq!(post(next), Some(is_firing));
+        }
+        for (now_ms, is_due) in [(0, false), (60_000, has_turned), (120_000, false)] {
+            next.repeat(now_ms);
+            assert_eq!(post(next), is_due.then_some(is_firing), "at {now_ms}");
+        }
+    }
+}

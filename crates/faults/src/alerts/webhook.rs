@@ -23,6 +23,9 @@ pub(super) struct Webhook {
     news: BTreeMap<String, News>,
     #[serde(skip)]
     sent_ends: VecDeque<(Alert, u64)>,
+    /// The news that the last leader stored, and may yet post if it is paused: whether each fires.
+    #[serde(skip)]
+    inherited: Vec<(String, bool)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +76,27 @@ impl Webhook {
             if ended_ms + ENDS_REPEATED_MS > now_ms && !self.news.contains_key(&alert.fingerprint())
             {
                 self.owe_end(alert, ended_ms);
+            }
+        }
+    }
+
+    pub fn handle_takeover(&mut self) {
+        self.inherited =
+            self.news.iter().map(|(key, it)| (key.clone(), it.end.is_none())).collect();
+    }
+
+    /// Has what contradicts the last leader's news sent once more, so that it is heard last.
+    pub fn overrule_inherited(&mut self, firing: &Firing) {
+        for (key, fired) in std::mem::take(&mut self.inherited) {
+            if fired == firing.contains_key(&key) || self.news.contains_key(&key) {
+                continue;
+            }
+            if !fired {
+                self.owe_firing(&key);
+            } else if let Some((alert, ended_ms)) =
+                self.sent_ends.iter().rfind(|it| it.0.fingerprint() == key)
+            {
+                self.owe_end(alert.clone(), *ended_ms);
             }
         }
     }
