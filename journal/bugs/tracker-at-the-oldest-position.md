@@ -1,8 +1,8 @@
 # `faults` fails, and alerts hang, under a short retention
 
-**Found by** the model tester `scribe`, as a lead. Its load script shows it with no fault, with `--retention 2 --flood 300`.
+**Found by** the model tester `scribe`, as a lead. It met it in five random runs with `--retention 2 --flood 300` on a busy machine.
 
-**How it showed.** `faults` failed with "position N is no longer retained", dozens of times in 100 s. In one of the tester's runs no alert resolved until the load stopped.
+**How it showed.** `faults` failed with "position N is no longer retained". In one run no alert resolved until the load stopped.
 
 **Cause.** A round of the tracker that is behind, or that dates a new fault, reads from the oldest retained position. If retention dropped that meanwhile, the round was thrown away,
 and the next began at the new oldest one. The alarms' rounds read there too, and an audit could outlast its own cut.
