@@ -11,4 +11,6 @@ and the next began at the new oldest one. The alarms' rounds read there too, and
 
 **Tests.** `cases::a_round_of_the_tracker_ends_although_retention_would_drop_what_it_reads` in `faults/tests/tracking/paging`, and the ledger's `history_that_is_held_is_dropped_only_afterwards`.
 
+**Not shown on running nodes.** The first test fails with that error without the fix. But two runs of the load script on 01cb2caa had no failing `faults`, so that this was what the tester met is inferred.
+
 **Cost.** The leader drops nothing when it writes a segment during a round, so its history can be past `max_mib` until a later segment.
