@@ -26,4 +26,17 @@ For other headers the moment exists, so a wave beside an edit costs little more.
 
 **Cost.** Such an edit's verdict may be `unknown` (`clock`), with a late finding or a withdrawal to follow. An edit's alarm waits twice the clock error longer.
 
-**Left.** An untimed change between two such changes still keeps its place, so a fault that clears and returns there is missed with no `unchecked` line. The same fix should suit it, but makes such verdicts `unknown` too, and wasn't tried. `crates/rewind/tests/untimed.rs` has the expected failure.
+## An untimed change between two such changes
+
+**How it showed.** It kept its place, so a fault that cleared and returned there was missed, with no `unchecked` line. A new random test also showed the reverse, in 1 trace of 3,000: a firm `unsafe` verdict for a black hole that never existed.
+
+**Fix.** What held for edits holds for every untimed step. It is judged with the changes that may have overtaken it, those bear on its witnesses, and they are judged without it. The cuts that were tried before still are.
+
+**Test.** `crates/rewind/tests/untimed.rs`, and in `harmful_edits.rs`, `nor_do_untimed_changes` and `an_untimed_change_is_not_blamed…`.
+
+**Cost.** Such a change's verdict may be `unknown` (`clock`). While there are sources, an untimed change's alarm waits twice the clock error longer.
+
+## Seed 2403 was the test's mistake
+
+A change made a switch's `spread` worse, from one port to none, and the next mended that 1.1 ms later. The switch was short of ports before and after, and the test took that old finding for the new one lasting.
+It now demands a report only if the switch stays shorter than it was.

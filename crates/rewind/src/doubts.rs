@@ -48,7 +48,7 @@ impl Doubts {
     ) -> Self {
         let blur_us =
             |past: &Past| if past.stamp.timing == Timing::Guessed { review.blur_us } else { 0 };
-        // An untimed step counts as installed at its position, so no clock is in question.
+        // An untimed step counts as installed at its position, so only its overtakers are in question.
         let is_timed = |past: &&Past| past.stamp.is_timed();
         let near_us = if own.is_none_or(|own| is_timed(&own)) { review.near_us } else { 0 };
         let on_time = own.filter(|own| own.stamp.at_us == time_us && is_timed(own));
@@ -82,7 +82,7 @@ impl Doubts {
             };
             list.extend(touched_by(past));
         }
-        if let Some(own) = own.filter(|it| it.is_edit()) {
+        if let Some(own) = own.filter(|it| !is_timed(it)) {
             let overtakers = overtakers(own, steps[..done].iter(), steps[done..].iter(), review);
             doubts.unordered.extend(overtakers.into_iter().flat_map(touched_by));
         }
@@ -140,11 +140,11 @@ impl Doubts {
     }
 }
 
-/// An edit comes after the changes that are stamped before it. So it may come after these later ones
+/// An untimed step comes after the changes that are stamped before it. So it may come after these later ones
 /// too, each of which may have been installed before one of those on the same headers. For any other
 /// header there is a moment between the two sides.
 pub(crate) fn overtakers<'a>(
-    edit: &Past,
+    untimed: &Past,
     earlier: impl Iterator<Item = &'a Past>,
     later: impl Iterator<Item = &'a Past>,
     review: &Review,
@@ -153,7 +153,7 @@ pub(crate) fn overtakers<'a>(
         it.stamp.is_timed()
             && !it.stamp.unchecked
             && it.position <= review.through
-            && it.stamp.at_us.abs_diff(edit.stamp.at_us) <= review.near_us
+            && it.stamp.at_us.abs_diff(untimed.stamp.at_us) <= review.near_us
     };
     let earlier = Vec::from_iter(earlier.filter(is_close));
     let may_be_swapped = |later: &&Past| {
@@ -163,7 +163,8 @@ pub(crate) fn overtakers<'a>(
                 && reach::overlap(&earlier.reach, &later.reach)
         })
     };
-    later.filter(is_close).filter(may_be_swapped).collect()
+    let later = later.filter(is_close).filter(|it| !follows(&it.step, &untimed.step));
+    later.filter(may_be_swapped).collect()
 }
 
 /// Whether it [`follows`], or does by the clocks. `after` can bring two stamps nearer than the clocks are.

@@ -36,7 +36,8 @@ pub(crate) struct Mix<'a> {
     steps: &'a [Past],
     /// The indexes of the late ones.
     late: Vec<usize>,
-    pub edits: Vec<&'a Past>,
+    /// The steps with no clock, edits among them.
+    untimed: Vec<&'a Past>,
     network: &'a Network,
     /// `None` if a step may alter the paths of headers that its rules don't match.
     flow: Option<Flow<'a>>,
@@ -62,13 +63,18 @@ impl<'a> Mix<'a> {
         Self {
             steps,
             late: (0..steps.len()).filter(|&index| steps[index].stamp.is_late()).collect(),
-            edits: steps.iter().filter(|past| past.is_edit()).collect(),
+            untimed: steps.iter().filter(|past| !past.stamp.is_timed()).collect(),
             network: engine.network(),
             flow: is_local.then(|| engine.flow(versions)),
             stirred: Stirred::new(),
             stirred_earlier: None,
             looks: 0,
         }
+    }
+
+    pub fn untimed_between(&self, from_us: u64, to_us: u64) -> &[&'a Past] {
+        let since = &self.untimed[self.untimed.partition_point(|it| it.stamp.at_us < from_us)..];
+        &since[..since.partition_point(|it| it.stamp.at_us <= to_us)]
     }
 
     /// The steps between two times, and the late ones that those were judged without.

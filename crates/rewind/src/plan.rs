@@ -79,11 +79,13 @@ impl<'a> Planner<'a, '_> {
         if let Some(only) = only {
             parts = parts.into_iter().flat_map(|part| reach::parts_within(only, part)).collect();
         }
-        // The step may have come before an edit that is stamped earlier.
-        let times_us = own.stamp.at_us.saturating_sub(self.review.near_us)..=own.stamp.at_us;
-        let is_close = |it: &&Past| own.stamp.is_timed() && times_us.contains(&it.stamp.at_us);
-        for edit in Vec::from_iter(self.mix.edits.iter().copied().filter(is_close)) {
-            parts.iter().for_each(|&part| self.add(edit, Ground::Fresh, part));
+        // The step may have come before an untimed one that is stamped earlier.
+        if own.stamp.is_timed() {
+            let from_us = own.stamp.at_us.saturating_sub(self.review.near_us);
+            for untimed in self.mix.untimed_between(from_us, own.stamp.at_us).to_vec() {
+                let shared = parts.iter().flat_map(|&it| reach::parts_within(&untimed.reach, it));
+                shared.for_each(|part| self.add(untimed, Ground::Fresh, part));
+            }
         }
         let parts = parts.into_iter();
         if ground == Ground::Late {
@@ -198,19 +200,23 @@ impl<'a> Planner<'a, '_> {
 
 /// Those of the steps that may have come on either side of `own`.
 fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> {
-    if own.is_edit() {
-        let place = |it: &Past| (it.stamp.at_us, it.position);
+    let place = |it: &Past| (it.stamp.at_us, it.position);
+    if !own.stamp.is_timed() {
         let (earlier, later) = steps.split_at(steps.partition_point(|it| place(it) <= place(own)));
         return overtakers(own, earlier.iter().copied(), later.iter().copied(), review);
     }
-    let is_timed = |it: &Past| it.stamp.is_timed() && !it.stamp.unchecked;
+    let mut has_timed_one = false;
     let is_rival = |it: &&Past| {
-        is_timed(own)
-            && is_timed(it)
+        let is_close = !own.stamp.unchecked
+            && !it.stamp.unchecked
             && it.position <= review.through
             && it.stamp.at_us.abs_diff(own.stamp.at_us) <= review.near_us
             && !follows(&it.step, &own.step)
-            && !follows(&own.step, &it.step)
+            && !follows(&own.step, &it.step);
+        has_timed_one |= is_close && it.stamp.is_timed();
+        // An untimed change may come after `own` if one before it may. A window sees to edits.
+        let is_between = has_timed_one && !it.is_edit() && place(it) < place(own);
+        is_close && (it.stamp.is_timed() || is_between)
     };
     steps.iter().copied().filter(is_rival).collect()
 }

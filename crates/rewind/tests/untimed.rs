@@ -50,7 +50,6 @@ fn a_timed_one_may_have_come_after_both() {
 }
 
 #[test]
-#[should_panic = "it keeps its place"]
-fn known_issue_so_may_an_untimed_one() {
-    assert!(is_blamed(Timing::Untimed), "it keeps its place");
+fn so_may_an_untimed_one() {
+    assert!(is_blamed(Timing::Untimed));
 }

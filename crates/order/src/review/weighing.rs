@@ -95,9 +95,6 @@ impl Weighing {
         };
         let is_ready = |accused: &Accused| {
             let as_of_us = accused.stamp.as_of_us();
-            // An edit may come after changes that are stamped just later.
-            let has_close_ones = accused.stamp.is_timed() || accused.switch.is_none();
-            let near_us = if has_close_ones { settings.near_us() } else { 0 };
             // The switch that sent a late report is likely to be catching up right now.
             let own_us = accused
                 .switch
@@ -105,7 +102,7 @@ impl Weighing {
                 .and_then(|it| sequencer.known_until_us(it));
             let has_waited = accused.deadline_us <= sequencer.steady_us()
                 || (!accused.must_wait
-                    && sequencer.is_settled(as_of_us + near_us)
+                    && sequencer.is_settled(as_of_us + settings.near_us())
                     && own_us.is_none_or(|own_us| own_us >= as_of_us));
             has_waited && (is_recalled || !sequencer.may_lack_a_gap_at(accused.stamp.at_us))
         };

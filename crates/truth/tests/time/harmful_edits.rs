@@ -1,4 +1,4 @@
-//! Random traces with edits that make and end faults, among changes that the clocks can't order.
+//! Random traces with edits and untimed changes that make and end faults, among changes that the clocks can't order.
 
 use hopcheck_model::{Header, Notice, Op, Outcome, Row, Violation};
 use hopcheck_oracle::{Oracle, Site};
@@ -16,10 +16,18 @@ fn place(step: &Placed) -> (u64, hopcheck_model::Position) {
     (step.stamp.unwrap().at_us, step.position)
 }
 
-/// Every step with its true time. An edit comes after the changes that are stamped before it.
+fn is_untimed(step: &Placed) -> bool {
+    !step.stamp.unwrap().is_timed()
+}
+
+/// Every step with its true time. An untimed one comes after those that are stamped before it.
 fn true_order<'a>(trace: &Trace, log: &'a Log) -> Vec<(u64, &'a Placed)> {
-    let mut all = Vec::from_iter(trace.changes.iter().map(|(it, us)| (*us, log.find(it))));
-    for edit in &log.edited {
+    let timed = trace.changes.iter().filter(|it| it.0.time_us.is_some());
+    let mut all = Vec::from_iter(timed.map(|(it, us)| (*us, log.find(it))));
+    let mut untimed =
+        Vec::from_iter(log.steps.iter().chain(&log.edited).filter(|it| is_untimed(it)));
+    untimed.sort_by_key(|it| place(it));
+    for edit in untimed {
         let earlier = all.iter().filter(|it| place(it.1) < place(edit)).map(|it| it.0);
         all.push((earlier.fold(place(edit).0.saturating_sub(START_US), u64::max), edit));
     }
@@ -39,7 +47,7 @@ fn touches(placed: &Placed, header: &Header) -> Option<bool> {
 /// Whether this is the header's only true order. A change that comes before an edit, though it is stamped
 /// after it, may as well come after it, unless a change that is stamped before the edit lies between.
 fn is_settled(order: &[(u64, &Placed)], header: &Header) -> bool {
-    let edits = order.iter().enumerate().filter(|it| it.1.1.step.changes.is_empty());
+    let edits = order.iter().enumerate().filter(|it| is_untimed(it.1.1));
     edits.into_iter().all(|(end, &(_, edit))| {
         let mut last_first = order[..end].iter().rev().map(|it| it.1);
         let is_sure = |it: &Placed| touches(it, header) == Some(true);
@@ -51,24 +59,49 @@ fn is_settled(order: &[(u64, &Placed)], header: &Header) -> bool {
 }
 
 /// To [`stands`], an intent's `cuts off` goes on while only its `from` does, which may be no news.
-fn stands_as_shown(witness: &Violation, state: &Oracle) -> bool {
+/// So does a `spread` that is only as short of ports as it was `before`.
+fn stands_as_shown(witness: &Violation, before: &Oracle, state: &Oracle) -> bool {
+    let (network, first) = (state.network(), &witness.paths[0].hops[0]);
+    let shortfalls = |state: &Oracle| {
+        let all = state.all_findings_of(&witness.header.resolve(network).unwrap());
+        let is_own = |site: &Site| matches!(site, Site::Spread(it, _) if Some(*it) == network.switch_id(&first.switch));
+        all.iter().filter(|it| it.intent == witness.intent && is_own(&it.site)).count()
+    };
     let cuts_off = || {
-        let (network, first) = (state.network(), &witness.paths[0].hops[0]);
         let entry = Site::Entry(network.switch_id(&first.switch).unwrap(), first.arrival.clone());
         let all = state.all_findings_of(&witness.header.resolve(network).unwrap());
         all.iter()
             .any(|it| it.intent == witness.intent && it.row == Row::CutsOff && it.site == entry)
     };
-    stands(witness, state) && (witness.finding != Some(Row::CutsOff) || cuts_off())
+    stands(witness, state)
+        && (witness.finding != Some(Row::CutsOff) || cuts_off())
+        && (shortfalls(before) == 0 || shortfalls(state) > shortfalls(before))
 }
 
-/// Returns how many faults stood for long enough within the clock error of an edit.
+/// Returns how many faults stood for long enough within the clock error of an untimed step.
 fn check(seed: u64) -> Result<usize, String> {
     let mut trace = trace(seed, [700, 3000][seed as usize / 4 % 2], 1000);
     let until_us = trace.changes.last().map_or(0, |it| it.1) + 50_000;
     trace.edits = edits(&trace, until_us, &mut ChaCha8Rng::seed_from_u64(!seed));
+    check_trace(seed, trace)
+}
+
+/// Likewise, with the changes of some switches untimed, in place of the edits.
+fn check_untimed(seed: u64) -> Result<usize, String> {
+    let mut trace = trace(seed, 700, 1000);
+    // The first is a source, so that every step has a stamp.
+    let switches = trace.network.switches().map(|it| it.0);
+    trace.without_progress = switches.skip(1).step_by(3).collect();
+    for (change, _) in &mut trace.changes {
+        change.after.clear();
+        change.time_us.take_if(|_| trace.without_progress.contains(&change.switch));
+    }
+    check_trace(seed, trace)
+}
+
+fn check_trace(seed: u64, trace: Trace) -> Result<usize, String> {
     let (log, mut oracle, mut faults) = (trace.run(Settings::default()), trace.oracle(), 0);
-    let order = true_order(&trace, &log);
+    let (order, base) = (true_order(&trace, &log), oracle.clone());
     let is_due = |it: &&Violation| is_settled(&order, &it.header.resolve(&trace.network).unwrap());
     let (judgements, states): (Vec<_>, Vec<_>) =
         order.iter().map(|it| (oracle.judge(&it.1.step), oracle.clone())).unzip();
@@ -90,15 +123,16 @@ fn check(seed: u64) -> Result<usize, String> {
         }
         let soon = Vec::from_iter(order[index..].iter().take_while(|it| it.0 <= true_us + 4000));
         let stood = |it: &&Violation| {
-            let is_old = index.checked_sub(1).is_none_or(|before| stands(it, &states[before]));
-            let lasts = if is_old { stands_as_shown } else { stands };
-            states[index..][..soon.len()].iter().all(|s| lasts(it, s))
+            let before = index.checked_sub(1).map_or(&base, |before| &states[before]);
+            let is_old = index == 0 || stands(it, before);
+            let lasts = |s| if is_old { stands_as_shown(it, before, s) } else { stands(it, s) };
+            states[index..][..soon.len()].iter().all(lasts)
         };
         for witness in judgements[index].violations.iter().filter(is_due).filter(stood) {
             if late.clone().chain(sure).all(|it| it.topic() != witness.topic()) {
                 return fail("missed", witness);
             }
-            faults += usize::from(soon.iter().any(|it| it.1.step.changes.is_empty()));
+            faults += usize::from(soon.iter().any(|it| is_untimed(it.1)));
         }
     }
     Ok(faults)
@@ -107,6 +141,14 @@ fn check(seed: u64) -> Result<usize, String> {
 #[test]
 fn they_cause_no_false_verdict_and_hide_nothing() {
     let results: Vec<_> = seeds(200).into_par_iter().map(check).collect();
+    let failures = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
+    assert!(failures.is_empty(), "{} fail: {failures:#?}", failures.len());
+    assert!(results.iter().flatten().sum::<usize>() > 0);
+}
+
+#[test]
+fn nor_do_untimed_changes() {
+    let results: Vec<_> = seeds(200).into_par_iter().map(check_untimed).collect();
     let failures = Vec::from_iter(results.iter().filter_map(|it| it.as_ref().err()));
     assert!(failures.is_empty(), "{} fail: {failures:#?}", failures.len());
     assert!(results.iter().flatten().sum::<usize>() > 0);
@@ -129,4 +171,14 @@ fn the_findings_of_an_entry_that_such_an_edit_adds_are_new() {
     for seed in [580, 1288, 1363, 1496, 1773, 2056, 6385] {
         check(seed).unwrap();
     }
+}
+
+#[test]
+fn a_spread_that_is_worse_for_only_a_moment_need_not_be_reported() {
+    check(2403).unwrap();
+}
+
+#[test]
+fn an_untimed_change_is_not_blamed_for_the_order_of_two_around_it() {
+    check_untimed(1660).unwrap();
 }
