@@ -32,6 +32,7 @@ mod quiet;
 mod remote;
 mod replay;
 mod searches;
+mod stalled_client;
 mod storage;
 mod stored_data;
 mod time;
