@@ -31,6 +31,7 @@ For other headers the moment exists, so a wave beside an edit costs little more.
 **How it showed.** It kept its place, so a fault that cleared and returned there was missed, with no `unchecked` line. A new random test also showed the reverse, in 1 trace of 3,000: a firm `unsafe` verdict for a black hole that never existed.
 
 **Fix.** What held for edits holds for every untimed step. It is judged with the changes that may have overtaken it, those bear on its witnesses, and they are judged without it. The cuts that were tried before still are.
+A switch that is stale from just after such a step, or an edit, bears on it too if its next change could be swapped with an earlier one.
 
 **Test.** `crates/rewind/tests/untimed.rs`, and in `harmful_edits.rs`, `nor_do_untimed_changes` and `an_untimed_change_is_not_blamed…`.
 

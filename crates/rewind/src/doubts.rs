@@ -54,7 +54,18 @@ impl Doubts {
         let on_time = own.filter(|own| own.stamp.at_us == time_us && is_timed(own));
         let mut doubts = Self::default();
 
-        for (switch, known_us) in review.unknown_in(time_us..time_us + near_us) {
+        // A report that has yet to come may be an overtaker too.
+        let earlier = steps[..done]
+            .iter()
+            .rev()
+            .take_while(|it| it.stamp.as_of_us() + review.near_us > time_us);
+        let swapped_us =
+            earlier.filter(is_timed).map(|it| it.stamp.at_us.min(time_us) + review.near_us);
+        let until_us = match own {
+            Some(own) if !is_timed(&own) => swapped_us.fold(time_us, u64::max),
+            _ => time_us + near_us,
+        };
+        for (switch, known_us) in review.unknown_in(time_us..until_us) {
             let is_own = on_time
                 .is_some_and(|own| own.step.changes.iter().any(|change| change.switch == switch));
             let doubt = Doubt::all_of(switch);

@@ -182,3 +182,8 @@ fn a_spread_that_is_worse_for_only_a_moment_need_not_be_reported() {
 fn an_untimed_change_is_not_blamed_for_the_order_of_two_around_it() {
     check_untimed(1660).unwrap();
 }
+
+#[test]
+fn even_if_the_report_of_the_second_is_late() {
+    check_untimed(5120).unwrap();
+}
