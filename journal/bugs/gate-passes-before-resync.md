@@ -11,3 +11,4 @@
 - **An untimed resync** for a lost report was trusted by its own leader (`clerk`; `or_if_the_resync_has_no_time`), and then still by the next. It now has a mark too (`Timing::UntimedAfterGap`; `nor_does_the_next_leader_take_such_a_one_to_settle_any`).
 - **Cost.** A new value in stamps, in the log and on the wire.
 - **Left.** If the sender itself drops that progress report, as `clerk`'s collector does, the loop is only suspected, and `watch` says `expired`. The service can't mend that: the expected failure and `even_if_no_progress_report_has_told_of_that` give it the same trace, and the loop is real in one and a phantom in the other. Equal tables don't tell either, since the lost reports may have undone each other.
+  So it is if the gateway has read the progress of a change after the resync before it can send the resync on, since it keeps one passed report for each switch (`known_issue_nor_if_the_progress_of_a_later_change…`). Keeping the report with the resync's line, as the client does, should mend that, and wasn't tried.

@@ -3,7 +3,7 @@
 use super::*;
 
 /// What the leader hears up to the resync, of a stalled stream that is read all at once.
-fn heard_before_a_resync(later_reports: u64) -> Vec<String> {
+fn heard_before_a_resync(later_seqs: &[u64]) -> Vec<String> {
     let mut script = Script::new();
     let call = script.open(|_| {});
     let report = |script: &mut Script, time_us, seq| {
@@ -14,7 +14,7 @@ fn heard_before_a_resync(later_reports: u64) -> Vec<String> {
     (1..=100).for_each(|time_us| report(&mut script, time_us, 1));
     let json = br#"{"switch": "a", "seq": 2, "resync": true, "ops": [{"op": "clear"}]}"#;
     script.core.handle_lines(call, [Line { id: 0, json: json[..].into(), parsed: None }], 0, 0);
-    (0..later_reports).for_each(|it| report(&mut script, 102 + it as i64, 2));
+    (102..).zip(later_seqs).for_each(|(time_us, &seq)| report(&mut script, time_us, seq));
     let heard = script.messages().into_iter().flat_map(|message| match message {
         ToLeader::Progress(all) => Vec::from_iter(all.iter().map(|it| format!("t{}", it.time_us))),
         ToLeader::Submit(all) => {
@@ -28,6 +28,13 @@ fn heard_before_a_resync(later_reports: u64) -> Vec<String> {
 #[test]
 fn a_resync_does_not_overtake_the_progress_that_shows_that_nothing_was_lost() {
     for later_reports in [0, 1, 50] {
-        assert_eq!(heard_before_a_resync(later_reports), ["a1", "t100", "a2"]);
+        assert_eq!(heard_before_a_resync(&vec![2; later_reports]), ["a1", "t100", "a2"]);
     }
+}
+
+#[test]
+#[should_panic = "only one passed report is kept"]
+fn known_issue_nor_if_the_progress_of_a_later_change_is_read_with_it() {
+    let heard = heard_before_a_resync(&[2, 3]);
+    assert_eq!(heard, ["a1", "t100", "a2"], "only one passed report is kept");
 }
