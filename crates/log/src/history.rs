@@ -42,8 +42,6 @@ impl History {
         reports: &BTreeMap<NodeId, Report>,
         listed: &Members,
     ) -> bool {
-        let holders = reports.values().filter(|report| report.history == Some(self));
-        let in_use_us = holders.map(|report| report.changed_at_us).fold(self.began_us, u64::max);
         let lists_me = |members: &Members| members.nodes.get(&me) == listed.nodes.get(&me);
         let is_unused = reports
             .values()
@@ -60,14 +58,38 @@ impl History {
             !(other.is_recovery || is_ordered || is_unused || has_won)
                 && listed.any_majority(|id| holder(id).is_some() || is_silent(id))
         };
-        reports.values().any(|report| {
-            report.held().is_some_and(|other| {
-                !may_have_changed(other) && other.generation >= self.generation.max(1)
-                    && other.began_us > in_use_us
-                    // A restore writes its vote last, so one that was cut short has none.
-                    && other.generation == generation(report.vote)
-                    && report.members.as_ref().is_some_and(lists_me)
-            })
+        self.successors(reports)
+            .any(|(_, other, members)| !may_have_changed(other) && lists_me(members))
+    }
+
+    /// A listed peer whose log has since been restored or recovered at its own address, without `me`.
+    pub(crate) fn given_up_by(
+        self,
+        me: NodeId,
+        reports: &BTreeMap<NodeId, Report>,
+        listed: &Members,
+    ) -> Option<NodeId> {
+        let found = self.successors(reports).find(|(peer, _, members)| {
+            let is_in_place =
+                listed.nodes.get(peer).is_some_and(|it| members.nodes.get(peer) == Some(it));
+            is_in_place && !members.nodes.contains_key(&me)
+        });
+        found.map(|it| it.0)
+    }
+
+    /// The nodes that hold a restore or a recovery from after this history's last change.
+    fn successors(
+        self,
+        reports: &BTreeMap<NodeId, Report>,
+    ) -> impl Iterator<Item = (NodeId, History, &Members)> {
+        let holders = reports.values().filter(|report| report.history == Some(self));
+        let in_use_us = holders.map(|report| report.changed_at_us).fold(self.began_us, u64::max);
+        reports.iter().filter_map(move |(id, report)| {
+            let other = report.held()?;
+            let is_later = other.generation >= self.generation.max(1) && other.began_us > in_use_us;
+            // A restore writes its vote last, so one that was cut short has none.
+            let is_complete = other.generation == generation(report.vote);
+            (is_later && is_complete).then_some((*id, other, report.members.as_ref()?))
         })
     }
 }

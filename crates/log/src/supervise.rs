@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Growth;
 use crate::raft::{LogId, Members, NodeId, Raft, Types};
-use crate::rejoin::Step;
+use crate::rejoin::{Obstacle, Step};
 use crate::replica::Replica;
 use crate::store::Record;
 use crate::timers::{Standing, Timers};
@@ -95,7 +95,7 @@ impl<'a> Supervisor<'a> {
             return false;
         }
         match self.replica.heard().next_step() {
-            Step::StartOver => true,
+            Step::StartOver | Step::Wait(Obstacle::GivenUp(_)) => true,
             Step::Join(other, _) | Step::RaiseTerm(LeastTerm { history: other, .. }) => {
                 Some(other) != history
             }

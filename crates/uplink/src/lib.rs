@@ -171,6 +171,13 @@ where
             .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
+                Heard::Lead { lineage, members, .. }
+                    if self.is_stranger(&self.nodes[dialer], lineage, &members) =>
+                {
+                    let name = &self.nodes[dialer].name;
+                    let refusal = format!("{name} leads another log, which only a restart follows");
+                    self.whereabouts.send_modify(|it| it.refusal = Some(refusal));
+                }
                 Heard::Lead { term, lineage, members, sender, keep, reached }
                     if self.is_news(term, lineage) =>
                 {
@@ -203,6 +210,16 @@ where
                 _ => {}
             }
         }
+    }
+
+    /// Whether this leader's log runs beside the one that was last followed, on nodes that have left that.
+    /// One that replaces it is led by one of its members, or is a restore or a recovery that has one.
+    fn is_stranger(&self, leader: &Node, lineage: Lineage, members: &[Node]) -> bool {
+        let known = self.whereabouts.borrow();
+        let is_member = |node: &Node| known.members.iter().any(|it| it.name == node.name);
+        let is_later = known.lineage.generation < lineage.generation;
+        let replaces = is_member(leader) || is_later && members.iter().any(is_member);
+        known.changes > 0 && lineage != known.lineage && !replaces
     }
 
     /// Whether to follow this leader. Terms of two logs can't be compared.

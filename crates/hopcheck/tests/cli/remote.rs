@@ -3,7 +3,6 @@
 use crate::harness::*;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
 use std::process::Stdio;
 
 /// Sends rack 2's prefix from spine1 back to rack 1.
@@ -145,15 +144,7 @@ fn with_no_cluster_a_deadline_is_kept_and_a_question_fails() {
 #[test]
 fn a_cluster_with_no_base_judges_nothing_and_an_early_change_does_not_spoil_the_load() {
     let mut cluster = Cluster::start_in(fabric(), &[]);
-    let is_ready = |cluster: &Cluster, node: &str| {
-        let node = cluster.node(node);
-        let address = node["http"].as_str().or(node["address"].as_str()).unwrap();
-        let mut stream = TcpStream::connect(address).unwrap();
-        stream
-            .write_all(b"GET /readyz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
-            .unwrap();
-        std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 200")
-    };
+    let is_ready = |cluster: &Cluster, node| cluster.readiness(node).starts_with("HTTP/1.1 200");
     // Intents may come first, and are no base.
     cluster.run("intents", &["-"], r#"{"id": "a", "must": "agree"}"#).exits(0);
     for flags in [&["-"][..], &["--if-safe", "-"], &["--dry-run", "-"]] {

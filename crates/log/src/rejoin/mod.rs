@@ -97,7 +97,13 @@ impl Heard {
         let own = &self.reports[&self.me];
         let is_replaced = |it: &History| it.is_replaced(self.me, &self.reports, &self.listed);
         if let Some(held) = own.held() {
-            return if is_replaced(&held) { Step::StartOver } else { self.join(held) };
+            if is_replaced(&held) {
+                return Step::StartOver;
+            }
+            return match held.given_up_by(self.me, &self.reports, &self.listed) {
+                Some(peer) => Step::Wait(Obstacle::GivenUp(self.listed.names(|id| id == peer))),
+                None => self.join(held),
+            };
         }
         // At most one of these is whole on enough disks to be joined.
         let held: BTreeSet<_> = self.reports.values().filter_map(Report::held).collect();

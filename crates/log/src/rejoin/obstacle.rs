@@ -16,6 +16,8 @@ pub(crate) enum Obstacle {
     Lost(Vec<String>),
     /// The disks hold several histories, and none has enough of them.
     Divided(BTreeMap<History, Vec<String>>),
+    /// This peer has been restored or recovered into a log that lacks this node.
+    GivenUp(Vec<String>),
     /// A peer that is needed has a member at another address.
     Disputed(Dispute),
     /// These haven't stored the term that voids what this node may have forgotten.
@@ -57,6 +59,13 @@ impl fmt::Display for Obstacle {
                      disk or move its `data_dir` away, and start it again"
                 )
             }
+            Obstacle::GivenUp(names) => write!(
+                f,
+                "{0} has been restored or recovered without this node, which stays out so that two \
+                 logs don't run. Stop it. If {0} has the wrong log, mount its own disk or move its \
+                 `data_dir` away",
+                names.join(" and ")
+            ),
             Obstacle::Disputed(dispute) => dispute.fmt(f),
             Obstacle::OldTerm(names) => write!(
                 f,

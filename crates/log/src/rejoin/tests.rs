@@ -228,6 +228,18 @@ fn a_restore_replaces_nothing_that_is_newer_than_it_or_at_other_addresses() {
 }
 
 #[test]
+fn nodes_that_a_peer_has_given_up_wait_unless_that_was_a_drill_or_they_have_gone_on() {
+    let without = || Report { members: Some(members(&[1, 4, 5])), ..chosen() };
+    let with = |first, third| step(2, &[(1, first), (2, whole(3, 50)), (3, third)]);
+    assert_eq!(with(without(), whole(3, 50)), Step::Wait(Obstacle::GivenUp(names("n1"))));
+    let changed = Report { changed_at_us: RESTORED.began_us, ..whole(3, 50) };
+    assert_eq!(with(without(), changed), join(3, 50));
+    let mut drill = without();
+    drill.members.iter_mut().for_each(|it| it.nodes.get_mut(&1).unwrap().address = "spare".into());
+    assert_eq!(with(drill, whole(3, 50)), join(3, 50));
+}
+
+#[test]
 fn of_two_restores_in_one_second_the_later_wins() {
     let later = Report { history: Some(History { began_us: 301, ..RESTORED }), ..chosen() };
     let reports = [(1, chosen()), (2, later)];

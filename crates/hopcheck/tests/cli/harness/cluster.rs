@@ -139,6 +139,16 @@ impl Cluster {
     }
 
     /// The node must be running or paused.
+    /// A node's whole answer to `/readyz`.
+    pub fn readiness(&self, name: &str) -> String {
+        let node = self.node(name);
+        let address = node["http"].as_str().or(node["address"].as_str()).unwrap();
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        let request = b"GET /readyz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+        std::io::Write::write_all(&mut stream, request).unwrap();
+        std::io::read_to_string(stream).unwrap()
+    }
+
     pub fn signal(&self, name: &str, signal: Signal) {
         kill(self.pid(name), signal).unwrap();
     }

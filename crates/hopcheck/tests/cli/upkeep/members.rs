@@ -4,6 +4,7 @@ use super::{CONFIG, await_log_status, changes, history, upkeep, wipe};
 use crate::harness::{Background, Cluster, Run, eventually, free_ports, hopcheck};
 use hopcheck_net::{Config, Node, Role};
 use nix::sys::signal::Signal;
+use std::collections::BTreeSet;
 use std::process::Stdio;
 use std::{fs, thread, time};
 
@@ -236,6 +237,62 @@ fn gateways_and_verifiers_find_the_next_leader_of_a_log_that_has_grown_from_one_
     cluster.kill("log1");
     let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &changes(4..=4));
     assert_eq!(run.verdicts(), ["spine1 4 safe"]);
+}
+
+/// Recovers on `log1` with two new nodes, while the disks of the other two stay whole.
+fn give_up_two(cluster: &mut Cluster, port: u16) -> [Background; 3] {
+    cluster.submit(&changes(1..=2)).exits(1);
+    eventually("every log node has them", || {
+        let lines = upkeep(cluster, "log status --json").json();
+        let ends = BTreeSet::from_iter(lines.iter().map(|it| it["status"]["last_index"].as_u64()));
+        (ends.len() == 1).then_some(())
+    });
+    FIRST_THREE.iter().for_each(|it| cluster.kill(it.0));
+    let logs = [FIRST_THREE[0], ("log4", Some(port)), ("log5", Some(port + 1))];
+    write_file(cluster, "next.toml", &logs);
+    run(cluster, "log recover --name log1 --give-up log2,log3,log4,log5", "next.toml").exits(0);
+    let nodes = logs.map(|it| start(cluster, it.0, "next.toml"));
+    eventually("the new log is followed", || cluster.status()["restores"].get(0).map(drop));
+    nodes
+}
+
+#[test]
+fn nodes_that_a_recovery_gave_up_stay_out_when_they_come_back() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    let _nodes = give_up_two(&mut cluster, port);
+    ["log2", "log3"].iter().for_each(|name| cluster.restart(name));
+    eventually("both say why they wait", || {
+        let lines = upkeep(&cluster, "log status --json").json();
+        let old = Vec::from_iter(lines.iter().filter(|it| it["name"] != "log1"));
+        assert!(old.iter().all(|it| it["status"]["caught_up"] != true), "two logs run: {old:?}");
+        old.iter().all(|it| it.to_string().contains("without this node")).then_some(())
+    });
+}
+
+#[test]
+fn gateways_do_not_go_over_to_a_log_that_former_members_run() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.submit(&changes(1..=2)).exits(1);
+    let (mut logs, mut nodes) = (Vec::from(FIRST_THREE), Vec::new());
+    for (place, name) in ["log4", "log5", "log6"].into_iter().enumerate() {
+        let old = std::mem::replace(&mut logs[place], (name, Some(port + place as u16))).0;
+        write_file(&cluster, "next.toml", &logs);
+        nodes.push(start(&cluster, name, "next.toml"));
+        run(&cluster, "log members", "next.toml").exits(0);
+        cluster.kill(old);
+        wipe(&cluster, old);
+    }
+    cluster.submit(&changes(3..=3)).exits(1);
+    drop(nodes);
+    FIRST_THREE.iter().for_each(|it| cluster.restart(it.0));
+    eventually("the gateway has heard their leader", || {
+        let readiness = cluster.readiness("gateway1");
+        assert!(!readiness.contains("no base"), "it follows the empty log");
+        readiness.contains("leads another log").then_some(())
+    });
+    let _nodes = Vec::from_iter(logs.iter().map(|it| start(&cluster, it.0, "next.toml")));
+    assert_eq!(cluster.submit(&changes(4..=4)).verdicts(), ["spine1 4 safe"]);
+    assert_eq!(history(&cluster).len(), 4);
 }
 
 #[test]
