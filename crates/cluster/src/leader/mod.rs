@@ -335,12 +335,12 @@ impl Leader {
         self.window.seq_at(switch, position)
     }
 
-    /// All but what only the log and the ledger know.
     /// Whether every shard has a replica that has caught up.
     pub fn is_ready(&self) -> bool {
         self.fleet.is_ready()
     }
 
+    /// All but what only the log and the ledger know.
     pub fn status(&self) -> Status {
         let mut status = Status {
             term: self.term,
