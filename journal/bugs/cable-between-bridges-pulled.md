@@ -12,4 +12,4 @@
 
 **Cost.** `unknown` from an old failed entry beside an idle member, until a packet asks again.
 
-**Left.** Until the kernel has asked for the gateway, nothing shows which member it was on. That is [bridging within a VLAN](what-no-dump-shows.md).
+**Left.** Until the kernel has asked for the gateway, nothing shows which member it was on. That is [bridging within a VLAN](what-no-dump-shows.md) (`known_issue_a_pulled_cable_between_bridges…`).

@@ -6,4 +6,4 @@
 - **Fix.** While a later gated change for the same packets is awaited, such a step only puts them in doubt. It is reported once that change is installed or given up (`Awaited::spare`).
 - **Test.** `a_step_is_not_reported_on_top_of_later_ones_for_its_packets`.
 - **Cost.** A port that fails by itself just then is `unknown`, with a warning, until the first comparison after `--install-within-s`.
-- **Left.** The agent at the link's far end knows nothing of the plan, and reports its port down on the same cut. `trace` then says `no_live_port` while pings work. That has no test.
+- **Left.** The agent at the link's far end knows nothing of the plan, and reports its port down on the same cut. `trace` then says `no_live_port` while pings work. `known_issue_the_far_end_of_a_link…` in `cli/agent/controllers.rs` shows it.

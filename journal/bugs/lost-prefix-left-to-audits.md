@@ -10,4 +10,4 @@
 | A later blanket `expect` excused a withdrawal that nobody had expected | The first change counts | `a_later_expect_excuses_neither_…` |
 
 - **Cost.** With alerts off and a long history, the leader and the shards do the work of alerts. While a black hole's alarm stands, the leader reads each step once more.
-- **Left.** An expected fault whose change had aged out before an upgrade from 0.5.0 still pages: nothing has its `expect` any more.
+- **Left.** An expected fault whose change had aged out before an upgrade from 0.5.0 still pages: nothing has its `expect` any more (`known_issue_an_expect_that_had_aged_out…`).

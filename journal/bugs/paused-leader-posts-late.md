@@ -13,4 +13,4 @@ A plain receiver takes the alert for over, and is never told again. A late `firi
 
 **Cost.** One repeated post, and only then.
 
-**Left.** A post that comes later than that minute, or after a second change of leader, isn't put right. Its `startsAt` and `endsAt` show that it is the older.
+**Left.** A post that comes later than that minute, or after a second change of leader, isn't put right (the two `known_issue_…` after that test). Its `startsAt` and `endsAt` show that it is the older.

@@ -13,4 +13,4 @@
 - **Fix.** An alert carries the operations that take its change back, by name. The outbox keeps every lost alert's witnesses apart from what fires, until the alarms have had them.
   Each becomes an alarm like one whose change has passed out of retention.
 - **Cost.** Alarms, the outbox and the annotation `witnesses` grow by up to 64 operations or 16 KiB for each witness, and loops have that annotation too. The alert from a late copy is resolved, and pages again after `--after`.
-- **Left.** Operations past the 64th, and a loss that was waived before it ever paged, aren't carried over. An alarm of an earlier release has none until it is next examined.
+- **Left.** Operations past the 64th, and a loss that was waived before it ever paged, aren't carried over (`known_issue_a_prefix_past_the_64th…`, `known_issue_a_loss_that_was_waived_before…`). An alarm of an earlier release has none until it is next examined.

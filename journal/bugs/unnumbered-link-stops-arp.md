@@ -12,4 +12,4 @@
 
 **Cost.** A premise for each such link. A neighbour that only has IPv6 next hops there sends no ARP, and is doubted all the same if its port has an IPv4 address that fails the check.
 
-**Left.** A neighbour whose port has no IPv4 address asks from another interface's, which isn't checked. That was seen by reading, and has no test.
+**Left.** A neighbour whose port has no IPv4 address asks from another interface's, which isn't checked. That was seen by reading. `known_issue_a_check_of_sources_meets_arp…` shows it on written dumps, with no real packet.

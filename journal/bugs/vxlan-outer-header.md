@@ -12,4 +12,4 @@
 
 **Cost.** An agent's first report rewrites each tunnel route.
 
-**Still open.** A filter that splits the range of source ports, and `tos inherit`, need more than one constant header.
+**Still open.** A filter that splits the range of source ports, and `tos inherit`, need more than one constant header (the two `known_issue_…` after that test).

@@ -304,3 +304,26 @@ fn known_issue_and_for_one_that_makes_up_for_slow_nodes() {
     let scene = hand_over(takeover(5, 0, skews_us), 4 * SECOND_US, skews_us);
     assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
 }
+
+/// Slow nodes that have been set forward by as much hear the same.
+#[test]
+#[should_panic = "questions go by old tables"]
+fn known_issue_and_for_one_that_outlasts_90_s_on_slow_nodes() {
+    let mut scene = takeover(5, 0, [-8_000_000; 2]);
+    scene.pass(3 * SECOND_US);
+    scene.switches.iter_mut().for_each(|it| it.delay_us = Some(LONGEST_DELAY_US));
+    scene.pass(60 * SECOND_US);
+    assert_eq!(scene.sequencer.latest_us(), scene.true_us);
+    scene.pass(40 * SECOND_US);
+    assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
+}
+
+/// No leader has heard a prompt report, so none knows how slow the nodes are.
+#[test]
+#[should_panic = "an untimed step is dated -"]
+fn known_issue_slow_nodes_that_begin_in_a_backlog_date_no_untimed_step_back() {
+    let mut scene = takeover(5, LONGEST_DELAY_US, [-4_000_000; 2]);
+    scene.sequencer.resume_lead(None);
+    scene.pass(10 * SECOND_US);
+    scene.check().unwrap();
+}

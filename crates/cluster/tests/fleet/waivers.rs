@@ -67,19 +67,29 @@ fn but_for_no_more_than_its_length() {
     assert_eq!(gate_a_loop(&mut world), Err(Outcome::Unsafe));
 }
 
-/// s0 is vouched for, and silent. Gates a change of its own, so long before and after a slow leader came.
-fn gate_under_a_vouch(before: Duration, after: Duration) -> Result<u64, Outcome> {
+/// s0 is vouched for, for `LENGTH`, and silent.
+fn vouched() -> World {
     let mut world = waived();
     let (switches, term) = (vec!["s0".into()], TrustTerm::Seconds(LENGTH.as_secs()));
     let order = TrustOrder { switches, term, reason: "work".into(), sender: None, attempt: 0 };
     world.leader.set_trust(order).unwrap();
     world.report_progress(0, world.leader.now_us());
+    world
+}
+
+fn gate_at_s0(world: &mut World) -> Result<u64, Outcome> {
+    let ticket = world.gate("s0", r#""seq": 1,"#, &[&out_of("10.9.0.0/24", "host")]);
+    world.fate(ticket)
+}
+
+/// The vouch runs for so long before and after a slow leader comes.
+fn gate_under_a_vouch(before: Duration, after: Duration) -> Result<u64, Outcome> {
+    let mut world = vouched();
     pass(&mut world, before);
     world.replace_leader_by_a_slow_one(HOUR);
     assert_eq!(world.leader.status().trusted.len(), 1);
     pass(&mut world, after);
-    let ticket = world.gate("s0", r#""seq": 1,"#, &[&out_of("10.9.0.0/24", "host")]);
-    world.fate(ticket)
+    gate_at_s0(&mut world)
 }
 
 #[test]
@@ -111,4 +121,16 @@ fn a_waiver_lasts_its_length_under_one_slow_leader_after_another() {
             assert_eq!(gate_a_loop(&mut world), fate, "{behind:?}");
         }
     }
+}
+
+/// The slow leader reads the same as one that is a little less slow, and comes at once.
+#[test]
+#[should_panic = "the vouch has run over"]
+fn known_issue_the_time_with_no_leader_counts_for_a_vouch_too() {
+    let mut world = vouched();
+    pass(&mut world, LENGTH / 4);
+    let (leaderless, skew) = (LENGTH, HOUR);
+    world.replace_leader_by_a_slow_one(skew - leaderless);
+    pass(&mut world, LENGTH / 4);
+    assert!(gate_at_s0(&mut world).is_err(), "the vouch has run over");
 }

@@ -234,6 +234,13 @@ fn a_blind_spot_is_as_old_as_the_leaders_have_seen_it_whatever_its_own_date() {
     }
 }
 
+/// Whether the alert fires, if a post is due.
+fn post(outbox: &mut Outbox) -> Option<bool> {
+    let due = outbox.poll_notification("w", 1)?;
+    outbox.handle_sent("w");
+    Some(due.alerts[0].1.is_none())
+}
+
 /// The former leader may have been paused just before it posted what it had stored.
 #[test]
 fn news_that_a_former_leader_may_post_late_is_put_right() {
@@ -246,11 +253,6 @@ fn news_that_a_former_leader_may_post_late_is_put_right() {
                 outbox.alerts.clear();
                 current(&mut outbox.webhooks).for_each(|it| it.owe_end(alert.clone(), 1));
             }
-        };
-        let post = |outbox: &mut Outbox| {
-            let due = outbox.poll_notification("w", 1)?;
-            outbox.handle_sent("w");
-            Some(due.alerts[0].1.is_none())
         };
         tell(&mut outbox, is_firing != has_turned);
         let next: &mut Outbox = &mut stored::decode(&stored::encode(&outbox)).unwrap();
@@ -265,4 +267,41 @@ fn news_that_a_former_leader_may_post_late_is_put_right() {
             assert_eq!(post(next), is_due.then_some(is_firing), "at {now_ms}");
         }
     }
+}
+
+/// A leader stores an alert's end, and is paused before it posts that. The alert fires again under
+/// its successor. The old post arrives after `meanwhile`. Returns whether the receiver is put right.
+fn is_late_end_overruled(meanwhile: fn(&mut Outbox)) -> bool {
+    let (alert, outbox) = (Alert::of_backlog(0), &mut Outbox::default());
+    outbox.handle_settings(&["w".into()], 0);
+    current(&mut outbox.webhooks).for_each(|it| it.owe_end(alert.clone(), 1));
+    fail_over(outbox);
+    assert_eq!(post(outbox), Some(false));
+    outbox.fire(alert);
+    assert_eq!(post(outbox), Some(true));
+    meanwhile(outbox);
+    outbox.repeat(120_000);
+    post(outbox) == Some(true)
+}
+
+fn fail_over(outbox: &mut Outbox) {
+    *outbox = stored::decode(&stored::encode(outbox)).unwrap();
+    outbox.led_ms = Some(0);
+}
+
+#[test]
+#[should_panic = "the receiver takes it for resolved"]
+fn known_issue_so_is_a_post_that_comes_after_a_second_failover() {
+    assert!(is_late_end_overruled(|_| ()));
+    assert!(is_late_end_overruled(fail_over), "the receiver takes it for resolved");
+}
+
+#[test]
+#[should_panic = "the receiver takes it for resolved"]
+fn known_issue_and_one_that_comes_after_the_repeat() {
+    let repeat = |outbox: &mut Outbox| {
+        outbox.repeat(60_000);
+        assert_eq!(post(outbox), Some(true));
+    };
+    assert!(is_late_end_overruled(repeat), "the receiver takes it for resolved");
 }

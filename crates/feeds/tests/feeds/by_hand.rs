@@ -227,6 +227,17 @@ fn known_issue_a_route_out_of_a_management_port_is_in_doubt_after_a_clear() {
 }
 
 #[test]
+#[should_panic(expected = "left: \"delivered r:wan\"")]
+fn known_issue_a_rule_under_a_wider_one_acts_once_that_is_lifted() {
+    let rules = "*raw\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -d 192.0.2.0/24 -j DROP
+-A PREROUTING -d 192.0.2.7/32 -j DROP\nCOMMIT";
+    let model = router("", &[(TWO_PORTS.0, rules)]);
+    let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
+    let id = denials.max_by_key(|it| it.priority).unwrap().id.clone();
+    model.after(&[Op::DeleteFilter { id }]).expect(&[("r:lan 192.0.2.7", "denied r")]);
+}
+
+#[test]
 fn a_route_out_of_a_management_port_is_in_doubt_beyond_its_subnet() {
     let ops =
         [via("192.0.2.0/24", &["dmz"]), via("192.0.2.0/25", &["wan"]), via("10.3.0.9", &["dmz"])];

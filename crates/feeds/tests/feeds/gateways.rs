@@ -106,6 +106,15 @@ fn a_gateway_needs_its_local_route() {
 }
 
 #[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_so_does_one_on_another_interface() {
+    let local = |it| format!("\nlocal {it} dev up table local proto kernel scope host");
+    let routes = format!("{}{}\nblackhole", local(LINK), local(STRAY));
+    edited(&[["a/routes.txt", LINK, LOOPBACK], ["b/routes.txt", "\nblackhole", &routes]], &[])
+        .expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
 fn a_gateway_with_arp_filter_needs_a_route_back_by_the_same_port() {
     for (value, route, wanted) in [
         (1, "", "delivered b:lan"),
@@ -336,6 +345,16 @@ fn a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast() {
     }
 }
 
+/// a's end of the link is a bridge, with the cable's member in this state, and one more.
+fn bridged(cable: &str, state: &str) -> Model {
+    let bridge = format!("/30\n bridge\n3: p: <{cable}> master up\n4: vm: <UP,LOWER_UP> master up");
+    let entry = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["{state}"]}}]"#);
+    edited(
+        &[["a/interfaces.txt", "/30", &bridge], ["cabling.json", r#"["a", "up", "b", "up"]"#, ""]],
+        &[("a/neigh.json", &entry)],
+    )
+}
+
 #[test]
 fn a_failed_entry_counts_on_a_bridge_with_a_member_that_is_down() {
     for (cable, state, wanted) in [
@@ -343,16 +362,32 @@ fn a_failed_entry_counts_on_a_bridge_with_a_member_that_is_down() {
         ("NO-CARRIER,UP", "REACHABLE", "delivered b:lan"),
         ("UP,LOWER_UP", "FAILED", "delivered b:lan"),
     ] {
-        let bridge =
-            format!("/30\n bridge\n3: p: <{cable}> master up\n4: vm: <UP,LOWER_UP> master up");
-        let entry = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["{state}"]}}]"#);
-        edited(
-            &[
-                ["a/interfaces.txt", "/30", &bridge],
-                ["cabling.json", r#"["a", "up", "b", "up"]"#, ""],
-            ],
-            &[("a/neigh.json", &entry)],
-        )
-        .expect(&[(ACROSS, wanted)]);
+        bridged(cable, state).expect(&[(ACROSS, wanted)]);
     }
+}
+
+/// No packet has been sent since the cable was pulled. An idle member gives the same dumps.
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_a_pulled_cable_between_bridges_counts_before_the_entry_has_failed() {
+    bridged("NO-CARRIER,UP", "STALE").expect(&[(ACROSS, "unknown")]);
+}
+
+/// a then asks from its loopback's address, which b has no route to.
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_a_check_of_sources_meets_arp_from_a_port_with_no_address() {
+    let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
+    let edits = [
+        [
+            "a/interfaces.txt",
+            "inet 10.2.0.1/30",
+            "\n1: lo: <LOOPBACK,UP,LOWER_UP>\n inet 10.0.0.1/32",
+        ],
+        ["a/routes.txt", LINK, LOOPBACK],
+        ["b/interfaces.txt", "10.2.0.2/30\n inet 10.3.0.2/32", "10.0.0.2/32"],
+        ["b/routes.txt", "blackhole", "10.9.1.0/24 via 10.0.0.1 dev up onlink\nblackhole"],
+    ];
+    edited(&edits, &[("b/netconf.json", netconf)])
+        .expect(&[("a 10.9.2.7 src=10.9.1.7", "unknown")]);
 }

@@ -100,6 +100,27 @@ fn the_outer_header_has_the_devices_tos_and_one_of_its_source_ports() {
 }
 
 #[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_a_filter_for_the_upper_source_ports_is_in_doubt() {
+    let rules = drops("INPUT", "-p udp -m udp --sport 150:200");
+    let edit = ["a/interfaces.txt", "srcport 0 0", "srcport 100 200"];
+    overlay(edit, &[("b/iptables-legacy.txt", &rules)]).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_the_outer_header_may_inherit_its_tos() {
+    let rules = drops("INPUT", "-p udp -m dscp --dscp 0x0a");
+    let model = |tos: &str| {
+        let edit = ["a/interfaces.txt", "srcport 0 0", &format!("srcport 0 0 tos {tos}")];
+        overlay(edit, &[("b/iptables-legacy.txt", &rules)])
+    };
+    let packet = json!({"from": "a", "dst": "10.9.2.7"});
+    assert!(json!(model("0x28").trace(&packet)).to_string().contains("denied"));
+    model("inherit").expect(&[("a:lan 10.9.2.7 dscp=10", "denied b")]);
+}
+
+#[test]
 fn a_vxlan_device_that_has_left_its_bridge_is_in_doubt() {
     overlay(["b/interfaces.txt", " master br", ""], &[]).expect(&[(ACROSS, "unknown")]);
 }
@@ -307,4 +328,19 @@ fn a_route_by_hand_must_keep_to_the_port_that_a_forwarding_entry_names() {
             .after_on("a", &[via(moved, &["lan"])])
             .expect(&[(ACROSS, wanted)]);
     }
+}
+
+/// The router `m` lies between the two ends.
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_a_ttl_that_ends_before_the_far_end_is_in_doubt() {
+    let edits = [
+        ["a/interfaces.txt", "dstport 4789", "dstport 4789 ttl 1"],
+        ["b/interfaces.txt", "10.2.0.2", "10.3.0.2"],
+        ["b/routes.txt", "10.2.0.1", "10.3.0.1"],
+    ];
+    let ports = "2: a: <UP,LOWER_UP>\n inet 10.2.0.2/30\n3: b: <UP,LOWER_UP>\n inet 10.3.0.1/30";
+    let routes = "10.0.0.1 via 10.2.0.1 dev a\n10.0.0.2 via 10.3.0.2 dev b";
+    edited(&edits, &[("m/interfaces.txt", ports), ("m/routes.txt", routes)])
+        .expect(&[(ACROSS, "unknown")]);
 }

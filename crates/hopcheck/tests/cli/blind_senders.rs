@@ -266,3 +266,20 @@ fn known_issue_a_blind_switch_could_have_begun_to_deny_what_a_change_delivers() 
     let report = cluster.submit(&change("leaf1", 1, &[acl, route(dst, &["leaf2", "mid"])]));
     assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
 }
+
+/// `mid` lies between the two, and no known route of `far` leads to its ACL.
+#[test]
+#[should_panic = "the gate has passed an inconsistency"]
+fn known_issue_a_second_blind_switchs_acl_counts_although_a_known_switch_lies_between() {
+    let dst = "10.1.9.0/24";
+    let on_all_links =
+        ban("far", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
+    let cluster = chain(&(on_all_links + &proposal("mid", dst, json!({"ports": ["far"]}))));
+    cluster.submit(&bad("far", 1)).exits(2);
+    let delivers = proposal("leaf2", dst, json!("deliver"));
+    let gated = cluster.run("submit", &["--if-safe", "-"], &delivers);
+    cluster.submit(&change("far", 1, &[route(dst, &["leaf2"])]));
+    let report = cluster.submit(&change("leaf1", 1, &[route(dst, &["leaf2", "mid"])]));
+    let is_inconsistent = report.stdout.contains("inconsistent");
+    assert!(gated.code != 0 || !is_inconsistent, "the gate has passed an inconsistency");
+}

@@ -107,3 +107,22 @@ fn a_null_route_for_a_header_that_is_too_complex_already_is_suspected_and_pages(
     );
     pager.until("firing", HOST);
 }
+
+#[test]
+#[should_panic = "the intent isn't suspected"]
+fn known_issue_so_is_a_broken_intent() {
+    let names_the_intent = |more: &str| {
+        let dir = maze();
+        let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+        let by_spine1 = change("tor1", 0, &[route(HOST, &["up1", "maze"])]);
+        write(dir.path().join("base.jsonl"), base + &by_spine1 + more).unwrap();
+        let intent = json!({"id": "not-by-spine2", "must": "avoid", "match": {"dst": HOST},
+            "from": [{"switch": "tor1"}], "via": [{"switch": "spine2"}]});
+        write(dir.path().join("intents.jsonl"), intent.to_string()).unwrap();
+        let args = [&["check"], &FILES[..], &["--intents", "intents.jsonl", "-"]].concat();
+        let by_both = change("tor1", 1, &[route(HOST, &["up1", "up2", "maze"])]);
+        Run::new(dir.path(), &args, &by_both).json()[0].to_string().contains("not-by-spine2")
+    };
+    assert!(names_the_intent(""));
+    assert!(names_the_intent(&change("m2", 0, &[onward()])), "the intent isn't suspected");
+}

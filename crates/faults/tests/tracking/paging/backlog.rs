@@ -60,6 +60,20 @@ fn an_outage_after_a_storm_of_unsafe_changes_pages_at_once_and_those_within_it_p
 }
 
 #[test]
+#[should_panic = "it waits behind the storm"]
+fn known_issue_an_outage_in_the_midst_of_a_storm_pages_at_once_too() {
+    let mut scene = Scene::new(Settings::default());
+    scene.settle();
+    flap(&mut scene, 750);
+    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    flap(&mut scene, 750);
+    (0..2).for_each(|_| scene.round());
+    let at_once = scene.leader.paged.len();
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(at_once, 1, "it waits behind the storm");
+}
+
+#[test]
 fn findings_that_take_long_to_look_at_hold_up_no_later_page() {
     let mut scene = Scene::new(Settings::default());
     scene.settle();

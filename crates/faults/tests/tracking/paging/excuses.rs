@@ -97,6 +97,20 @@ fn after_an_upgrade_a_cause_that_a_mistake_opened_pages_only_for_what_was_not_ex
 }
 
 #[test]
+#[should_panic = "the expected loss pages"]
+fn known_issue_an_expect_that_had_aged_out_before_an_upgrade_holds() {
+    let mut scene = Scene::forgetful();
+    scene.lead("spine1", HOSTS[0], &[]);
+    lose_on_purpose(&mut scene, HOSTS[1]);
+    scene.lead("spine1", HOSTS[0], &["t2"]);
+    assert_eq!(scene.settle(), 0);
+    scene.age();
+    assert_eq!(scene.settle(), 0);
+    scene.leader.upgrade();
+    assert_eq!(scene.settle(), 0, "the expected loss pages");
+}
+
+#[test]
 fn a_cause_that_an_incomplete_audit_leaves_out_begins_no_alert_and_stays_open_only_if_it_may_stand()
 {
     for (too_complex, may_stand) in [("10.0.0.0/8 in default", true), ("10.0.0.0/8 in red", false)]

@@ -314,3 +314,23 @@ fn known_issue_a_second_break_on_the_only_way_to_an_address_hides_the_first() {
     assert!(scene.world.submit("tor1", port("up1", false)).is_safe());
     assert_ne!(scene.settle(), 0, "it is cut off");
 }
+
+#[test]
+#[should_panic = "the other port is still lost"]
+fn known_issue_a_loss_of_two_ports_pages_until_both_are_back_although_dry_runs_are_too_complex() {
+    let mend_one = |is_overtaxed| {
+        let dsts = subnets(3, 1);
+        let mut scene = rack(&[("h", &dsts)]);
+        scene.leader.is_overtaxed = is_overtaxed;
+        let filters = [22, 23].map(|dport| {
+            json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "action": "discard",
+                "match": {"dst": dsts[0], "dport": dport}})
+        });
+        let shown = scene.world.submit("tor2", filters.into()).violations[0].header.dport;
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit("tor2", vec![json!({"op": "delete_filter", "id": shown.to_string()})]);
+        scene.settle()
+    };
+    assert_eq!(mend_one(false), 1);
+    assert_eq!(mend_one(true), 1, "the other port is still lost");
+}

@@ -208,3 +208,44 @@ fn a_lost_alert_goes_on_although_the_restored_log_has_no_change_at_all() {
     scene.settle();
     assert_eq!(scene.settle(), 1);
 }
+
+/// tor2 gains so many prefixes and loses them in one change. After a restore all come back but
+/// one. Returns how many alerts fire then.
+fn mend_all_but(left: usize, count: usize) -> usize {
+    let all = Vec::from_iter((0..count).map(|it| format!("10.9.{}.0/24", 2 * it)));
+    let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+    lost.world.submit("tor2", all.iter().map(|it| route(it, json!({"ports": ["h"]}))).collect());
+    for each in [&mut lost, &mut scene] {
+        each.world.submit("tor2", all.iter().map(|it| route(it, "discard".into())).collect());
+        each.settle();
+    }
+    scene.now_ms = lost.now_ms;
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.settle();
+    assert_eq!(scene.settle(), 1);
+    all.iter().filter(|it| **it != all[left]).for_each(|it| deliver(&mut scene, it));
+    scene.settle()
+}
+
+#[test]
+#[should_panic = "it is still lost"]
+fn known_issue_a_prefix_past_the_64th_operation_of_a_lost_alert_is_followed() {
+    assert_eq!(mend_all_but(63, 64), 1);
+    assert_eq!(mend_all_but(64, 65), 1, "it is still lost");
+}
+
+#[test]
+#[should_panic = "its waiver is gone"]
+fn known_issue_a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
+    let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+    lost.lead("tor2", NEW, &["h"]);
+    for each in [&mut lost, &mut scene] {
+        each.world.submit("tor2", vec![route(NEW, "discard".into())]);
+    }
+    lost.waive("10.0.0.0/8");
+    assert_eq!(lost.settle(), 0);
+    scene.now_ms = lost.now_ms;
+    scene.leader.restore_after(lost.leader, scene.now_ms);
+    scene.settle();
+    assert_eq!(scene.settle(), 1, "its waiver is gone");
+}

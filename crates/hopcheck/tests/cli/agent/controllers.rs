@@ -349,3 +349,33 @@ fn an_agent_that_starts_afresh_after_an_edit_marks_the_time_between() {
         assert_eq!(marks(), before + 1);
     }
 }
+
+/// The plan is r2's: drain link 2, shut it, bring it up, and move the route back.
+#[needs("root", "nft", "ping")]
+#[test]
+#[should_panic = "the router never had this black hole"]
+fn known_issue_the_far_end_of_a_link_is_not_reported_on_top_of_the_plan_that_shuts_it() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(PATIENT);
+    let port = |up| json!({"op": "set_port", "port": "up2", "up": up});
+    let via = |port| route("10.1.1.0/24", &[port]);
+    let expect =
+        ["10.2.2.0/24", "::/0"].map(|it| json!({"kind": "black_hole", "match": {"dst": it}}));
+    for (seq, op) in (1..).zip([via("up1"), port(false), port(true), via("up2")]) {
+        let line = json!({"switch": "r2", "seq": seq, "ops": [op], "expect": expect}).to_string();
+        eventually("the gate passes it", || {
+            (pair.cluster.run("submit", &["--if-safe", "-"], &line).code == 0).then_some(())
+        });
+    }
+    pair.sh("r2", "ip route replace 10.1.1.0/24 via 10.2.1.1; ip link set up2 down");
+    eventually("r1 reports its end", || {
+        let shown: Value = pair.shown().parse().ok()?;
+        shown["ops"].as_array()?.contains(&port(false)).then_some(())
+    });
+    eventually("a ping is answered", || pair.pings(H2).then_some(()));
+    let trace = eventually("r1 is known", || {
+        let flags = ["--from", "r2", "--port", "host", "--dst", "10.1.1.10"];
+        Some(pair.cluster.run("trace", &flags, "")).filter(|it| it.code != 3)
+    });
+    assert!(!trace.stdout.contains("no_live_port"), "the router never had this black hole");
+}

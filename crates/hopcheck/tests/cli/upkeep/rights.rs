@@ -74,6 +74,13 @@ fn known_issue_a_switchs_credential_does_not_excuse_its_own_fault() {
 }
 
 #[test]
+#[should_panic = "it has read another switch's rules"]
+fn known_issue_nor_does_it_read_another_switchs_rules() {
+    let run = run_as(&secured(), "spines", "show tor1", "");
+    assert!(!run.stdout.contains("set_route"), "it has read another switch's rules");
+}
+
+#[test]
 fn one_credentials_refusal_does_not_hold_for_anothers_line() {
     let cluster = secured();
     certs(&cluster, "--client viewer --read-only").exits(0);
