@@ -8,6 +8,7 @@
 
 **Fix.** The leader says how long the shards were at the try that they answered. The rest is ten times that and the tracker's processor time.
 
-**Test.** `strain::an_outage_is_no_part_of_what_an_audit_took`, in `cluster/tests/fleet`, checks that measure. The rest itself was checked only by the tester's script.
+**Test.** `strain::an_outage_is_no_part_of_what_an_audit_took`, in `cluster/tests/fleet`, checks that measure: it fails if that counts from the asking, but passes if the tracker ignores it.
+`paging::an_audit_that_has_waited_out_an_outage…`, among the command tests, checks the rest itself. It fails if the tracker counts the wait again.
 
 **Cost.** None.

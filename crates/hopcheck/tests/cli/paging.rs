@@ -3,7 +3,7 @@
 use crate::alerts::{others_that_paged, waive_black_hole};
 use crate::faults::{delete, null};
 use crate::harness::webhook::Pager;
-use crate::harness::{Cluster, base, change, route};
+use crate::harness::{Cluster, PATIENCE, base, change, eventually, route};
 use crate::time::{now_us, settled, timed};
 use serde_json::{Value, json};
 
@@ -270,6 +270,27 @@ fn an_alert_outlasts_an_outage_of_the_verifiers_that_its_dry_run_meets() {
     std::thread::sleep(std::time::Duration::from_secs(13));
     verifiers.iter().for_each(|it| cluster.restart(it));
     assert_only_one_fires_throughout(&cluster, &mut pager);
+}
+
+/// Only the shards audit tables of over 250,000 rules. A webhook calls for the first audit at once.
+#[test]
+fn an_audit_that_has_waited_out_an_outage_does_not_put_off_the_next() {
+    // Unused groups make the tables large, and leave the audit cheap.
+    let group = |it: u32| json!({"op": "set_group", "id": it.to_string(), "ports": ["t1"]});
+    let groups = |it: u32| change("spine2", 0, &Vec::from_iter((it..it + 1000).map(group)));
+    let mut cluster = fabric_with(&Vec::from_iter((0..=250_000).step_by(1000).map(groups)));
+    let verifiers = ["verifier1", "verifier2", "verifier3"];
+    verifiers.iter().for_each(|it| cluster.kill(it));
+    let mut pager = Pager::of(&cluster, "0s");
+    // A rest of ten times this outlasts the pager's patience.
+    std::thread::sleep(PATIENCE / 8);
+    verifiers.iter().for_each(|it| cluster.restart(it));
+    let is_audited = || cluster.run("faults", &["--quick"], "").code == 0;
+    eventually("the tables are audited", || is_audited().then_some(()));
+    cluster.submit(&change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])).exits(1);
+    pager.until("firing", "loop");
+    cluster.submit(&change("spine1", 2, &[route("10.1.2.0/24", &["t2"])])).exits(0);
+    pager.until("resolved", "loop");
 }
 
 #[test]
