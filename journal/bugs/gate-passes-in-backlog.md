@@ -12,4 +12,4 @@
 - **Tests.** The four after `the_gate_waits_for_reports_that_all_run_late_together`, and the five from `slow_nodes_date_no_untimed_step_back…` in `order/tests/cluster_time.rs`.
 - **Cost.** The gate waits out a backlog, and gives up on one of over 15 s. Nodes that are all fast delay each question by as much. From 15 s to 10 minutes they shut the gate and page until they are put right: a held deploy is better than a missed loop, and such a cluster isn't healthy. Beyond that it is taken for a wrong clock, such as a time zone's, unless the leader saw the lag grow.
 - **Not chosen.** One rule for all three uses. Going by the nodes always would date untimed changes ahead for good on fast ones, and going by the sources is the first bug. So the votes' rules stay, but the gate's safety on right clocks rests on none of them.
-- **Left,** by the argument above. `status` doesn't show a steady backlog of under 15 s after 90 s, or with no prompt report before, and untimed changes are dated back in it. Nodes that are newly over 1 s fast make the sources stale for 90 s, and date untimed changes ahead. Those are expected failures. The gate still passes in a backlog of over 10 minutes that no leader of the last 90 s saw begin, and on slow nodes in one that outlasts those 90 s or equals their error to 100 ms. `known_issue_questions_wait_for_an_inherited_backlog…` and the two after it in `cluster_time.rs` show these. Slow nodes that have never heard a prompt report date untimed changes back (`known_issue_slow_nodes_that_begin_in_a_backlog…`).
+- **Left,** by the argument above. `status` doesn't show a steady backlog of under 15 s after 90 s, or with no prompt report before, and untimed changes are dated back in it. Nodes that are newly over 1 s fast make the sources stale for 90 s, and date untimed changes ahead. Those are expected failures. The gate still passes in a backlog of over 10 minutes that no leader of the last 90 s saw begin, and on slow nodes in one that outlasts those 90 s or equals their error to 100 ms (or exceeds it by up to `max_wait_ms`). One slow sort of node is [enough](slow-clock-long-backlog.md). `known_issue_questions_wait_for_an_inherited_backlog…` and the two after it in `cluster_time.rs` show these. Slow nodes that have never heard a prompt report date untimed changes back (`known_issue_slow_nodes_that_begin_in_a_backlog…`).

@@ -24,8 +24,8 @@ const LONGEST_BACKLOG_EPOCHS: u8 = 90;
 const JITTER_US: i64 = 20_000;
 /// A smaller change of the lead isn't stored.
 const LEAD_STEP_US: u64 = 5_000;
-/// Sources that have been this near the caller's clock bear it out.
-const ABREAST_US: u64 = 100_000;
+/// Sources that have been this near the caller's clock bear it out, as do prompt ones.
+const ABREAST_US: i64 = 100_000;
 /// Sources that have never been nearer than this to the nodes' clocks are not just late.
 const LONGEST_DELAY_US: u64 = 600_000_000;
 /// Clocks may be this far off after a reboot. It makes no source stale.
@@ -69,6 +69,8 @@ pub(crate) struct Clock {
     counted_us: u64,
     /// How many sources there are, heard or not.
     pub sources: usize,
+    /// How far behind a prompt report may be.
+    pub patience_us: u64,
     /// Most of them were reporting at the last count, or there are none.
     pub is_confirmed: bool,
 }
@@ -221,10 +223,12 @@ impl Clock {
     }
 
     /// The last leader's time, if ours is behind it. Sources that bear ours out show that the nodes'
-    /// clocks have been put right since.
+    /// clocks have been put right since, or that the others are fast.
     fn inherited_offset_us(&self) -> Option<i64> {
         let own = self.own_offset_us();
-        let is_borne_out = self.reached_offset_us.is_some_and(|it| it.abs_diff(own) <= ABREAST_US);
+        let earliest = (own - ABREAST_US).min(own.saturating_sub_unsigned(self.patience_us));
+        let abreast = earliest..=own + ABREAST_US;
+        let is_borne_out = self.reached_offset_us.is_some_and(|it| abreast.contains(&it));
         let offset_us = self.nodes_offset_us().saturating_sub(self.inherited_lead_us);
         (self.may_have_inherited_a_backlog() && !is_borne_out && offset_us > own + JITTER_US)
             .then_some(offset_us)

@@ -211,11 +211,16 @@ fn the_first_leader_after_an_upgrade_allows_for_a_backlog_too() {
 }
 
 /// The leader changes, and the nodes' clocks and the reports' delay are then as given.
-fn hand_over(mut old: Scene, delay_us: u64, [leader_skew_us, others_skew_us]: [i64; 2]) -> Scene {
+fn hand_over(old: Scene, delay_us: u64, skews_us: [i64; 2]) -> Scene {
+    hand_over_with(Settings::default(), old, delay_us, skews_us)
+}
+
+fn hand_over_with(settings: Settings, mut old: Scene, delay_us: u64, skews_us: [i64; 2]) -> Scene {
+    let [leader_skew_us, others_skew_us] = skews_us;
     let lead_us = old.sequencer.poll_lead().or(old.lead_us);
     let (count, others_skew_us) = (old.switches.len(), Some(others_skew_us));
     let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; count];
-    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
+    let sequencer = Sequencer::new(settings, vec![Seq(0); count], Position(0));
     let mut scene = Scene { sequencer, switches, leader_skew_us, others_skew_us, lead_us, ..old };
     scene.sequencer.resume(Roster::new((0..count as u32).map(SwitchId), []), None, scene.wall_us());
     scene.sequencer.resume_lead(lead_us);
@@ -247,6 +252,23 @@ fn nodes_that_are_put_right_make_no_source_stale() {
         let scene = hand_over(scene, 0, [0, 0]);
         assert_eq!(scene.sequencer.maybe_stale().count(), 0);
         check_for_two_minutes(scene);
+    }
+}
+
+#[test]
+fn nor_do_they_or_fast_verifiers_if_reports_take_as_long_as_they_may() {
+    let settings = Settings { max_wait_us: 400_000, ..Settings::default() };
+    for (before, after) in [([0, 0], [0, 30_000_000]), ([-30_000_000; 2], [0, 0])] {
+        for delay_us in [150_000, 350_000] {
+            let mut scene = hand_over_with(settings, takeover(5, 0, before), delay_us, after);
+            for _ in 0..120 {
+                scene.pass(SECOND_US);
+                let (_, stamp) = scene.sequencer.place(&[], scene.wall_us()).unwrap();
+                assert!(stamp.unwrap().at_us <= scene.true_us, "an untimed step is dated ahead");
+                assert_eq!(scene.sequencer.latest_us(), scene.true_us);
+                assert_eq!(scene.sequencer.maybe_stale().count(), 0);
+            }
+        }
     }
 }
 
@@ -326,4 +348,34 @@ fn known_issue_slow_nodes_that_begin_in_a_backlog_date_no_untimed_step_back() {
     scene.sequencer.resume_lead(None);
     scene.pass(10 * SECOND_US);
     scene.check().unwrap();
+}
+
+/// A leader that is 30 s slow hears the same from right verifiers and a backlog of 35 s.
+#[test]
+#[should_panic = "an untimed step is dated"]
+fn known_issue_newly_fast_verifiers_date_no_untimed_step_ahead_in_a_backlog() {
+    hand_over(takeover(5, 0, [0, 0]), LONGEST_DELAY_US, [0, 30_000_000]).check().unwrap();
+}
+
+/// What questions wait for, in a backlog that has lasted 100 s, is this far behind.
+fn questions_lag_us(skews_us: [i64; 2]) -> u64 {
+    let mut scene = takeover(5, 0, skews_us);
+    scene.pass(100 * SECOND_US);
+    scene.switches.iter_mut().for_each(|it| it.delay_us = Some(LONGEST_DELAY_US));
+    scene.pass(100 * SECOND_US);
+    scene.true_us - scene.sequencer.latest_us()
+}
+
+/// The reports and clocks are by then those of fast verifiers with no backlog.
+#[test]
+#[should_panic = "questions go by old tables"]
+fn known_issue_questions_wait_for_a_long_backlog_under_a_slow_leader() {
+    assert_eq!(questions_lag_us([-10_000_000, 0]), 0, "questions go by old tables");
+}
+
+/// Likewise, those of a fast leader.
+#[test]
+#[should_panic = "questions go by old tables"]
+fn known_issue_and_beside_slow_verifiers() {
+    assert_eq!(questions_lag_us([0, -10_000_000]), 0, "questions go by old tables");
 }

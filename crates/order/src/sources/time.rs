@@ -10,6 +10,7 @@ use crate::status::ClockFault;
 impl Sources {
     pub fn handle_wall_time(&mut self, now_us: u64) {
         self.clock.sources = self.count();
+        self.clock.patience_us = self.settings.patience_us();
         self.clock.handle_wall_time(now_us);
     }
 

@@ -1,5 +1,7 @@
 //! Random traces with edits and untimed changes that make and end faults, among changes that the clocks can't order.
 
+use std::collections::BTreeSet;
+
 use hopcheck_model::{Header, Notice, Op, Outcome, Row, Violation};
 use hopcheck_oracle::{Oracle, Site};
 use hopcheck_order::Settings;
@@ -65,7 +67,12 @@ fn stands_as_shown(witness: &Violation, before: &Oracle, state: &Oracle) -> bool
     let shortfalls = |state: &Oracle| {
         let all = state.all_findings_of(&witness.header.resolve(network).unwrap());
         let is_own = |site: &Site| matches!(site, Site::Spread(it, _) if Some(*it) == network.switch_id(&first.switch));
-        all.iter().filter(|it| it.intent == witness.intent && is_own(&it.site)).count()
+        let own = all.iter().filter(|it| it.intent == witness.intent && is_own(&it.site));
+        BTreeSet::from_iter(own.map(|it| it.site.clone()))
+    };
+    let is_old_spread = || {
+        let now = shortfalls(state);
+        witness.finding == Some(Row::At) && !now.is_empty() && now.is_subset(&shortfalls(before))
     };
     let cuts_off = || {
         let entry = Site::Entry(network.switch_id(&first.switch).unwrap(), first.arrival.clone());
@@ -75,7 +82,7 @@ fn stands_as_shown(witness: &Violation, before: &Oracle, state: &Oracle) -> bool
     };
     stands(witness, state)
         && (witness.finding != Some(Row::CutsOff) || cuts_off())
-        && (shortfalls(before) == 0 || shortfalls(state) > shortfalls(before))
+        && !is_old_spread()
 }
 
 /// Returns how many faults stood for long enough within the clock error of an untimed step.
