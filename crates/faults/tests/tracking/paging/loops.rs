@@ -225,3 +225,48 @@ fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_had_aged_out_before_an
     scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
     assert_ne!(scene.settle(), 0, "it is still lost");
 }
+
+#[test]
+#[should_panic = "it is still lost"]
+fn known_issue_a_filter_for_another_prefix_excuses_a_stopped_loop() {
+    let wide = [json!({}), json!({"dst": "10.0.0.0/8"}), json!({"vrf": "default"})];
+    for (matching, ages) in wide.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = if ages { Scene::forgetful() } else { Scene::new(Default::default()) };
+        make_a_loop(&mut scene, &HOSTS[..1]);
+        scene.world.submit_expecting("tor2", vec![null_filter(HOSTS[1])], matching.clone());
+        assert_eq!(scene.settle(), 1);
+        ages.then(|| scene.age());
+        scene.leader.fail_over();
+        scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
+        assert_eq!(scene.settle(), 1, "it is still lost: {matching} {ages}");
+        scene.lead("tor2", HOSTS[0], &["h"]);
+        assert_eq!(scene.settle(), 0, "{matching} {ages}");
+    }
+}
+
+#[test]
+fn a_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
+    for matching in [json!({}), json!({"dst": "10.0.0.0/8"}), json!({"dst": HOSTS[0]})] {
+        let mut scene = Scene::new(Default::default());
+        make_a_loop(&mut scene, &HOSTS[..1]);
+        scene.world.submit_with_expect("tor2", vec![null_filter(HOSTS[0])], matching.clone());
+        assert_eq!(scene.settle(), 0, "{matching}");
+    }
+}
+
+#[test]
+#[should_panic = "only an expected loss is left"]
+fn known_issue_an_alert_of_two_prefixes_goes_on_for_one_whose_loop_an_expected_change_stopped() {
+    for [looped, other] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
+        let mut scene = Scene::new(Default::default());
+        scene.lose_both("tor2", "discard".into());
+        assert_eq!(scene.settle(), 1);
+        scene.lead("tor2", looped, &["up1"]);
+        scene.settle();
+        let null = each(&[looped], "discard".into());
+        scene.world.submit_with_expect("tor2", null, json!({"dst": looped}));
+        scene.settle();
+        scene.lead("tor2", other, &["h"]);
+        assert_eq!(scene.settle(), 0, "only an expected loss is left");
+    }
+}
