@@ -2,5 +2,7 @@
 
 - **Found by** the model tester `klaxon`. A loop paged. Its switch set a filter for another prefix, with a blanket `expect`. A null route stopped the loop, and all was resolved, with the prefix lost everywhere.
 - **Cause.** `meant_by` and `hear_later_steps` took all of a filter's `expect` to speak for the loops of its switch.
-- **Open.** `loops::known_issue_a_filter_for_another_prefix_excuses_a_stopped_loop` in `tests/tracking/paging` shows it.
-- **Likely fix.** Narrow a new filter's `expect` to the filter's own match, in both places.
+- **Fix.** An entry that meets a filter which the change sets speaks only for what the two share.
+- **Tests.** `loops::a_filter_for_another_prefix_excuses_no_stopped_loop` and `a_filter_that_stops_a_loop_…` in `tests/tracking/paging`.
+- **Cost.** If a filter stops a loop only after a rewrite, or by replacing one with another match, a blanket `expect` no longer excuses the loss. One that names just the lost prefix does.
+- **Left.** A blanket `expect` on a deleted filter or a group still speaks for all loops of its switch. The tester saw two relatives once each, which have no test and weren't tried: the loop's uplink shut with a blanket `expect`, and an ingress's expected withdrawal that is put back.

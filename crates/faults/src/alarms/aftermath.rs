@@ -4,12 +4,12 @@
 //! audit lists that. The outage is still the doing of the step that cut it off.
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{End, Footprint, Kind, Moment, Position, Row, Step, Violation};
+use hopcheck_model::{End, Footprint, Kind, Moment, Op, Position, Row, Step, Violation};
 use hopcheck_oracle::{Finding, Site};
 
 use super::alarm::{Alarm, Evidence, Phase};
 use super::due::Due;
-use super::retirements::{narrowest, routes_alone};
+use super::retirements::{meant_by, narrowest, routes_alone};
 use crate::cuts::{Cut, MOST_REPLAYED};
 use crate::probes::meets;
 use crate::waivers::{Given, covers};
@@ -110,6 +110,12 @@ impl Alarm {
             }
             footprint => meets(&footprint, &header),
         };
+        let filters_others = |step: &Step| {
+            let mut meant = step.changes.iter().flat_map(meant_by);
+            step.edits.is_empty()
+                && step.ops().any(|it| matches!(it.1, Op::SetFilter(_)))
+                && !meant.any(|it| it.0.holds(&header))
+        };
         let after = self.before().max(Position(evidence.at.0.saturating_sub(MOST_REPLAYED)));
         let (after, mut is_told) = (after.max(evidence.oldest), false);
         for verdict in ledger.verdicts(after).take((evidence.at.0 - after.0) as usize) {
@@ -117,7 +123,9 @@ impl Alarm {
             if !is_near(&placed.step) {
                 continue;
             }
-            if covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header)) {
+            if !filters_others(&placed.step)
+                && covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header))
+            {
                 return Ok(None);
             }
             // A dead end's alarm ends with that, however the header is lost then.

@@ -209,20 +209,35 @@ impl Alarm {
     }
 }
 
-/// The losses that a change expects, as far as its routes can bring them. What its other operations
-/// expect speaks only for the loops of its switch, and a port's blanket `expect` for none.
-fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Option<SwitchId>)> {
+/// The losses that a change expects, as far as its routes and new filters can bring them. All but a
+/// route speaks only for the loops of its switch, and a port's blanket `expect` for none.
+pub(super) fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Option<SwitchId>)> {
     let entries = change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
     entries.flat_map(move |&Expect { matching, .. }| {
         let routes = change.ops.iter().filter_map(Op::route);
         let parts = routes.filter_map(move |it| within(matching, &Match::route(it.0, it.1)));
+        let filtered = change.ops.iter().filter_map(move |op| match op {
+            Op::SetFilter(it) => within_filter(matching, it.matching),
+            _ => None,
+        });
+        // An entry that meets no filter is for what one has replaced, or for headers before a rewrite.
+        let meets_a_filter = filtered.clone().next().is_some();
         let is_whole = change.ops.iter().any(|op| match op {
+            Op::SetFilter(_) => !meets_a_filter,
             Op::SetPort { .. } => matching != Match::ANY,
             _ => may_lose_more(op),
         });
-        let whole = is_whole.then_some((matching, Some(change.switch)));
-        whole.into_iter().chain(parts.map(|it| (it, None)))
+        let own = is_whole.then_some(matching).into_iter();
+        let own = own.chain(filtered.filter(move |_| !is_whole));
+        own.map(|it| (it, Some(change.switch))).chain(parts.map(|it| (it, None)))
     })
+}
+
+/// A part of the entry that holds all that it shares with the filter.
+fn within_filter(entry: Match, filter: Match) -> Option<Match> {
+    let (vrf, dst) = (filter.vrf.or(entry.vrf), filter.dst.or(entry.dst));
+    let parts = [Match { vrf, dst, ..filter }, Match { vrf, dst, ..entry }];
+    entry.overlaps(&filter).then(|| parts.into_iter().find(|it| entry.covers(it)).unwrap_or(entry))
 }
 
 fn may_lose_more(op: &Op) -> bool {

@@ -227,8 +227,7 @@ fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_had_aged_out_before_an
 }
 
 #[test]
-#[should_panic = "it is still lost"]
-fn known_issue_a_filter_for_another_prefix_excuses_a_stopped_loop() {
+fn a_filter_for_another_prefix_excuses_no_stopped_loop() {
     let wide = [json!({}), json!({"dst": "10.0.0.0/8"}), json!({"vrf": "default"})];
     for (matching, ages) in wide.iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut scene = if ages { Scene::forgetful() } else { Scene::new(Default::default()) };
