@@ -27,12 +27,10 @@ impl Garbled {
     }
 
     pub fn note(&mut self, ops: Option<u64>, after: Seq) {
+        let fits = self.0.len() < MOST_REPORTS || self.0.iter().any(|it| it.ops == ops);
+        let ops = ops.filter(|_| fits);
         // Whether or not it is a retry, it overwrites all that the earlier one wrote.
         self.0.retain(|it| it.ops != ops);
-        let ops = ops.filter(|_| self.0.len() < MOST_REPORTS);
-        if ops.is_none() {
-            self.0.clear();
-        }
         self.0.push(Report { ops, after });
     }
 
@@ -42,9 +40,17 @@ impl Garbled {
         is_it.then(|| self.0.remove(0)).is_some()
     }
 
-    /// Takes in a resync, and says whether it is later than any of them.
-    pub fn mend_before(&mut self, resync: Seq) -> bool {
-        self.0.extract_if(.., |it| it.after < resync).count() > 0
+    /// Takes in a resync, and says whether it has mended any of them. If it is one of them, those that
+    /// came after it stay.
+    pub fn mend_before(&mut self, ops: impl FnOnce() -> u64, resync: Seq) -> bool {
+        let ops = (!self.is_empty()).then(ops);
+        let end = self.0.iter().position(|it| it.ops == ops).map_or(self.0.len(), |it| it + 1);
+        self.0.extract_if(..end, |it| it.after < resync).count() > 0
+    }
+
+    /// Says whether there were any.
+    pub fn mend_all(&mut self) -> bool {
+        !std::mem::take(&mut self.0).is_empty()
     }
 }
 
@@ -79,6 +85,27 @@ mod tests {
     fn a_report_that_had_come_before_does_not_count() {
         assert!(!is_mended("a", 2, "ab"));
         assert!(is_mended("a", 2, "aba"));
+    }
+
+    #[test]
+    fn a_resync_that_is_one_of_them_leaves_those_after_it() {
+        let many = String::from_iter(('r'..).take(2 * MOST_REPORTS)).repeat(2);
+        for (refused, is_mended) in [
+            ("ab?", true),
+            ("a?r", true),
+            ("rar", true),
+            ("ra", false),
+            ("r?", false),
+            (&many, false),
+        ] {
+            let mut garbled = Garbled::default();
+            refused.chars().for_each(|it| garbled.note((it != '?').then_some(it.into()), Seq(0)));
+            assert!(garbled.0.len() <= MOST_REPORTS + 1);
+            assert!(garbled.mend_before(|| 'r'.into(), Seq(1)));
+            assert_eq!(garbled.is_empty(), is_mended, "{refused}");
+            garbled.mend_before(|| 'r'.into(), Seq(2));
+            assert!(garbled.is_empty(), "{refused}");
+        }
     }
 
     #[test]

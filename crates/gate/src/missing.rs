@@ -160,11 +160,12 @@ impl Missing {
     pub fn mend(&mut self, change: &Change) -> bool {
         let mut is_news = self.fill_through(change.seq);
         is_news |= change.may_skip() && std::mem::take(&mut self.is_restored);
-        is_news |= change.may_skip() && self.garbled.mend_before(change.seq)
+        is_news |= change.may_skip()
+            && self.garbled.mend_before(|| change.ops_digest(), change.seq)
             || self.garbled.mend_first(|| change.ops_digest(), change.seq);
         if change.may_skip() && self.refused_after < change.seq {
             // An agent's is newer than any refused `seq` that those came after.
-            is_news |= change.is_an_agents_resync() && self.garbled.mend_before(Seq(u64::MAX));
+            is_news |= change.is_an_agents_resync() && self.garbled.mend_all();
             let is_overtaken = self.has_overtaken(change);
             is_news |= self.refused.take_if(|_| !is_overtaken).is_some() || self.has_clashes();
             self.clashes = Clashes::default();

@@ -213,6 +213,28 @@ fn a_garbled_file_that_was_sent_to_two_leaders_is_mended_by_its_reports_or_by_a_
 }
 
 #[test]
+fn a_garbled_resync_that_is_sent_again_does_not_mend_the_garbled_reports_after_it() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&(resync(json!({"seq": "1"})) + &quoted(2))).exits(2);
+    cluster.change_leader();
+    for mend in [resync(json!({"seq": 1})), numbered(2)] {
+        assert_eq!(blind(&cluster), ["spine1"], "{mend}");
+        cluster.submit(&mend).exits(0);
+    }
+    assert!(blind(&cluster).is_empty());
+
+    // These are too many to be mended one by one.
+    cluster
+        .submit(&(resync(json!({"seq": "3"})) + &String::from_iter((4..99).map(quoted))))
+        .exits(2);
+    for seq in [3, 99] {
+        assert_eq!(blind(&cluster), ["spine1"], "before resync {seq}");
+        cluster.submit(&resync(json!({"seq": seq}))).exits(0);
+    }
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
 fn two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
     let cluster = Cluster::fabric(&[]);
     let ops = ["t2", "t1", "t2"].map(|port| [route("10.1.9.1", &[port])]);
