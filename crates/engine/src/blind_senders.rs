@@ -23,6 +23,8 @@ use crate::walk::{Class, Graph, Vertex, VertexId, Walker};
 /// For each vertex of a graph, the headers with a path from it that ends so.
 struct Fates {
     lost: Vec<Set>,
+    /// Lost at a dead end, which is a fault even for an address that nothing delivers.
+    stuck: Vec<Set>,
     looping: Vec<Set>,
     denied: Vec<Set>,
     delivered: Vec<Set>,
@@ -55,6 +57,7 @@ impl Fates {
         Self {
             tunnel_ends,
             lost: graph.ending_in(bdd, |it| it.end.is_lost()),
+            stuck: graph.ending_in(bdd, |it| it.is_stuck()),
             looping: graph.looping(bdd),
             denied: graph.ending_in(bdd, |it| it.end == End::Denied),
             delivered: graph.ending_in(bdd, |it| it.end == End::Delivered),
@@ -298,6 +301,7 @@ impl<'a> BlindSenders<'a> {
         for root in roots {
             let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));
             bdd.grow_by_excess(&mut lost, after.lost[new], before.lost[old]);
+            bdd.grow_by_excess(&mut lost, after.stuck[new], before.stuck[old]);
             bdd.grow_by_excess(&mut looping, after.looping[new], before.looping[old]);
             bdd.grow_by_excess(&mut denied, after.denied[new], before.denied[old]);
             bdd.grow_by_excess(&mut newly_delivered, after.delivered[new], before.delivered[old]);

@@ -252,6 +252,32 @@ fn a_known_acl_counts_although_no_known_route_of_a_blind_switch_leads_to_it() {
     }
 }
 
+#[test]
+fn a_null_route_that_a_blind_switch_could_use_does_not_become_a_dead_end() {
+    let dst = "10.1.9.0/24";
+    let discards = |switch| proposal(switch, dst, json!("discard"));
+    let (onward, delete) = (route(dst, &["far"]), [json!({"op": "delete_route", "dst": dst})]);
+    let onward = line("mid", json!({}), &[onward]);
+    let cluster = chain(&discards("mid"));
+    both_exit(&cluster, &line("mid", json!({}), &delete), 3);
+    both_exit(&cluster, &onward, 3);
+    both_exit(&cluster, &discards("far"), 0);
+    both_exit(&cluster, &onward, 0);
+    let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": dst}}]});
+    both_exit(&cluster, &line("mid", meant, &delete), 0);
+}
+
+/// The gate can't tell this from any other new denial of packets that were lost anyway.
+#[test]
+#[should_panic = "the two are inconsistent"]
+fn known_issue_a_blind_switch_could_have_begun_to_deliver_what_was_lost_and_is_now_denied() {
+    let dst = "10.1.9.0/24";
+    let cluster = chain(&proposal("mid", dst, json!("discard")));
+    let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("mid", dst, json!("deny")));
+    let report = cluster.submit(&change("leaf1", 1, &[route(dst, &["h", "mid"])]));
+    assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
+}
+
 /// The gate can't tell this from any other new route, and the packets only fare better for it.
 #[test]
 #[should_panic = "the two are inconsistent"]
