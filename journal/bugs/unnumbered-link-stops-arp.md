@@ -10,6 +10,6 @@
 
 **Tests.** `a_check_of_sources_needs_a_route_back_to_an_unnumbered_neighbour` and `a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast`, in `crates/feeds/tests/feeds/gateways.rs`.
 
-**Cost.** A premise for each such link. A neighbour that only has IPv6 next hops there sends no ARP, and is doubted all the same if its port has an IPv4 address that fails the check.
+**Cost.** A premise for each such link. A neighbour that only has IPv6 next hops there sends no ARP, and is doubted all the same if its port has an IPv4 address that fails the check ([open](bgp-unnumbered-rp-filter-doubted.md)).
 
 **Left.** A neighbour whose port has no IPv4 address asks from another interface's, which isn't checked. That was seen by reading. `known_issue_a_check_of_sources_meets_arp…` shows it on written dumps, with no real packet.

@@ -334,6 +334,21 @@ fn a_check_of_sources_needs_a_route_back_to_an_unnumbered_neighbour() {
     model("loose", direct).after_on("b", &[by_hand]).expect(&[(packet, "unknown")]);
 }
 
+/// a's only next hop is an IPv6 one, so it never asks from the address that b has no route to.
+#[test]
+#[should_panic(expected = "left: \"unknown\"")]
+fn known_issue_a_neighbour_that_sends_no_arp_needs_no_route_back() {
+    let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
+    let edits = [
+        ["a/interfaces.txt", "10.2.0.1/30", "10.0.0.1/32"],
+        ["b/interfaces.txt", "10.2.0.2/30", "10.0.0.2/32"],
+        ["b/routes.txt", "blackhole", "10.9.1.0/24 via inet6 fe80::1 dev up\nblackhole"],
+    ];
+    let packet = "a 10.9.2.7 src=10.9.1.7";
+    by_ipv6(&edits, &[]).expect(&[(packet, "delivered b:lan")]);
+    by_ipv6(&edits, &[("b/netconf.json", netconf)]).expect(&[(packet, "delivered b:lan")]);
+}
+
 #[test]
 fn a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast() {
     let at_a = ["a/interfaces.txt", "10.2.0.1/30", "10.2.0.1/30\n inet 10.4.0.1/24"];
