@@ -95,3 +95,8 @@ Testers who hadn't written them read every changed test. Those that aren't named
 - Rows 6.4, 6.5, 6.7, 6.15 and 6.18 are restored, or are expected failures (6520b076, afa8a961). `bench` doesn't try unmodelled rules that lie only upstream.
 - `so_it_has_a_lost_prefix_that_no_disk_knows_of` (a7e18bf7): **asked less**, since it no longer demanded an alert for each prefix. **Restored**, and the shared alert has a test of its own.
 - The large import (2b5a9b0c): slightly looser, and accepted. Its 120 s now leave out the wait for a core, and it runs on one thread.
+
+## Session 3
+
+Model testers read the changed tests of each batch of fixes. Four asked less. The old scene of slow nodes is an expected failure again (db3f324e), and `stands_as_shown` compares sites (785f7024); neither restoration had a reader.
+Two of the agent's are [still to be restored](last-round.md#what-comes-next).

@@ -71,13 +71,33 @@ Two testers saw it in the diffs, and 0f369718 and f02660b0 put them back. Read a
 
 The protocol is 8. Nothing was timed, but for one run in which premises doubled an audit of 3 million routes, from 0.7 s to 1.5 s.
 
+## Session 3 of 4 (2027-01-07)
+
+**Testers.** `scribe` (the record against the promises), `splicer` (connectors) and `keeper` (the operator's tools) tried 01cb2caa, and reported 37 finds.
+Then `porter`, `horologe`, `turnstile`, `klaxon`, `rigger` and `registrar` tried d10f4520, and scripted 14, of which the fixes had made 5.
+The records of `scribe` and `registrar`, on three log nodes and five, showed no lost change. They have no restores, where `keeper` and `porter` did lose some.
+
+**The full CI passed on d10f4520, and wasn't run on the final commit.** Interruptions took the time.
+
+**Stored formats,** all added to what 01cb2caa wrote. Folders of 73f5a3c6 and 01cb2caa are in the tests. The protocol is 9. Nothing was timed.
+
+| format | commit |
+|---|---|
+| `time.lead` 2; `Timing::UntimedAfterGap`; `time.reading` 1 | 2afbc59f; b1765e90; 69bf1a0a |
+| `gate.unreported`; `gate.held-lines`; the manifest's `has_tunnel_end` | ac4ce73b; dc3c9126; cc0b153a |
+| Optional fields of the alarms and the outbox | 8afa6abc to 22bd5e5f |
+
 ## What comes next
 
-1. **Start with testers** on what nobody has tried: d7c32bd8, b582cfc0, 65b9bc21 and a7e18bf7 (alerts), aa99730c (gated steps under an agent), d606a58d and 61271c7b (next hops), and 99cdee07 (blind ACLs, resyncs).
-2. **Wrong answers with a fix left to try,** each a `known_issue_…` test. Worst: an own address beside a rule for two ports; premises across shards; garbled reports that repeat; the rule for who claims a local prefix, where a fixed length can't tell a summary from a subnet (try: unless a declarer delivers it by a longer route);
-   a backlog on slow nodes (give `time.lead` a sign); the alerts that end early; management ports; a blind switch's first tunnel.
-3. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it. It stays a late finding with `unsure_cycle`.
-4. **Open bugs with no expected failure yet:** a loop over a link that was removed within the clock error (`lasting.rs` lets a later edit wait for ever); intents in a class that is too complex; a too-complex dry run with only a filter left; an `expect` that aged out under 0.5.0;
-   the unmodelled aggregate; a blind switch's new deliveries; alerts that wait in a storm; needless `unknown`s; slowness; a switch's own `expect`, and the other rights of credentials.
-5. **Unexplained:** [a starved promise run that never settled](bugs/settling-never-ended.md); seed 2403 of `harmful_edits.rs`; `bench family --if-safe --incident bad-default` answering `held` on busy cores; 4 of 900 timed verdicts that were `unmodelled` where `check` said `unsafe`.
-6. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.
+1. **Run the full CI at once.**
+2. **Two losses are open, with no test on main** ([given-up-nodes-come-back](bugs/given-up-nodes-come-back.md)). The branch `untested-succession` has a fix and a test that have never run.
+3. **Other work that didn't land.** The branch `agents2` (c31e34b3) mends two bugs that 4a7a9289 and 89e4454f made: a group keeps a next hop that the router dropped (compare with a premise that the port is down), and a link's failure waits for gated changes. It has expected failures for two lost permits.
+   The branch `pager2-untested-retrial` is for a retrial whose 10 s count its wait for a turn. None of these five bugs has a test on main.
+4. **No tester has tried** 785f7024, f2e1e7f1, 8f720cb8 or bd1bdfe8.
+5. **Two of the agent's tests ask less** since d7c4c075, by `rigger`'s reading: none shows paging while a doubt stands or after a restart, and `no_gated_change_comes_between…` assumes adjacent placement. Restore them.
+6. **The random paging test** fails 25 of 4,500 seeds, where 01cb2caa failed 22 ([random-paging-histories](bugs/random-paging-histories.md)).
+7. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it.
+8. **Other open bugs with no expected failure:** slowness; a node credential's rights; a waiver's overrun; BPF that the agent can't see; an earlier report that mends a garbled one; over 4,096 held lines; most of what no dump shows; a blanket `expect` that silences a stopped loop; some "Left" lines in `bugs/`.
+9. **Unexplained:** [a starved promise run that never settled](bugs/settling-never-ended.md); `bench family --if-safe --incident bad-default` answering `held` on busy cores; 4 of 900 timed verdicts that were `unmodelled` where `check` said `unsafe`;
+   late pages and resolves under load; one run with a short retention and a flood that broke F5, F6, F13 and G14; a plan's first step, taken while no agent ran, that hid a loop.
+10. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.

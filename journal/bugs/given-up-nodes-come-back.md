@@ -9,3 +9,5 @@
 - **Tests.** `nodes_that_a_recovery_gave_up_stay_out_when_they_come_back`, `gateways_do_not_go_over_to_a_log_that_former_members_run`, and `nodes_that_a_peer_has_given_up_wait_unless…` for drills.
 - **Cost.** After a restore in which every log node has a new name, gateways and verifiers need a restart. `/readyz` says so.
 - **Left.** Nodes that can't reach any holder of the new log can't know of it, and neither can a gateway that reaches only them. Stop the machines that you give up.
+- **Open** (found by the model tester `porter`: `namesakes-capture-gateways`, `kept-member-leads-old-log`). Gateways still follow the old log if its leader has a member's name: when new machines reuse the names, or when a node that was given up stays in the file
+  and wakes while the chosen one is down. Changes are lost, and a loop passes. To try: compare addresses too, and never go back to a lower generation of the same founding once the later one has recorded a change.
