@@ -125,19 +125,28 @@ impl Router {
     /// Whether [`Self::route_tables`] shows all that comes of these events.
     pub fn can_lower_apart(&self, events: &[RouteEvent], around: &Surroundings) -> bool {
         let is_plain = |it: &RouteEvent| {
-            self.configuration.is_plain(&it.route.describe(it.dst, &self.names))
+            let route = it.route.describe(it.dst, &self.names);
+            let is_port = |name: &&Name| {
+                self.interfaces().interfaces.get(*name).is_some_and(|it| it.is_port())
+            };
+            self.configuration.is_plain(&route)
+                && route.arp_ports().filter(is_port).all(|it| around.sends_arp_by(it))
                 && !around.has_a_neighbour_in(it.dst)
         };
         !self.is_interdependent.get() && events.iter().all(is_plain)
     }
 
-    /// The tables, and the prefixes that the router can tell to be local.
-    pub fn tables(&self, around: &Surroundings) -> anyhow::Result<(Tables, Vec<Op>)> {
-        let device =
-            self.placed(self.configuration.device(self.described(self.routes.prefixes()))?, around);
+    /// The router with all its routes.
+    pub fn device(&self) -> anyhow::Result<Device> {
+        self.configuration.device(self.described(self.routes.prefixes()))
+    }
+
+    /// The tables of [`Self::device`], and the prefixes that the router can tell to be local.
+    pub fn tables(&self, device: Device, around: &Surroundings) -> (Tables, Vec<Op>) {
+        let device = self.placed(device, around);
         let lowered = device.tables(around);
         self.is_interdependent.set(lowered.is_interdependent);
-        Ok((lowered.tables, device.local_prefixes(&around.network, around.switch)))
+        (lowered.tables, device.local_prefixes(&around.network, around.switch))
     }
 
     /// The model's routes, if the router had none but those for these prefixes.

@@ -39,6 +39,8 @@ pub struct Device {
     pub vrfs_fall_through: BTreeSet<Family>,
     /// Whether the dumps list its interfaces, beyond naming some in routes.
     pub lists_interfaces: bool,
+    /// Its IPv4 addresses that have lost their `local` routes, and for which it so answers no ARP.
+    pub unanswered: BTreeSet<IpAddr>,
     /// The dumps that it lacks, of those whose commands always print something.
     pub lacking: BTreeSet<&'static str>,
     /// An OpenFlow switch originates nothing, and never sends a packet back where it came from.
@@ -287,18 +289,6 @@ impl Interface {
 
     pub fn mac(&self) -> Option<Vec<u8>> {
         self.aliases.iter().map(|it| octets(it)).find(|it| it.len() == 6)
-    }
-
-    /// The addresses from which it may send ARP requests for the packets that it forwards. The kernel
-    /// takes its first in the neighbour's subnet, or else its first of all.
-    pub fn arp_sources(&self) -> impl Iterator<Item = IpAddr> {
-        let all = || self.addresses.iter().filter(|it| it.ip.is_ipv4());
-        let is_first = move |&(index, own): &(usize, &Address)| {
-            index == 0
-                || own.subnet != host(own.ip)
-                    && !all().take(index).any(|it| it.subnet.covers(own.subnet))
-        };
-        all().enumerate().filter(is_first).map(|it| it.1.ip)
     }
 
     /// Whether routed packets come and go by it.

@@ -323,8 +323,9 @@ impl Observer {
     /// What takes the listener to `router`.
     fn news(&mut self) -> anyhow::Result<Vec<Op>> {
         let Some((neighbours, _)) = &mut self.listener else { return Ok(Vec::new()) };
-        let (interfaces, around) = neighbours.declare(self.router.interfaces());
-        let (mut tables, local) = self.router.tables(around)?;
+        let device = self.router.device()?;
+        let (interfaces, around) = neighbours.declare(&device);
+        let (mut tables, local) = self.router.tables(device, around);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);
         local.iter().filter(|op| !neighbours.has_settled(op)).for_each(|op| tables.apply(op));

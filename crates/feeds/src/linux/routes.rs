@@ -8,6 +8,7 @@ use hopcheck_model::{Family, Interval, Match, Name, Prefix, Stage};
 use super::Links;
 use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Table, Target, Tunnel};
 use crate::device::{LOCAL_TABLE, dead_port, host, is_host};
+use crate::lower::needs_arp;
 use crate::policy::ranges;
 
 /// That of a VRF's last resort, which only stops the lookup from going on to the main table.
@@ -53,6 +54,12 @@ impl IpRoute {
             && self.from.is_none()
             && self.tos.is_none()
             && !matches!(self.kind.as_str(), "local" | "anycast" | "throw")
+    }
+
+    /// The interfaces on which it finds its next hops by ARP.
+    pub fn arp_ports(&self) -> impl Iterator<Item = &Name> {
+        let hops = self.hops.iter().filter(|_| self.dst.family() == Family::V4);
+        hops.filter(|it| needs_arp(it.gateway)).filter_map(|it| it.dev.as_ref())
     }
 
     /// With no next hop yet.
@@ -115,12 +122,14 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
             .any(|(table, dst)| *table == LOCAL_TABLE && dst.family() == family)
             .then_some(family)
     });
-    let mut mute = BTreeSet::new();
+    let (mut mute, mut unanswered, mut answered) =
+        <(BTreeSet<_>, BTreeSet<_>, BTreeSet<_>)>::default();
     device.route_own_addresses(|interface, table, address| {
         let dst = host(address.ip);
         let is_deleted = is_listed.contains(&Some(dst.family()))
             && !local.contains(&(table.clone(), dst))
             && !links.is_tentative(interface, address.ip);
+        if is_deleted { &mut unanswered } else { &mut answered }.insert(address.ip);
         match is_deleted {
             false => Some(Target::Deliver),
             true if is_host(address.subnet) => None,
@@ -130,6 +139,7 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
             }
         }
     });
+    device.unanswered = unanswered.difference(&answered).copied().filter(IpAddr::is_ipv4).collect();
     mute.retain(|it| device.interfaces[it].is_port());
     for port in mute {
         let packets = Match { dst: Some(Prefix::all(Family::V4).into()), ..Match::ANY };

@@ -27,6 +27,8 @@ pub(crate) struct Peer {
     pub askers: Vec<IpAddr>,
     /// Those of all its device's interfaces.
     pub all_addresses: BTreeSet<IpAddr>,
+    /// Those of them for which it answers no ARP.
+    pub unanswered: BTreeSet<IpAddr>,
     pub arp: Arp,
     pub may_drop_discovery: bool,
     /// As declared, or else as its link-local addresses have it.
@@ -46,8 +48,10 @@ const AT: &str = " (at ";
 /// declared once for all its members, as in `br (takes 02:00:00:00:00:01)`.
 const IN: &str = " (in ";
 const TAKES: &str = " (takes ";
-/// For a port that sends ARP requests from only some of its addresses.
+/// For a port that sends ARP requests from others than all its addresses. `none` stands for no address.
 const ASKS_FROM: &str = " (asks from ";
+/// After an address for which its switch answers no ARP.
+const UNANSWERED: &str = " (has no local route)";
 
 /// A tunnel's end, as a sender sees it.
 pub(super) struct FarEnd {
@@ -111,6 +115,16 @@ fn addresses(interfaces: &[Declared]) -> impl Iterator<Item = IpAddr> {
     interfaces.iter().flat_map(|it| &it.addresses).map(|it| it.ip)
 }
 
+/// The addresses from which a port may send ARP requests.
+fn askers(all: &[Declared], port: &str) -> Vec<IpAddr> {
+    let named = Vec::from_iter(remarks(all, ASKS_FROM).filter(|it| it.0 == port));
+    let own = all.iter().filter(|it| it.name == port).flat_map(|it| &it.addresses);
+    match named.is_empty() {
+        true => own.map(|it| it.ip).filter(IpAddr::is_ipv4).collect(),
+        false => named.iter().filter_map(|it| it.1.parse().ok()).collect(),
+    }
+}
+
 impl Directory {
     pub fn new(network: &Network, mut declarations: Declarations) -> Directory {
         declarations.retain(|name, all| !all.is_empty() && network.switch_id(name).is_some());
@@ -165,11 +179,11 @@ impl Directory {
         let has = |mark| all.iter().any(|it| it.name.strip_prefix(whole) == Some(mark));
         let own = || addresses(interface.map_or(&[], std::slice::from_ref));
         let made = || own().filter_map(mac_in).collect();
-        let askers = remarks(all, ASKS_FROM).filter(|it| it.0 == whole);
-        let askers = Vec::from_iter(askers.filter_map(|it| it.1.parse().ok()));
+        let unanswered = all.iter().filter_map(|it| it.name.strip_suffix(UNANSWERED)?.parse().ok());
         let macs = link_addresses(all, AT).remove(whole).map(Arc::unwrap_or_clone);
         Peer {
-            askers: if askers.is_empty() { own().collect() } else { askers },
+            askers: askers(all, whole),
+            unanswered: unanswered.collect(),
             may_drop_discovery: has(DROPS_DISCOVERY),
             macs: macs.unwrap_or_else(made),
             arp: ARP_LIMITS.into_iter().find(|it| has(it.1)).map_or(Arp::ForAny, |it| it.0),
@@ -197,6 +211,11 @@ impl Surroundings {
         let linked = own.iter().filter(|it| self.peers.contains_key(&it.name));
         linked.flat_map(|it| &it.addresses).any(|it| it.subnet().covers(dst))
             || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
+    }
+
+    /// If not, the first route that makes it do so alters what this switch declares.
+    pub fn sends_arp_by(&self, port: &str) -> bool {
+        !askers(self.directory.interfaces(self.network.switch_name(self.switch)), port).is_empty()
     }
 
     /// The IPv4 subnets on the edge ports, in a VRF, of the other switches that end tunnels for it. This
@@ -240,7 +259,7 @@ impl Surroundings {
 
 impl Device {
     /// Its interfaces, for other switches to read. `role_of` gives the role of a port that the device
-    /// itself says nothing special of.
+    /// itself says nothing special of. The device must have its routes.
     pub fn declaration(&self, role_of: impl Fn(&Name) -> Role) -> Vec<Declared> {
         let mut all = BTreeMap::new();
         let routed = self.interfaces.iter().filter(|(_, it)| it.part_of.is_none());
@@ -300,6 +319,10 @@ impl Device {
             remarks.extend(macs.iter().flatten().map(|it| with_mac(bridge, TAKES, it)));
         }
         let mut all = Vec::from_iter(all.into_values().chain(remarks));
+        all.extend(
+            self.unanswered.iter().map(|it| remark(format!("{it}{UNANSWERED}"), DEFAULT_VRF)),
+        );
+        let arp_sources = self.arp_sources();
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
             let made = || port.addresses.iter().filter_map(|it| mac_in(it.ip));
             all.extend(
@@ -307,10 +330,11 @@ impl Device {
                     .filter(|mac| made().any(|it| it != *mac))
                     .map(|it| with_mac(name, AT, &it)),
             );
-            let askers = Vec::from_iter(port.arp_sources());
-            if port.addresses.iter().any(|it| it.ip.is_ipv4() && !askers.contains(&it.ip)) {
-                let asks = |it| remark(format!("{name}{ASKS_FROM}{it})"), port.vrf());
-                all.extend(askers.into_iter().map(asks));
+            let askers = arp_sources(name);
+            if BTreeSet::from_iter(&askers) != port.ipv4_addresses().map(|it| &it.ip).collect() {
+                let asks = |it: &str| remark(format!("{name}{ASKS_FROM}{it})"), port.vrf());
+                all.extend(askers.iter().map(|it| asks(&it.to_string())));
+                all.extend(askers.is_empty().then(|| asks("none")));
             }
             let drops = || remark(format!("{name}{DROPS_DISCOVERY}"), port.vrf());
             all.extend(port.may_drop_discovery.then(drops));

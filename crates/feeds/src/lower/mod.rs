@@ -6,6 +6,7 @@
 //! and `premises` what they take for granted.
 
 mod arp;
+mod asking;
 mod departures;
 mod directory;
 mod emit;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Rewrite, Tables};
 use hopcheck_model::{Unmodelled, VrfId};
 
+pub(crate) use self::asking::needs_arp;
 use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};

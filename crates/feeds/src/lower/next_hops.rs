@@ -56,6 +56,7 @@ impl Peer {
     fn surely_answers(&self, address: IpAddr) -> bool {
         address.is_ipv6()
             || self.arp < Arp::InItsSubnets
+                && !self.unanswered.contains(&address)
                 && (self.addresses.contains(&address) || !self.all_addresses.contains(&address))
     }
 
@@ -64,7 +65,8 @@ impl Peer {
         let is_near = || asker.addresses.iter().any(|it| it.subnet.covers(host(address)));
         address.is_ipv4()
             && address != UNNUMBERED
-            && (self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
+            && (self.unanswered.contains(&address)
+                || self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
                 || self.arp >= Arp::InItsSubnets && !is_near())
     }
 

@@ -106,8 +106,7 @@ fn a_gateway_needs_its_local_route() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_so_does_one_on_another_interface() {
+fn so_does_one_on_another_interface() {
     let local = |it| format!("\nlocal {it} dev up table local proto kernel scope host");
     let routes = format!("{}{}\nblackhole", local(LINK), local(STRAY));
     edited(&[["a/routes.txt", LINK, LOOPBACK], ["b/routes.txt", "\nblackhole", &routes]], &[])
@@ -336,8 +335,7 @@ fn a_check_of_sources_needs_a_route_back_to_an_unnumbered_neighbour() {
 
 /// a's only next hop is an IPv6 one, so it never asks from the address that b has no route to.
 #[test]
-#[should_panic(expected = "left: \"unknown\"")]
-fn known_issue_a_neighbour_that_sends_no_arp_needs_no_route_back() {
+fn a_neighbour_that_sends_no_arp_needs_no_route_back() {
     let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
     let edits = [
         ["a/interfaces.txt", "10.2.0.1/30", "10.0.0.1/32"],
@@ -346,7 +344,16 @@ fn known_issue_a_neighbour_that_sends_no_arp_needs_no_route_back() {
     ];
     let packet = "a 10.9.2.7 src=10.9.1.7";
     by_ipv6(&edits, &[]).expect(&[(packet, "delivered b:lan")]);
-    by_ipv6(&edits, &[("b/netconf.json", netconf)]).expect(&[(packet, "delivered b:lan")]);
+    for (more, wanted) in [
+        ("", "delivered b:lan"),
+        ("10.8.0.0/16 via 169.254.0.1 dev up onlink", "delivered b:lan"),
+        ("10.8.0.0/16 via 10.0.0.2 dev up onlink", "unknown"),
+        ("10.0.0.2 dev up", "unknown"),
+    ] {
+        let routes = format!("{more}\n10.9.0.0/16");
+        let edits = [&edits[..], &[["a/routes.txt", "10.9.0.0/16", &routes]]].concat();
+        by_ipv6(&edits, &[("b/netconf.json", netconf)]).expect(&[(packet, wanted)]);
+    }
 }
 
 #[test]
@@ -390,8 +397,7 @@ fn known_issue_a_pulled_cable_between_bridges_counts_before_the_entry_has_failed
 
 /// a then asks from its loopback's address, which b has no route to.
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_a_check_of_sources_meets_arp_from_a_port_with_no_address() {
+fn a_check_of_sources_meets_arp_from_a_port_with_no_address() {
     let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
     let edits = [
         [
@@ -403,6 +409,12 @@ fn known_issue_a_check_of_sources_meets_arp_from_a_port_with_no_address() {
         ["b/interfaces.txt", "10.2.0.2/30\n inet 10.3.0.2/32", "10.0.0.2/32"],
         ["b/routes.txt", "blackhole", "10.9.1.0/24 via 10.0.0.1 dev up onlink\nblackhole"],
     ];
-    edited(&edits, &[("b/netconf.json", netconf)])
-        .expect(&[("a 10.9.2.7 src=10.9.1.7", "unknown")]);
+    for (edit, wanted) in [
+        (["a/routes.txt", "", ""], "unknown"),
+        (["b/routes.txt", "blackhole", "10.0.0.1 dev up\nblackhole"], "delivered b:lan"),
+        (["a/routes.txt", LOOPBACK, "169.254.0.1"], "delivered b:lan"),
+    ] {
+        edited(&[&edits[..], &[edit]].concat(), &[("b/netconf.json", netconf)])
+            .expect(&[("a 10.9.2.7 src=10.9.1.7", wanted)]);
+    }
 }
