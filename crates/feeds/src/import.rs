@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::cabling::{self, End};
 use crate::device::{DEFAULT_VRF, Device};
 use crate::files::{self, Dumps};
-use crate::lower::{Declarations, Directory, Lowered, Surroundings};
+use crate::lower::{DECAP_LINK, Declarations, Directory, Lowered, Surroundings};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises};
 use crate::{eos, frr, linux, ovs, sonic};
 
@@ -48,7 +48,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
         ovs::watch_far_ends(&mut dumps, &links);
     }
-    let network = Arc::new(build_network(&dumps, &links)?);
+    let network = Arc::new(build_network(format, &dumps, &links)?);
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
     let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
     note_some(
@@ -234,7 +234,11 @@ fn owner(format: Format, path: &Path) -> Option<Name> {
     Some(stem.rsplit_once('.').filter(|it| is_a_kind(it.1)).map_or(stem, |it| it.0).into())
 }
 
-fn build_network(dumps: &[Devices], links: &BTreeSet<[End; 2]>) -> anyhow::Result<Network> {
+fn build_network(
+    format: Format,
+    dumps: &[Devices],
+    links: &BTreeSet<[End; 2]>,
+) -> anyhow::Result<Network> {
     let mut network = Network::default();
     let devices = || dumps.iter().flat_map(BTreeMap::values);
     let other_vrfs: BTreeSet<Name> =
@@ -264,6 +268,11 @@ fn build_network(dumps: &[Devices], links: &BTreeSet<[End; 2]>) -> anyhow::Resul
             if !network.switch(id).ports.contains_key(port) {
                 network.add_edge_port(id, port)?;
             }
+        }
+        let is_linux = matches!(format, Format::Linux | Format::Frr);
+        let has_link = network.switch(id).ports.contains_key(&DECAP_LINK[0]);
+        if is_linux && !has_link && device.needs_decap_link() {
+            network.apply(&Edit::AddLink(DECAP_LINK.map(|port| (id, port))))?;
         }
     }
     Ok(network)

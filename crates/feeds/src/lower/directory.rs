@@ -10,6 +10,7 @@ use std::sync::Arc;
 use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Prefix, Role};
 use hopcheck_model::{SwitchId, TunnelEnd};
 
+use super::DECAP_LINK;
 use crate::cabling;
 use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel};
 use crate::device::{host, is_link_local, mac_in, octets};
@@ -200,7 +201,8 @@ impl Surroundings {
             let Port::Link { peer, peer_port } = port else { return None };
             Some((name.clone(), directory.peer(network.switch_name(*peer), peer_port)))
         };
-        let peers = network.switch(switch).ports.iter().filter_map(peer).collect();
+        let ports = network.switch(switch).ports.iter().filter(|it| !DECAP_LINK.contains(it.0));
+        let peers = ports.filter_map(peer).collect();
         Surroundings { network, switch, peers, directory }
     }
 

@@ -7,16 +7,16 @@ use hopcheck_model::{
     Action, Filter, Hook, Interval, Match, Name, Op, PortSet, Stage, Tables, Unmodelled,
 };
 
-use super::{Surroundings, add_unmodelled};
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind};
+use super::{DECAP_LINK, Surroundings, add_unmodelled};
+use crate::device::{DEFAULT_VRF, Device};
 use crate::policy::list::{self, Entry, Outcomes};
 use crate::policy::{Case, Condition, OWN};
 
 /// The first entry gets the highest priority, and one in doubt becomes an unmodelled rule.
 pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mut Tables) {
-    let ports = Vec::from_iter(
-        device.ports().map(|(name, it)| (name, it.part_of.as_ref().unwrap_or(name))),
-    );
+    let ports = device.ports().map(|(name, it)| (name, it.part_of.as_ref().unwrap_or(name)));
+    let link = DECAP_LINK;
+    let ports = Vec::from_iter(ports.chain(link.iter().zip(&link)));
     let own = |named: Arc<BTreeSet<Name>>| {
         PortSet::from_iter(ports.iter().filter(|it| named.contains(it.1)).map(|it| it.0))
     };
@@ -46,22 +46,17 @@ pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mu
     }
 }
 
-/// No `in` filter sees a packet that has just come out of a tunnel, or the one that takes it into
-/// one. The real rules do, the first as it arrives by the tunnel's interface and the second as the device's own.
+/// No `in` filter sees the packet that takes another into a tunnel, nor without [`DECAP_LINK`] one that comes out.
+/// The real rules do, the first as the device's own and the second as it arrives by the tunnel's interface.
 pub(super) fn doubts_of_tunnels(
     device: &Device,
     around: &Surroundings,
     arriving: &Outcomes,
     tables: &mut Tables,
 ) {
-    let is_vxlan = |name: &Name| device.kind_of(name) == InterfaceKind::Vxlan;
-    let mut unseen = Vec::new();
-    for (name, interface) in &device.interfaces {
-        let mut carriers = [name].into_iter().chain(&interface.parent);
-        if is_vxlan(name) || carriers.any(|it| device.members(it).any(is_vxlan)) {
-            unseen.push((name.clone(), interface.vrf(), Match::ANY));
-        }
-    }
+    let inner = device.interfaces.iter().filter(|_| !around.has_decap_link());
+    let inner = inner.filter(|it| device.is_over_vxlan(it.0));
+    let mut unseen = Vec::from_iter(inner.map(|(name, it)| (name.clone(), it.vrf(), Match::ANY)));
     for tunnel in &device.tunnels {
         let (proto, dport) =
             (Interval::only(17), tunnel.udp_port.map_or(Interval::ANY_PORT, Interval::only));

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Action, Family, Match, Name, Stage, Tables};
 
+use super::decap::Arrivals;
 use super::departures::{Departures, ended, rewriting};
 use super::fib::Fibs;
 use super::lookup::{CHOICE, Lookup, reverse_path_rules};
@@ -46,7 +47,13 @@ pub(super) fn install(
             lookups,
             leaving,
         };
-        Ok((filters.lists()?, filters.leaving.into_inner()))
+        let [mut arriving, leaving] = filters.lists()?;
+        if around.has_decap_link() {
+            let arrivals = Arrivals::new(device, around);
+            follows_routes.set(follows_routes.get() || arrivals.follow_routes);
+            arriving = arrivals.extend(arriving)?;
+        }
+        Ok(([arriving, leaving], filters.leaving.into_inner()))
     };
     let coarse = |TooMany| if follows_routes.get() { lists(true) } else { Err(TooMany) };
     let ([arriving, leaving], by_port) = lists(false).or_else(coarse).unwrap_or_else(|TooMany| {

@@ -194,7 +194,8 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
     const ID: &str = "rp_filter";
     let (mut all, own) = (Vec::new(), BTreeSet::from_iter(device.addresses().map(host)));
     for ((name, _), fib) in fibs.merged().iter().filter(|it| it.0.1 == Family::V4) {
-        let checked = device.ports().filter(|(_, it)| it.vrf() == *name);
+        let is_seen = |it: &Interface| it.is_port() || is_bare_vxlan(it) && around.has_decap_link();
+        let checked = device.interfaces.iter().filter(|(_, it)| is_seen(it) && it.vrf() == *name);
         let checked =
             BTreeMap::from_iter(checked.filter_map(|(port, it)| Some((port, it.reverse_path?))));
         if checked.is_empty() || vrf_to_match(around, name).is_none() {
@@ -247,8 +248,12 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
     all
 }
 
-/// No filter sees what comes out of a VXLAN device, so its check of sources can't be followed. This
-/// declares the other tunnel ends' hosts that it may drop. Returns whether any device has such a check.
+fn is_bare_vxlan(interface: &Interface) -> bool {
+    interface.kind == InterfaceKind::Vxlan && interface.master.is_none()
+}
+
+/// With no link for `decap`, no filter sees what comes out of a VXLAN device, so its check of sources can't be followed.
+/// This declares the other tunnel ends' hosts that it may drop. Returns whether any device has such a check.
 pub(super) fn doubt_tunnelled_sources(
     device: &Device,
     fibs: &Fibs,
@@ -256,10 +261,7 @@ pub(super) fn doubt_tunnelled_sources(
     tables: &mut Tables,
 ) -> bool {
     let is_checked = |(_, it): &(&Name, &Interface)| {
-        it.kind == InterfaceKind::Vxlan
-            && it.master.is_none()
-            && !it.is_down
-            && it.reverse_path.is_some()
+        is_bare_vxlan(it) && !it.is_down && it.reverse_path.is_some() && !around.has_decap_link()
     };
     let checked = Vec::from_iter(device.interfaces.iter().filter(is_checked));
     let selective = fibs.rules(Family::V4).iter().filter(|it| !it.is_for_all());

@@ -7,6 +7,7 @@
 
 mod arp;
 mod asking;
+mod decap;
 mod departures;
 mod directory;
 mod emit;
@@ -20,10 +21,11 @@ mod tunnel_exits;
 
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Rewrite, Tables};
+use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Tables};
 use hopcheck_model::{Unmodelled, VrfId};
 
 pub(crate) use self::asking::needs_arp;
+pub(crate) use self::decap::DECAP_LINK;
 use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};
@@ -136,7 +138,7 @@ impl Device {
             };
             // An address that isn't up on the device ends no tunnel.
             if tables.routes.get(&key).map_or(!self.lists_interfaces, |it| *it == Action::Deliver) {
-                tables.routes.insert(key, Rewrite::decap().into());
+                tables.routes.insert(key, around.decap());
             }
         }
         self.declare_stray_tables(&mut tables);

@@ -2,7 +2,7 @@
 
 use hopcheck_model::{Hook, Match, Name, Stage, Unmodelled};
 
-use super::Surroundings;
+use super::{DECAP_LINK, Surroundings};
 use crate::cabling;
 use crate::device::{Device, Interface, InterfaceKind, TO};
 
@@ -19,7 +19,9 @@ impl Surroundings {
         };
         let has_new_port = device.ports().any(is_new);
         let (mut lost, mut parts) = (Vec::new(), Vec::new());
-        for port in self.network.switch(self.switch).ports.keys() {
+        for port in
+            self.network.switch(self.switch).ports.keys().filter(|it| !DECAP_LINK.contains(it))
+        {
             let whole = port.split_once(TO).map_or(&port[..], |it| it.0);
             let may_be_renamed = match device.interfaces.get(whole) {
                 Some(it) => !it.is_port() && !it.is_down,

@@ -104,6 +104,13 @@ pub fn either(a: Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, TooMany>
     merged.map(|list| without_needless(list, false))
 }
 
+/// The doubts that the first list needs above it, if the second may be the true one.
+pub fn differences(a: &Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, TooMany> {
+    let mut all = either(a.clone(), b, why)?;
+    all.retain(|it| it.doubt.is_some() && !a.contains(it));
+    Ok(all)
+}
+
 /// Leaves out what earlier entries hide, and the permits and doubts with which all later ones agree.
 /// If it `ends_in_permit`, the result need no longer cover the packets that are permitted.
 pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {

@@ -3,13 +3,7 @@
 use hopcheck_model::{Action, VrfId};
 
 use crate::kernel::router;
-use crate::tunnels::{checked_overlay, overlay};
-
-#[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_a_vxlan_device_that_checks_sources_drops_one_that_no_tunnel_end_has() {
-    checked_overlay([""; 3]).expect(&[("a:lan 10.9.2.7 src=192.0.2.1", "denied b")]);
-}
+use crate::tunnels::overlay;
 
 #[test]
 #[should_panic(expected = "left: \"delivered r:wan\"")]
@@ -41,13 +35,4 @@ fn known_issue_a_subnet_that_has_been_withdrawn_everywhere_is_not_local() {
     let model = overlay(["a/routes.txt", "10.9.2.0/24", "10.9.3.0/24"], &[]);
     let mut local = model.import.base.values().flat_map(|it| it.local.keys());
     assert!(!local.any(|it| it == "default 10.9.2.0/24"), "it is declared local");
-}
-
-#[test]
-#[should_panic(expected = "left: \"unknown\"")]
-fn known_issue_a_bridge_that_checks_sources_passes_one_that_is_routed_back_by_it() {
-    let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
-    let edit = ["b/routes.txt", "10.0.0.1 via", "10.2.0.0/30 dev up\n10.0.0.1 via"];
-    overlay(edit, &[("b/netconf.json", netconf)])
-        .expect(&[("a:lan 10.9.2.7 src=10.9.1.7", "delivered b:lan")]);
 }

@@ -14,7 +14,7 @@ pub fn overlay(edit: [&str; 3], more: &[(&str, &str)]) -> Model {
 }
 
 /// With no bridges, and `rp_filter` loose on b.
-pub fn checked_overlay(edit: [&str; 3]) -> Model {
+fn checked_overlay(edit: [&str; 3]) -> Model {
     let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
     let edits = [
         ["interfaces.txt", "4: br: <UP,LOWER_UP>\n bridge\n", ""],
@@ -141,9 +141,89 @@ fn a_vxlan_device_that_checks_sources_needs_a_route_back_by_it() {
     assert!(healthy.import.base.values().all(|it| it.unmodelled.is_empty()));
     let by_tunnel = "10.9.1.0/24 via 10.0.0.1 dev vx proto bgp onlink";
     checked_overlay(["b/routes.txt", by_tunnel, "10.9.1.0/24 via 10.2.0.1 dev up"])
-        .expect(&[(there, "unknown"), (back, "delivered a:lan")]);
+        .expect(&[(there, "denied b"), (back, "delivered a:lan")]);
     checked_overlay(["b/routes.txt", by_tunnel, &format!("{by_tunnel}\nblackhole 10.9.1.7")])
-        .expect(&[(there, "unknown"), ("a:lan 10.9.2.7 src=10.9.1.8", "delivered b:lan")]);
+        .expect(&[(there, "denied b"), ("a:lan 10.9.2.7 src=10.9.1.8", "delivered b:lan")]);
+}
+
+#[test]
+fn a_vxlan_device_that_checks_sources_drops_one_that_no_tunnel_end_has() {
+    checked_overlay([""; 3]).expect(&[("a:lan 10.9.2.7 src=192.0.2.1", "denied b")]);
+}
+
+/// With `rp_filter` loose on b, which has these interfaces too.
+fn checked_bridge(interfaces: &str) -> Model {
+    let netconf = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
+    let edits = [
+        ["b/routes.txt", "10.0.0.1 via", "10.2.0.0/30 dev up\n10.0.0.1 via"],
+        ["b/interfaces.txt", "3: up", &format!(" inet 10.9.2.1/24\n{interfaces}3: up")],
+    ];
+    edited(&edits, &[("b/netconf.json", netconf)])
+}
+
+#[test]
+fn a_bridge_that_checks_sources_passes_one_that_is_routed_back_by_it() {
+    let model = checked_bridge("");
+    model.expect(&[
+        ("a:lan 10.9.2.7 src=10.9.1.7", "delivered b:lan"),
+        ("b:lan 10.9.1.7 src=10.9.2.7", "delivered a:lan"),
+        ("a:lan 10.9.2.7 src=10.9.2.8", "denied b"),
+        ("a:lan 10.9.2.7 src=192.0.2.1", "denied b"),
+        ("a:lan 10.0.0.2 src=10.2.0.1", "delivered b"),
+    ]);
+    assert_eq!(model.oracle.unmodelled_switches(), 0);
+    model
+        .after_on("b", &[via("10.9.1.0/24", &["up"])])
+        .expect(&[("a:lan 10.9.2.7 src=10.9.1.7", "unknown")]);
+}
+
+#[test]
+fn a_second_vni_casts_doubt_where_it_differs_unless_it_only_bridges_hosts() {
+    let second =
+        "6: vy: <UP,LOWER_UP> master bs\n vxlan id 8 local 10.0.0.2 srcport 0 0 dstport 4789
+7: bs: <UP,LOWER_UP>\n bridge\n";
+    let hosts = format!("{second} inet 10.8.0.1/24\n8: vm: <UP,LOWER_UP> master bs\n");
+    let (there, stray) = ("a:lan 10.9.2.7 src=10.9.1.7", "a:lan 10.9.2.7 src=192.0.2.1");
+    checked_bridge(second).expect(&[(there, "unknown"), (stray, "denied b")]);
+    let model = checked_bridge(&hosts);
+    model.expect(&[(there, "delivered b:lan"), (stray, "denied b")]);
+    assert_eq!(model.oracle.unmodelled_switches(), 0);
+}
+
+#[test]
+fn each_vrfs_packets_meet_the_rules_for_its_own_vni() {
+    let red = "6: red: <UP,LOWER_UP>\n vrf table 5\n7: bs: <UP,LOWER_UP> master red\n bridge
+8: vm: <UP,LOWER_UP> master red\n9: vy: <UP,LOWER_UP> master bs\n vxlan id 8 local END srcport 0 0 dstport 4789\n3: up";
+    let edits = [
+        ["a/interfaces.txt", "3: up", &red.replace("END", "10.0.0.1")],
+        ["b/interfaces.txt", "3: up", &red.replace("END", "10.0.0.2")],
+        [
+            "a/routes.txt",
+            "onlink",
+            "onlink\n10.9.2.0/24 via 10.0.0.2 dev bs table 5 proto bgp onlink",
+        ],
+        ["b/routes.txt", "onlink", "onlink\n10.9.2.0/24 dev vm table 5"],
+    ];
+    for (bridge, default, red) in
+        [("br", "denied b", "delivered b:vm"), ("bs", "delivered b:lan", "denied b")]
+    {
+        let rules = drops("PREROUTING", &format!("-i {bridge}"));
+        let model = edited(&edits, &[("b/iptables-legacy.txt", &rules)]);
+        model.expect(&[(ACROSS, default)]);
+        // The kernel shows a VRF's packet to that chain twice, under two names.
+        let trace = model.trace(&json!({"from": "a", "vrf": "red", "dst": "10.9.2.7"}));
+        if trace.unmodelled.is_empty() || bridge == "br" {
+            model.expect(&[("a:vm 10.9.2.7 vrf=red", red)]);
+        }
+    }
+}
+
+#[test]
+fn a_chain_that_drops_by_default_passes_what_it_accepts_from_a_tunnel() {
+    let rules = "*filter\n:FORWARD DROP [0:0]\n-A FORWARD -i br -o lan -p tcp -j ACCEPT\nCOMMIT";
+    let model = overlay([""; 3], &[("b/iptables-legacy.txt", rules)]);
+    model.expect(&[("a:lan 10.9.2.7 proto=6", "delivered b:lan"), (ACROSS, "denied b")]);
+    assert_eq!(model.oracle.unmodelled_switches(), 0);
 }
 
 #[test]

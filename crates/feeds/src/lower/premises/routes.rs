@@ -7,13 +7,14 @@ use hopcheck_model::{Subject, Tables, VrfId};
 
 use super::Leaving;
 use crate::device::{Device, InterfaceKind, ReversePath};
-use crate::lower::Surroundings;
 use crate::lower::fib::{Effect, Exits, Fib, Fibs};
 use crate::lower::lookup::longest_first;
+use crate::lower::{DECAP_LINK, Surroundings};
 
 /// The model's routes for one VRF and family, with what they were made from.
 pub(super) struct Routes<'a> {
     device: &'a Device,
+    has_decap_link: bool,
     pub name: &'a Name,
     pub vrf: VrfId,
     pub family: Family,
@@ -26,7 +27,8 @@ pub(super) fn each_table<'a>(
     fibs: &'a Fibs,
 ) -> impl Iterator<Item = Routes<'a>> {
     fibs.merged().iter().filter_map(move |((name, family), fib)| {
-        Some(Routes { device, name, vrf: around.vrf(name).ok()?, family: *family, fib })
+        let (vrf, has_decap_link) = (around.vrf(name).ok()?, around.has_decap_link());
+        Some(Routes { device, has_decap_link, name, vrf, family: *family, fib })
     })
 }
 
@@ -53,6 +55,14 @@ impl Routes<'_> {
         all.filter(|(name, it)| is_meant(it.part_of.as_ref().unwrap_or(name)))
             .map(|it| it.0)
             .collect()
+    }
+
+    /// Those by which the packets of some interfaces arrive.
+    fn entrances(&self, is_meant: impl Fn(&Name) -> bool) -> PortSet {
+        let mut meant = self.device.interfaces.keys().filter(|it| is_meant(it));
+        let by_link = self.has_decap_link && meant.any(|it| self.device.is_over_vxlan(it));
+        let (ports, [_, link]) = (self.ports(&is_meant), DECAP_LINK);
+        ports.iter().chain(by_link.then_some(link.as_str())).collect()
     }
 
     pub fn declare_leaving(&self, leaving: &Leaving, tables: &mut Tables) {
@@ -89,7 +99,7 @@ impl Routes<'_> {
     fn arrivals(&self, leaving: &Leaving) -> Option<PortSet> {
         let is_port = |name| self.device.interfaces.get(name).is_some_and(|it| it.is_port());
         (!leaving.acts_on_any && leaving.arrivals.iter().all(is_port))
-            .then(|| self.ports(|it| leaving.arrivals.contains(it)))
+            .then(|| self.entrances(|it| leaving.arrivals.contains(it)))
     }
 
     /// Packets for the router itself pass by the rules that follow the lookup, and by policy routing.
@@ -182,7 +192,7 @@ impl Routes<'_> {
             return;
         }
         let has_tunnel = checked.iter().any(|it| self.device.kind_of(it) == InterfaceKind::Vxlan);
-        let arrivals = (!has_tunnel).then(|| self.ports(|it| checked.contains(&it)));
+        let arrivals = (!has_tunnel).then(|| self.entrances(|it| checked.contains(&it)));
         let is_strict = |name: &Name| mode(name) == Some(ReversePath::Strict);
         let has_loose = !checked.iter().all(|it| is_strict(it));
         let ports = |exits: &Exits| match exits {
