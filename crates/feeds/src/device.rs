@@ -178,6 +178,11 @@ pub struct Tunnel {
     /// The lowest source port of its packets, and their DSCP.
     pub sport: u16,
     pub dscp: u8,
+    /// Zero if the dumps don't say.
+    pub last_sport: u16,
+    pub inherits_dscp: bool,
+    /// That of its packets, if it sets its own.
+    pub ttl: Option<u8>,
     /// The one that its packets are routed in.
     pub vrf: Option<Name>,
 }

@@ -96,11 +96,15 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
                 ("local", "local"),
                 ("port", "dstport"),
                 ("tos", "tos"),
+                ("ttl", "ttl"),
             ]
             .into_iter()
             .for_each(|(key, word)| detail(key, after(word)));
-            let low = after("srcport").and_then(|it| it.parse::<u16>().ok());
-            link.linkinfo.info_data.extend(low.map(|it| ("port_range".into(), json!({"low": it}))));
+            if let Some([_, low, high]) = words.windows(3).find(|it| it[0] == "srcport") {
+                let [low, high] = [low, high].map(|it| it.parse::<u16>().ok());
+                let range = json!({"low": low, "high": high});
+                link.linkinfo.info_data.insert("port_range".into(), range);
+            }
             link.linkinfo.info_kind = kind.into();
         }
         ["bridge_slave", ..] => {

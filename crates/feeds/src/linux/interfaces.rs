@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 
 use hopcheck_model::{Family, Name, Stage};
 use serde::Deserialize;
@@ -12,8 +13,10 @@ use serde_json::Value;
 use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, Table, Tunnel, gateway, host};
 use crate::policy::ranges;
 
-/// Where a VXLAN device's source ports begin, unless it or `ip_local_port_range` says otherwise.
-const FIRST_LOCAL_PORT: u16 = 32768;
+/// A VXLAN device's source ports, unless it or `ip_local_port_range` says otherwise.
+const LOCAL_PORTS: Range<u16> = 32768..60999;
+/// As a VXLAN device's `tos`, it stands for that of the inner packet.
+const INHERIT: u128 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default)]
@@ -232,14 +235,21 @@ impl Links {
             .unwrap_or(&link.ifname);
         // On a bridge with VLANs, the dump doesn't show which of them has the tunnel.
         let has_vlans = device.interfaces.values().any(|it| it.parent.as_ref() == Some(routed));
-        let ports = link.linkinfo.info_data.get("port_range").and_then(|it| it["low"].as_u64());
+        let bound = |key| Some(link.linkinfo.info_data.get("port_range")?[key].as_u64()? as u16);
+        let ports = bound("low").zip(bound("high")).map(|(low, high)| low..high);
+        let ports = ports.filter(|it| !it.is_empty()).unwrap_or(LOCAL_PORTS);
+        let tos = text("tos")
+            .and_then(|it| if it == "inherit" { Some(INHERIT) } else { ranges::number(it) });
         Tunnel {
             interface: link.ifname.clone(),
             address: text("local").or(text("local6")).and_then(gateway),
             udp_port: link.number("port").map(|it| it as u16),
             vni: link.number("id").filter(|&it| it != 0).map(|it| it as u32),
-            sport: ports.filter(|&it| it != 0).map_or(FIRST_LOCAL_PORT, |it| it as u16),
-            dscp: text("tos").and_then(ranges::number).map_or(0, |it| it as u8 >> 2),
+            sport: ports.start,
+            last_sport: ports.end - 1,
+            dscp: tos.map_or(0, |it| it as u8 >> 2),
+            inherits_dscp: tos == Some(INHERIT),
+            ttl: link.number("ttl").filter(|&it| it != 0).map(|it| it as u8),
             vrf: device.interfaces.get(routed).filter(|_| !has_vlans).map(|it| it.vrf()),
         }
     }

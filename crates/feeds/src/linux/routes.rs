@@ -280,7 +280,9 @@ pub(crate) fn tunnel_or_forward(
         }
         Some(ends) => {
             let vni = first.vni.filter(|_| tunnels.iter().flatten().all(|it| it.vni == first.vni));
-            let from = Tunnel { interface: hops[0].interface.clone(), vni, ..(*first).clone() };
+            let ttl = all().filter_map(|it| it.ttl).min();
+            let from =
+                Tunnel { interface: hops[0].interface.clone(), vni, ttl, ..(*first).clone() };
             Target::Tunnel { ends, from: from.into() }
         }
         None => Target::unmodelled("it enters a VXLAN tunnel whose far end isn't in the dumps"),

@@ -11,6 +11,7 @@ use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Por
 use hopcheck_model::{SwitchId, TunnelEnd};
 
 use super::DECAP_LINK;
+use super::outer_headers::OuterHeaders;
 use crate::cabling;
 use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel};
 use crate::device::{host, is_link_local, mac_in, octets};
@@ -98,6 +99,7 @@ pub struct Directory {
     pub(super) addresses: BTreeMap<IpAddr, Vec<FarEnd>>,
     /// Those that are on a VXLAN interface, and so inside a tunnel.
     pub(super) overlay: BTreeSet<IpAddr>,
+    pub(super) outer_headers: BTreeSet<OuterHeaders>,
     /// Whether there are several devices, whose dumps may not show all their links.
     pub(super) may_lack_links: bool,
     pub(super) lacks_link_local_addresses: bool,
@@ -140,6 +142,7 @@ impl Directory {
             let [own, bridged] = [AT, TAKES].map(|mark| link_addresses(interfaces, mark));
             let bridges = BTreeMap::from_iter(remarks(interfaces, IN));
             for interface in interfaces.iter() {
+                all.outer_headers.extend(OuterHeaders::parse(&interface.name));
                 let role = all.role(switch, interface);
                 for address in interface.addresses.iter().filter(|_| role != Role::Management) {
                     all.addresses.entry(address.ip).or_default();
@@ -317,6 +320,8 @@ impl Device {
                 TunnelEnd { address: *address, udp_port: *udp_port, vni: *vni, vrf: vrf.clone() };
             all.entry(interface).or_insert_with(unlisted).tunnels.push(end);
         }
+        let outer = self.tunnels.iter().filter_map(OuterHeaders::of);
+        remarks.extend(outer.map(|it| remark(it.remark(), DEFAULT_VRF)));
         for (bridge, macs) in bridges {
             remarks.extend(macs.iter().flatten().map(|it| with_mac(bridge, TAKES, it)));
         }

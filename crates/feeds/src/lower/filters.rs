@@ -17,6 +17,7 @@ use super::departures::{Departures, ended, rewriting};
 use super::fib::Fibs;
 use super::lookup::{CHOICE, Lookup, reverse_path_rules};
 use super::next_hops::has_spare_addresses;
+use super::outer_headers::doubt_filters;
 use super::premises::{self, Leaving};
 use super::{Surroundings, emit, is_forwarded};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
@@ -53,7 +54,8 @@ pub(super) fn install(
             follows_routes.set(follows_routes.get() || arrivals.follow_routes);
             arriving = arrivals.extend(arriving)?;
         }
-        Ok(([arriving, leaving], filters.leaving.into_inner()))
+        let [arriving, leaving] = [arriving, leaving].map(|it| doubt_filters(around, it));
+        Ok(([arriving?, leaving?], filters.leaving.into_inner()))
     };
     let coarse = |TooMany| if follows_routes.get() { lists(true) } else { Err(TooMany) };
     let ([arriving, leaving], by_port) = lists(false).or_else(coarse).unwrap_or_else(|TooMany| {

@@ -15,6 +15,7 @@ mod fib;
 mod filters;
 mod lookup;
 mod next_hops;
+mod outer_headers;
 mod ports;
 mod premises;
 mod tunnel_exits;
@@ -52,6 +53,7 @@ impl Device {
     pub fn tables(&self, around: &Surroundings) -> Lowered {
         let fibs = Fibs::new(self, around);
         let mut tables = self.routes_of(&fibs, around);
+        outer_headers::doubt_routes(around, &mut tables);
         let has_unmodelled_routes = !tables.unmodelled.is_empty();
         let filters_follow_routes = filters::install(self, around, &fibs, &mut tables);
         let checks_tunnels = lookup::doubt_tunnelled_sources(self, &fibs, around, &mut tables);

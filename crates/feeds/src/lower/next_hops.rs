@@ -18,6 +18,9 @@ use crate::device::{dead_port, host, is_dead, is_host, is_link_local};
 /// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
 pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
 
+/// The model counts no hops. It takes a packet with this TTL to outlast any path that has no loop.
+const AMPLE_TTL: u8 = 16;
+
 /// Lowers a device's routes for the packets of one VRF.
 pub(super) struct NextHops<'a> {
     device: &'a Device,
@@ -387,6 +390,14 @@ impl<'a> NextHops<'a> {
             });
             if let Some(what) = lacks {
                 return Err(format!("its tunnel's end, {end}, has no {what}"));
+            }
+            // A path may pass every switch but the ends.
+            let ends = 1 + usize::from(directory.addresses.contains_key(&end));
+            let may_expire = |&ttl: &u8| {
+                ttl < AMPLE_TTL && usize::from(ttl) + ends <= self.around.network.switches().count()
+            };
+            if let Some(ttl) = from.ttl.filter(may_expire) {
+                return Err(format!("its tunnel's TTL, {ttl}, may end before {end}"));
             }
             if directory.overlay.contains(&end) {
                 return Err(format!(

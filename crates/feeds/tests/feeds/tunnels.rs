@@ -100,16 +100,24 @@ fn the_outer_header_has_the_devices_tos_and_one_of_its_source_ports() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_a_filter_for_the_upper_source_ports_is_in_doubt() {
-    let rules = drops("INPUT", "-p udp -m udp --sport 150:200");
+fn a_filter_for_the_upper_source_ports_is_in_doubt() {
     let edit = ["a/interfaces.txt", "srcport 0 0", "srcport 100 200"];
-    overlay(edit, &[("b/iptables-legacy.txt", &rules)]).expect(&[(ACROSS, "unknown")]);
+    let excepted = "--dport 4789 -j ACCEPT\n-A INPUT -p udp -m udp --sport 150:200";
+    for (ports, wanted) in [
+        ("--sport 150:200", "unknown"),
+        ("--sport 50:150", "unknown"),
+        ("--sport 100:199", "denied b"),
+        ("--sport 200:300", "delivered b:lan"),
+        ("--sport 150:200 --dport 53", "delivered b:lan"),
+        (excepted, "delivered b:lan"),
+    ] {
+        let rules = drops("INPUT", &format!("-p udp -m udp {ports}"));
+        overlay(edit, &[("b/iptables-legacy.txt", &rules)]).expect(&[(ACROSS, wanted)]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_the_outer_header_may_inherit_its_tos() {
+fn the_outer_header_may_inherit_its_tos() {
     let rules = drops("INPUT", "-p udp -m dscp --dscp 0x0a");
     let model = |tos: &str| {
         let edit = ["a/interfaces.txt", "srcport 0 0", &format!("srcport 0 0 tos {tos}")];
@@ -117,7 +125,14 @@ fn known_issue_the_outer_header_may_inherit_its_tos() {
     };
     let packet = json!({"from": "a", "dst": "10.9.2.7"});
     assert!(json!(model("0x28").trace(&packet)).to_string().contains("denied"));
-    model("inherit").expect(&[("a:lan 10.9.2.7 dscp=10", "denied b")]);
+    for (tos, wanted) in [("inherit", "unknown"), ("0x1", "unknown"), ("0x10", "delivered b:lan")] {
+        model(tos).expect(&[("a:lan 10.9.2.7 dscp=10", wanted)]);
+    }
+    let inherits = ["a/interfaces.txt", "srcport 0 0", "srcport 0 0 tos inherit"];
+    let by_tos = ["a/routes.txt", "onlink", "onlink\n10.0.0.2 tos 0x28 dev lan"];
+    edited(&[inherits], &[]).expect(&[(ACROSS, "delivered b:lan")]);
+    edited(&[by_tos], &[]).expect(&[(ACROSS, "delivered b:lan")]);
+    edited(&[inherits, by_tos], &[]).expect(&[("a:lan 10.9.2.7 dscp=10", "unknown")]);
 }
 
 #[test]
@@ -412,15 +427,18 @@ fn a_route_by_hand_must_keep_to_the_port_that_a_forwarding_entry_names() {
 
 /// The router `m` lies between the two ends.
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_a_ttl_that_ends_before_the_far_end_is_in_doubt() {
-    let edits = [
-        ["a/interfaces.txt", "dstport 4789", "dstport 4789 ttl 1"],
-        ["b/interfaces.txt", "10.2.0.2", "10.3.0.2"],
-        ["b/routes.txt", "10.2.0.1", "10.3.0.1"],
-    ];
+fn a_ttl_that_ends_before_the_far_end_is_in_doubt() {
     let ports = "2: a: <UP,LOWER_UP>\n inet 10.2.0.2/30\n3: b: <UP,LOWER_UP>\n inet 10.3.0.1/30";
     let routes = "10.0.0.1 via 10.2.0.1 dev a\n10.0.0.2 via 10.3.0.2 dev b";
-    edited(&edits, &[("m/interfaces.txt", ports), ("m/routes.txt", routes)])
-        .expect(&[(ACROSS, "unknown")]);
+    for (ttl, wanted) in [("1", "unknown"), ("2", "delivered b:lan"), ("auto", "delivered b:lan")] {
+        let edits = [
+            ["a/interfaces.txt", "dstport 4789", &format!("dstport 4789 ttl {ttl}")],
+            ["b/interfaces.txt", "10.2.0.2", "10.3.0.2"],
+            ["b/routes.txt", "10.2.0.1", "10.3.0.1"],
+        ];
+        edited(&edits, &[("m/interfaces.txt", ports), ("m/routes.txt", routes)])
+            .expect(&[(ACROSS, wanted)]);
+    }
+    overlay(["a/interfaces.txt", "dstport 4789", "dstport 4789 ttl 1"], &[])
+        .expect(&[(ACROSS, "delivered b:lan")]);
 }
