@@ -124,6 +124,10 @@ impl Dumps {
         Dumps { paths: texts.keys().cloned().collect(), texts, ..Dumps::default() }
     }
 
+    pub fn are_an_agents(&self) -> bool {
+        !self.texts.is_empty()
+    }
+
     pub fn read<T>(
         &self,
         path: &Path,

@@ -31,7 +31,9 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         nft::add_objects(device, &objects).context("nft.json, or a dump of iptables")?;
     }
     let mut policies = xfrm::Policies::default();
-    dumps.each(&["xfrm.txt", "xfrm-default.txt"], |text| policies.read(text))?;
+    dumps.each(&["xfrm.txt", "xfrm-default.txt"], |text| {
+        policies.read(text, dumps.are_an_agents())
+    })?;
     policies.doubt_discovery(device, &objects)?;
     policies.add_to(device);
     Ok(())

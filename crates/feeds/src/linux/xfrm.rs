@@ -38,7 +38,8 @@ struct Policy {
 const DISCOVERY: [u8; 2] = [135, 136];
 
 impl Policies {
-    pub fn read(&mut self, text: &str) -> anyhow::Result<()> {
+    /// `shows_masks` if a port that has one is written as `PORT/MASK`, which `ip` doesn't do.
+    pub fn read(&mut self, text: &str, shows_masks: bool) -> anyhow::Result<()> {
         let mut entries: Vec<Vec<&str>> = Vec::new();
         for line in text.lines().filter(|it| !it.trim().is_empty()) {
             match (Vec::from_iter(line.split_whitespace()).as_slice(), entries.last_mut()) {
@@ -57,7 +58,7 @@ impl Policies {
             }
         }
         for lines in entries {
-            let policy = Policy::read(&lines);
+            let policy = Policy::read(&lines, shows_masks);
             self.0.extend(policy.with_context(|| format!("the policy {:?}", lines[0].trim()))?);
         }
         Ok(())
@@ -186,7 +187,7 @@ fn doubted(case: Case, why: &str) -> Case {
 
 impl Policy {
     /// `None` for one that is a socket's or an xfrm device's, since no other packet meets it.
-    fn read(lines: &[&str]) -> anyhow::Result<Option<Policy>> {
+    fn read(lines: &[&str], shows_masks: bool) -> anyhow::Result<Option<Policy>> {
         let selector = Vec::from_iter(lines[0].split_whitespace());
         let misses = |&kind: &u8| {
             selector.chunks(2).any(|pair| match *pair {
@@ -197,7 +198,7 @@ impl Policy {
         };
         let mut policy = Policy {
             selector: selector.join(" "),
-            cases: selected(&selector)?,
+            cases: selected(&selector, shows_masks)?,
             misses: DISCOVERY.into_iter().filter(misses).collect(),
             ..Policy::default()
         };
@@ -255,7 +256,19 @@ impl Policy {
     }
 }
 
-fn selected(words: &[&str]) -> anyhow::Result<Vec<Case>> {
+/// A range of ports is its first, with a mask that leaves out some of that one's trailing zeros.
+fn ports(field: Number, text: &str, shows_masks: bool) -> Option<Vec<Case>> {
+    let mut cases = field.equal_to(text)?;
+    if let Some(first) = text.parse::<u16>().ok().filter(|it| !shows_masks && it % 2 == 0) {
+        let last = first | ((1 << first.trailing_zeros().min(15)) - 1);
+        let others = field.cases(u128::MAX, &[((first + 1).into(), last.into())]);
+        let why = "its port may begin a range, since `ip` shows no mask; write `PORT/65535` if it doesn't";
+        cases.extend(others.into_iter().map(|it| doubted(it, why)));
+    }
+    Some(cases)
+}
+
+fn selected(words: &[&str], shows_masks: bool) -> anyhow::Result<Vec<Case>> {
     let mut cases = vec![Case::default()];
     for pair in words.chunks(2) {
         let prefix = || pair.get(1)?.parse::<Prefix>().ok();
@@ -266,8 +279,8 @@ fn selected(words: &[&str]) -> anyhow::Result<Vec<Case>> {
             }
             ["uid", _] => continue,
             ["proto", name] => protocol(name).map(|it| vec![Case::protocol(it as u16)]),
-            ["sport", port] => Number::Sport.equal_to(port),
-            ["dport", port] => Number::Dport.equal_to(port),
+            ["sport", port] => ports(Number::Sport, port, shows_masks),
+            ["dport", port] => ports(Number::Dport, port, shows_masks),
             _ => None,
         };
         ensure!(own.is_some() || !matches!(pair[0], "src" | "dst"), "its {} is no prefix", pair[0]);

@@ -90,6 +90,25 @@ src 0.0.0.0/0 dst 0.0.0.0/0\n\tdir out priority 0 ptype main\n{tunnel}\n\tif_id 
 }
 
 #[test]
+fn an_ipsec_policys_port_may_begin_a_range_unless_its_mask_is_shown() {
+    let (passed, denied) = ("delivered r:dmz", "denied r");
+    for (selector, ends) in [
+        ("1024", [passed, denied, "unknown", passed]),
+        ("1024/64512", [passed, denied, denied, passed]),
+        ("1024/65535", [passed, denied, passed, passed]),
+        ("1023", [denied, passed, passed, passed]),
+    ] {
+        let policy = format!(
+            "src 0.0.0.0/0 dst 10.3.0.0/24 proto udp dport {selector}\n\tdir fwd action block priority 1"
+        );
+        let model = router(&[("r/xfrm.txt", &policy)]);
+        for (port, end) in [1023, 1024, 2047, 2048].into_iter().zip(ends) {
+            model.expect(&[(&format!("r:lan 10.3.0.7 proto=17 dport={port}"), end)]);
+        }
+    }
+}
+
+#[test]
 fn stock_rules_of_ufw_and_kubernetes_cast_no_needless_doubt() {
     let routing_header = table("-m rt --rt-type 0 -j DROP");
     router(&[("r/ip6tables.txt", &routing_header)])
