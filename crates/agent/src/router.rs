@@ -124,14 +124,15 @@ impl Router {
 
     /// Whether [`Self::route_tables`] shows all that comes of these events.
     pub fn can_lower_apart(&self, events: &[RouteEvent], around: &Surroundings) -> bool {
+        // The router declares whether an unnumbered port sends ARP requests.
+        let asks = |dst, route: &Route| {
+            let route = route.describe(dst, &self.names);
+            route.arp_ports().any(|it| self.interfaces().routes_decide_arp(it))
+        };
         let is_plain = |it: &RouteEvent| {
-            let route = it.route.describe(it.dst, &self.names);
-            let is_port = |name: &&Name| {
-                self.interfaces().interfaces.get(*name).is_some_and(|it| it.is_port())
-            };
-            self.configuration.is_plain(&route)
-                && route.arp_ports().filter(is_port).all(|it| around.sends_arp_by(it))
+            self.configuration.is_plain(&it.route.describe(it.dst, &self.names))
                 && !around.has_a_neighbour_in(it.dst)
+                && !self.routes.get(it.dst).iter().chain([&it.route]).any(|own| asks(it.dst, own))
         };
         !self.is_interdependent.get() && events.iter().all(is_plain)
     }

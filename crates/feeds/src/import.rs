@@ -271,7 +271,7 @@ fn build_network(
         }
         let is_linux = matches!(format, Format::Linux | Format::Frr);
         let has_link = network.switch(id).ports.contains_key(&DECAP_LINK[0]);
-        if is_linux && !has_link && device.needs_decap_link() {
+        if is_linux && !has_link && !device.tunnels.is_empty() {
             network.apply(&Edit::AddLink(DECAP_LINK.map(|port| (id, port))))?;
         }
     }

@@ -14,6 +14,13 @@ pub(crate) fn needs_arp(gateway: Option<IpAddr>) -> bool {
 }
 
 impl Device {
+    /// Whether it is an unnumbered port, which sends ARP requests only if some route makes it.
+    pub fn routes_decide_arp(&self, name: &Name) -> bool {
+        let is_unnumbered = |it: &Interface| it.ipv4_addresses().all(|it| is_host(it.subnet));
+        self.interfaces.get(name).is_some_and(|it| it.is_port() && is_unnumbered(it))
+            && !self.is_over_a_tunnel(name)
+    }
+
     /// For each port, the addresses from which it may ask for the next hops of the packets that it forwards.
     pub(super) fn arp_sources(&self) -> impl Fn(&Name) -> Vec<IpAddr> {
         let mut asking = BTreeSet::new();
@@ -28,7 +35,7 @@ impl Device {
         move |name| {
             let port = &self.interfaces[name];
             match port.ipv4_addresses().next() {
-                _ if port.ipv4_addresses().any(|it| !is_host(it.subnet)) => port.first_addresses(),
+                _ if !self.routes_decide_arp(name) => port.first_addresses(),
                 _ if !asking.contains(name) => Vec::new(),
                 Some(first) => vec![first.ip],
                 None => self.lent_addresses(&port.vrf()),

@@ -1,6 +1,6 @@
 //! Brings the packets that come out of a VXLAN tunnel to their router's filters.
 //!
-//! No `in` filter sees a packet that its own switch has rewritten. So a router that filters such packets
+//! No `in` filter sees a packet that its own switch has rewritten. So a Linux router with a tunnel
 //! has a link to itself, over which its `decap` sends them. Where the network lacks it, they are in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Match, Name, Port, Rewrite, VrfId};
 
 use super::{Surroundings, is_forwarded};
-use crate::device::{Device, InterfaceKind, RouteRule, Target, is_host};
+use crate::device::{Device, InterfaceKind, Target, is_host};
 use crate::policy::list::{self, Entry, Outcomes};
 use crate::policy::{Case, Condition, TooMany};
 
@@ -37,17 +37,6 @@ impl Device {
         let is_vxlan = |name: &Name| self.kind_of(name) == InterfaceKind::Vxlan;
         let parent = self.interfaces.get(name).and_then(|it| it.parent.as_ref());
         is_vxlan(name) || [name].into_iter().chain(parent).any(|it| self.members(it).any(is_vxlan))
-    }
-
-    /// Whether anything but its routes may act on what comes out of its tunnels.
-    pub(crate) fn needs_decap_link(&self) -> bool {
-        let mut has_rules = !self.route_rules.values().flatten().all(RouteRule::is_for_all);
-        self.policy.visit(|_| has_rules = true);
-        self.interfaces.iter().any(|(name, it)| {
-            let checks =
-                it.reverse_path.is_some() || it.takes_no_ipv6 || !it.does_not_forward.is_empty();
-            (has_rules || checks) && !self.tunnels.is_empty() && self.is_over_vxlan(name)
-        })
     }
 
     /// Whether it is the gateway of hosts on a bridge.

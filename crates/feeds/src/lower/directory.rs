@@ -218,11 +218,6 @@ impl Surroundings {
             || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
     }
 
-    /// If not, the first route that makes it do so alters what this switch declares.
-    pub fn sends_arp_by(&self, port: &str) -> bool {
-        !askers(self.directory.interfaces(self.network.switch_name(self.switch)), port).is_empty()
-    }
-
     /// The IPv4 subnets on the edge ports, in a VRF, of the other switches that end tunnels for it. This
     /// switch's own are left out.
     pub(super) fn subnets_behind_tunnels(&self, vrf: &Name) -> BTreeSet<Prefix> {

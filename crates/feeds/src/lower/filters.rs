@@ -49,7 +49,7 @@ pub(super) fn install(
             leaving,
         };
         let [mut arriving, leaving] = filters.lists()?;
-        if around.has_decap_link() {
+        if around.has_decap_link() && !arriving.is_empty() {
             let arrivals = Arrivals::new(device, around);
             follows_routes.set(follows_routes.get() || arrivals.follow_routes);
             arriving = arrivals.extend(arriving)?;

@@ -64,6 +64,11 @@ impl Pair {
     pub fn imported(script: &str) -> Pair {
         let nodes = Self::wire();
         nodes.sh("r1", script);
+        Self::of(nodes)
+    }
+
+    /// Imports both routers as they are.
+    pub fn of(nodes: Nodes) -> Pair {
         let model = nodes.import(&["r1", "r2"], None);
         let cluster = Cluster::start(&model.join("network.json"), &[]);
         cluster.run("load", &[model.join("base.jsonl").to_str().unwrap()], "").exits(0);

@@ -216,6 +216,63 @@ fn a_port_that_answers_only_some_arp_requests_is_declared_so() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_check_of_sources_meets_arp_only_while_the_neighbour_has_a_route_that_needs_it() {
+    let nodes = Pair::wire();
+    nodes.sh("r1", "ip addr add 10.0.0.1 dev lo; ip addr del 10.2.1.1/24 dev up1; ip route add 10.1.2.0/24 via inet6 fd02:1::2");
+    nodes.sh("r2", "echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter");
+    let mut pair = Pair::of(nodes);
+    let agent = pair.agent("r2", &pair.cluster);
+    pair.spawn("r2", "agent", agent);
+    pair.start_agent(SELDOM);
+    pair.until_traced(H2, "delivered");
+    let by_arp = "ip route replace 10.1.2.0/24 via 10.2.1.2 dev up1 onlink";
+    pair.sh("r1", by_arp);
+    pair.until_traced(H2, "unmodelled");
+    pair.sh("r1", "ip route replace 10.1.2.0/24 via inet6 fd02:1::2");
+    pair.until_shown("asks from", false);
+    pair.until_traced(H2, "delivered");
+    pair.sh("r2", "ip route add 10.0.0.1 via 10.2.2.1");
+    pair.sh("r1", by_arp);
+    pair.until_shown("up1 (asks from 10.0.0.1)", true);
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn what_comes_out_of_a_bridged_tunnel_meets_the_check_of_sources_and_the_firewall() {
+    let nodes = Pair::wire();
+    for (router, own, other) in [("r1", 1, 2), ("r2", 2, 1)] {
+        let (end, mac) = (format!("10.0.0.{other}"), format!("02:00:00:00:00:0{other}"));
+        nodes.sh(router, &format!(
+            "ip addr add 10.0.0.{own} dev lo; ip route add {end} via 10.2.1.{other}
+            ip link add br address 02:00:00:00:00:0{own} up type bridge
+            ip link add vx master br up type vxlan id 7 local 10.0.0.{own} dstport 4789 nolearning
+            bridge fdb add {mac} dev vx dst {end}; ip neigh add {end} lladdr {mac} dev br nud noarp extern_learn
+            ip route replace 10.1.{other}.0/24 via {end} dev br onlink proto bgp
+            echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter"
+        ));
+        nodes.until_settled(router);
+    }
+    let mut pair = Pair::of(nodes);
+    pair.until_traced(H2, "delivered");
+    let agent = pair.agent("r2", &pair.cluster);
+    pair.spawn("r2", "agent", agent);
+    pair.start_agent(SELDOM);
+    let chain = "chain c { type filter hook forward priority 0; policy drop; oifname br accept; }";
+    let back = "ip route replace 10.1.1.0/24 via 10.0.0.1 dev br onlink proto bgp";
+    for (harm, repair) in [
+        ("ip route replace 10.1.1.0/24 via 10.2.2.1", back),
+        (&format!("nft 'table ip t {{ {chain}; }}'"), "nft add rule ip t c iifname br accept"),
+    ] {
+        pair.sh("r2", harm);
+        pair.until_traced(H2, "denied");
+        pair.sh("r2", repair);
+        pair.until_traced(H2, "delivered");
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_route_into_a_tunnel_is_unmodelled_while_its_end_has_another_mac_address() {
     let mut pair = Pair::imported("");
     for (router, own, other) in [("r1", 1, 2), ("r2", 2, 1)] {
