@@ -1,9 +1,9 @@
-# `rp_filter` puts a fabric that needs no ARP in doubt (open)
+# `rp_filter` put a fabric that needs no ARP in doubt
 
 - **Found by** the model tester `rigger`. The fix for [unnumbered-link-stops-arp](unnumbered-link-stops-arp.md) had made it.
-- **It shows** as `unknown` for all IPv4 on a healthy fabric. Each port has its router's loopback address, IPv4 goes by IPv6 next hops, `rp_filter` is on, and the neighbours' loopbacks aren't routed. No answer is wrong.
-- **Cause.** `feeds/src/lower/arp.rs` doubts a link whose far end would get no answer to ARP, whether or not that has an IPv4 next hop there.
-- **No fix was tried.** A router is lowered from its own dump and its neighbours' interfaces, which don't show their next hops. The doubt would have to move to the asker's routes, or each router declare that it asks.
-  Undoing the earlier fix would bring back a wrong `safe`.
-- **The way round it** is to route each neighbour's loopback by its link, or to turn `rp_filter` off on those ports and for `all`.
-- **Test.** `known_issue_a_neighbour_that_sends_no_arp_needs_no_route_back` in `crates/feeds/tests/feeds/gateways.rs`.
+- **It showed** as `unknown` for all IPv4 on a healthy fabric. Each port has its router's loopback address, IPv4 goes by IPv6 next hops, `rp_filter` is on, and the neighbours' loopbacks aren't routed.
+- **Cause.** A link was doubted if its far end would get no answer to ARP, whether or not that end had an IPv4 next hop there.
+- **Fix.** An unnumbered port declares the addresses that it asks from, which are none unless one of its routes needs ARP (`feeds/src/lower/asking.rs`). The agent now declares its interfaces from the router with its routes.
+- **Tests.** `a_neighbour_that_sends_no_arp_needs_no_route_back` in `crates/feeds/tests/feeds/gateways.rs`. With agents and real packets, `agent::ports::a_check_of_sources_meets_arp_only_while_…`.
+- **Cost.** An agent lowers all its routes for each event of an IPv4 route that needs ARP on an unnumbered port, as under OSPF unnumbered. The first or last such route of a port alters the declaration, and other agents then lower theirs. Not timed.
+- **Left.** The doubt is the neighbour's, and comes once its agent has read the declaration. So the verdict of the first route that needs ARP is firm, and the next one is `unknown`.

@@ -12,4 +12,4 @@
 
 **Cost.** `unknown` on that port even if its neighbours use another of its addresses.
 
-**Still open.** A gateway that is a /32, or that is on another interface than the linked port (`known_issue_so_does_one_on_another_interface`).
+**Then** a gateway that is a /32, or is on another interface than the linked port, was still followed. A router now declares each such address, and its neighbours doubt the routes that have it as their gateway (`so_does_one_on_another_interface`).

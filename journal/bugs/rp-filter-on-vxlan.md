@@ -14,4 +14,4 @@
 
 **Cost.** The agent of such a router lowers all its routes at each event.
 
-**Still open.** A source that is on no tunnel end's edge port is taken to pass. `crates/feeds/tests/feeds/open_bugs.rs` shows it. An exact answer needs filters that see a packet after `decap`. A doubt about all such sources is no way out: a verdict speaks for every source, so each change to a healthy overlay would be `unknown`.
+**Then** a source on no tunnel end's edge port was still taken to pass. With [the link for `decap`](rp-filter-doubts-a-bridged-tunnel.md) the check is exact (`a_vxlan_device_that_checks_sources_drops_one_that_no_tunnel_end_has`). The above now holds only in a network that lacks that link.

@@ -12,4 +12,4 @@
 
 **Cost.** None for ends with their own addresses.
 
-**Left.** The tester also showed that a VXLAN device's `ttl 1` is ignored. The model counts no hops, and no fix was tried (`known_issue_a_ttl_that_ends…`).
+The tester also showed that [a VXLAN device's `ttl` was ignored](vxlan-ttl-ignored.md).

@@ -10,6 +10,6 @@
 
 **Tests.** `a_check_of_sources_needs_a_route_back_to_an_unnumbered_neighbour` and `a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast`, in `crates/feeds/tests/feeds/gateways.rs`.
 
-**Cost.** A premise for each such link. A neighbour that only has IPv6 next hops there sends no ARP, and is doubted all the same if its port has an IPv4 address that fails the check ([open](bgp-unnumbered-rp-filter-doubted.md)).
+**Cost.** A premise for each such link. At first it also [doubted neighbours that send no ARP](bgp-unnumbered-rp-filter-doubted.md).
 
-**Left.** A neighbour whose port has no IPv4 address asks from another interface's, which isn't checked. That was seen by reading. `known_issue_a_check_of_sources_meets_arp…` shows it on written dumps, with no real packet.
+**Then** we saw by reading that a port with no IPv4 address asks from another interface's, which wasn't checked. It now declares the first of `lo` or of its VRF's device, or else the first of each other interface, since no dump has the kernel's order. The tests are `a_check_of_sources_meets_arp_from_a_port_with_no_address`, and with real packets `agent::ports::a_check_of_sources_meets_arp_only_while_…`.

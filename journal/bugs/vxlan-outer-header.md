@@ -12,4 +12,7 @@
 
 **Cost.** An agent's first report rewrites each tunnel route.
 
-**Still open.** A filter that splits the range of source ports, and `tos inherit`, need more than one constant header (the two `known_issue_…` after that test).
+**Then** a filter that split the range of source ports, or read a DSCP under `tos inherit`, still gave a wrong firm answer. Each tunnel end now declares its ranges. A switch whose rules treat two such headers differently has an unmodelled rule for the one that the model sends (`feeds/src/lower/outer_headers.rs`).
+The two tests after that one show it. An exact answer would need an `encap` that copies from the inner header.
+
+**Left.** Filters that are written by hand aren't held against the ranges. Nor are those of EOS and SONiC's tunnels known, nor an altered `ip_local_port_range`.

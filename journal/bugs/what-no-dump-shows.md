@@ -4,16 +4,15 @@
 
 **How it showed.** By reading: packets that the router drops are `delivered`.
 
-**Fix.** [EOS's ACLs, a NIC's filters](filters-in-no-dump.md) and [exemptions from IPsec](ports-exempt-from-ipsec.md) are now read, and IPVS's real servers are unmodelled like the targets of NAT to a range (`the_servers_that_ipvs_sends_packets_to_are_doubted`). These are still open:
+**Fix.** [EOS's ACLs, a NIC's filters](filters-in-no-dump.md) and [exemptions from IPsec](ports-exempt-from-ipsec.md) are now read, [an IPsec policy's mask](ipsec-mask-in-no-dump.md) is doubted, and IPVS's real servers are unmodelled like the targets of NAT to a range (`the_servers_that_ipvs_sends_packets_to_are_doubted`). These are still open:
 
 | what | why |
 |---|---|
 | Replies and later packets of a flow | They turn on the router's table of connections, which changes with every flow. A header in the model has no such state, so no question can name such a packet |
 | Bridging within a VLAN | It turns on what bridges have learned from traffic, and a header has no link-layer address |
-| The mask on an IPsec policy's port | `ip xfrm policy` doesn't print it, so `import` lacks it. The agent now asks the kernel: `agent::unseen::the_mask_on_an_ipsec_policys_port_is_read` holds that against real packets |
 | A firewall that wasn't dumped | A router with no rules and one whose rules weren't collected have the same files. To doubt both would make every import from routes alone `unknown` throughout |
-| A `meta protocol` that contradicts its rule | nft 1.0.6 lists the rule the same with it and without |
+| A `meta protocol` that contradicts its rule | Tried with nft 1.0.6: a chain had the rule with it and without. The two are alike in `nft list ruleset`, and in its JSON but for their handles, and `iptables-save` prints nothing. So no dump that is collected can tell. Only `nft --debug=netlink` shows the comparison, as bytecode, and no reader for that was built |
 | NAT for a packet that comes back to a router | The kernel applies its rules on a flow's first pass only. A state of the model is a switch, a port and a header, with no past, so no rule or doubt can pick out the second pass. No fix was built |
 | The kernel's checks for impossible sources | Tried, as filters that deny each router's own addresses, added to the import of a healthy fabric of five switches. On all ports, its audit had two `inconsistent` faults: a packet with one spine's address passes by the other. On edge ports alone, the audit was clean, but a `reach` intent that names no source was broken. An unmodelled rule would make every change `unknown`. The model would need a kind of header that nobody wants delivered |
 
-**Test.** `known_issue_a_packet_from_the_routers_own_address_is_dropped` in `crates/feeds/tests/feeds/open_bugs.rs`, which is expected to fail. The firewall has one there too, and the two rows below it in `packets/linux.rs`. For the first three, the right answer and the wrong one have the same dumps and the same question, so no test can tell them apart.
+**Tests.** Each row has one that is expected to fail: those for `meta protocol` and NAT in `packets/linux.rs`, and the others in `crates/feeds/tests/feeds/open_bugs.rs`.

@@ -110,3 +110,25 @@ fn the_kernels_own_messages_have_no_user() {
         assert_eq!(doubted(&commands), [false, is_doubted], "{commands}");
     }
 }
+
+fn under_input_rule(set: &str, rule: &str) -> [bool; 2] {
+    let chain = format!("chain c {{ type filter hook input priority 0; {rule}; }}");
+    doubted(&format!("nft 'table inet t {{ {set} {chain}; }}'"))
+}
+
+#[needs("root", "nft", "ip6tables-nft")]
+#[test]
+#[should_panic(expected = "left: [false, true]")]
+fn known_issue_an_empty_set_that_packets_fill_drops_no_discovery() {
+    let set = "set banned { type ipv6_addr; flags dynamic; };";
+    let rules =
+        "iifname wan tcp dport 23 add @banned { ip6 saddr }; iifname wan ip6 saddr @banned drop";
+    assert_eq!(under_input_rule(set, rules), [false; 2]);
+}
+
+#[needs("root", "nft", "ip6tables-nft")]
+#[test]
+#[should_panic(expected = "left: [false, true]")]
+fn known_issue_a_rule_for_a_strangers_mac_address_drops_no_discovery() {
+    assert_eq!(under_input_rule("", "iifname wan ether saddr 02:00:00:00:00:99 drop"), [false; 2]);
+}
