@@ -74,7 +74,7 @@ prohibit default dev lo metric 1024 pref medium\r
         "default 10.5.0.0/16 {ports:[a]}",
         "default 10.6.0.0/16 {lookup:red}",
         "default 10.8.0.0/16 deliver",
-        "default 10.9.9.1/32 {decap:true}",
+        "default 10.9.9.1/32 {decap:true,ports:[decap (out)]}",
         "default ::/0 deny",
         "red 10.7.0.0/16 {encap:[{vrf:default,dst:10.9.9.2,src:10.9.9.1,proto:17,sport:32768,dport:4789,dscp:0}]}",
         "red ::/0 {lookup:default}",

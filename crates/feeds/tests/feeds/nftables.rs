@@ -165,7 +165,7 @@ fn doubt_reaches_only_the_packets_whose_fate_it_can_change() {
 }
 
 #[test]
-fn rules_for_a_tunnels_packets_are_declared_since_no_filter_sees_them() {
+fn rules_for_a_tunnels_own_packets_are_declared_and_those_for_its_inner_ones_act() {
     let with = |hook: &str, rule: Value| {
         let chain = json!({"family": "ip", "table": "t", "name": "c", "hook": hook, "prio": 0});
         let rule =
@@ -191,7 +191,11 @@ fn rules_for_a_tunnels_packets_are_declared_since_no_filter_sees_them() {
         ("r:lan 10.7.0.1", "delivered r:wan"),
         ("r:lan 10.3.0.7 proto=17 dport=53", "denied r"),
     ]);
-    assert_eq!(inner.import.base.values().next().unwrap().unmodelled.len(), 1);
+    assert_eq!(inner.oracle.unmodelled_switches(), 0);
+    for (dport, end) in [(53, "denied"), (54, "delivered")] {
+        let packet = json!({"from": "r", "port": "decap (in)", "dst": "10.3.0.7", "proto": 17, "dport": dport});
+        assert_eq!(json!(inner.trace(&packet).paths[0].end), end);
+    }
 }
 
 fn map(key: Value, members: Value) -> Value {

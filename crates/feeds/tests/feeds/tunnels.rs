@@ -1,6 +1,7 @@
 //! What a VXLAN tunnel between two Linux routers needs of its ends.
 
 use hopcheck_feeds::Format;
+use hopcheck_model::Edit;
 use serde_json::json;
 
 use crate::Model;
@@ -222,14 +223,33 @@ fn each_vrfs_packets_meet_the_rules_for_its_own_vni() {
     for (bridge, default, red) in
         [("br", "denied b", "delivered b:vm"), ("bs", "delivered b:lan", "denied b")]
     {
-        let rules = drops("PREROUTING", &format!("-i {bridge}"));
-        let model = edited(&edits, &[("b/iptables-legacy.txt", &rules)]);
-        model.expect(&[(ACROSS, default)]);
-        // The kernel shows a VRF's packet to that chain twice, under two names.
-        let trace = model.trace(&json!({"from": "a", "vrf": "red", "dst": "10.9.2.7"}));
-        if trace.unmodelled.is_empty() || bridge == "br" {
-            model.expect(&[("a:vm 10.9.2.7 vrf=red", red)]);
-        }
+        let checks = json!([
+            {"family": "inet", "interface": "all"},
+            {"family": "inet", "interface": bridge, "rp_filter": "strict"},
+        ]);
+        edited(&edits, &[("b/netconf.json", &checks.to_string())])
+            .expect(&[(ACROSS, default), ("a:vm 10.9.2.7 vrf=red", red)]);
+    }
+}
+
+#[test]
+fn a_network_with_no_link_for_decap_has_doubts_in_place_of_those_filters() {
+    let interfaces = "1: lo: <LOOPBACK,UP,LOWER_UP>\n inet 10.0.0.2/32\n2: lan: <UP,LOWER_UP>\n inet 10.9.2.1/24
+3: up: <UP,LOWER_UP>\n inet 10.2.0.2/30\n5: vx: <UP,LOWER_UP>\n vxlan id 7 local 10.0.0.2 dstport 4789";
+    let routes = [("10.9.2.0/24", "lan"), ("10.2.0.0/30", "up"), ("10.0.0.1/32", "up")];
+    let checks = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
+    for (dump, wanted) in [
+        (("xfrm.txt", ""), "delivered b:lan"),
+        (("netconf.json", checks), "unknown"),
+        (("iptables-legacy.txt", &drops("PREROUTING", "-i vx")), "unknown"),
+    ] {
+        let mut model = checked_overlay([""; 3]);
+        let b = model.import.network.switch_id("b").unwrap();
+        let link = ["decap (out)", "decap (in)"].map(|port| (b, port.into()));
+        model.import.network.apply(&Edit::RemoveLink(link)).unwrap();
+        model
+            .under_agent("b", &[("interfaces.txt", interfaces), dump], &routes)
+            .expect(&[("a:lan 10.9.2.7 src=10.9.1.7", wanted)]);
     }
 }
 
