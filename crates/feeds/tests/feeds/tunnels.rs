@@ -218,7 +218,7 @@ fn each_vrfs_packets_meet_the_rules_for_its_own_vni() {
             "onlink",
             "onlink\n10.9.2.0/24 via 10.0.0.2 dev bs table 5 proto bgp onlink",
         ],
-        ["b/routes.txt", "onlink", "onlink\n10.9.2.0/24 dev vm table 5"],
+        ["b/routes.txt", "onlink", "onlink\n10.9.2.0/24 dev vm table 5\nblackhole default table 5"],
     ];
     for (bridge, default, red) in
         [("br", "denied b", "delivered b:vm"), ("bs", "delivered b:lan", "denied b")]
