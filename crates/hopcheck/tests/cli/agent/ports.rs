@@ -245,7 +245,7 @@ fn what_comes_out_of_a_bridged_tunnel_meets_the_check_of_sources_and_the_firewal
         let (end, mac) = (format!("10.0.0.{other}"), format!("02:00:00:00:00:0{other}"));
         nodes.sh(router, &format!(
             "ip addr add 10.0.0.{own} dev lo; ip route add {end} via 10.2.1.{other}
-            ip link add br address 02:00:00:00:00:0{own} up type bridge
+            ip link add name br address 02:00:00:00:00:0{own} up type bridge
             ip link add vx master br up type vxlan id 7 local 10.0.0.{own} dstport 4789 nolearning
             bridge fdb add {mac} dev vx dst {end}; ip neigh add {end} lladdr {mac} dev br nud noarp extern_learn
             ip route replace 10.1.{other}.0/24 via {end} dev br onlink proto bgp
