@@ -11,7 +11,7 @@ use crate::device::dead_port;
 use crate::policy::ranges::number;
 use crate::policy::{Case, Rule, Step, Value};
 
-const DEEPEST_GROUP: usize = 32;
+pub const DEEPEST_GROUP: usize = 32;
 /// These act on the frame, on its queue, or on later packets.
 const HARMLESS: [&str; 23] = [
     "drop",
@@ -77,7 +77,7 @@ pub fn split(text: &str) -> impl Iterator<Item = &str> {
     parts.filter(|it| !it.is_empty())
 }
 
-fn verb(action: &str) -> (&str, &str) {
+pub fn verb(action: &str) -> (&str, &str) {
     action.split_once([':', '(']).unwrap_or((action, ""))
 }
 
@@ -93,10 +93,9 @@ fn may_send_from_a_group(action: &str) -> bool {
         && first_octet.is_some_and(|it| it & 1 == 1)
 }
 
-/// The actions that may decide a packet's fate. Under two VLAN tags, the next switch may see no IP header.
+/// The actions that may decide a packet's fate.
 fn acting(text: &str) -> impl Iterator<Item = &str> {
-    let stacks_tags = text.matches("push_vlan").count() > 1;
-    split(text).filter(move |it| !is_harmless(it) || stacks_tags && verb(it).0 == "push_vlan")
+    split(text).filter(|it| !is_harmless(it))
 }
 
 fn is_harmless(action: &str) -> bool {

@@ -4,6 +4,7 @@ use hopcheck_model::{Action, Family, Match, Name};
 
 use super::actions::{self, Actions};
 use super::switch::Switch;
+use super::tags::Tags;
 use crate::policy::ranges::{Number, masked_number, number};
 use crate::policy::{Case, Rule, Test, both};
 
@@ -35,6 +36,7 @@ pub struct Flow {
     /// As in [`Actions`].
     pub plain: Option<Action>,
     pub selects: bool,
+    pub tags: Tags,
 }
 
 /// Each flow, or the line of one that can't be read.
@@ -68,12 +70,15 @@ fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
     let id =
         Name::from(format!("table {table} priority {priority} {}", words.join(",")).trim_end());
     let Actions { steps, plain, selects } = actions::read(&id, actions.trim(), switch);
+    let tags = Tags::of(actions.trim(), switch);
+    let (steps, plain) = ([tags.steps(), steps].concat(), plain.filter(|_| !tags.stacks()));
     Some(Flow {
         table: switch.table(table),
         priority,
         rule: Rule { id, cases, steps },
         plain,
         selects,
+        tags,
     })
 }
 

@@ -6,6 +6,7 @@
 mod actions;
 mod flow;
 mod switch;
+mod tags;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,11 +16,12 @@ use hopcheck_model::{Action, Name, Prefix};
 
 use self::flow::Flow;
 use self::switch::Switch;
+use self::tags::TAGGED;
 use crate::cabling::End;
 use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Target, is_dead};
 use crate::files::{self, Dumps};
 use crate::import::Devices;
-use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test};
+use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test, Value};
 
 /// Not zero once a packet has been changed or sent, or has actions still to come.
 const TOUCHED: Name = Name::new_static("touched");
@@ -39,7 +41,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     })?;
     for path in dumps.paths.iter().filter(|path| files::name(path).ends_with(SPANNING_TREE)) {
         dumps.used.borrow_mut().insert(SPANNING_TREE.into());
-        switch.read_spanning_tree(&dumps.read(path, |text| Ok(text.to_owned()))?);
+        switch.read_spanning_tree(device, &dumps.read(path, |text| Ok(text.to_owned()))?);
     }
     find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| switch.read_groups(text)))?;
     let path = find("flows.txt").or(find("flows-names.txt")).context("it has no flows.txt")?;
@@ -67,12 +69,14 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
             .as_ref()
             .filter(|it| it.0 == number)
             .map(|it| left_to_routes(&id, &flows, &it.1));
+        let guard = tags::guard(&flows);
         let flows = policy::by_priority(
             flows.into_iter().map(|it| (it.priority.into(), it.rule)).collect(),
         );
         chains.push(
-            routes
+            guard
                 .into_iter()
+                .chain(routes)
                 .chain(flows)
                 .chain([Rule::always(id, [Step::assign(MISSED, 1)])])
                 .collect(),
@@ -103,22 +107,24 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Unlike a register, `pkt_mark` stays with a packet on its way to another bridge of the same host.
+/// Unlike a register, a VLAN tag stays with a packet over a link, and so does `pkt_mark` between bridges of one host.
 pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
-    let marks = |device: &&Device| {
-        let is_marking =
-            |it: &Step| matches!(it, Step::Assign { variable, .. } if *variable == MARK);
-        let mut marks = false;
-        device.policy.visit(|rule| marks |= rule.steps.iter().any(is_marking));
-        marks
-    };
-    let marking = Vec::from_iter(devices.values().filter(marks).map(|it| it.name.clone()));
-    for device in devices.values_mut().filter(|it| marking.iter().any(|name| *name != it.name)) {
-        let linked = links.iter().flatten().filter(|it| it.0 == device.name).map(|it| it.1.clone());
-        let forget =
-            Step::Assign { variable: MARK, mask: u128::MAX, value: policy::Value::Unknown };
-        let rule = Rule::new("", Case::arriving(linked), [forget]);
-        Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
+    for (variable, value) in [(MARK, Value::Unknown), (TAGGED, Value::Constant(1))] {
+        let marks = |device: &&Device| {
+            let is_marking = |it: &Step| matches!(it, Step::Assign { variable: own, value, .. } if *own == variable && *value != Value::Constant(0));
+            let mut marks = false;
+            device.policy.visit(|rule| marks |= rule.steps.iter().any(is_marking));
+            marks
+        };
+        let marking = Vec::from_iter(devices.values().filter(marks).map(|it| it.name.clone()));
+        let step = Step::Assign { variable, mask: u128::MAX, value };
+        for device in devices.values_mut().filter(|it| marking.iter().any(|name| *name != it.name))
+        {
+            let linked =
+                links.iter().flatten().filter(|it| it.0 == device.name).map(|it| it.1.clone());
+            let rule = Rule::new("", Case::arriving(linked), [step.clone()]);
+            Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Action, Name};
+use hopcheck_model::{Action, Match, Name, Stage};
 
 use crate::device::{Device, dead_port};
 
@@ -11,6 +11,8 @@ use crate::device::{Device, dead_port};
 const PORT_LINE: &str = "): addr:";
 /// The port to the switch's own host.
 const LOCAL: Name = Name::new_static("LOCAL");
+/// The list of a spanning tree's ports cuts their names to this.
+const ROW_NAME_BYTES: usize = 10;
 const NUMBERED_TABLES: usize = 256;
 
 #[derive(Default)]
@@ -81,16 +83,41 @@ impl Switch {
     }
 
     /// From `ovs-appctl rstp/show` or `stp/show`. OpenFlow 1.3 lists a blocked port as live.
-    pub fn read_spanning_tree(&mut self, text: &str) {
+    pub fn read_spanning_tree(&mut self, device: &mut Device, text: &str) {
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
         for line in text.lines() {
-            if let [port, _role, state, _cost, _number] =
-                Vec::from_iter(line.split_whitespace())[..]
-                && self.names.values().any(|it| it == port)
-                && !state.eq_ignore_ascii_case("forwarding")
-                && !self.down.contains(port)
+            if let [name, role, state, _cost, _number] = Vec::from_iter(line.split_whitespace())[..]
             {
-                self.mute.insert(port.into());
-                self.deaf.insert(port.into());
+                rows.entry(name).or_default().push((role, state));
+            }
+        }
+        for (name, rows) in rows {
+            let fits =
+                |it: &&Name| **it == name || name.len() == ROW_NAME_BYTES && it.starts_with(name);
+            let (down, up): (Vec<_>, Vec<_>) =
+                self.names.values().filter(fits).partition(|it| self.down.contains(*it));
+            let disabled = rows.iter().filter(|it| it.0.eq_ignore_ascii_case("disabled")).count();
+            let forwarding =
+                rows.iter().filter(|it| it.1.eq_ignore_ascii_case("forwarding")).count();
+            let blocked = (rows.len() - forwarding).saturating_sub(disabled.min(down.len()));
+            for &port in up.iter().filter(|_| blocked > 0) {
+                if forwarding == 0 && blocked >= up.len() {
+                    self.mute.insert(port.clone());
+                    self.deaf.insert(port.clone());
+                    continue;
+                }
+                let why = format!(
+                    "it blocks some port whose name begins with {name}, and lists no more of that"
+                );
+                for stage in [Stage::In, Stage::Out] {
+                    device.doubt_port(
+                        port,
+                        stage,
+                        Match::ANY,
+                        format!("spanning tree on {port}"),
+                        &why,
+                    );
+                }
             }
         }
     }

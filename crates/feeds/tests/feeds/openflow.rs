@@ -140,3 +140,63 @@ fn a_port_that_spanning_tree_blocks_neither_sends_nor_receives() {
             ("s:a 10.0.0.1 proto=17", "delivered s:c"),
         ]);
 }
+
+#[test]
+fn spanning_tree_lists_only_ten_bytes_of_a_ports_name() {
+    let ports = " 1(a): addr:0\n 2(enp94s0f1np1): addr:0\n 3(OTHER): addr:0";
+    let (blocked, open) = ("Alternate Discarding", "Designated Forwarding");
+    for (other, rows, wanted) in [
+        ("enp94s0f0np0): addr:0", &[blocked][..], "unlinked_port s:enp94s0f1np1 (dead)"),
+        ("enp94s0f1np2): addr:0", &[blocked, blocked], "unlinked_port s:enp94s0f1np1 (dead)"),
+        ("enp94s0f1np2): addr:0", &[blocked, open], "unknown"),
+        ("enp94s0f1np2): addr:0", &[open, open], "delivered s:enp94s0f1np1"),
+        (
+            "enp94s0f1np2): addr:0\n state: LINK_DOWN",
+            &[open, "Disabled Discarding"],
+            "delivered s:enp94s0f1np1",
+        ),
+    ] {
+        let ports = ports.replace("OTHER): addr:0", other);
+        let tree =
+            String::from_iter(rows.iter().map(|it| format!("  enp94s0f1n {it} 2000 128.1\n")));
+        let flows = " ip actions=output:2";
+        Model::new(
+            Format::Ovs,
+            &[("s.ports.txt", &ports), ("s.flows.txt", flows), ("s.stp.txt", &tree)],
+        )
+        .expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}
+
+#[test]
+fn a_second_vlan_tag_is_in_doubt_whoever_has_pushed_the_first() {
+    let push = "push_vlan:0x8100";
+    let group = format!(" group_id=1,type=indirect,bucket=actions={push},output:2");
+    for (actions, later, wanted) in [
+        (format!("{push},goto_table:1"), format!("{push},output:2"), "unknown"),
+        (format!("{push},goto_table:1"), "group:1".into(), "unknown"),
+        ("goto_table:1".into(), format!("{push},group:1"), "unknown"),
+        (format!("{push},goto_table:1"), format!("pop_vlan,{push},output:2"), "delivered s:b"),
+        (format!("{push},goto_table:1"), "output:2".into(), "delivered s:b"),
+        ("goto_table:1".into(), "group:1".into(), "delivered s:b"),
+    ] {
+        let flows = format!(" ip actions={actions}\n table=1,ip,nw_dst=10.0.0.0/8 actions={later}");
+        switch(&flows, &group).expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+    let (pushing, plain) = (&*format!(" ip actions={push},output:2"), " ip actions=output:2");
+    for (first, second, wanted) in [
+        (pushing, pushing, "unknown"),
+        (pushing, plain, "delivered t:b"),
+        (plain, pushing, "delivered t:b"),
+    ] {
+        let ports = " 1(a): addr:0\n 2(b): addr:0";
+        let files = [
+            ("cabling.json", r#"{"links": [["s", "b", "t", "a"]]}"#),
+            ("s.ports.txt", ports),
+            ("t.ports.txt", ports),
+            ("s.flows.txt", first),
+            ("t.flows.txt", second),
+        ];
+        Model::new(Format::Ovs, &files).expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}
