@@ -50,16 +50,18 @@ impl Addresses {
         Self(dialled.into_iter().filter_map(place).collect())
     }
 
+    pub fn differ_on(&self, id: NodeId, theirs: &Self) -> bool {
+        self.0.get(&id).zip(theirs.0.get(&id)).is_some_and(|(ours, theirs)| !ours.may_be(theirs))
+    }
+
     /// The first of `members` that `peer` has elsewhere.
     pub fn dispute(&self, peer: &str, theirs: &Self, members: &Members) -> Option<Dispute> {
-        members.nodes.iter().find_map(|(id, member)| {
-            let (ours, theirs) = (self.0.get(id)?, theirs.0.get(id)?);
-            (!ours.may_be(theirs)).then(|| Dispute {
-                member: member.name.clone(),
-                ours: ours.address().clone(),
-                peer: peer.into(),
-                theirs: theirs.address().clone(),
-            })
+        let (id, member) = members.nodes.iter().find(|(id, _)| self.differ_on(**id, theirs))?;
+        Some(Dispute {
+            member: member.name.clone(),
+            ours: self.0[id].address().clone(),
+            peer: peer.into(),
+            theirs: theirs.0[id].address().clone(),
         })
     }
 }

@@ -62,7 +62,8 @@ impl History {
             .any(|(_, other, members)| !may_have_changed(other) && lists_me(members))
     }
 
-    /// A listed peer whose log has since been restored or recovered at its own address, without `me`.
+    /// A listed peer whose log has since been restored or recovered at its own address, without `me`
+    /// or with another process of that name.
     pub(crate) fn given_up_by(
         self,
         me: NodeId,
@@ -72,7 +73,12 @@ impl History {
         let found = self.successors(reports).find(|(peer, _, members)| {
             let is_in_place =
                 listed.nodes.get(peer).is_some_and(|it| members.nodes.get(peer) == Some(it));
-            is_in_place && !members.nodes.contains_key(&me)
+            // The addresses in a log may be those of proxies, so the peer must say so too.
+            let is_namesake = |it| {
+                Some(it) != listed.nodes.get(&me)
+                    && reports[&me].addresses.differ_on(me, &reports[peer].addresses)
+            };
+            is_in_place && members.nodes.get(&me).is_none_or(is_namesake)
         });
         found.map(|it| it.0)
     }

@@ -4,8 +4,10 @@
 //! office, with no search and no timeout on the old one. A link serves at most one term: a node
 //! that stops leading closes it. Nothing said in one term can therefore be read in another.
 
+mod lineage;
 mod presence;
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,6 +24,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use lineage::is_same_node;
+
+pub use lineage::Lineage;
 pub use presence::{PRESENCE_SERVICE, Presence};
 
 /// Takes a [`Lineage`] that has been replaced, and the last position that it is known to have had.
@@ -32,17 +37,6 @@ pub const BEAT: Duration = Duration::from_millis(40);
 const SILENCE: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(25);
 const QUEUED_MESSAGES: usize = 1024;
-
-/// Tells a log from one that has replaced it, and gives the same positions to other steps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
-    /// When it began on empty disks.
-    pub founded_us: u64,
-    /// Rises with each recovery or restore.
-    pub generation: u64,
-    /// Tells apart two restores of one generation.
-    pub began_us: u64,
-}
 
 /// What a log node sends down a link.
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,6 +108,8 @@ pub struct Uplink<Up, Down> {
     tell: mpsc::Sender<(usize, Heard<Up, Down>)>,
     heard: mpsc::Receiver<(usize, Heard<Up, Down>)>,
     followed: Option<Followed>,
+    /// The dialers that have been warned of since a leader was last followed.
+    refused: BTreeSet<usize>,
     /// The last position that the last leader followed has told of.
     reached: Arc<AtomicU64>,
     whereabouts: watch::Sender<Whereabouts>,
@@ -137,6 +133,7 @@ where
             tell,
             heard,
             followed: None,
+            refused: BTreeSet::new(),
             reached: Arc::default(),
             whereabouts: watch::Sender::default(),
         };
@@ -171,17 +168,14 @@ where
             .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
-                Heard::Lead { lineage, members, .. }
-                    if self.is_stranger(&self.nodes[dialer], lineage, &members) =>
-                {
-                    let name = &self.nodes[dialer].name;
-                    let refusal = format!("{name} leads another log, which only a restart follows");
-                    self.whereabouts.send_modify(|it| it.refusal = Some(refusal));
+                Heard::Lead { lineage, members, .. } if self.is_stranger(lineage, &members) => {
+                    self.refuse(dialer);
                 }
                 Heard::Lead { term, lineage, members, sender, keep, reached }
                     if self.is_news(term, lineage) =>
                 {
                     self.followed = Some(Followed { dialer, term, _keep: keep });
+                    self.refused.clear();
                     self.learn_members(members);
                     let leader = self.nodes[dialer].clone();
                     tracing::info!(leader = leader.name, term, "following");
@@ -212,14 +206,24 @@ where
         }
     }
 
-    /// Whether this leader's log runs beside the one that was last followed, on nodes that have left that.
-    /// One that replaces it is led by one of its members, or is a restore or a recovery that has one.
-    fn is_stranger(&self, leader: &Node, lineage: Lineage, members: &[Node]) -> bool {
+    /// Whether this log may run beside the one that was last followed.
+    fn is_stranger(&self, lineage: Lineage, members: &[Node]) -> bool {
         let known = self.whereabouts.borrow();
-        let is_member = |node: &Node| known.members.iter().any(|it| it.name == node.name);
-        let is_later = known.lineage.generation < lineage.generation;
-        let replaces = is_member(leader) || is_later && members.iter().any(is_member);
-        known.changes > 0 && lineage != known.lineage && !replaces
+        known.changes > 0
+            && lineage != known.lineage
+            && !lineage.replaces(members, known.lineage, &known.members)
+    }
+
+    fn refuse(&mut self, dialer: usize) {
+        let Node { name, address, .. } = &self.nodes[dialer];
+        let refusal = format!(
+            "{name} at {address} leads another log. Stop it if it was given up, or restart this \
+             node to follow it"
+        );
+        if self.refused.insert(dialer) {
+            tracing::warn!("{refusal}");
+        }
+        self.whereabouts.send_modify(|it| it.refusal = Some(refusal));
     }
 
     /// Whether to follow this leader. Terms of two logs can't be compared.
@@ -246,7 +250,7 @@ where
 
     fn dial(&mut self, members: &[Node]) {
         for node in members {
-            if !self.nodes.iter().any(|it| it.name == node.name && it.address == node.address) {
+            if !self.nodes.iter().any(|it| is_same_node(it, node)) {
                 let dialer = Dialer {
                     index: self.nodes.len(),
                     transport: self.transport.clone(),

@@ -3,6 +3,7 @@
 mod access;
 mod clocks;
 mod disks;
+mod given_up;
 mod histories;
 mod lineage;
 mod losses;

@@ -74,11 +74,16 @@ pub(crate) struct Heard {
 
 impl Heard {
     pub fn next_step(mut self) -> Step {
+        // A peer that has given this node's name to another disputes its address, and still counts here.
+        let held = self.reports[&self.me].held();
+        let given_up_by = held.and_then(|it| it.given_up_by(self.me, &self.reports, &self.listed));
         let mut disputes = self.disputes();
         self.reports.retain(|id, _| !disputes.contains_key(id));
-        match (self.step_by_the_rest(), disputes.pop_first()) {
-            (Step::Wait(_), Some((_, dispute))) => Step::Wait(Obstacle::Disputed(dispute)),
-            (step, _) => step,
+        match (self.step_by_the_rest(), given_up_by, disputes.pop_first()) {
+            (Step::StartOver, ..) => Step::StartOver,
+            (_, Some(peer), _) => Step::Wait(Obstacle::GivenUp(self.listed.names(|id| id == peer))),
+            (Step::Wait(_), _, Some((_, dispute))) => Step::Wait(Obstacle::Disputed(dispute)),
+            (step, ..) => step,
         }
     }
 
@@ -97,13 +102,7 @@ impl Heard {
         let own = &self.reports[&self.me];
         let is_replaced = |it: &History| it.is_replaced(self.me, &self.reports, &self.listed);
         if let Some(held) = own.held() {
-            if is_replaced(&held) {
-                return Step::StartOver;
-            }
-            return match held.given_up_by(self.me, &self.reports, &self.listed) {
-                Some(peer) => Step::Wait(Obstacle::GivenUp(self.listed.names(|id| id == peer))),
-                None => self.join(held),
-            };
+            return if is_replaced(&held) { Step::StartOver } else { self.join(held) };
         }
         // At most one of these is whole on enough disks to be joined.
         let held: BTreeSet<_> = self.reports.values().filter_map(Report::held).collect();

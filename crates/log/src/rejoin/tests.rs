@@ -240,6 +240,22 @@ fn nodes_that_a_peer_has_given_up_wait_unless_that_was_a_drill_or_they_have_gone
 }
 
 #[test]
+fn a_node_whose_name_a_restore_has_given_to_another_is_given_up() {
+    let at = |address: &str| {
+        Addresses([(2, Place { dialled: address.into(), own: Some(address.into()) })].into())
+    };
+    let with = |logged: &str, dialled| {
+        let mut restored = Report { addresses: at(dialled), ..chosen() };
+        restored.members.as_mut().unwrap().nodes.get_mut(&2).unwrap().address = logged.into();
+        let own = Report { addresses: at(""), ..whole(3, 50) };
+        step(2, &[(1, restored), (2, own), (3, whole(3, 50))])
+    };
+    assert_eq!(with("new", "new"), Step::Wait(Obstacle::GivenUp(names("n1"))));
+    assert_eq!(with("spare", ""), join(3, 50));
+    assert!(matches!(with("", "new"), Step::Wait(Obstacle::Disputed(_))));
+}
+
+#[test]
 fn of_two_restores_in_one_second_the_later_wins() {
     let later = Report { history: Some(History { began_us: 301, ..RESTORED }), ..chosen() };
     let reports = [(1, chosen()), (2, later)];

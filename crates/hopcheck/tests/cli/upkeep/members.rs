@@ -9,7 +9,7 @@ use std::process::Stdio;
 use std::{fs, thread, time};
 
 /// Writes a copy of the cluster file with other log nodes. Those that have a port are new.
-fn write_file(cluster: &Cluster, file: &str, logs: &[(&str, Option<u16>)]) {
+pub(super) fn write_file(cluster: &Cluster, file: &str, logs: &[(&str, Option<u16>)]) {
     let mut config = Config::load(&cluster.dir.path().join(CONFIG)).unwrap();
     config.nodes.retain(|it| it.role != Role::Log || logs.contains(&(&it.name, None)));
     for (name, port) in logs.iter().filter_map(|(name, port)| Some((name, (*port)?))) {
@@ -20,18 +20,19 @@ fn write_file(cluster: &Cluster, file: &str, logs: &[(&str, Option<u16>)]) {
     config.save(&cluster.dir.path().join(file)).unwrap();
 }
 
-fn run(cluster: &Cluster, words: &str, file: &str) -> Run {
+pub(super) fn run(cluster: &Cluster, words: &str, file: &str) -> Run {
     let args: Vec<_> = words.split(' ').chain(["--config", file]).collect();
     Run::new(cluster.dir.path(), &args, "")
 }
 
-fn start(cluster: &Cluster, name: &str, file: &str) -> Background {
+pub(super) fn start(cluster: &Cluster, name: &str, file: &str) -> Background {
     let mut node = hopcheck();
     node.args(["node", "--name", name, "--config"]).arg(cluster.dir.path().join(file));
     Background::start(node.stderr(Stdio::null()))
 }
 
-const FIRST_THREE: [(&str, Option<u16>); 3] = [("log1", None), ("log2", None), ("log3", None)];
+pub(super) const FIRST_THREE: [(&str, Option<u16>); 3] =
+    [("log1", None), ("log2", None), ("log3", None)];
 
 #[test]
 fn a_file_that_lacks_members_can_neither_stop_the_log_nor_drop_their_changes() {
@@ -184,7 +185,7 @@ fn nodes_that_each_dial_their_peers_at_other_addresses_agree_with_one_gone() {
 }
 
 /// It has two changes.
-fn cluster_of_one_log_node() -> Cluster {
+pub(super) fn cluster_of_one_log_node() -> Cluster {
     let mut cluster = Cluster::fabric(&[]);
     for kept in [2, 1] {
         write_file(&cluster, "next.toml", &FIRST_THREE[..kept]);
