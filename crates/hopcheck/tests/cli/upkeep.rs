@@ -4,6 +4,7 @@ mod access;
 mod clocks;
 mod disks;
 mod given_up;
+mod growth;
 mod histories;
 mod lineage;
 mod losses;

@@ -151,6 +151,39 @@ fn a_restore_into_a_spare_folder_displaces_nothing_while_a_peer_is_silent() {
 }
 
 #[test]
+#[should_panic = "it waits beside the drill's folder"]
+fn known_issue_a_restore_goes_on_beside_a_drills_folder() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.stop();
+    LOGS.iter().for_each(|name| wipe(&cluster, name));
+    let file = cluster.dir.path().join(CONFIG);
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    // So that a peer which has been heard never counts as silent again.
+    config.log.election_timeout_ms = 60_000;
+    config.save(&file).unwrap();
+    upkeep(&cluster, "log restore saved --name log1").exits(0);
+    let (folder, spare) = (cluster.dir.path(), "cluster/spare.toml");
+    let elsewhere = fs::read_to_string(file).unwrap().replace("127.0.0.1:", "127.0.0.2:");
+    fs::write(folder.join(spare), elsewhere).unwrap();
+    Run::new(folder, &["log", "restore", "saved", "--name", "log3", "--config", spare], "")
+        .exits(0);
+
+    ["log1", "log3"].iter().for_each(|name| cluster.restart(name));
+    let once_log1_hears = |cluster: &Cluster, count| {
+        eventually("log1 hears its peers", || {
+            let status = upkeep(cluster, "log status --json").json().first()?["status"].clone();
+            let heard = status["members"].as_array()?.iter().filter(|it| it["reachable"] == true);
+            (heard.count() == count).then_some(status)
+        })
+    };
+    once_log1_hears(&cluster, 2);
+    cluster.restart("log2");
+    let why = once_log1_hears(&cluster, 3)["waiting_for"].to_string();
+    assert!(!why.contains(DIVIDED), "it waits beside the drill's folder");
+}
+
+#[test]
 fn of_restores_on_every_node_the_last_wins_and_the_others_are_kept() {
     let mut cluster = Cluster::fabric(&[]);
     for (seq, name) in (1..).zip(LOGS) {

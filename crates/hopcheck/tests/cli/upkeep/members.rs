@@ -184,62 +184,6 @@ fn nodes_that_each_dial_their_peers_at_other_addresses_agree_with_one_gone() {
     assert_eq!(cluster.submit(&changes(1..=1)).verdicts(), ["spine1 1 unsafe loop"]);
 }
 
-/// It has two changes.
-pub(super) fn cluster_of_one_log_node() -> Cluster {
-    let mut cluster = Cluster::fabric(&[]);
-    for kept in [2, 1] {
-        write_file(&cluster, "next.toml", &FIRST_THREE[..kept]);
-        run(&cluster, "log members", "next.toml").exits(0);
-    }
-    let all = Config::load(&cluster.dir.path().join(CONFIG)).unwrap().nodes;
-    all.iter().for_each(|node| cluster.kill(&node.name));
-    write_file(&cluster, CONFIG, &FIRST_THREE[..1]);
-    let kept = all.iter().filter(|node| node.role != Role::Log || node.name == "log1");
-    kept.for_each(|node| cluster.restart(&node.name));
-    cluster.submit(&changes(1..=2)).exits(1);
-    cluster
-}
-
-#[test]
-fn a_sole_log_node_is_replaced_by_adding_the_new_one_first() {
-    let (mut cluster, (port, _claim)) = (cluster_of_one_log_node(), free_ports());
-    let new = ("log4", Some(port));
-    write_file(&cluster, "new.toml", &[new]);
-    let alone = start(&cluster, "log4", "new.toml");
-    eventually("it leads a log of its own", || {
-        run(&cluster, "log status", "new.toml").stdout.contains(": leader;").then_some(())
-    });
-    let refusal = run(&cluster, "log members", "new.toml").exits(2).stderr;
-    assert!(refusal.contains("first add the new one beside it"), "{refusal}");
-    drop(alone);
-    fs::remove_dir_all(cluster.folder().join(format!("log4-{port}"))).unwrap();
-
-    write_file(&cluster, "both.toml", &[FIRST_THREE[0], new]);
-    let _log4 = start(&cluster, "log4", "both.toml");
-    run(&cluster, "log members", "both.toml").exits(0);
-    run(&cluster, "log members", "new.toml").exits(0);
-    cluster.kill("log1");
-    let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &changes(3..=3));
-    assert_eq!(run.verdicts(), ["spine1 3 unsafe loop"]);
-    assert_eq!(history(&cluster).len(), 3);
-}
-
-#[test]
-fn gateways_and_verifiers_find_the_next_leader_of_a_log_that_has_grown_from_one_node() {
-    let (mut cluster, (port, _claim)) = (cluster_of_one_log_node(), free_ports());
-    let (mut logs, mut nodes) = (vec![FIRST_THREE[0]], Vec::new());
-    for (name, port) in [("log4", port), ("log5", port + 1)] {
-        logs.push((name, Some(port)));
-        write_file(&cluster, "next.toml", &logs);
-        nodes.push(start(&cluster, name, "next.toml"));
-        run(&cluster, "log members", "next.toml").exits(0);
-    }
-    cluster.submit(&changes(3..=3)).exits(1);
-    cluster.kill("log1");
-    let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &changes(4..=4));
-    assert_eq!(run.verdicts(), ["spine1 4 safe"]);
-}
-
 /// Recovers on `log1` with two new nodes, while the disks of the other two stay whole.
 fn give_up_two(cluster: &mut Cluster, port: u16) -> [Background; 3] {
     cluster.submit(&changes(1..=2)).exits(1);

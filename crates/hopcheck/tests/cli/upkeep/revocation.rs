@@ -90,6 +90,28 @@ fn nodes_on_an_old_disk_or_with_none_serve_no_revoked_credential() {
     }
 }
 
+#[test]
+#[should_panic = "a revoked administrator is answered"]
+fn known_issue_a_lone_log_node_on_an_old_disk_refuses_a_revoked_credential() {
+    let mut cluster = secured();
+    certs(&cluster, "--client leaver --admin").exits(0);
+    cluster.stop();
+    let (disk, old) = (cluster.folder().join("log1"), cluster.dir.path().join("old"));
+    assert!(Command::new("cp").arg("-r").args([&disk, &old]).status().unwrap().success());
+    cluster.resume();
+    revoke(&cluster, "leaver");
+    await_refusal(&cluster, "leaver", "log1");
+    cluster.stop();
+    wipe(&cluster, "log1");
+    fs::rename(old, disk).unwrap();
+    cluster.restart("log1");
+    let line = eventually("it answers or refuses", || {
+        let line = log_status(&cluster, "leaver", "log1");
+        (line.contains("waiting") || line.contains("revoked")).then_some(line)
+    });
+    assert!(line.contains("revoked"), "a revoked administrator is answered");
+}
+
 /// Revokes `spines` after a backup, and has `restore` put that in the log's place.
 fn assert_outlasts(restore: impl FnOnce(&mut Cluster)) {
     let mut cluster = secured();

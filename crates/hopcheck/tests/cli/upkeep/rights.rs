@@ -1,11 +1,14 @@
 //! A credential does no more than it may, by any way round.
 
 use super::access::{certs, credential, run_as, secured};
+use crate::harness::webhook::webhook;
 use crate::harness::{Cluster, Run, change, eventually, route};
-use hopcheck_messages::{GATEWAY_SERVICE, ToGateway, ToLeader};
+use hopcheck_messages::{
+    GATEWAY_SERVICE, Inquiry, REQUEST_SERVICE, Reply, Request, ToGateway, ToLeader,
+};
 use hopcheck_model::{Change, Seq, SwitchId};
-use hopcheck_net::{Config, Credential, Link, Role, SERVER_NAME, Transport};
-use hopcheck_uplink::Downward;
+use hopcheck_net::{Config, Credential, Link, Role, SERVER_NAME, Transport, unix_s};
+use hopcheck_uplink::{Downward, PRESENCE_SERVICE};
 use serde_json::{Value, json};
 use std::fs;
 use std::io::{Read, Write};
@@ -126,6 +129,57 @@ fn a_nodes_credential_is_no_administrators() {
     }
     let next = run_as(&cluster, "spines", "submit -", &change("spine1", 1, &[]));
     assert_eq!(next.verdicts(), ["spine1 1 safe"]);
+}
+
+/// Runs `work` on a cluster with TLS, with the cluster file and a verifier's credential.
+fn as_a_verifier<T>(cluster: &Cluster, work: impl AsyncFnOnce(&Config, Transport) -> T) -> T {
+    let config = Config::load(&cluster.folder().join("cluster.toml")).unwrap();
+    let working = async { work(&config, Transport::new(&config, "verifier1").unwrap()).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(working)
+}
+
+#[test]
+#[should_panic = "a verifier has read a webhook"]
+fn known_issue_a_verifiers_credential_reads_no_webhooks_in_the_nodes_protocol() {
+    let (cluster, (url, _posts)) = (secured(), webhook());
+    run_as(&cluster, "admin", &format!("alerts --webhook {url}"), "").exits(0);
+    let lines = as_a_verifier(&cluster, async |config, transport| {
+        for node in config.nodes_with(Role::Log).collect::<Vec<_>>().into_iter().cycle() {
+            let Ok(mut link) = transport.connect(node, REQUEST_SERVICE).await else { continue };
+            _ = link.sender.send(&Request::Inquire(Inquiry::Alerts(None))).await;
+            while let Ok(reply) = link.receiver.recv().await {
+                match reply {
+                    Reply::Lines(lines) => return lines,
+                    Reply::Failed(_) => return Vec::new(),
+                    _ => {}
+                }
+            }
+        }
+        unreachable!("the cluster has log nodes")
+    });
+    assert!(!lines.concat().contains(&url), "a verifier has read a webhook");
+}
+
+#[test]
+#[should_panic = "a verifier has revoked a credential"]
+fn known_issue_nor_does_it_spread_a_revocation_that_no_administrator_made() {
+    let known = as_a_verifier(&secured(), async |config, transport| {
+        // The first ping shows that the log node has compared lists.
+        let greet = async |transport: &Transport| loop {
+            let link = transport.connect(config.node("log1").unwrap(), PRESENCE_SERVICE).await;
+            if let Ok(mut link) = link
+                && link.receiver.recv::<()>().await.is_ok()
+            {
+                return;
+            }
+        };
+        transport.revocations().extend([("spines".into(), unix_s())].into());
+        greet(&transport).await;
+        let witness = Transport::new(config, "verifier2").unwrap();
+        greet(&witness).await;
+        witness.revocations().known()
+    });
+    assert!(known.is_empty(), "a verifier has revoked a credential");
 }
 
 /// Sends a change as a gateway does, and says whether the leader answers it before the link ends.
