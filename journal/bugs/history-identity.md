@@ -39,7 +39,7 @@ or below its commit index. The only guard was the generation: a higher one alway
 **What it assumes.** Clocks: a restoring machine whose clock is behind the last change is refused, which is safe. One whose clock is ahead
 displaces changes up to that time, which are then in `set-aside`. Only steps count as changes: waivers and alert settings don't.
 
-**What is left.** A node with a foreign folder that it won't give up holds up a restore until it is stopped or emptied, and the message names it. A drill at the same addresses, under the same cluster name, is a restore until the real log records a change. Two logs of
+**What is left.** A node with a foreign folder that it won't give up holds up a restore until it is stopped or emptied, and the message names it (`known_issue_a_restore_goes_on_beside_a_drills_folder`). A drill at the same addresses, under the same cluster name, is a restore until the real log records a change. Two logs of
 0.5.0 or earlier have the same identity. A disk copied in the milliseconds between a founding and the first entry, if all other disks are empty, lends its identity to the next founding.
 
 A restore that was cut short is undone when the folder is next opened. Otherwise its backup's members were dialled, and a drill's changes went to the original (the model tester `upkeep`, interrupted-drill-reaches-original).

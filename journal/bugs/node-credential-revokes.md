@@ -10,4 +10,6 @@
 
 **Test.** `a_nodes_credential_is_no_administrators` in `crates/hopcheck/tests/cli/upkeep/rights.rs`.
 
+**Still open.** In the nodes' own protocol, a verifier's credential reads the webhooks and spreads revocations. Two `known_issue_…` tests in the same file show it. Revocations must spread from gateways and verifiers to outlast a restore, and nothing shows who made one.
+
 **Cost.** A script that used a node's credential to write at a gateway needs a client's.

@@ -12,6 +12,6 @@ at a reboot, and gateways forget the members when they restart.
 
 **What was done.** The message advised `log recover`, and now says to start the new node, or take it out of the file. The manual's steps edit the running node's file last, and it now says why.
 
-**Test.** The script is an expected failure. `a_sole_voter_first_hears_the_other_nodes_of_its_cluster_file` has the other side.
+**Test.** `known_issue_a_sole_log_node_restarts_with_a_new_one_in_its_file` is an expected failure. `a_copy_of_its_disk_from_before_the_log_grew_loses_nothing`, beside it, has the other side on real processes.
 
 **Checked again** by a second model developer, who found no way round: the two starts have the same inputs, so any rule that lets the first go on lets the second lose acknowledged changes.

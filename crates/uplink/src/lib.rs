@@ -24,9 +24,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use lineage::is_same_node;
+use lineage::{find_successor, is_same_node};
 
-pub use lineage::Lineage;
+pub use lineage::{LINEAGE_SERVICE, Lineage};
 pub use presence::{PRESENCE_SERVICE, Presence};
 
 /// Takes a [`Lineage`] that has been replaced, and the last position that it is known to have had.
@@ -313,6 +313,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 Downward::Beat | Downward::Message(_) | Downward::Reached(_) => {}
             }
         };
+        self.vet_first_leader(lineage, &members).await?;
         let (keep, mut dropped) = oneshot::channel();
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let mut writing = pin!(sender.drain(queued).fuse());
@@ -333,6 +334,21 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                     Downward::Beat | Downward::Lead { .. } => self.pass(Heard::Beat).await,
                 },
             }
+        }
+    }
+
+    /// A process that has just started knows no log to compare this one with, but its file may.
+    async fn vet_first_leader(&self, lineage: Lineage, members: &[Node]) -> Result<(), LinkError> {
+        let Whereabouts { changes: 0, members: listed, .. } = self.whereabouts.borrow().clone()
+        else {
+            return Ok(());
+        };
+        match find_successor(&self.transport, &listed, lineage, members).await {
+            Some(Node { name, .. }) => Err(LinkError::Refused(format!(
+                "it leads another log than {name}'s, which was restored or recovered later. Stop \
+                 whichever has the wrong one"
+            ))),
+            None => Ok(()),
         }
     }
 

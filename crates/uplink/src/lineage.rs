@@ -3,8 +3,15 @@
 //! Nodes that a restore or a recovery gave up can wake, and elect a leader of their old log. What
 //! that acknowledges is lost, so whoever has followed the new log must not go back.
 
-use hopcheck_net::Node;
+use futures::future::join_all;
+use hopcheck_net::{Node, Transport};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::SILENCE;
+
+/// Gives the [`Lineage`] and the members of the log on a node's disk, whether or not that runs.
+pub const LINEAGE_SERVICE: &str = "lineage";
 
 /// Tells a log from one that has replaced it, and gives the same positions to other steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,13 +31,39 @@ impl Lineage {
     /// very same members: its leader then has a majority of them, so `known` can't be running.
     pub(crate) fn replaces(self, members: &[Node], known: Self, known_members: &[Node]) -> bool {
         let is_known = |node| known_members.iter().any(|it| is_same_node(it, node));
-        let is_later = self.generation > 0
-            && (known.generation, known.began_us) < (self.generation, self.began_us);
-        match is_later {
+        match self.is_restored_since(known) {
             true => members.iter().any(is_known),
             false => members.len() == known_members.len() && members.iter().all(is_known),
         }
     }
+
+    fn is_restored_since(self, other: Self) -> bool {
+        self.generation > 0 && (other.generation, other.began_us) < (self.generation, self.began_us)
+    }
+}
+
+/// One of the `listed` nodes that holds a restore or a recovery which has replaced this log.
+///
+/// Only those that aren't its `members` are asked. The log hears its members itself, and knows
+/// better whether what one of them holds is a drill's.
+pub(crate) async fn find_successor<'a>(
+    transport: &Transport,
+    listed: &'a [Node],
+    lineage: Lineage,
+    members: &[Node],
+) -> Option<&'a Node> {
+    let holds_one = async |node: &'a Node| {
+        let asking =
+            async { transport.connect(node, LINEAGE_SERVICE).await?.receiver.recv().await };
+        let (held, its_members): (Lineage, Vec<Node>) =
+            timeout(SILENCE, asking).await.ok()?.ok()?;
+        let is_successor =
+            held.is_restored_since(lineage) && held.replaces(&its_members, lineage, members);
+        is_successor.then_some(node)
+    };
+    let outsiders = listed.iter().filter(|node| !members.iter().any(|it| is_same_node(it, node)));
+    let asked = Vec::from_iter(outsiders.map(holds_one));
+    join_all(asked).await.into_iter().flatten().next()
 }
 
 /// A new machine may have the name of one that still runs.

@@ -54,6 +54,10 @@ pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Resul
     relay(&office, id, read, write(&node, link.sender, queued)).await
 }
 
+pub async fn serve_lineage(node: Arc<LogNode>, mut link: Link) -> Result<(), LinkError> {
+    link.sender.send(&(super::lineage::of(&node), members(&node))).await
+}
+
 /// Leaves `revoked` at the list that the peer has been sent.
 async fn await_office(
     node: &LogNode,

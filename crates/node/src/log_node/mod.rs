@@ -37,7 +37,7 @@ use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
 use hopcheck_net::{Config, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
-use hopcheck_uplink::{LOSS_SERVICE, PRESENCE_SERVICE, Presence};
+use hopcheck_uplink::{LINEAGE_SERVICE, LOSS_SERVICE, PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
@@ -157,6 +157,7 @@ impl LogNode {
             VERIFIER_SERVICE => self.hub.serve(links::serve_verifier(self.clone(), link)),
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
+            LINEAGE_SERVICE => drop(tokio::spawn(links::serve_lineage(self, link))),
             LOSS_SERVICE => drop(tokio::spawn(restores::serve_loss(self, link))),
             alerts::lost::SERVICE => drop(tokio::spawn(alerts::lost::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(async move {

@@ -1,12 +1,12 @@
 //! Log nodes that were paused while a recovery gave them up, and that wake with their old log.
 
 use super::members::{FIRST_THREE, run, start, write_file};
-use super::{changes, history, upkeep};
-use crate::harness::{Background, Cluster, eventually, free_ports};
+use super::{CONFIG, changes, history, upkeep};
+use crate::harness::{Background, Cluster, Run, eventually, free_ports};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use std::collections::BTreeSet;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 
 const GIVEN_UP: [&str; 2] = ["log2", "log3"];
 
@@ -39,15 +39,13 @@ impl Recovered {
         run(&cluster, &recover, "next.toml").exits(0);
         let running = ["log1"].iter().chain(new);
         let nodes = running.map(|name| start(&cluster, name, "next.toml")).collect();
-        // This waits for every gateway and verifier that has yet to hear of the new log.
-        eventually("the new log is followed", || {
-            let status = cluster.status();
-            let has_all = status["nodes"]
-                .as_array()?
-                .iter()
-                .all(|it| it["caught_up"] == true || kept.iter().any(|name| it["name"] == *name));
-            (status["restores"].get(0).is_some() && has_all).then_some(())
-        });
+        for gateway in cluster.server.split(',') {
+            eventually("the gateway follows the new log", || {
+                let status =
+                    Run::new(cluster.dir.path(), &["status", "--json", "--server", gateway], "");
+                status.json().pop()?["restores"].get(0).map(drop)
+            });
+        }
         assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
         Self { nodes, cluster, _ports }
     }
@@ -60,19 +58,33 @@ impl Recovered {
         self.cluster.readiness("gateway1").starts_with("HTTP/1.1 200")
     }
 
-    /// Pauses the first `count` of the new nodes, and lets the old ones elect a leader meanwhile.
-    fn assert_gateways_wait_for_the_new_log(&self, count: usize) {
+    /// Pauses the first `count` of the new nodes, and lets the old ones elect a leader.
+    fn let_the_old_log_run(&self, count: usize) {
         signal(&self.nodes[..count], Signal::SIGSTOP);
         eventually("the gateway has no leader", || (!self.is_ready()).then_some(()));
         self.wake_the_old();
+    }
+
+    fn await_refusal(&self) {
         eventually("the gateway has heard the old log's leader", || {
             assert!(!self.is_ready(), "the gateway follows the old log");
             self.cluster.readiness("gateway1").contains("leads another log").then_some(())
         });
-        signal(&self.nodes[..count], Signal::SIGCONT);
+    }
+
+    fn assert_the_new_log_goes_on(&self) {
+        signal(&self.nodes, Signal::SIGCONT);
         let run = self.cluster.run("submit", &["--deadline-ms", "120000", "-"], &changes(4..=4));
         assert_eq!(run.verdicts(), ["spine1 4 safe"]);
         assert_eq!(history(&self.cluster).len(), 4);
+    }
+
+    fn restart_gateway(&mut self, file: &str) -> Background {
+        self.cluster.kill("gateway1");
+        let gateway = start(&self.cluster, "gateway1", file);
+        let address = self.cluster.node("gateway1")["address"].as_str().unwrap().to_owned();
+        eventually("it listens", || TcpStream::connect(&address).ok());
+        gateway
     }
 }
 
@@ -82,13 +94,37 @@ fn signal(nodes: &[Background], signal: Signal) {
 
 #[test]
 fn gateways_do_not_go_back_to_old_machines_whose_names_new_ones_have() {
-    Recovered::with(&[], &["log2", "log3"]).assert_gateways_wait_for_the_new_log(3);
+    let scene = Recovered::with(&[], &["log2", "log3"]);
+    scene.let_the_old_log_run(3);
+    scene.await_refusal();
+    scene.assert_the_new_log_goes_on();
 }
 
 #[test]
 fn gateways_do_not_go_back_to_an_old_log_that_has_a_member_of_the_new() {
     let scene = Recovered::with(&["log2"], &["log4"]);
-    scene.assert_gateways_wait_for_the_new_log(2);
+    scene.let_the_old_log_run(1);
+    scene.await_refusal();
+    scene.assert_the_new_log_goes_on();
+}
+
+#[test]
+fn nor_does_a_gateway_that_starts_while_it_can_reach_a_node_of_the_new_log() {
+    let mut scene = Recovered::with(&["log2"], &["log4"]);
+    scene.let_the_old_log_run(1);
+    let _gateway = scene.restart_gateway("next.toml");
+    scene.await_refusal();
+    scene.assert_the_new_log_goes_on();
+}
+
+/// It and the old nodes hear just what they would if there had been no recovery.
+#[test]
+#[should_panic = "the gateway follows the old log"]
+fn known_issue_nor_does_one_that_starts_with_the_old_file() {
+    let mut scene = Recovered::with(&[], &["log2", "log3"]);
+    scene.let_the_old_log_run(3);
+    let _gateway = scene.restart_gateway(CONFIG);
+    scene.await_refusal();
 }
 
 #[test]
