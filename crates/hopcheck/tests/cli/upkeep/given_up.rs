@@ -101,8 +101,8 @@ fn gateways_do_not_go_back_to_old_machines_whose_names_new_ones_have() {
 }
 
 #[test]
-fn gateways_do_not_go_back_to_an_old_log_that_has_a_member_of_the_new() {
-    let scene = Recovered::with(&["log2"], &["log4"]);
+fn gateways_do_not_go_back_to_an_old_log_that_a_member_of_the_new_leads() {
+    let scene = Recovered::with(&GIVEN_UP, &["log4", "log5"]);
     scene.let_the_old_log_run(1);
     scene.await_refusal();
     scene.assert_the_new_log_goes_on();
@@ -110,7 +110,7 @@ fn gateways_do_not_go_back_to_an_old_log_that_has_a_member_of_the_new() {
 
 #[test]
 fn nor_does_a_gateway_that_starts_while_it_can_reach_a_node_of_the_new_log() {
-    let mut scene = Recovered::with(&["log2"], &["log4"]);
+    let mut scene = Recovered::with(&GIVEN_UP, &["log4", "log5"]);
     scene.let_the_old_log_run(1);
     let _gateway = scene.restart_gateway("next.toml");
     scene.await_refusal();
