@@ -8,4 +8,4 @@
 - **By reading,** a waiver that an older release had withdrawn was migrated as running. It has ended if it names who withdrew it, or its length isn't whole seconds, as every grant's was.
 - **Tests.** `fleet/waivers.rs`, and the two in `leader/waivers.rs`.
 - **Cost.** A small log entry every hundredth of the shortest length, from 0.1 s to a minute. A leader whose clock is ahead shortens each by as much, for good, since that looks like an outage. Its faults then page.
-- **Left.** Under a slow leader, the time since the last reading isn't counted, the time with no leader included: no clock that the two share has measured it (`known_issue_the_time_with_no_leader_counts…`). Older releases logged no reading, so the first leader after the upgrade goes by each start alone.
+- **Followed by** [waiver-outlasts-an-outage](waiver-outlasts-an-outage.md). Older releases logged no reading, so the first leader after the upgrade goes by each start alone.

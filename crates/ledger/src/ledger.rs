@@ -105,6 +105,11 @@ impl Ledger {
         self.state().head.clone()
     }
 
+    /// One of the head's blobs, without a copy of the rest.
+    pub fn blob(&self, name: &str) -> Option<bytes::Bytes> {
+        self.state().head.blobs.get(name).cloned()
+    }
+
     /// The head, and each switch's latest `seq` at that same moment.
     pub fn head_and_cut(&self) -> (Head, Vec<Seq>) {
         let state = self.state();

@@ -93,6 +93,8 @@ pub struct Inheritance {
     pub turned_down: u64,
     /// They go on following the ledger.
     pub shelf_filters: ShelfFilters,
+    /// The least that the last leader's clock reads by now, by the node's [`Readings`](crate::Readings).
+    pub old_clock_us: u64,
 }
 
 /// What a leader must know of a base before it places a step.
@@ -142,8 +144,16 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(settings: &Settings, inherited: Inheritance, now_us: u64) -> Self {
-        let Inheritance { head, network, stored_seqs, seqs, unstored, turned_down, shelf_filters } =
-            inherited;
+        let Inheritance {
+            head,
+            network,
+            stored_seqs,
+            seqs,
+            unstored,
+            turned_down,
+            shelf_filters,
+            old_clock_us,
+        } = inherited;
         let map = head.blobs.get(MAP_BLOB).and_then(|bytes| ShardMap::decode(bytes));
         let load = base::load_of(head.base);
         let memory = memory_in(&head);
@@ -188,7 +198,7 @@ impl Leader {
         if is_restored {
             leader.fleet.handle_restored();
         }
-        leader.resume_time(&head, memory, is_restored);
+        leader.resume_time(&head, memory, is_restored, old_clock_us);
         leader.advance_gate();
         leader.route_inherited();
         leader

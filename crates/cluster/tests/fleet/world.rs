@@ -200,12 +200,17 @@ impl World {
     }
 
     pub fn replace_leader_after(&mut self, kept: usize) {
+        self.hand_over(kept, 0);
+    }
+
+    fn hand_over(&mut self, kept: usize, old_clock_us: u64) {
         for entry in std::mem::take(&mut self.uncommitted).into_iter().take(kept) {
             self.machine.apply(0, entry).unwrap();
         }
         self.settings.term += 1;
         self.filters_read = None;
-        let inherited = reads::inheritance(&self.ledger).unwrap();
+        let mut inherited = reads::inheritance(&self.ledger).unwrap();
+        inherited.old_clock_us = old_clock_us;
         self.leader = Leader::new(&self.settings, inherited, self.now_us);
         self.leader.handle_gateway_connected(GATEWAY, "gateway".into());
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));
@@ -223,6 +228,19 @@ impl World {
     pub fn replace_leader_by_a_slow_one(&mut self, behind: std::time::Duration) {
         self.now_us -= behind.as_micros() as u64;
         self.replace_leader_after(self.uncommitted.len());
+    }
+
+    /// The same after so long with no leader, through which the new one's node has run.
+    pub fn replace_leader_after_an_outage(
+        &mut self,
+        outage: std::time::Duration,
+        behind: std::time::Duration,
+    ) {
+        let (mut readings, outage_us) =
+            (hopcheck_cluster::Readings::default(), outage.as_micros() as u64);
+        readings.look_at(&self.ledger, || 0);
+        self.now_us = self.now_us + outage_us - behind.as_micros() as u64;
+        self.hand_over(self.uncommitted.len(), readings.reckon_us(outage_us));
     }
 
     /// Goes on as a restored log would, from what is committed.

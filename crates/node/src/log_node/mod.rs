@@ -14,6 +14,7 @@ mod links;
 mod load;
 mod metrics;
 mod office;
+mod old_clock;
 mod past;
 mod plan;
 mod requests;
@@ -59,6 +60,7 @@ struct LogNode {
     office: Sender<Option<Office>>,
     hub: Hub,
     room: room::Room,
+    old_clock: old_clock::OldClock,
     /// Held while the record of a restore is read and written again.
     noting_loss: tokio::sync::Mutex<()>,
 }
@@ -103,6 +105,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         office,
         hub,
         room,
+        old_clock: old_clock::OldClock::new(),
         noting_loss: Default::default(),
     });
 
@@ -123,6 +126,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         () = accept => Ok(()),
         () = watch_presence => Ok(()),
         never = revocations::follow(&node) => match never {},
+        never = node.old_clock.follow(&node.ledger) => match never {},
         never = alerts::lost::follow(&node, &transport) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
         ended = node.hub.leader().spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,

@@ -85,7 +85,8 @@ impl<'a> Driver<'a> {
     async fn run(node: &'a LogNode, term: Term) -> Result<(), Ended> {
         let ledger = node.ledger.clone();
         let inherited = blocking(move || reads::inheritance(&ledger)).await;
-        let inherited = inherited.map_err(|_| Deposed)??;
+        let mut inherited = inherited.map_err(|_| Deposed)??;
+        inherited.old_clock_us = node.old_clock.reckon_us(&node.ledger);
         let (position, unstored) = (inherited.head.position.0, inherited.unstored.len());
         tracing::info!(term = term.0, position, unstored, "leading");
         let clock = Clock::start();

@@ -34,7 +34,13 @@ impl Leader {
         self.reviewer.handle_recall(recall);
     }
 
-    pub(super) fn resume_time(&mut self, head: &Head, memory: Memory, is_restored: bool) {
+    pub(super) fn resume_time(
+        &mut self,
+        head: &Head,
+        memory: Memory,
+        is_restored: bool,
+        old_clock_us: u64,
+    ) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
         self.sequencer.resume_lead(stored::lead_in(head));
@@ -44,7 +50,7 @@ impl Leader {
             self.sequencer.end_vouches();
         }
         self.log_roster();
-        self.resume_grants(head);
+        self.resume_grants(head, old_clock_us);
         stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
         if last.is_none() && head.position > Position(0) {
             self.sequencer.resume_unstamped(self.now_us);
