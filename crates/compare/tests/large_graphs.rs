@@ -129,6 +129,32 @@ fn nor_a_loop_at_its_far_end() {
 }
 
 #[test]
+fn nor_a_broken_intent() {
+    let (m0, m4) = (json!([{"switch": "m0"}]), json!([{"switch": "m4"}]));
+    for (mut intent, switch, op) in [
+        (json!({"must": "reach", "to": m4}), "m3", by_way("w4", json!("deny"))),
+        (
+            json!({"must": "not_reach", "to": [{"switch": "m3"}]}),
+            "m3",
+            by_way("w2", json!("deliver")),
+        ),
+        (json!({"must": "pass", "via": m4}), "m2", by_way("w3", json!("deliver"))),
+    ] {
+        let mut maze = Maze::new(1, Settings::default());
+        maze.apply("m0", vec![route(HOST, out(&WAYS))]);
+        (intent["id"], intent["from"], intent["match"]) =
+            (json!("it"), m0.clone(), json!({"vrf": "default", "dst": HOST}));
+        let parsed = json::parse_intent(maze.engine.network(), intent.to_string().as_bytes());
+        let step = Step { intents: Some([parsed.unwrap()].into()), ..Step::default() };
+        maze.engine.apply(&step);
+        maze.oracle.apply(&step);
+        assert!(maze.causes().is_empty(), "{intent}");
+        assert!(maze.suspects(switch, vec![op]).contains(&Kind::Intent), "{intent}");
+        assert!(maze.causes().contains(&"the intent it is broken".into()), "{intent}");
+    }
+}
+
+#[test]
 fn many_vrfs_with_such_a_graph_leave_work_for_the_audit_of_the_last() {
     let mut maze = Maze::new(150, Settings { step_work: 125_000, ..Settings::default() });
     let dead_end =

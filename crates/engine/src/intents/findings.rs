@@ -129,6 +129,18 @@ impl<'a> Case<'a> {
         found.or_else(|| self.finding(walker, sought))
     }
 
+    /// For a class that is too complex, a witness among a sample of the paths of one of these headers.
+    /// A sample can't show that no path arrives, which is all that `agree` is about.
+    pub fn sampled(self, walker: &mut Walker, among: Set) -> Option<Violation> {
+        let header = self.class.pick(&mut walker.bdd, among)?;
+        (self.watched.intent.must != Must::Agree).then_some(())?;
+        let (class, mut found) = (&self.class.only(&header), None);
+        let sought = Sought { any: Set::ALL, preferred: Set::NONE };
+        let look = |it: &mut Walker| found = Case { class, ..self }.finding(it, sought);
+        Walker::sampling(walker, |it| it, look);
+        found.filter(|_| !walker.bdd.exhausted()).map(|(witness, _)| witness)
+    }
+
     /// A witness of a finding, looked for at every place that the intent picks.
     pub fn finding(self, walker: &mut Walker, sought: Sought) -> Option<Found> {
         let switches = self.watched.from.switches();
@@ -272,8 +284,12 @@ impl<'a> Case<'a> {
             let hits = in_favour(bdd, &paths.hits, id);
             bdd.grow_by(&mut from_some, hits);
         }
-        let rows: &[Row] =
-            if must == Must::Reach { &[Row::CutsOff, Row::From] } else { &[Row::From] };
+        // A path that a sample lacks may arrive.
+        let rows: &[Row] = if must == Must::Reach && !walker.nesting.is_sampling {
+            &[Row::CutsOff, Row::From]
+        } else {
+            &[Row::From]
+        };
         let mut findings = Vec::new();
         for &row in rows {
             findings.extend(ids.iter().enumerate().map(|(place, id)| {

@@ -16,16 +16,24 @@ use crate::walk::{Class, Mask, Walker};
 
 /// What a look at one intent in one class is taken to cost, in the visits of a [`Pace`](crate::hurry::Pace).
 const CLASS_VISITS: usize = 256;
+/// A step that is too complex gets so many looks at one intent in one class.
+const MOST_SAMPLES: usize = 64;
 
-/// Adds a witness for each intent of which the open step makes a finding new.
+/// Adds a witness for each intent of which the open step makes a finding new. Once the step is too
+/// complex, those are only suspected, from samples.
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: &mut Judgement) {
-    if plane.intents.is_empty() || judgement.doubt.is_some() {
+    if plane.intents.is_empty() {
         return;
     }
     let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
-    let search = Search { walker, step, expectations, judgement, again: None, witnesses };
+    let samples = &mut Samples { left: MOST_SAMPLES, witnesses: BTreeMap::new() };
+    let search = Search { walker, step, expectations, judgement, again: None, witnesses, samples };
     let witnesses = search.run(plane);
     judgement.violations.extend(witnesses);
+    if !samples.witnesses.is_empty() {
+        let suspected = std::mem::take(&mut samples.witnesses).into_values().collect();
+        judgement.merge(Judgement { suspected, ..Judgement::too_complex() });
+    }
 }
 
 /// For each of the witnesses' intents that has one, a witness of a finding that is new whatever
@@ -44,7 +52,14 @@ pub(crate) fn surely_broken(
     let (judgement, again) =
         (&mut Judgement::default(), Some(Again { rules, broken, visits_left }));
     let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
-    Search { walker, step, expectations, judgement, again, witnesses }.run(plane)
+    let samples = &mut Samples::default();
+    Search { walker, step, expectations, judgement, again, witnesses, samples }.run(plane)
+}
+
+#[derive(Default)]
+struct Samples {
+    left: usize,
+    witnesses: BTreeMap<Name, Violation>,
 }
 
 /// A second search, which allows for unmodelled rules.
@@ -64,6 +79,7 @@ struct Search<'a> {
     judgement: &'a mut Judgement,
     again: Option<Again<'a>>,
     witnesses: BTreeMap<Name, Violation>,
+    samples: &'a mut Samples,
 }
 
 impl Search<'_> {
@@ -108,7 +124,7 @@ impl Search<'_> {
 
     /// Looks at these intents in those of the head's classes whose fate may move against them.
     fn where_moved(&mut self, head: &Class, numbers: &[usize]) {
-        let (plane, Search { walker, step, expectations, judgement, again, witnesses }) =
+        let (plane, Search { walker, step, expectations, judgement, again, witnesses, samples }) =
             (head.plane, self);
         moved_classes(walker, head, &mut |walker, class, moves| {
             let mut search = Search {
@@ -118,6 +134,7 @@ impl Search<'_> {
                 judgement,
                 again: *again,
                 witnesses: std::mem::take(witnesses),
+                samples,
             };
             for (watched, part) in plane.intents.within(Area { dest: class.dest, focus: None }) {
                 let Intent { must, matching, .. } = &watched.intent;
@@ -144,11 +161,17 @@ impl Search<'_> {
         });
     }
 
+    fn is_too_complex(&self) -> bool {
+        self.judgement.doubt.is_some() || self.walker.nesting.omissions > 0
+    }
+
     /// Whether no finding of the intent, in any class, can alter the judgement.
     fn is_settled(&self, watched: &Watched) -> bool {
         let is_own = |it: &Violation| it.intent.as_ref() == Some(&watched.intent.id);
-        self.judgement.doubt.is_some()
-            || self.walker.nesting.omissions > 0
+        let is_shown = [&self.witnesses, &self.samples.witnesses]
+            .iter()
+            .any(|it| it.contains_key(&watched.intent.id));
+        self.is_too_complex() && (is_shown || self.samples.left == 0)
             || self
                 .again
                 .is_some_and(|it| it.visits_left.get() == 0 || !it.broken.iter().any(is_own))
@@ -168,7 +191,8 @@ impl Search<'_> {
         self.walker.sketcher.pace.spend(CLASS_VISITS);
         self.walker.hits.intent_classes += 1;
         let attempt = |piece: &Class, steps| {
-            self.is_settled(watched)
+            self.is_too_complex()
+                || self.is_settled(watched)
                 || self.attempt(piece, watched, &changed, steps)
                 || self.walker.sketcher.pace.allow_slow().is_break()
         };
@@ -176,6 +200,27 @@ impl Search<'_> {
             Some(cuts) => self.walker.hits.intent_in_halves += cuts as u64,
             None => self.judgement.doubt = Judgement::too_complex().doubt,
         }
+        if self.is_too_complex() && !self.is_settled(watched) {
+            self.sample(class, watched);
+        }
+    }
+
+    fn sample(&mut self, class: &Class, watched: &Watched) {
+        let plane = class.plane;
+        self.samples.left -= 1;
+        self.walker.tidy(&plane.settings);
+        self.walker.bdd.allow(plane.settings.work_limit);
+        let headers = watched.headers(&mut self.walker.bdd, class);
+        let case = Case { class, watched, only_new: true, rules: None };
+        if let Some(witness) = case.sampled(self.walker, headers) {
+            let witness = self.blamed(plane, witness);
+            self.samples.witnesses.insert(watched.intent.id.clone(), witness);
+        }
+    }
+
+    fn blamed(&self, plane: &Plane, witness: Violation) -> Violation {
+        let header = witness.header.resolve(plane.network());
+        Violation { blame: header.and_then(|header| blame(plane, self.step, &header)), ..witness }
     }
 
     /// Records a new finding if there is one, and says whether that took no more than these steps.
@@ -207,10 +252,8 @@ impl Search<'_> {
         if self.walker.bdd.exhausted() {
             return false;
         }
-        if let Some((mut witness, unexpected)) = found {
-            let header = witness.header.resolve(plane.network());
-            witness.blame = header.and_then(|header| blame(plane, self.step, &header));
-            self.witnesses.insert(id.clone(), witness);
+        if let Some((witness, unexpected)) = found {
+            self.witnesses.insert(id.clone(), self.blamed(plane, witness));
             self.judgement.unexpected |= unexpected;
         }
         true

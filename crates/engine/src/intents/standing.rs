@@ -103,7 +103,8 @@ fn in_part(
         }
         standing(walker, &class, watched, excused).unwrap_or_else(|TooComplex| {
             too_complex.push(unfinished(plane, class.dest));
-            None
+            let sought = unexcused(walker, &class, (watched, excused), plane.settings.work_limit);
+            Case { class: &class, watched, only_new: false, rules: None }.sampled(walker, sought)
         })
     })
 }
@@ -157,6 +158,18 @@ fn begin(walker: &mut Walker, class: &Class, watched: &Watched, steps: u64) -> S
     watched.headers(&mut walker.bdd, class)
 }
 
+/// The same, less those that are excused.
+fn unexcused(
+    walker: &mut Walker,
+    class: &Class,
+    (watched, excused): (&Watched, &[Match]),
+    steps: u64,
+) -> Set {
+    let all = begin(walker, class, watched, steps);
+    let excused = class.set_of(&mut walker.bdd, excused);
+    walker.bdd.minus(all, excused)
+}
+
 struct TooComplex;
 
 fn standing(
@@ -170,9 +183,7 @@ fn standing(
         if witness.is_some() {
             return true;
         }
-        let all = begin(walker, class, watched, steps);
-        let excused = class.set_of(&mut walker.bdd, excused);
-        let any = walker.bdd.minus(all, excused);
+        let any = unexcused(walker, class, (watched, excused), steps);
         let case = Case { class, watched, only_new: false, rules: None };
         let found = class
             .pick(&mut walker.bdd, any)

@@ -109,8 +109,7 @@ fn a_null_route_for_a_header_that_is_too_complex_already_is_suspected_and_pages(
 }
 
 #[test]
-#[should_panic = "the intent isn't suspected"]
-fn known_issue_so_is_a_broken_intent() {
+fn so_is_a_broken_intent() {
     let names_the_intent = |more: &str| {
         let dir = maze();
         let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
@@ -125,4 +124,20 @@ fn known_issue_so_is_a_broken_intent() {
     };
     assert!(names_the_intent(""));
     assert!(names_the_intent(&change("m2", 0, &[onward()])), "the intent isn't suspected");
+}
+
+#[test]
+fn and_it_pages() {
+    let dir = maze();
+    let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap()
+        + &change("tor1", 0, &[route(HOST, &["up1", "maze"])])
+        + &change("m2", 0, &[onward()]);
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    cluster.run("load", &["-"], &base).exits(0);
+    let intent = json!({"id": "not-by-spine2", "must": "avoid", "match": {"dst": HOST},
+        "from": [{"switch": "tor1"}], "via": [{"switch": "spine2"}]});
+    cluster.run("intents", &["-"], &intent.to_string());
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&change("tor1", 1, &[route(HOST, &["up1", "up2", "maze"])])).exits(3);
+    pager.until("firing", "not-by-spine2");
 }
