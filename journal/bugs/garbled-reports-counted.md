@@ -8,4 +8,4 @@
 - **Weighed, on paper.** Always demanding a resync is simpler, but a forgotten `seq` would then cost a full download.
 - **Tests.** The five of `cli/blind_causes.rs` from `each_report_with_an_unreadable_seq_…` on, and those in `garbled.rs`.
 - **Cost.** A report whose `seq` and `ops` are both unreadable, such as one that is laid out over many lines, now takes a resync or `switch retire`. The list is stored as `gate.unreported`, and `gate.lacking` is still read.
-- **The limit.** An earlier report with the very same `ops`, or an earlier resync, that arrives after the garbled one can't be told from it.
+- **Followed by** [earlier-twin-mends-garbled](earlier-twin-mends-garbled.md).

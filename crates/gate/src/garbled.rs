@@ -15,7 +15,7 @@ pub struct Garbled(Vec<Report>);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Report {
-    /// The digest of its operations, if those could be read.
+    /// The digest of its operations and of any time, if those could be read.
     ops: Option<u64>,
     /// It may be later than every change up to this one.
     after: Seq,

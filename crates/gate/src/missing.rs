@@ -73,7 +73,7 @@ pub struct Missing {
 #[derive(Clone, Copy)]
 pub enum Report {
     Seq(Seq),
-    /// Its `seq` can't be read. This is the digest of its operations, if those can.
+    /// Its `seq` can't be read. This is its [`Change::report_digest`], if its operations can.
     Garbled(Option<u64>),
 }
 
@@ -85,6 +85,17 @@ struct Clashes {
     reports: BTreeMap<u64, Seq>,
     /// There are others, whose operations aren't known.
     has_more: bool,
+}
+
+impl Clashes {
+    /// A resync that is one of them leaves those with higher `seq`s, and any that aren't known.
+    fn mend_before(&mut self, resync: &Change) {
+        let may_be_one = !self.reports.is_empty() && !resync.is_an_agents_resync();
+        match may_be_one.then(|| self.reports.remove(&resync.ops_digest())).flatten() {
+            Some(own) => self.reports.retain(|_, seq| *seq >= own),
+            None => *self = Self::default(),
+        }
+    }
 }
 
 /// What a switch needs because a report was refused or is held.
@@ -162,13 +173,14 @@ impl Missing {
         is_news |= change.may_skip() && std::mem::take(&mut self.is_restored);
         is_news |= change.may_skip()
             && self.garbled.mend_before(|| change.ops_digest(), change.seq)
-            || self.garbled.mend_first(|| change.ops_digest(), change.seq);
+            || self.garbled.mend_first(|| change.ops_digest(), change.seq)
+            || self.garbled.mend_first(|| change.report_digest(), change.seq);
         if change.may_skip() && self.refused_after < change.seq {
             // An agent's is newer than any refused `seq` that those came after.
             is_news |= change.is_an_agents_resync() && self.garbled.mend_all();
             let is_overtaken = self.has_overtaken(change);
             is_news |= self.refused.take_if(|_| !is_overtaken).is_some() || self.has_clashes();
-            self.clashes = Clashes::default();
+            self.clashes.mend_before(change);
         } else if self.has_clashes() {
             is_news |= self.clashes.reports.remove(&change.ops_digest()).is_some();
         }

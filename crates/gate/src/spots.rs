@@ -64,7 +64,7 @@ impl Spot {
             }
             (BlindCause::Refused, None) => {
                 "a report with no readable seq was refused; it needs a resync, or if nothing else was \
-                 wrong, the same ops with a later seq than any that had come"
+                 wrong, the same ops with the same time_us, if any, and a later seq than any that had come"
                     .into()
             }
             (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),

@@ -54,7 +54,7 @@ pub struct Refused {
     /// Set if a copy of it could pass after an edit of the network or with more rights, or could make
     /// its switch blind again.
     pub sending: Option<Sending>,
-    /// The digest of its operations, if they can be read and its `seq` can't.
+    /// Its [`Change::report_digest`], if its operations can be read and its `seq` can't.
     pub ops: Option<u64>,
     /// Set if it was to be a gated step by itself.
     pub attempt: Option<Attempt>,

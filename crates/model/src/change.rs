@@ -49,6 +49,17 @@ impl Change {
             .expect("operations always encode");
         digest(&bytes)
     }
+
+    /// Knows a report again without its `seq`. Its time tells it from another with the same
+    /// operations, unless those replace the tables.
+    pub fn report_digest(&self) -> u64 {
+        match self.time_us.filter(|_| self.ops.first() != Some(&Op::Clear)) {
+            Some(time_us) => {
+                digest(&[self.ops_digest().to_le_bytes(), time_us.to_le_bytes()].concat())
+            }
+            None => self.ops_digest(),
+        }
+    }
 }
 
 pub(crate) fn digest(encoded_ops: &[u8]) -> u64 {

@@ -49,22 +49,27 @@ impl Parser {
             change.ok_or_else(|| {
                 let others = self.other_reporters(json, &refusal);
                 let is_garbled = needs_seq && refusal.seq.is_none_or(|it| it == Seq(0));
-                let ops = is_garbled.then(|| self.ops_digest(json)).flatten();
+                let ops = is_garbled.then(|| self.report_digest(json)).flatten();
                 Bad { refusal, could_pass, others, ops, by: self.clone() }
             })
         }))
     }
 
     /// For a line that is one object with sound operations, whatever its other fields are.
-    fn ops_digest(&self, json: &[u8]) -> Option<u64> {
+    fn report_digest(&self, json: &[u8]) -> Option<u64> {
         #[derive(Serialize, Deserialize)]
         struct Bare<'a> {
             #[serde(borrow)]
             switch: &'a RawValue,
             ops: &'a RawValue,
+            #[serde(borrow, default, skip_serializing)]
+            time_us: Option<&'a RawValue>,
         }
-        let bare = serde_json::to_vec(&serde_json::from_slice::<Bare>(json).ok()?).ok()?;
-        Some(parse_line_of_changes(&self.network, &bare, false).ok()?.ops_digest())
+        let bare = serde_json::from_slice::<Bare>(json).ok()?;
+        let line = serde_json::to_vec(&bare).ok()?;
+        let change = parse_line_of_changes(&self.network, &line, false).ok()?;
+        let time_us = bare.time_us.and_then(|it| it.get().parse().ok());
+        Some(Change { time_us, ..change }.report_digest())
     }
 
     /// What a bad line may report beside what its refusal names.

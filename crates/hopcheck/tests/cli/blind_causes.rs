@@ -189,6 +189,50 @@ fn an_earlier_report_does_not_mend_a_refused_one_with_no_readable_seq() {
     assert!(blind(&cluster).is_empty());
 }
 
+/// spine1 sets a route, alters it and sets it back. The third report comes first, with no `seq`.
+fn third_report_comes_first(times_us: [Option<i64>; 3]) -> (Cluster, String) {
+    let cluster = Cluster::fabric(&[]);
+    let reports = (1..).zip(["t2", "t1", "t2"]).zip(times_us).map(|((seq, port), time_us)| {
+        let more = time_us.map_or(json!({"seq": seq}), |it| json!({"seq": seq, "time_us": it}));
+        line("spine1", more, &[route("10.1.9.1", &[port])])
+    });
+    let reports = Vec::from_iter(reports);
+    cluster.submit(&reports[2].replace(r#""seq":3"#, r#""seq":"three""#)).exits(2);
+    cluster.submit(&reports[..2].concat());
+    (cluster, reports[2].clone())
+}
+
+/// A timed switch is soon stale too.
+fn lacks_a_report(cluster: &Cluster) -> bool {
+    cluster.status()["blind_spots"][0]["cause"] == "refused"
+}
+
+#[test]
+fn nor_does_one_with_the_same_ops_and_another_time() {
+    let now_us = hopcheck_api::unix_us();
+    let (cluster, third) = third_report_comes_first([3, 2, 1].map(|it| Some(now_us - it * 10_000)));
+    assert!(lacks_a_report(&cluster));
+    cluster.submit(&third);
+    assert!(!lacks_a_report(&cluster));
+}
+
+/// The cluster gets the same lines from a switch that mends the `seq` of its first report.
+#[test]
+#[should_panic = "the switch is trusted"]
+fn known_issue_nor_does_one_with_the_same_ops_and_no_time() {
+    assert!(lacks_a_report(&third_report_comes_first([None; 3]).0), "the switch is trusted");
+}
+
+/// It gets the same from a switch that answers the refusal with a resync.
+#[test]
+#[should_panic = "the switch is trusted"]
+fn known_issue_nor_does_an_earlier_resync() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&quoted(2)).exits(2);
+    cluster.submit(&resync(json!({"seq": 1}))).exits(0);
+    assert!(lacks_a_report(&cluster), "the switch is trusted");
+}
+
 #[test]
 fn a_file_with_some_garbled_seqs_is_mended_by_the_same_file_without() {
     let cluster = Cluster::fabric(&[]);
@@ -230,6 +274,19 @@ fn a_garbled_resync_that_is_sent_again_does_not_mend_the_garbled_reports_after_i
     for seq in [3, 99] {
         assert_eq!(blind(&cluster), ["spine1"], "before resync {seq}");
         cluster.submit(&resync(json!({"seq": seq}))).exits(0);
+    }
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
+fn nor_does_a_resync_that_clashed_mend_the_clashes_after_it() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&[1, 2, 3].map(good).concat()).exits(0);
+    cluster.submit(&(numbered(1) + &resync(json!({"seq": 2})) + &numbered(3))).exits(2);
+    cluster.change_leader();
+    for mend in [resync(json!({"seq": 4})), numbered(3).replace(r#""seq":3"#, r#""seq":5"#)] {
+        assert_eq!(blind(&cluster), ["spine1"], "{mend}");
+        cluster.submit(&mend).exits(0);
     }
     assert!(blind(&cluster).is_empty());
 }
