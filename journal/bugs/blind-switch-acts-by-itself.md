@@ -9,3 +9,4 @@
 - **Open: no fix is possible that lets harmless changes pass.** The switch may have begun to deny a header on one link, and to send it over another, where a change newly delivers it.
   The cluster has seen exactly what it sees when the switch has no such rule, and that holds for every new route within its reach. Those packets fare better for the change, so it passes, and the late report is `unsafe`
   (`known_issue_a_blind_switch_could_have_begun_to_deny_what_a_change_delivers`).
+  Up to the gate's answer, that test sends the same lines as the last case of `so_is_differing_from_what_it_was_last_known_to_do_by_itself`, which must pass.

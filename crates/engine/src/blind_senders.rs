@@ -7,11 +7,12 @@
 //!
 //! Packets mustn't fare worse from there. If they fare better, no other path that they could take may deny
 //! them. One packet may come to several blind switches, so those paths are all the links and the last
-//! known rules of all of them.
+//! known rules of all of them. A step that sets out to deny packets is harm beside any delivery, and a
+//! blind switch may have begun one.
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Action, End, Kind, Port, Step, SwitchId};
+use hopcheck_model::{Action, End, Kind, Op, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::intents::broken_for_blind;
@@ -167,6 +168,22 @@ impl<'a> Arrivals<'a> {
         self.blind.switches.iter().copied().filter(move |&it| view.network.has_switch(it))
     }
 
+    /// The headers that the other blind switches could send to this one, directly or through known ones.
+    fn fed_to(&self, bdd: &mut Bdd, switch: SwitchId, after: &Graph, visits: &mut usize) -> Set {
+        if self.at_blind.iter().any(|it| it.switch() == Some(switch)) {
+            return Set::ALL;
+        }
+        let others = self.by_link.iter().filter(|it| it.0 != switch).flat_map(|it| &it.1);
+        let seeds = Vec::from_iter(others.map(|it| (after.id(it.after), Set::ALL)));
+        if seeds.is_empty() {
+            return Set::NONE;
+        }
+        *visits += after.len();
+        let reached = after.forward(bdd, seeds, |_| true);
+        let own = (0..after.len()).filter(|&it| after.vertex(it).switch() == Some(switch));
+        bdd.union(&Vec::from_iter(own.map(|it| reached[it])))
+    }
+
     pub fn all(&self) -> impl Iterator<Item = Sided<Vertex>> {
         self.by_link.iter().flat_map(|it| &it.1).chain(&self.by_tunnel).copied()
     }
@@ -182,11 +199,22 @@ impl<'a> Arrivals<'a> {
 pub(crate) struct BlindSenders<'a> {
     expectations: Expectations<'a>,
     arrivals: Arrivals<'a>,
+    /// The step alters an ACL or writes a `deny` route. Any other only leads packets to standing denials.
+    alters_policy: bool,
 }
 
 impl<'a> BlindSenders<'a> {
     pub fn new(plane: &Plane, step: &'a Step, blind: &'a Blind) -> Self {
-        Self { expectations: Expectations::of(step), arrivals: Arrivals::new(plane, blind) }
+        let alters_policy = step.changes.iter().flat_map(|it| &it.ops).any(|op| {
+            matches!(
+                op,
+                Op::SetFilter(_)
+                    | Op::DeleteFilter { .. }
+                    | Op::SetRoute { action: Action::Deny, .. }
+            )
+        });
+        let (expectations, arrivals) = (Expectations::of(step), Arrivals::new(plane, blind));
+        Self { expectations, arrivals, alters_policy }
     }
 
     /// A blind switch whose packets of the class would be harmed. `graphs` are those of the `changed` states.
@@ -226,6 +254,7 @@ impl<'a> BlindSenders<'a> {
         let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
         let (delivered, denied) =
             self.other_paths(walker, class, (&graphs.after, &fates.after), visits);
+        let delivered = if self.alters_policy { Set::ALL } else { delivered };
         let bdd = &mut walker.bdd;
         self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
             let harm = self.harm(bdd, class, &roots, &graphs, &fates);
@@ -260,14 +289,16 @@ impl<'a> BlindSenders<'a> {
         }
         let filtering = graph.endings().iter().filter(|it| it.by_filter);
         let filtering = BTreeSet::from_iter(filtering.map(|it| it.switch));
-        let fed = BTreeSet::from_iter(arrivals.at_blind.iter().filter_map(|it| it.switch()));
         for switch in arrivals.switches(view) {
             // No link takes the rest, so those are denied on all paths.
             let (sendable, on_all_links) = walker.permitted_on_links(view, class, switch);
             let bdd = &mut walker.bdd;
-            // But to a blind neighbour's packets, all of them are just one path.
-            let is_fed = fed.contains(&switch);
-            bdd.grow_by_excess(&mut denied, if is_fed { Set::ALL } else { sendable }, on_all_links);
+            bdd.grow_by_excess(&mut denied, sendable, on_all_links);
+            // But to another blind switch's packets, all of them are just one path.
+            if sendable != Set::ALL {
+                let fed = arrivals.fed_to(bdd, switch, graph, visits);
+                bdd.grow_by_excess(&mut denied, fed, sendable);
+            }
             // Its own `in` filter that ends one path of a state ends all of them.
             let unfiltered = filtering.contains(&switch).then(|| {
                 *visits += graph.len();

@@ -1,7 +1,9 @@
 //! What the gate asks of a step: which destinations it bears on, and whether the paths that it
 //! alters run through given switches.
 
-use hopcheck_model::{Judgement, KeyRange, Kind, Match, Op, Port, Scope, Step, SwitchId};
+use hopcheck_model::{
+    Action, Judgement, KeyRange, Kind, Match, Name, Op, Port, Scope, Step, SwitchId,
+};
 
 use crate::blind_senders::BlindSenders;
 use crate::hurry::Pace;
@@ -140,7 +142,7 @@ fn meet_in(
     // The routes that a blind switch really has may use any of its ports.
     pairs.retain(|pair| {
         !matches!(pair.after, Vertex::Routes(switch)
-            if switches.binary_search(&switch).is_err() && routes_alike(class, switch))
+            if switches.binary_search(&switch).is_err() && routes_alike(class, switch, switches))
     });
     *visits += 1;
     if pairs.is_empty() {
@@ -148,15 +150,27 @@ fn meet_in(
     }
     let mut explore = |side: Side| {
         let roots = || pairs.iter().map(|pair| pair[side]);
-        let graph = Graph::explore(walker, class.plane.view(side), class, roots());
+        let view = class.plane.view(side);
+        let graph = Graph::explore(walker, view, class, roots());
         *visits += graph.len();
-        let blind_at =
-            |id| graph.vertex(id).switch().filter(|it| switches.binary_search(it).is_ok());
-        if (0..graph.len()).any(|id| blind_at(id).is_some()) {
+        let (is_blind, mut meetings) = (|it: &_| switches.binary_search(it).is_ok(), Vec::new());
+        for (id, vertex) in (0..graph.len()).map(|id| (id, graph.vertex(id))) {
+            let Some(switch) = vertex.switch() else { continue };
+            if is_blind(&switch) {
+                meetings.push((id, switch, Set::ALL));
+            } else if view.config(switch).peers.iter().any(is_blind) {
+                for (action, set) in walker.actions_at(view, class, vertex).0 {
+                    let peers = unsure_links(view, switch, &action, switches);
+                    meetings.extend(peers.into_iter().map(|(_, peer)| (id, peer, set)));
+                }
+            }
+        }
+        if !meetings.is_empty() {
             let seeds = roots().map(|root| (graph.id(root), Set::ALL));
             let reached = graph.forward(&mut walker.bdd, seeds, |_| true);
-            let met = (0..graph.len()).find_map(|id| {
-                blind_at(id).filter(|_| class.pick(&mut walker.bdd, reached[id]).is_some())
+            let met = meetings.into_iter().find_map(|(id, blind, set)| {
+                let set = walker.bdd.and(set, reached[id]);
+                class.pick(&mut walker.bdd, set).map(|_| blind)
             });
             met.map_or(Ok(()), Err)?;
         }
@@ -170,8 +184,28 @@ fn meet_in(
     }
 }
 
+/// The action's ports that are down only because a blind peer last said so of its end, each with that peer.
+fn unsure_links(
+    view: View,
+    switch: SwitchId,
+    action: &Action,
+    blind: &[SwitchId],
+) -> Vec<(Name, SwitchId)> {
+    let named = view.ports_of(switch, action.forwarding()).into_iter().flat_map(|it| it.iter());
+    let unsure = named.filter_map(|port| {
+        let Port::Link { peer, peer_port } = view.network.switch(switch).ports.get(port)? else {
+            return None;
+        };
+        let is_unsure = blind.binary_search(peer).is_ok()
+            && view.config(*peer).down.contains(peer_port)
+            && !view.config(switch).down.contains(port);
+        is_unsure.then(|| (port.into(), *peer))
+    });
+    unsure.collect()
+}
+
 /// Whether the class's route at the switch is clear of the ports, groups and links that have changed.
-fn routes_alike(class: &Class, switch: SwitchId) -> bool {
+fn routes_alike(class: &Class, switch: SwitchId, blind: &[SwitchId]) -> bool {
     let plane = class.plane;
     let (before, after) = (plane.view(Side::Before), plane.view(Side::After));
     let edge_ports = |view: View| {
@@ -191,5 +225,7 @@ fn routes_alike(class: &Class, switch: SwitchId) -> bool {
                 && before
                     .live_ports(switch, action, None)
                     .eq(after.live_ports(switch, action, None))
+                && unsure_links(before, switch, action, blind)
+                    == unsure_links(after, switch, action, blind)
         })
 }

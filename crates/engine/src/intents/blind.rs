@@ -77,6 +77,23 @@ pub(crate) fn broken_for_blind(
         let (carried, known) = from_entries(walker, case, arrivals);
         let suspects = walker.bdd.and(suspects, carried);
         class.pick(&mut walker.bdd, suspects)?;
+        // What is no news only by a blind switch's last tables may be news.
+        if must != Must::Agree {
+            let entries = known_entries(case, arrivals);
+            let mut paths = paths_from(walker, &entries);
+            let graph = &paths.before.analysis.graph;
+            let mut met = (0..graph.len()).filter_map(|it| graph.vertex(it).switch());
+            if let Some(blind) = met.find(|&it| arrivals.is_blind(it)) {
+                let bdd = &mut walker.bdd;
+                paths.before.keep_to(bdd, |it| !arrivals.is_blind(it));
+                paths.after.keep_to(bdd, |it| !arrivals.is_blind(it));
+                let harm = Shift::of(bdd, &paths, &entries).harm(bdd, must, known);
+                let harm = bdd.and(harm, suspects);
+                if class.pick(bdd, harm).is_some() {
+                    return Some(blind);
+                }
+            }
+        }
         let (paths, bdd) = (paths_from(walker, &Vec::from_iter(arrivals.all())), &mut walker.bdd);
         let mut senders = arrivals.by_switch().filter(|it| may_pass(watched, Vertex::Routes(it.0)));
         senders.find_map(|(switch, roots)| {
@@ -85,6 +102,16 @@ pub(crate) fn broken_for_blind(
             class.pick(bdd, harm).map(|_| switch)
         })
     })
+}
+
+/// The intent's entries at known switches, as far as both sides have them.
+fn known_entries(case: Case, arrivals: &Arrivals) -> Vec<Sided<Vertex>> {
+    let mut entries = Vec::new();
+    let known = case.watched.from.switches().filter(|&it| !arrivals.is_blind(it));
+    known.for_each(|switch| case.add_entries(switch, &mut entries));
+    let both = entries.into_iter().filter_map(|(_, doors)| doors.before.zip(doors.after));
+    both.map(|(before, after)| Sided { before: Vertex::Door(before), after: Vertex::Door(after) })
+        .collect()
 }
 
 /// The headers that a blind switch may get from the intent's entries. Then those that hit from some

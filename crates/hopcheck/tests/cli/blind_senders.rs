@@ -224,9 +224,8 @@ fn a_blind_switch_could_have_begun_to_deliver_what_a_change_denies() {
     let cluster = chain(&proposal("mid", "10.1.9.0/24", json!("deliver")));
     let closes = ban("mid", "set_filter");
     both_exit(&cluster, &closes, 3);
-    // Nothing that leaf1 can send comes to `far`, and nothing delivers the other prefix.
+    // Nothing that leaf1 can send comes to `far`.
     both_exit(&cluster, &ban("far", "set_filter"), 0);
-    both_exit(&cluster, &closes.replace("10.1.9.", "10.1.8.").replace("ban", "other"), 0);
     // leaf2 has no route, so a packet that is sent both ways would also be cut off.
     for (kinds, code) in [(&["inconsistent"][..], 3), (&["inconsistent", "black_hole"], 0)] {
         let expect = kinds.iter().map(|it| json!({"kind": it, "match": {"dst": "10.1.9.0/24"}}));
@@ -267,15 +266,23 @@ fn a_null_route_that_a_blind_switch_could_use_does_not_become_a_dead_end() {
     both_exit(&cluster, &line("mid", meant, &delete), 0);
 }
 
-/// The gate can't tell this from any other new denial of packets that were lost anyway.
 #[test]
-#[should_panic = "the two are inconsistent"]
-fn known_issue_a_blind_switch_could_have_begun_to_deliver_what_was_lost_and_is_now_denied() {
+fn a_blind_switch_could_have_begun_to_deliver_what_was_lost_and_is_now_denied() {
     let dst = "10.1.9.0/24";
     let cluster = chain(&proposal("mid", dst, json!("discard")));
     let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("mid", dst, json!("deny")));
     let report = cluster.submit(&change("leaf1", 1, &[route(dst, &["h", "mid"])]));
     assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
+}
+
+#[test]
+fn so_it_could_what_a_new_acl_denies_but_a_new_route_may_lead_to_an_old_one() {
+    let cluster = chain(&ban("far", "set_filter"));
+    let closes = ban("mid", "set_filter").replace("10.1.9.", "10.1.8.");
+    both_exit(&cluster, &closes, 3);
+    let meant = r#"{"expect": [{"kind": "inconsistent", "match": {"dst": "10.1.8.0/24"}}], "#;
+    both_exit(&cluster, &closes.replacen('{', meant, 1), 0);
+    both_exit(&cluster, &proposal("mid", "10.1.9.0/24", json!({"ports": ["far"]})), 0);
 }
 
 /// The gate can't tell this from any other new route, and the packets only fare better for it.
@@ -295,8 +302,7 @@ fn known_issue_a_blind_switch_could_have_begun_to_deny_what_a_change_delivers() 
 
 /// `mid` lies between the two, and no known route of `far` leads to its ACL.
 #[test]
-#[should_panic = "the gate has passed an inconsistency"]
-fn known_issue_a_second_blind_switchs_acl_counts_although_a_known_switch_lies_between() {
+fn a_second_blind_switchs_acl_counts_although_a_known_switch_lies_between() {
     let dst = "10.1.9.0/24";
     let on_all_links =
         ban("far", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
@@ -308,4 +314,88 @@ fn known_issue_a_second_blind_switchs_acl_counts_although_a_known_switch_lies_be
     let report = cluster.submit(&change("leaf1", 1, &[route(dst, &["leaf2", "mid"])]));
     let is_inconsistent = report.stdout.contains("inconsistent");
     assert!(gated.code != 0 || !is_inconsistent, "the gate has passed an inconsistency");
+}
+
+#[test]
+fn but_not_if_the_known_switch_sends_it_nothing() {
+    let on_all_links =
+        ban("far", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
+    let cluster = chain(&on_all_links);
+    cluster.submit(&bad("far", 1)).exits(2);
+    both_exit(&cluster, &proposal("leaf2", "10.1.9.0/24", json!("deliver")), 0);
+}
+
+fn set_port(port: &str, up: bool) -> Value {
+    json!({"op": "set_port", "port": port, "up": up})
+}
+
+/// leaf1 last said that its port to `mid` is down.
+#[test]
+fn a_blind_switchs_port_may_have_come_up() {
+    let down = line("leaf1", json!({}), &[set_port("mid", false)]);
+    let by_both = |dst| line("mid", json!({}), &[route(dst, &["leaf1", "leaf2"])]);
+    let cluster = chain(&down);
+    both_exit(&cluster, &by_both("10.1.2.0/24"), 3);
+    both_exit(&cluster, &line("mid", json!({}), &[route("10.1.2.0/25", &["leaf2"])]), 0);
+
+    // While mid's own end is down too, nothing can come to leaf1.
+    let cluster = chain(&(down + &line("mid", json!({}), &[set_port("leaf1", false)])));
+    both_exit(&cluster, &by_both("10.1.2.0/24"), 0);
+    both_exit(&cluster, &line("far", json!({}), &[route("10.1.2.0/25", &["mid"])]), 0);
+    both_exit(&cluster, &line("mid", json!({}), &[set_port("leaf1", true)]), 3);
+}
+
+#[test]
+#[should_panic = "the trace names no blind spot"]
+fn known_issue_so_it_may_for_a_trace() {
+    let down = line("leaf1", json!({}), &[set_port("mid", false)]);
+    let cluster =
+        chain(&(down + &line("mid", json!({}), &[route("10.1.2.0/24", &["leaf1", "leaf2"])])));
+    let trace = cluster.run("trace", &["--from", "mid", "--dst", "10.1.2.1"], "");
+    assert!(trace.code != 0, "the trace names no blind spot");
+}
+
+/// leaf2 sends the prefix to `far`, which denies it, and to `mid`, which is blind and last did this.
+fn beside_a_blind_path(action: &str) -> Cluster {
+    let dst = "10.1.9.0/24";
+    let network = json!({
+        "switches": [
+            {"name": "leaf2", "edge_ports": ["h"]}, {"name": "between", "transit": true},
+            {"name": "mid", "transit": true}, {"name": "far", "transit": true},
+        ],
+        "links": [
+            ["leaf2", "between", "between", "leaf2"], ["between", "mid", "mid", "between"],
+            ["leaf2", "far", "far", "leaf2"],
+        ],
+    });
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    let base = [
+        line("leaf2", json!({}), &[route(dst, &["between", "far"])]),
+        line("between", json!({}), &[route(dst, &["mid"])]),
+        proposal("mid", dst, json!(action)),
+        proposal("far", dst, json!("deny")),
+    ];
+    cluster.run("load", &["-"], &base.concat()).exits(0);
+    cluster.submit(&bad("mid", 1)).exits(2);
+    cluster
+}
+
+#[test]
+fn an_intent_that_is_broken_only_by_a_blind_switchs_last_tables_is_not_broken_again() {
+    let cluster = beside_a_blind_path("deliver");
+    let intent = json!({"id": "closed", "must": "not_reach", "from": [{"switch": "leaf2"}]});
+    cluster.run("intents", &["-"], &intent.to_string());
+    both_exit(&cluster, &proposal("far", "10.1.9.0/24", json!("deliver")), 3);
+    both_exit(&cluster, &proposal("far", "10.1.8.0/24", json!("deliver")), 0);
+}
+
+/// The cluster sees the same if `mid` still denies it, and then the null route harms nothing.
+#[test]
+#[should_panic = "the gate has passed a black hole"]
+fn known_issue_a_blind_switch_could_have_begun_to_deliver_what_a_change_discards() {
+    let (cluster, dst) = (beside_a_blind_path("deny"), "10.1.9.0/24");
+    let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("far", dst, json!("discard")));
+    assert!(gated.code != 0, "the gate has passed a black hole");
 }
