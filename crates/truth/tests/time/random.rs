@@ -296,6 +296,38 @@ fn a_passing_cycle_that_another_order_lacks_is_shown_only_as_unsure() {
     assert!(counts.phantoms.len() == counts.unsure_cycles && counts.unsure_cycles > 0);
 }
 
+/// Another truth behind the same reports, if it keeps to `after`. Its times are all 2 ms later.
+fn with_other_clocks(trace: &Trace, rng: &mut ChaCha8Rng) -> Option<Trace> {
+    let mut other = trace.clone();
+    other.skews_us.values_mut().for_each(|it| *it = rng.random_range(-1000..=1000));
+    for (change, true_us) in &mut other.changes {
+        *true_us = (change.time_us? - other.skews_us[&change.switch] + 2000) as u64;
+    }
+    other.changes.sort_by_key(|&(_, true_us)| true_us);
+    let mut done = BTreeSet::new();
+    let is_in_order = other.changes.iter().all(|(change, _)| {
+        done.insert((change.switch, change.seq)) && change.after.iter().all(|it| done.contains(it))
+    });
+    is_in_order.then_some(other)
+}
+
+#[test]
+fn the_same_reports_fit_a_truth_that_needs_such_a_finding_and_one_that_lacks_its_cycle() {
+    let seed = 23002701;
+    let trace = trace(seed, 700, 1000);
+    let [log, mut without] = [(); 2].map(|()| trace.run(Settings::new(1000, 50, 60)));
+    without.notices.retain(|it| !it.0.unsure_cycle);
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let others = (0..40).filter_map(|_| with_other_clocks(&trace, &mut rng));
+    let (mut is_needed, mut is_phantom) = (false, false);
+    for truth in others.chain([trace.clone()]) {
+        let [with, without] = [&log, &without].map(|it| truth.tally(it, 1000));
+        is_needed |= without.missed.len() > with.missed.len();
+        is_phantom |= with.phantoms.len() > without.phantoms.len();
+    }
+    assert_eq!((is_needed, is_phantom), (true, true));
+}
+
 /// The same reports fit an order in which the loop lasted, and then it must be a late finding.
 #[test]
 #[should_panic = "never existed"]
