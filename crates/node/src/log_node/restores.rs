@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use hopcheck_cluster::BlindSpots;
 use hopcheck_cluster::message::{Ancestry, Restore};
-use hopcheck_ledger::{Entry, Query};
+use hopcheck_ledger::{Entry, Ledger, Query};
 use hopcheck_log::{Deposed, Leadership, StoppedNode, Term};
 use hopcheck_model::Position;
 use hopcheck_net::{Config, Link};
@@ -38,12 +38,20 @@ pub async fn note(node: &LogNode, term: Term) -> Result<(), Deposed> {
         // A recovered disk's last steps may never have been committed, and the old log have given
         // their positions to others. A verdict is logged only once its step is committed.
         let is_recovery = status.history.is_some_and(|it| it.is_recovery);
-        let kept_through = if is_recovery { head.stored } else { head.position };
+        let kept_through = if is_recovery { head.stored } else { settled_through(&node.ledger) };
         tracing::warn!(%kept_through, "the log was restored or recovered; later changes are lost");
         restores.push(Restore { unix_s, kept_through, lost_through: None });
         log(node, term, &restores).await?;
     }
     Ok(())
+}
+
+/// The last position whose verdict is stored, or follows from the log. That of a timed step depends
+/// on what other switches have reported by then, so the old log may have given it another.
+fn settled_through(ledger: &Ledger) -> Position {
+    let stored = ledger.head().stored;
+    let untimed = ledger.steps(stored).map_while(Result::ok).take_while(|it| it.stamp.is_none());
+    untimed.last().map_or(stored, |it| it.position)
 }
 
 /// Hears from a gateway or a verifier how far the log that this one has replaced had got.

@@ -1,7 +1,8 @@
 //! What a restore says that it lost, and watches that run through one.
 
 use super::{changes, history, replace_log, upkeep, wipe};
-use crate::harness::{Background, Cluster, PATIENCE, Run, eventually, hopcheck};
+use crate::harness::{Background, Cluster, PATIENCE, Run, eventually, hopcheck, route};
+use crate::time::{now_us, timed};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
@@ -74,6 +75,26 @@ fn a_restore_says_what_it_lost_and_a_running_watch_goes_on() {
     cluster.submit(&changes(4..=4)).exits(0);
     assert_eq!(watch.next(1), json!([4]));
     assert_eq!(cluster.status()["restores"], lost);
+}
+
+#[test]
+fn a_restore_does_not_vouch_for_a_timed_verdict_that_its_backup_lacks() {
+    let mut cluster = Cluster::fabric(&[]);
+    let verifiers = ["verifier1", "verifier2", "verifier3"];
+    verifiers.iter().for_each(|name| cluster.kill(name));
+    let timed_loop = timed("spine2", 1, now_us(), 0, route("10.1.2.0/24", &["t1"]));
+    for (position, line) in [(1, changes(1..=1)), (2, timed_loop)] {
+        eventually("it is recorded, with no verdict", || {
+            cluster.run("submit", &["--deadline-ms", "1000", "-"], &line);
+            (cluster.status()["position"] == position).then_some(())
+        });
+    }
+    upkeep(&cluster, "log backup saved").exits(0);
+    replace_log(&mut cluster, |it| drop(restore(it, "saved")));
+    verifiers.iter().for_each(|name| cluster.restart(name));
+    let noted = eventually("it is noted", || cluster.status()["restores"].get(0).cloned());
+    assert_eq!(noted["kept_through"], 1);
+    assert_eq!(cluster.status()["position"], 2);
 }
 
 #[test]
