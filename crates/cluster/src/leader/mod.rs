@@ -301,6 +301,15 @@ impl Leader {
         self.fleet.ask(question)
     }
 
+    /// Whether the shards have it, and so it no longer waits for its turn.
+    pub fn is_answering(&self, id: QuestionId) -> bool {
+        self.fleet.position_of(id).is_some()
+    }
+
+    pub fn has_responses(&self, id: QuestionId) -> bool {
+        self.fleet.has_responses(id)
+    }
+
     pub fn take_responses(&mut self, id: QuestionId) -> Option<Responses> {
         self.fleet.take_responses(id)
     }

@@ -64,7 +64,7 @@ pub struct Alarms {
     /// The verdicts through here have been taken in, or are in arrears.
     through: Position,
     arrears: Arrears,
-    /// There were last arrears when `through` was this. Audits don't wait for the verdicts up to it.
+    /// There were last arrears, or a slow retrial, when `through` was this. Audits don't wait for the verdicts up to it.
     overdue: Position,
     /// How many notices have been taken in, and up to where the others are old enough.
     notices: u64,
@@ -309,6 +309,16 @@ impl Alarms {
         let all = self.retrials.iter();
         let first = all.max_by_key(|(number, _)| self.alarms.get(number).map(Alarm::turn));
         first.map(|(&number, retrial)| (number, retrial.clone()))
+    }
+
+    /// Whether that one is still wanted.
+    pub fn awaits(&self, number: u64, retrial: &Arc<Retrial>) -> bool {
+        self.retrials.get(&number).is_some_and(|it| Arc::ptr_eq(it, retrial))
+    }
+
+    /// A retrial has been kept waiting, so root causes no longer wait for the verdicts so far.
+    pub fn handle_slow_retrial(&mut self) {
+        self.overdue = self.through;
     }
 
     pub fn handle_retried(&mut self, number: u64, judgement: &Judgement, network: &Network) {

@@ -5,6 +5,7 @@ use crate::faults::{delete, null};
 use crate::harness::webhook::Pager;
 use crate::harness::{Cluster, PATIENCE, base, change, eventually, route};
 use crate::time::{now_us, settled, timed};
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 fn fabric_with(lines: &[String]) -> Cluster {
@@ -270,6 +271,35 @@ fn an_alert_outlasts_an_outage_of_the_verifiers_that_its_dry_run_meets() {
     std::thread::sleep(std::time::Duration::from_secs(13));
     verifiers.iter().for_each(|it| cluster.restart(it));
     assert_only_one_fires_throughout(&cluster, &mut pager);
+}
+
+/// With no partner, a replica takes no long dry run for as long as the last was out.
+#[test]
+fn a_loss_pages_although_its_dry_run_waits_long_for_a_turn() {
+    let cluster = Cluster::fabric(&["--shards", "1", "--replicas", "1"]);
+    let filter = |id: &str, priority, matching, action| json!({"op": "set_filter", "id": id, "priority": priority, "match": matching, "action": action});
+    let dst = "10.1.1.0/25";
+    let mut filters =
+        Vec::from_iter([6, 17].map(|it| {
+            filter(&it.to_string(), 1, json!({"dst": dst, "proto": it}), json!("discard"))
+        }));
+    filters.push(filter("all", 2, json!({"dst": dst}), json!({"ports": ["h"]})));
+    cluster.submit(&change("tor1", 1, &filters)).exits(0);
+    let remove = |seq, id: &str| change("tor1", seq, &[json!({"op": "delete_filter", "id": id})]);
+    let verdict = cluster.submit(&remove(2, "all")).exits(1).json().remove(0);
+    let shown = verdict["violations"][0]["header"]["proto"].to_string();
+    cluster.submit(&remove(3, &shown)).exits(0);
+
+    cluster.signal("verifier1", Signal::SIGSTOP);
+    let lines =
+        String::from_iter((1..=20).map(|it| change("spine2", it, &[set("192.0.2.0/24", "deny")])));
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run("submit", &["--dry-run", "-"], &lines).exits(0));
+        // Longer than the shards may be at a dry run.
+        std::thread::sleep(std::time::Duration::from_secs(16));
+        cluster.signal("verifier1", Signal::SIGCONT);
+    });
+    Pager::of(&cluster, "0s").until("firing", "by tor1 #2");
 }
 
 /// Only the shards audit tables of over 250,000 rules. A webhook calls for the first audit at once.

@@ -5,27 +5,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_cluster::message::{Packed, Question, Response, Role, Trial};
 use hopcheck_cluster::reads::STACK_BYTES;
-use hopcheck_faults::{Alarms, Retrial};
-use hopcheck_model::{Judgement, Step};
-use tokio::time::{Instant, sleep, timeout};
+use hopcheck_faults::Alarms;
+use tokio::time::sleep;
 
 use super::alerts::settings;
 use super::faults::{Background, in_force, load, store};
 use super::requests::Stop;
+use super::retrials::Retrials;
 use crate::process::{in_background, thread_time};
 
 const BLOB: &str = "alarms";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A round is followed by a pause this many times its processor time.
 const PAUSE_FACTOR: u32 = 2;
-/// Retrials go on for this long between two rounds, one at a time, with a pause as long after them.
-const RETRIALS: Duration = Duration::from_millis(500);
-/// One that takes longer counts as too complex, so that it holds up no page for long.
-const RETRIAL: Duration = Duration::from_secs(10);
-/// While a shard has no replica, one gets only this long, and is tried again.
-const RETRIAL_IN_AN_OUTAGE: Duration = Duration::from_secs(1);
 /// Once the history is half full, a verdict is looked at when it is this old, whatever alerts ask.
 const EARLY_MS: u64 = 10_000;
 
@@ -33,12 +26,13 @@ const EARLY_MS: u64 = 10_000;
 pub async fn follow(serving: &Background<'_>) {
     let mut alarms: Alarms = load(&serving.node.ledger, BLOB).unwrap_or_default();
     let mut stored = Arc::new(alarms.clone());
+    let mut retrials = Retrials::default();
     loop {
         serving.office.desk.tracking.alarms.send_replace(Some(Arc::new(alarms.clone())));
         sleep(LOOK_EVERY).await;
         let mut next = alarms.clone();
         let round = async {
-            let pause = work(serving, &mut next).await?;
+            let pause = work(serving, &mut next, &mut retrials).await?;
             if next.has_news_for(&stored) {
                 let copy = Arc::new(next.clone());
                 store(serving, BLOB, copy.clone()).await?;
@@ -62,11 +56,16 @@ pub async fn follow(serving: &Background<'_>) {
 }
 
 /// Returns how long to pause.
-async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration, Stop> {
+async fn work<'a>(
+    serving: &Background<'a>,
+    alarms: &mut Alarms,
+    retrials: &mut Retrials<'a>,
+) -> Result<Duration, Stop> {
     let (head, settings) = (serving.node.ledger.head(), settings(&serving.node.ledger));
     let is_off = settings.urls().is_empty();
     if is_off && !serving.node.ledger.is_half_full() || head.is_loading() {
         alarms.handle_off();
+        *retrials = Retrials::default();
         return Ok(Duration::ZERO);
     }
     let (waivers, now_ms) = in_force(serving).await?;
@@ -78,13 +77,7 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
         alarms.handle_short_history(now_ms.saturating_sub(EARLY_MS));
     }
     serving.office.desk.tracking.latest().inspect(|it| alarms.handle_dates(it));
-    let (started, mut pause) = (Instant::now(), Duration::ZERO);
-    while let Some((number, retrial)) = alarms.poll_retrial().filter(|_| pause < RETRIALS) {
-        let Some(judgement) = retry_in_time(serving, &retrial).await? else { break };
-        alarms.handle_retried(number, &judgement, &*serving.network()?);
-        pause = started.elapsed();
-    }
-    pause = pause.min(RETRIALS);
+    let pause = retrials.make(serving, alarms).await?;
     let old_ms = now_ms.saturating_sub(if is_off { EARLY_MS } else { settings.after_ms });
     let orphans = serving.office.desk.tracking.orphans.borrow().clone();
     let orphans = orphans.filter(|it| !is_off && it.batch != alarms.adopted());
@@ -102,43 +95,4 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     let (own, spent) = round.await.ok_or(Stop::Retry)??;
     *alarms = own;
     Ok(pause.max(spent * PAUSE_FACTOR))
-}
-
-/// `None` if a shard wasn't there to try it, which says nothing of how complex it is.
-async fn retry_in_time(
-    serving: &Background<'_>,
-    retrial: &Retrial,
-) -> Result<Option<Judgement>, Stop> {
-    let is_ready = || serving.office.call(|leader| leader.is_ready());
-    let was_ready = is_ready().await?;
-    let limit = if was_ready { RETRIAL } else { RETRIAL_IN_AN_OUTAGE };
-    let mut answer = std::pin::pin!(retry(serving, retrial));
-    let started = Instant::now();
-    while started.elapsed() < limit {
-        if let Ok(judgement) = timeout(LOOK_EVERY, &mut answer).await {
-            return judgement.map(Some);
-        }
-        if was_ready && !is_ready().await? {
-            return Ok(None);
-        }
-    }
-    Ok(was_ready.then(Judgement::too_complex))
-}
-
-async fn retry(
-    serving: &Background<'_>,
-    Retrial { undo, redo, .. }: &Retrial,
-) -> Result<Judgement, Stop> {
-    let mut targets = serving.node.ledger.head().targets;
-    let mut packed =
-        |step: &Step| Packed::new(&Step { entangled: targets.note_step(step), ..step.clone() });
-    let steps = vec![(packed(undo), Role::Given), (packed(redo), Role::Judged(0))];
-    let mut whole = Judgement::default();
-    for part in serving.ask(Question::Try(Trial { steps, ..Trial::default() })).await?.parts {
-        match part {
-            Response::Tried(tried) => tried.exceptions.into_iter().for_each(|it| whole.merge(it.1)),
-            _ => whole.merge(Judgement::too_complex()),
-        }
-    }
-    Ok(whole)
 }

@@ -19,6 +19,7 @@ mod past;
 mod plan;
 mod requests;
 mod restores;
+mod retrials;
 mod revocations;
 mod room;
 mod status;

@@ -91,7 +91,7 @@ pub async fn serve(node: Arc<LogNode>, link: Link) -> Result<(), Stop> {
     Ok(())
 }
 
-impl<S> Serving<'_, S> {
+impl<'a, S> Serving<'a, S> {
     pub fn network(&self) -> Result<Arc<Network>, Stop> {
         Ok(self.node.ledger.head().setup.ok_or(Error::NoNetwork)?.network)
     }
@@ -134,12 +134,17 @@ impl<S> Serving<'_, S> {
 
     /// Has one replica of every shard answer, all at one position.
     pub async fn ask(&self, question: Question) -> Result<Responses, Stop> {
+        let asked = self.put(question).await?;
+        let id = asked.id();
+        Ok(self.office.until(move |leader| leader.take_responses(id)).await?)
+    }
+
+    /// The same, for one who takes the responses later.
+    pub async fn put(&self, question: Question) -> Result<Asked<'a>, Stop> {
         if self.node.ledger.head().is_loading() {
             return Err(Error::Loading.into());
         }
-        let id = self.office.call(|leader| leader.ask(question)).await?;
-        let _asked = Asked(self.office, id);
-        Ok(self.office.until(move |leader| leader.take_responses(id)).await?)
+        Ok(Asked(self.office, self.office.call(|leader| leader.ask(question)).await?))
     }
 
     /// Joins the shards' answers to a question that they answer with an audit. Also returns how long
@@ -227,7 +232,13 @@ impl Serving<'_> {
 }
 
 /// Withdraws a question whose asker has gone.
-struct Asked<'a>(&'a Office, QuestionId);
+pub struct Asked<'a>(&'a Office, QuestionId);
+
+impl Asked<'_> {
+    pub fn id(&self) -> QuestionId {
+        self.1
+    }
+}
 
 impl Drop for Asked<'_> {
     fn drop(&mut self) {

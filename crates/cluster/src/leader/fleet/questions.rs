@@ -173,6 +173,10 @@ impl Fleet {
         self.questions.try_of(id).map(|(_, it)| it.position)
     }
 
+    pub fn has_responses(&self, id: QuestionId) -> bool {
+        self.questions.done.contains_key(&id)
+    }
+
     pub fn take_responses(&mut self, id: QuestionId) -> Option<Responses> {
         self.questions.done.remove(&id)
     }
