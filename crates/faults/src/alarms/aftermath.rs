@@ -4,15 +4,15 @@
 //! audit lists that. The outage is still the doing of the step that cut it off.
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{End, Footprint, Kind, Moment, Op, Position, Row, Step, Violation};
-use hopcheck_oracle::{Finding, Site};
+use hopcheck_model::{End, Kind, Moment, Row, Violation};
+use hopcheck_oracle::Finding;
 
 use super::alarm::{Alarm, Evidence, Phase};
 use super::due::Due;
-use super::retirements::{meant_by, narrowest, routes_alone};
-use crate::cuts::{Cut, MOST_REPLAYED};
-use crate::probes::meets;
-use crate::waivers::{Given, covers};
+use super::later::Heard;
+use super::retirements::{narrowest, routes_alone};
+use crate::cuts::Cut;
+use crate::waivers::covers;
 
 impl Alarm {
     /// The alarm of the other kind, if an entry that it cut off has been so ever since, and now is by
@@ -68,7 +68,7 @@ impl Alarm {
         if covers(self.rightful_links(ended, before, evidence).iter(), &loss, Some(header)) {
             return Ok(None);
         }
-        let Some(is_told) = self.hear_later_steps(ledger, after, evidence)? else {
+        let Heard::Unexpected { is_told } = self.hear_later_steps(ledger, after, evidence)? else {
             return Ok(None);
         };
         // The last step that bears on the loss has an alarm of its own for it.
@@ -86,65 +86,12 @@ impl Alarm {
         Ok(Some(alarm))
     }
 
-    /// `None` if a step since its own has expected its witness's loss. Otherwise, whether the last that
-    /// bears on the loss showed it in its verdict. `after` is the cut after its own.
-    pub(super) fn hear_later_steps(
-        &self,
-        ledger: &Ledger,
-        after: &Cut,
-        evidence: &Evidence,
-    ) -> Result<Option<bool>, Error> {
-        let loss = Violation { kind: Kind::BlackHole, ..self.witness.clone() };
-        let Some(header) = self.header().resolve(after.oracle.network()) else {
-            return Ok(Some(false));
-        };
-        // What a port or a filter elsewhere expects says nothing of this header.
-        let sites = [evidence.now, after].into_iter().flat_map(|it| self.all_findings_at(it));
-        let sites = Vec::from_iter(sites.filter_map(|it| match it.site {
-            Site::Switch(switch) | Site::Step(switch, _) => Some(switch),
-            _ => None,
-        }));
-        let is_near = |step: &Step| match step.footprint() {
-            Footprint::Everything if step.edits.is_empty() => {
-                step.changes.iter().any(|it| sites.contains(&it.switch))
-            }
-            footprint => meets(&footprint, &header),
-        };
-        let filters_others = |step: &Step| {
-            let mut meant = step.changes.iter().flat_map(meant_by);
-            step.edits.is_empty()
-                && step.ops().any(|it| matches!(it.1, Op::SetFilter(_)))
-                && !meant.any(|it| it.0.holds(&header))
-        };
-        let after = self.before().max(Position(evidence.at.0.saturating_sub(MOST_REPLAYED)));
-        let (after, mut is_told) = (after.max(evidence.oldest), false);
-        for verdict in ledger.verdicts(after).take((evidence.at.0 - after.0) as usize) {
-            let (placed, judgement) = verdict?;
-            if !is_near(&placed.step) {
-                continue;
-            }
-            if !filters_others(&placed.step)
-                && covers(Given::to(ledger, &placed)?.own.iter(), &loss, Some(header))
-            {
-                return Ok(None);
-            }
-            // A dead end's alarm ends with that, however the header is lost then.
-            let shows_it = |it: &Violation| {
-                (it.kind, &it.header) == (Kind::BlackHole, &loss.header)
-                    && it.finding != Some(Row::DeadEnd)
-            };
-            is_told =
-                placed.position > self.opened.position && judgement.violations.iter().any(shows_it);
-        }
-        Ok(Some(is_told))
-    }
-
     /// Whether its witness's header has no way through from where its paths began.
     pub(super) fn is_cut_off(&self, cut: &Cut) -> bool {
         self.all_findings_at(cut).iter().any(|it| it.row == Row::CutsOff)
     }
 
-    fn all_findings_at(&self, Cut { oracle, .. }: &Cut) -> Vec<Finding> {
+    pub(super) fn all_findings_at(&self, Cut { oracle, .. }: &Cut) -> Vec<Finding> {
         let network = oracle.network();
         let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
         let all = self.header().resolve(network).and_then(|it| oracle.findings_from(&it, &starts));

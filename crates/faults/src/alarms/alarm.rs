@@ -75,6 +75,11 @@ pub(crate) struct Alarm {
     pub(super) is_heir: bool,
     #[serde(default)]
     pub(super) began_as_a_loss: bool,
+    /// Its witness meets a dead end that a later step expected, and it is silent while that lasts.
+    #[serde(default)]
+    waits_out_a_dead_end: bool,
+    #[serde(default)]
+    pub(super) has_a_waiting_copy: bool,
     /// It has been standing or waived since it last changed its kind.
     #[serde(default)]
     pub(super) has_stood: bool,
@@ -199,6 +204,8 @@ impl Alarm {
             has_an_aftermath: false,
             is_heir: false,
             began_as_a_loss: false,
+            waits_out_a_dead_end: false,
+            has_a_waiting_copy: false,
             has_stood: false,
             is_adopted: false,
             undo: Vec::new(),
@@ -218,6 +225,12 @@ impl Alarm {
 
     pub fn deferred(self) -> Self {
         Self { is_deferred: true, ..self }
+    }
+
+    pub(super) fn waiting_copy(&self) -> Self {
+        let mut copy = Self { waits_out_a_dead_end: true, findings: Vec::new(), ..self.clone() };
+        copy.end(Phase::Waived(Vec::new()));
+        copy
     }
 
     pub fn header(&self) -> &NamedHeader {
@@ -247,7 +260,7 @@ impl Alarm {
     /// Whether it fires or is waived, as these waivers would have it.
     pub fn is_settled(&self, waivers: &[Waiver]) -> bool {
         match &self.phase {
-            _ if self.is_silent => true,
+            _ if self.is_silent || self.waits_out_a_dead_end => true,
             Phase::Unsettled => true,
             Phase::Waived(ids) => ids.iter().eq(waivers.iter().map(|it| &it.id)),
             _ => self.alert.is_some() && !self.is_waived,
@@ -265,6 +278,12 @@ impl Alarm {
 
     /// Looks at an alarm that was standing or waived.
     pub(super) fn look_again(&mut self, evidence: &Evidence) {
+        if self.waits_out_a_dead_end {
+            if !self.meets_a_dead_end(evidence.now) {
+                (self.phase, self.waits_out_a_dead_end) = (Phase::Due, false);
+            }
+            return;
+        }
         let is_waived =
             self.is_excused_by(evidence.waivers.iter().map(|it| &it.expect), evidence.now);
         let stands = self.stands(evidence.now);

@@ -9,10 +9,12 @@ use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{End, Expect, Kind, Network, Op, Position, Row, Step, Violation};
 
 use super::alarm::{Alarm, Evidence, Place};
+use super::later::Heard;
 use super::retirements::narrowest;
 use super::routes::MOST_STARTS;
 use crate::cuts::Cut;
 use crate::growth::may_deliver;
+use crate::waivers::within;
 
 impl Alarm {
     /// Makes it its own heir of the other kind, if it has ended and its step may have left such.
@@ -62,33 +64,43 @@ impl Alarm {
         }
     }
 
-    /// Excuses an heir's witness by a later `expect` that no route of its own shows: that of a port
-    /// or a link which stopped its loop, or of a change to the address that it is translated into.
+    /// Excuses an heir's witness by a later `expect` that no route of its own shows: that of a step
+    /// which stopped its loop, or of a change to the address that it is translated into. If that
+    /// holds only while a dead end lasts, it returns a copy that waits for this to end.
     pub(super) fn heed_later_steps(
         &mut self,
         ledger: &Ledger,
         evidence: &Evidence,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Alarm>, Error> {
         let (now, network) = (evidence.now, evidence.now.oracle.network());
         let is_new = self.is_heir
             && !self.is_silent
             && !self.began_as_a_loss
             && self.alert.is_none()
-            && !self.is_dropped(evidence.oldest);
-        let Some(header) = self.header().resolve(network).filter(|_| is_new) else { return Ok(()) };
-        let starts = Vec::from_iter(self.starts.iter().filter_map(|it| network.switch_id(it)));
-        let is_dead_end = |it: &(_, End)| matches!(it.1, End::NoLivePort | End::UnlinkedPort);
-        let after = &evidence.cuts.at[&self.opened.position];
+            && self.is_cut_off(now);
+        let own = self.header().resolve(network).zip(self.own_destinations(network));
+        let Some((header, destinations)) = own.filter(|_| is_new) else { return Ok(None) };
+        if self.retired.iter().any(|it| it.matching.holds(&header)) {
+            return Ok(None);
+        }
+        let is_dropped = self.is_dropped(evidence.oldest);
+        let after = if is_dropped { now } else { &evidence.cuts.at[&self.opened.position] };
         let undo = self.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
         let own = narrowest(undo.ops().filter_map(|it| it.1.route()), &header);
         let may_be_translated = evidence.cuts.has_rewrites && own.is_none();
-        if (may_be_translated || now.oracle.ends_from(&header, &starts).iter().any(is_dead_end))
-            && self.hear_later_steps(ledger, after, evidence)?.is_none()
-            && let Some(matching) = self.own_destinations(network)
-        {
-            self.keep_retired(Expect { kind: Kind::BlackHole, matching, intent: None });
-        }
-        Ok(())
+        let (matching, is_for_now) = match self.hear_later_steps(ledger, after, evidence)? {
+            Heard::Expected if !is_dropped && (may_be_translated || self.meets_a_dead_end(now)) => {
+                (destinations, false)
+            }
+            Heard::Brought { matching, is_a_dead_end } => {
+                (within(matching, &destinations).unwrap_or(destinations), is_a_dead_end)
+            }
+            _ => return Ok(None),
+        };
+        let copy = (is_for_now && !self.has_a_waiting_copy).then(|| self.waiting_copy());
+        self.has_a_waiting_copy |= is_for_now;
+        self.keep_retired(Expect { kind: Kind::BlackHole, matching, intent: None });
+        Ok(copy)
     }
 
     /// A retrial's witness may begin at an entry that had lost the header before.

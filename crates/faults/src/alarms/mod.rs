@@ -13,6 +13,7 @@ mod due;
 mod guesses;
 mod heirs;
 mod late;
+mod later;
 mod links;
 mod lulls;
 mod naming;
@@ -258,9 +259,13 @@ impl Alarms {
                         self.add(next);
                     }
                 }
+                if let Some(copy) = self.alarm(due.number).heed_later_steps(ledger, &evidence)? {
+                    kept += copy.size();
+                    self.add(copy);
+                    self.unseen.push(self.count);
+                }
                 let alarm = self.alarm(due.number);
                 kept -= alarm.size();
-                alarm.heed_later_steps(ledger, &evidence)?;
                 let retrial = alarm.examine(due, &evidence);
                 alarm.sequel.take_if(|it| kept + it.size() > MOST_KEPT / 2);
                 if kept + alarm.size() > MOST_KEPT {

@@ -41,7 +41,7 @@ impl Alarms {
         let loops = Vec::from_iter(loops.filter(|it| read(it) < now));
         let Some(after) = loops.iter().map(|it| read(it)).min() else { return Ok(()) };
         let after = after.max(Position(now.0.saturating_sub(MOST_REPLAYED))).max(ledger.oldest());
-        let mut meant = Vec::new();
+        let (network, mut meant) = (network_of(ledger)?, Vec::new());
         for placed in ledger.steps(after).take(now.0.saturating_sub(after.0) as usize) {
             let placed = placed?;
             let all =
@@ -56,10 +56,16 @@ impl Alarms {
             }
             let undo = alarm.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
             let own = Vec::from_iter(routes_alone(&undo).map(|it| Match::route(it.0, it.1)));
-            for &(_, (matching, switch)) in meant.iter().filter(|it| it.0 > after) {
+            let lost = alarm.lost_routes(&network);
+            let has = |at| undo.changes.iter().any(|it| it.switch == at);
+            for &(_, (matching, loops)) in meant.iter().filter(|it| it.0 > after) {
                 if alarm.retired.len() < MOST_RETIRED
                     && (own.is_empty() || own.iter().any(|it| it.overlaps(&matching)))
-                    && switch.is_none_or(|at| undo.changes.iter().any(|it| it.switch == at))
+                    && match loops {
+                        Loops::All => true,
+                        Loops::Of(at) => has(at),
+                        Loops::Named(at) => has(at) && holds_one_of(&lost, &matching),
+                    }
                 {
                     alarm.keep_retired(Expect { kind: Kind::BlackHole, matching, intent: None });
                 }
@@ -169,12 +175,7 @@ impl Alarm {
         let own = waivers.iter().filter(|it| is_about(&it.expect, &self.witness));
         let lost = self.lost_routes(network);
         own.partition(|it| {
-            let matching = &it.expect.matching;
-            let holds_it = |&(vrf, own): &(VrfId, Prefix)| {
-                matching.dst.is_some_and(|dst| own.covers(dst.enclosing()))
-                    && matching.overlaps(&Match::route(vrf, own))
-            };
-            !self.spared_by.contains(&it.id) && lost.iter().any(holds_it)
+            !self.spared_by.contains(&it.id) && holds_one_of(&lost, &it.expect.matching)
         })
     }
 
@@ -186,7 +187,7 @@ impl Alarm {
 
     /// What its witness lists, and the routes that were lost with it. A shorter route that was only
     /// written over those, such as a default, isn't one.
-    fn lost_routes(&self, network: &Network) -> Vec<(VrfId, Prefix)> {
+    pub(super) fn lost_routes(&self, network: &Network) -> Vec<(VrfId, Prefix)> {
         let Some(header) = self.header().resolve(network) else { return Vec::new() };
         let own = self.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
         let later = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
@@ -209,27 +210,39 @@ impl Alarm {
     }
 }
 
-/// The losses that a change expects, as far as its routes and new filters can bring them. All but a
-/// route speaks only for the loops of its switch, and a port's blanket `expect` for none.
-pub(super) fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Option<SwitchId>)> {
+/// Whether the match is for just one of the routes, or a part of it.
+pub(super) fn holds_one_of(routes: &[(VrfId, Prefix)], matching: &Match) -> bool {
+    routes.iter().any(|&(vrf, own)| {
+        matching.dst.is_some_and(|dst| own.covers(dst.enclosing()))
+            && matching.overlaps(&Match::route(vrf, own))
+    })
+}
+
+/// The loops that a change's `expect` speaks for.
+#[derive(Clone, Copy)]
+enum Loops {
+    All,
+    Of(SwitchId),
+    /// Those of the switch whose prefix it names. The operations don't show which headers they lose.
+    Named(SwitchId),
+}
+
+/// The losses that a change expects, as far as its routes and new filters can bring them.
+fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Loops)> {
     let entries = change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
     entries.flat_map(move |&Expect { matching, .. }| {
-        let routes = change.ops.iter().filter_map(Op::route);
-        let parts = routes.filter_map(move |it| within(matching, &Match::route(it.0, it.1)));
-        let filtered = change.ops.iter().filter_map(move |op| match op {
-            Op::SetFilter(it) => within_filter(matching, it.matching),
-            _ => None,
+        let parts = change.ops.iter().filter_map(move |op| match op {
+            Op::SetFilter(it) => {
+                Some((within_filter(matching, it.matching)?, Loops::Of(change.switch)))
+            }
+            Op::Clear => Some((matching, Loops::Of(change.switch))),
+            _ => Some((
+                within(matching, &op.route().map(|it| Match::route(it.0, it.1))?)?,
+                Loops::All,
+            )),
         });
-        // An entry that meets no filter is for what one has replaced, or for headers before a rewrite.
-        let meets_a_filter = filtered.clone().next().is_some();
-        let is_whole = change.ops.iter().any(|op| match op {
-            Op::SetFilter(_) => !meets_a_filter,
-            Op::SetPort { .. } => matching != Match::ANY,
-            _ => may_lose_more(op),
-        });
-        let own = is_whole.then_some(matching).into_iter();
-        let own = own.chain(filtered.filter(move |_| !is_whole));
-        own.map(|it| (it, Some(change.switch))).chain(parts.map(|it| (it, None)))
+        let is_unshown = matching.dst.is_some() && change.ops.iter().any(may_lose_more);
+        is_unshown.then_some((matching, Loops::Named(change.switch))).into_iter().chain(parts)
     })
 }
 
@@ -240,7 +253,7 @@ fn within_filter(entry: Match, filter: Match) -> Option<Match> {
     entry.overlaps(&filter).then(|| parts.into_iter().find(|it| entry.covers(it)).unwrap_or(entry))
 }
 
-fn may_lose_more(op: &Op) -> bool {
+pub(super) fn may_lose_more(op: &Op) -> bool {
     op.route().is_none() && !matches!(op, Op::SetLocal { .. } | Op::DeleteLocal { .. })
 }
 

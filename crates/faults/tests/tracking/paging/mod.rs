@@ -11,6 +11,7 @@ mod loops;
 mod outages;
 mod restores;
 mod retirements;
+mod stops;
 mod truth;
 mod world;
 

@@ -1,0 +1,97 @@
+//! An `expect` for a port, a group or a deleted filter excuses only the loss that its change brings.
+
+use serde_json::{Value, json};
+
+use super::cases::{HOSTS, Scene};
+use super::world::{null_filter, port, route};
+
+/// Each has the match of a wide `expect`, and whether its history is dropped.
+fn scenes() -> impl Iterator<Item = (Scene, Value, bool)> {
+    let wide = [json!({}), json!({"dst": "10.0.0.0/8"})];
+    wide.into_iter().flat_map(|it| {
+        [(Scene::new(Default::default()), it.clone(), false), (Scene::forgetful(), it, true)]
+    })
+}
+
+fn both(action: Value) -> Vec<Value> {
+    HOSTS.map(|it| route(it, action.clone())).into()
+}
+
+fn group(ports: &[&str]) -> Value {
+    json!({"op": "set_group", "id": "g", "ports": ports})
+}
+
+fn delete_filter(id: &str) -> Value {
+    json!({"op": "delete_filter", "id": id})
+}
+
+fn settle(scene: &mut Scene, ages: bool) -> usize {
+    scene.settle();
+    ages.then(|| scene.age());
+    scene.leader.fail_over();
+    scene.settle()
+}
+
+fn assert_pages_until_both_are_back(scene: &mut Scene, case: &str) {
+    for host in HOSTS {
+        assert_ne!(scene.settle(), 0, "{host} is still lost: {case}");
+        scene.lead("tor2", host, &["h"]);
+    }
+    assert_eq!(scene.settle(), 0, "{case}");
+}
+
+#[test]
+fn one_that_has_no_part_in_a_loop_does_not_excuse_its_null_route() {
+    let other = "192.0.2.1";
+    let delete_group = json!({"op": "delete_group", "id": "g"});
+    for ops in [port("h2", false), vec![group(&[])], vec![delete_group], vec![delete_filter(other)]]
+    {
+        for (mut scene, matching, ages) in scenes() {
+            scene.world.submit("tor2", vec![group(&["h2"]), null_filter(other)]);
+            scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
+            assert_eq!(scene.settle(), 1);
+            scene.world.submit_with_expect("tor2", ops.clone(), matching.clone());
+            assert_eq!(settle(&mut scene, ages), 1);
+            scene.world.submit("tor2", both("discard".into()));
+            assert_pages_until_both_are_back(&mut scene, &format!("{ops:?} {matching} {ages}"));
+        }
+    }
+}
+
+#[test]
+fn one_that_stops_a_loop_with_a_dead_end_excuses_the_loss_while_that_lasts() {
+    for [stop, back] in
+        [[false, true].map(|it| port("up1", it)), [vec![group(&[])], vec![group(&["up1"])]]]
+    {
+        for loops_again in [false, true] {
+            for (mut scene, matching, ages) in scenes() {
+                let case = format!("{stop:?} {matching} {ages} {loops_again}");
+                scene.world.submit("tor2", vec![group(&["up1"])]);
+                scene.world.submit("tor2", both(json!({"group": "g"})));
+                assert_eq!(settle(&mut scene, ages), 1);
+                scene.world.submit_with_expect("tor2", stop.clone(), matching);
+                assert_eq!(settle(&mut scene, ages), 0, "{case}");
+                if loops_again {
+                    scene.world.submit("tor2", back.clone());
+                    assert_eq!(scene.settle(), 1, "{case}");
+                }
+                scene.world.submit("tor2", both("discard".into()));
+                scene.world.submit("tor2", back.clone());
+                assert_pages_until_both_are_back(&mut scene, &case);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_deleted_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
+    for (mut scene, matching, ages) in scenes() {
+        let permit = json!({"op": "set_filter", "id": "p", "priority": 2, "action": "permit",
+            "match": {"dst": "10.0.0.6/31"}});
+        scene.world.submit("tor2", vec![permit, null_filter("10.0.0.6/31")]);
+        scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
+        assert_eq!(settle(&mut scene, ages), 1);
+        scene.world.submit_with_expect("tor2", vec![delete_filter("p")], matching.clone());
+        assert_eq!(settle(&mut scene, ages), 0, "{matching} {ages}");
+    }
+}
