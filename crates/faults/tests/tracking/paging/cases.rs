@@ -276,8 +276,7 @@ fn a_second_outage_that_a_broad_root_cause_does_not_list_pages_too() {
 }
 
 #[test]
-#[should_panic = "only the first alert covers it"]
-fn known_issue_so_does_one_that_begins_to_count_when_a_port_comes_up() {
+fn so_does_one_that_begins_to_count_when_a_port_comes_up() {
     let mut scene = Scene::new(Settings::default());
     let racks = (1..50).map(|it| route(&format!("10.{it}.0.0/24"), json!({"ports": ["h"]})));
     scene.world.submit("tor2", racks.chain(port("h2", false)).collect());
