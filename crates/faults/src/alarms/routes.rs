@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    End, Family, Header, KeyRange, Kind, Match, Op, Position, Prefix, Row, Step, SwitchId,
-    Violation, VrfId, Waiver,
+    End, Family, Header, Interval, KeyRange, Kind, Match, Op, Position, Prefix, Row, Step,
+    SwitchId, Violation, VrfId, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,12 +54,25 @@ impl Alarm {
         let kept = self.kept.clone().expect("only then it searches");
         let undos = [kept.undo(), self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default()];
         let own = self.header().resolve(&network);
-        let routes = destinations_of(ledger, &undos, now)?;
-        let starts = starts_of_parts(ledger, &routes, now)?;
-        let all = routes.iter().flat_map(|&(vrf, dst)| {
+        let written = matches_of(ledger, &undos, now)?;
+        let written = written.into_iter().filter_map(|it| {
+            let own_address = own.map(|it| (it.vrf, Prefix::host(it.family, it.dst)));
+            let (vrf, dst) = destination_of(&it).or(own_address)?;
+            Some((it.vrf.unwrap_or(vrf), dst, it))
+        });
+        let written = Vec::from_iter(written);
+        let starts =
+            starts_of_parts(ledger, &written.iter().map(|it| (it.0, it.1)).collect(), now)?;
+        let like = written.iter().flat_map(|&(vrf, dst, matching)| {
             let like = own.filter(|it| it.family == dst.family());
             let like = like.unwrap_or(Header::to(vrf, dst.family(), 0));
             let first = Header { vrf, dst: dst.bits(), ..like };
+            BTreeSet::from([first, moved_into(&matching, first)])
+                .into_iter()
+                .map(move |it| (dst, it))
+        });
+        let all = like.flat_map(|(dst, first)| {
+            let vrf = first.vrf;
             let own =
                 starts.range((vrf, dst.family(), dst.bits())..=(vrf, dst.family(), dst.last()));
             let parts = own.map(move |it| Header { dst: it.2, ..first });
@@ -125,32 +138,43 @@ impl Alarm {
     }
 }
 
-/// The destinations of a route, or of a filter that is for some only.
-fn destination(op: &Op) -> Option<(VrfId, Prefix)> {
+fn match_of(op: &Op) -> Option<Match> {
     match op {
-        Op::SetFilter(it) => {
-            let Match { vrf, dst, .. } = it.matching;
-            Some((vrf.unwrap_or(VrfId(0)), dst?.enclosing()))
-        }
-        _ => op.route(),
+        Op::SetFilter(it) => Some(it.matching),
+        _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
+    }
+}
+
+/// `None` if it is for all destinations.
+fn destination_of(matching: &Match) -> Option<(VrfId, Prefix)> {
+    Some((matching.vrf.unwrap_or(VrfId(0)), matching.dst?.enclosing()))
+}
+
+/// The nearest header that the match holds, as far as that takes other fields than the destination.
+fn moved_into(matching: &Match, header: Header) -> Header {
+    let within = |range: Interval, value: u16| value.max(range.first).min(range.last);
+    let src = matching.src.filter(|it| it.family == header.family);
+    Header {
+        src: src.map_or(header.src, |it| header.src & !it.mask | it.bits),
+        proto: within(matching.proto, header.proto.into()) as u8,
+        sport: within(matching.sport, header.sport),
+        dport: within(matching.dport, header.dport),
+        dscp: within(matching.dscp, header.dscp.into()) as u8,
+        ..header
     }
 }
 
 /// Those of the rules that the steps would put back, and of the filters that they would replace.
-fn destinations_of(
-    ledger: &Ledger,
-    undos: &[Step],
-    now: Position,
-) -> Result<BTreeSet<(VrfId, Prefix)>, Error> {
+fn matches_of(ledger: &Ledger, undos: &[Step], now: Position) -> Result<BTreeSet<Match>, Error> {
     let ops = || undos.iter().flat_map(Step::ops);
-    let mut all = BTreeSet::from_iter(ops().filter_map(|it| destination(it.1)));
+    let mut all = BTreeSet::from_iter(ops().filter_map(|it| match_of(it.1)));
     let filters = ops().filter(|it| matches!(it.1, Op::SetFilter(_) | Op::DeleteFilter { .. }));
     let filters = foldhash::HashSet::from_iter(filters.map(|it| (it.0, it.1.written())));
     if !filters.is_empty() {
         let any = KeyRange::of(VrfId(0), Prefix::host(Family::V4, 0));
         for rules in ledger.tables(&[any].into_iter().collect(), now)? {
             rules?.for_each(|switch, op| {
-                all.extend(destination(op).filter(|_| filters.contains(&(switch, op.written()))));
+                all.extend(match_of(op).filter(|_| filters.contains(&(switch, op.written()))));
             });
         }
     }
@@ -169,7 +193,7 @@ fn starts_of_parts(
         let rules = rules?;
         read += rules.len();
         rules.for_each(|_, op| {
-            let Some((vrf, dst)) = destination(op) else { return };
+            let Some((vrf, dst)) = match_of(op).as_ref().and_then(destination_of) else { return };
             let ends = [Some(dst.bits()), dst.last().checked_add(1)].into_iter().flatten();
             starts.extend(ends.map(|it| (vrf, dst.family(), it)));
         });

@@ -316,8 +316,7 @@ fn known_issue_a_second_break_on_the_only_way_to_an_address_hides_the_first() {
 }
 
 #[test]
-#[should_panic = "the other port is still lost"]
-fn known_issue_a_loss_of_two_ports_pages_until_both_are_back_although_dry_runs_are_too_complex() {
+fn a_loss_of_two_ports_pages_until_both_are_back_although_dry_runs_are_too_complex() {
     let mend_one = |is_overtaxed| {
         let dsts = subnets(3, 1);
         let mut scene = rack(&[("h", &dsts)]);
