@@ -17,9 +17,8 @@ use crate::cuts::Cuts;
 use crate::network_of;
 use crate::sieve::engine_for;
 
-/// An alert has so many of the operations that take one step back, in so many bytes.
-const MOST_OPS: usize = 64;
-const MOST_BYTES: usize = 16_384;
+/// Each line that takes a step back has so many operations. An annotation holds only the first lines.
+const LINE_OPS: usize = 64;
 
 impl Alarm {
     /// Puts what it has kept into names, which a restored log may have other ids for.
@@ -29,20 +28,14 @@ impl Alarm {
         let Some(kept) = kept else { return };
         let later = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
         let mut expect = [&kept.expect[..], &self.retired].concat();
-        let (mut room, mut lines) = (MOST_OPS, Vec::new());
-        for Change { switch, mut ops, .. } in kept.undo().changes.into_iter().chain(later.changes) {
-            ops.truncate(room);
-            room -= ops.len();
-            if !ops.is_empty() {
-                let own = Change {
-                    expect: std::mem::take(&mut expect),
-                    ..Change::new(switch, Seq(1), ops)
-                };
-                lines.push(Json(network, &own).to_string());
+        self.undo.clear();
+        for Change { switch, ops, .. } in kept.undo().changes.into_iter().chain(later.changes) {
+            for ops in ops.chunks(LINE_OPS) {
+                let expect = std::mem::take(&mut expect);
+                let own = Change { expect, ..Change::new(switch, Seq(1), ops.to_vec()) };
+                self.undo.push(Json(network, &own).to_string());
             }
         }
-        let fits = lines.iter().map(String::len).sum::<usize>() <= MOST_BYTES;
-        self.undo = if fits { lines } else { Vec::new() };
     }
 
     /// One that follows all that a lost alert's step cut off. A loop has its alert by an audit.

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::Alert;
+use super::{Alert, Loss};
 
 /// A URL with this ending is Alertmanager itself.
 const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
@@ -19,6 +19,8 @@ const VALID_MS: u64 = 30 * 86_400_000;
 const SOURCE: &str = "source";
 /// The one that has an alert's `losses`, which a restored cluster reads back.
 const WITNESSES: &str = "witnesses";
+/// It has so much of what takes each one's step back.
+const UNDO_BYTES: usize = 16_384;
 
 pub fn is_alertmanager(url: &str) -> bool {
     url.ends_with(ALERTMANAGER_PATH)
@@ -64,7 +66,8 @@ impl Notification {
             let mut words = words(alert, time(ended_ms.unwrap_or(self.now_ms + VALID_MS)));
             words["annotations"][SOURCE] = source.into();
             if !alert.losses.is_empty() {
-                words["annotations"][WITNESSES] = json!(alert.losses).to_string().into();
+                words["annotations"][WITNESSES] =
+                    json!(Vec::from_iter(alert.losses.iter().map(abridged))).to_string().into();
             }
             words
         });
@@ -93,6 +96,16 @@ impl Listed {
         let is_own = annotations.get(SOURCE).is_some_and(|it| it == source);
         is_own.then_some(Alert { labels, annotations, starts_ms, position: None, losses })
     }
+}
+
+fn abridged(Loss { header, from, destinations, undo }: &Loss) -> Loss {
+    let mut bytes = 0;
+    let undo = undo.iter().take_while(|it| {
+        bytes += it.len();
+        bytes <= UNDO_BYTES
+    });
+    let (header, from, destinations) = (header.clone(), from.clone(), destinations.clone());
+    Loss { header, from, destinations, undo: undo.cloned().collect() }
 }
 
 fn words(Alert { labels, annotations, starts_ms, .. }: &Alert, ends: String) -> Value {

@@ -228,10 +228,10 @@ fn mend_all_but(left: usize, count: usize) -> usize {
 }
 
 #[test]
-#[should_panic = "it is still lost"]
-fn known_issue_a_prefix_past_the_64th_operation_of_a_lost_alert_is_followed() {
+fn a_prefix_past_the_64th_operation_of_a_lost_alert_is_followed() {
     assert_eq!(mend_all_but(63, 64), 1);
     assert_eq!(mend_all_but(64, 65), 1, "it is still lost");
+    assert_eq!(mend_all_but(127, 128), 1, "it is still lost");
 }
 
 #[test]
