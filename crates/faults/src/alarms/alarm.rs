@@ -52,6 +52,9 @@ pub(crate) struct Alarm {
     /// More than waivers cover its witness.
     #[serde(default)]
     pub(super) is_meant: bool,
+    /// Only waivers cover its witness, which its step took from the switch that delivered it.
+    #[serde(default)]
+    pub(super) is_homeless: bool,
     /// Since it last stood or was waived: how many retrials it has had in vain, the witnesses that
     /// weren't its own, how much of its sequel they take back, and where the last was asked for.
     #[serde(default)]
@@ -195,6 +198,7 @@ impl Alarm {
             is_waived: false,
             is_deferred: false,
             is_meant: false,
+            is_homeless: false,
             retrials: 0,
             misled: Vec::new(),
             reach: Reach::default(),
@@ -384,6 +388,11 @@ impl Alarm {
                 && !is_dropped
                 && still_hold(&given.waived, evidence.waivers);
         self.findings = if lasts { findings } else { Vec::new() };
+        self.is_homeless = lasts
+            && is_excused
+            && !self.is_meant
+            && self.witness.kind == Kind::BlackHole
+            && self.has_a_home(before, after) == Some(false);
         let may_weigh =
             is_left && !self.is_guess && self.alert.is_none() && self.retrials < MOST_RETRIALS;
         let weighs = lasts && !is_excused && self.gravity == Gravity::Unweighed && may_weigh;

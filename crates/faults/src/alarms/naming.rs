@@ -143,7 +143,7 @@ fn cause_of(alarm: &Alarm, header: &Header, engine: &mut Engine) -> Option<Fault
 }
 
 /// No audit lists the loss of a header that nothing delivers any more, or of a local prefix.
-fn unlisted_cause(alarm: &Alarm) -> String {
+pub(super) fn unlisted_cause(alarm: &Alarm) -> String {
     let switch = alarm.opened.switch.as_ref().or(alarm.starts.first());
     format!("{} {UNLISTED}", switch.map_or("the network", Name::as_str))
 }

@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::json::{Json, parse_proposal};
-use hopcheck_model::{Change, Kind, Moment, Network, Position, Row, Seq, Violation, Waiver};
+use hopcheck_model::{Change, Fault, Kind, Moment, Network, Position, Row, Seq, Violation, Waiver};
 
 use super::alarm::{Alarm, Phase};
+use super::naming::unlisted_cause;
 use super::retrial::Kept;
 use super::{Alarms, MOST_ALARMS};
 use crate::alerts::{Alert, Loss, Orphans, SHOWN_ADDRESSES};
 use crate::cuts::Cuts;
 use crate::network_of;
+use crate::register::tracked;
 use crate::sieve::engine_for;
 
 /// Each line that takes a step back has so many operations. An annotation holds only the first lines.
@@ -24,7 +26,8 @@ impl Alarm {
     /// Puts what it has kept into names, which a restored log may have other ids for.
     pub(super) fn write_undo(&mut self, network: &Network) {
         let may_lose = matches!(self.witness.kind, Kind::Loop | Kind::BlackHole) && !self.is_guess;
-        let kept = self.kept.as_ref().filter(|_| may_lose && self.phase == Phase::Standing);
+        let stands = self.phase == Phase::Standing || self.is_an_unheard_loss();
+        let kept = self.kept.as_ref().filter(|_| may_lose && stands);
         let Some(kept) = kept else { return };
         let later = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
         let mut expect = [&kept.expect[..], &self.retired].concat();
@@ -36,6 +39,19 @@ impl Alarm {
                 self.undo.push(Json(network, &own).to_string());
             }
         }
+    }
+
+    /// Whether only waivers have kept it from paging, and no audit would find its loss.
+    fn is_an_unheard_loss(&self) -> bool {
+        matches!(self.phase, Phase::Waived(_))
+            && self.alert.is_none()
+            && self.is_homeless
+            && !self.findings.is_empty()
+    }
+
+    fn loss(&self) -> Loss {
+        let (from, destinations) = (self.starts.clone(), self.witness.addresses.clone());
+        Loss { header: self.header().clone(), from, destinations, undo: self.undo.clone() }
     }
 
     /// One that follows all that a lost alert's step cut off. A loop has its alert by an audit.
@@ -123,6 +139,15 @@ impl Alarms {
         self.alarms.values().any(|it| it.is_adopted && !it.is_settled(waivers))
     }
 
+    /// What would have paged for prefixes that are lost everywhere, but for waivers.
+    pub(crate) fn unheard_losses(&self) -> impl Iterator<Item = Alert> {
+        self.alarms.values().filter(|it| it.is_an_unheard_loss()).map(|alarm| {
+            let fault = Fault::new(alarm.witness.clone(), unlisted_cause(alarm));
+            let alert = Alert::of_alarm(&tracked(&fault, &alarm.opened, false), false);
+            Alert { losses: vec![alarm.loss()], ..alert }
+        })
+    }
+
     /// The alerts that fire, or else those that are waived, each with its alarms' witnesses.
     /// One that names what is no longer among those names them instead.
     pub(crate) fn with_losses(
@@ -134,14 +159,13 @@ impl Alarms {
             let Some(alert) = &alarm.alert else { continue };
             let key = (alert.position, alert.fault());
             let mut losses = all.remove(&key).map(|it| it.losses).unwrap_or_default();
-            let (header, undo) = (alarm.header().clone(), alarm.undo.clone());
-            if let Some(known) = losses.iter_mut().find(|it| it.header == header) {
-                known.undo = undo.max(std::mem::take(&mut known.undo));
+            let own = alarm.loss();
+            if let Some(known) = losses.iter_mut().find(|it| it.header == own.header) {
+                known.undo = own.undo.max(std::mem::take(&mut known.undo));
             } else if losses.len() < SHOWN_ADDRESSES
-                && (alarm.witness.kind == Kind::BlackHole || !undo.is_empty())
+                && (alarm.witness.kind == Kind::BlackHole || !own.undo.is_empty())
             {
-                let (from, destinations) = (alarm.starts.clone(), alarm.witness.addresses.clone());
-                losses.push(Loss { header, from, destinations, undo });
+                losses.push(own);
             }
             all.insert(key, Alert { losses, ..alert.clone() });
             let standing = alarm.witness.addresses.iter().filter(|_| !alarm.findings.is_empty());

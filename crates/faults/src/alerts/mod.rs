@@ -155,7 +155,7 @@ impl Outbox {
         self.take_back(now_ms);
         let mut firing = BTreeSet::new();
         let additions = situation.of_additions(&self.alerts);
-        let waived = alarms.with_losses(true).into_values();
+        let waived = alarms.with_losses(true).into_values().chain(alarms.unheard_losses());
         self.waived = waived.filter(|it| !it.losses.is_empty()).collect();
         let additions = additions.iter().map(|it| ((it.position, it.fault()), it.clone()));
         let of_alarms = BTreeMap::from_iter(additions.chain(alarms.with_losses(false)));

@@ -235,8 +235,7 @@ fn a_prefix_past_the_64th_operation_of_a_lost_alert_is_followed() {
 }
 
 #[test]
-#[should_panic = "its waiver is gone"]
-fn known_issue_a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
+fn a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
     let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
     lost.lead("tor2", NEW, &["h"]);
     for each in [&mut lost, &mut scene] {
@@ -248,4 +247,27 @@ fn known_issue_a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
     scene.leader.restore_after(lost.leader, scene.now_ms);
     scene.settle();
     assert_eq!(scene.settle(), 1, "its waiver is gone");
+}
+
+#[test]
+fn each_prefix_of_it_pages_when_a_waiver_of_the_backup_ends() {
+    let both = [NEW, "10.9.2.0/24"];
+    for [first, last] in [both, [both[1], both[0]]] {
+        let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+        both.iter().for_each(|it| lost.lead("tor2", it, &["h"]));
+        for each in [&mut lost, &mut scene] {
+            each.waive("10.0.0.0/8");
+            each.world.submit("tor2", both.map(|it| route(it, "discard".into())).into());
+            assert_eq!(each.settle(), 0);
+        }
+        scene.now_ms = lost.now_ms;
+        scene.leader.restore_after(lost.leader, scene.now_ms);
+        scene.settle();
+        assert_eq!(scene.settle(), 0);
+        deliver(&mut scene, first);
+        scene.world.waivers.clear();
+        assert_eq!(scene.settle(), 1, "{last} is lost");
+        deliver(&mut scene, last);
+        assert_eq!(scene.settle(), 0);
+    }
 }
