@@ -7,4 +7,5 @@
 - **Fix.** `growth/unlisted.rs` tries the routes that have begun to deliver. A cause keeps the positions of the last eight steps whose `expect` it had to narrow.
 - **Tests.** `a_second_outage_that_a_broad_root_cause_does_not_list_pages_too` and `so_it_does_long_after_its_change`.
 - **Cost.** While a broad black hole is open, each round of the tracker reads its steps once more, and looks at up to 1,000 more headers.
-- **Left.** A prefix that only a port's coming up delivers isn't tried: the ledger can't read one switch's routes without all the others'. `known_issue_so_does_one_…` shows it.
+- **Ports.** A prefix that only a port's coming up delivers wasn't tried. Now the routes out of such ports are (`so_does_one_that_begins_to_count_when_a_port_comes_up`). That costs a read of up to 250,000 rules in each round that has such a port and a broad black hole.
+- **Left.** Routes past those rules: the ledger can't read one switch's routes without all the others'.

@@ -9,8 +9,10 @@
 | The backup's alert, or that of an inner prefix, had the same labels | Witnesses were kept only under their alert's labels | `an_alert_of_the_backup_hides_…` |
 | The webhook was newer than the backup, or the loss was waived | They were kept only for alerts that went on firing | `a_lost_alert_comes_back_…`, `a_loss_pages_again_…` |
 | A log node handed over its copy after the resyncs | They were looked at once | `a_copy_of_the_lost_alerts_…` |
+| A prefix was past the 64th operation of its change | The annotation's limit held for the outbox too | `a_prefix_past_the_64th_…` |
+| The loss was waived before it ever paged | It had no alert to carry it | `a_loss_that_was_waived_before_…`, `each_prefix_of_it_…` |
 
 - **Fix.** An alert carries the operations that take its change back, by name. The outbox keeps every lost alert's witnesses apart from what fires, until the alarms have had them.
   Each becomes an alarm like one whose change has passed out of retention.
-- **Cost.** Alarms, the outbox and the annotation `witnesses` grow by up to 64 operations or 16 KiB for each witness, and loops have that annotation too. The alert from a late copy is resolved, and pages again after `--after`.
-- **Left.** Operations past the 64th, and a loss that was waived before it ever paged, aren't carried over (`known_issue_a_prefix_past_the_64th…`, `known_issue_a_loss_that_was_waived_before…`). An alarm of an earlier release has none until it is next examined.
+- **Cost.** Alarms and the outbox have all the operations that alarms keep, by name. The annotation `witnesses` grows by up to 16 KiB for each witness, and loops have that annotation too. The alert from a late copy is resolved, and pages again after `--after`.
+- **Left.** If no log node has the lost outbox, only what an Alertmanager holds is carried over: the first 16 KiB, and nothing that was waived. An alarm of an earlier release has none until it is next examined.

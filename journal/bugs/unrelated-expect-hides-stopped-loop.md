@@ -5,4 +5,4 @@
 - **Fix.** An entry that meets a filter which the change sets speaks only for what the two share.
 - **Tests.** `loops::a_filter_for_another_prefix_excuses_no_stopped_loop` and `a_filter_that_stops_a_loop_…` in `tests/tracking/paging`.
 - **Cost.** If a filter stops a loop only after a rewrite, or by replacing one with another match, a blanket `expect` no longer excuses the loss. One that names just the lost prefix does.
-- **Left.** A blanket `expect` on a deleted filter or a group still speaks for all loops of its switch. The tester saw two relatives once each, which have no test and weren't tried: the loop's uplink shut with a blanket `expect`, and an ingress's expected withdrawal that is put back.
+- **Left.** Ports, groups and deleted filters have [their own fix](blanket-expect-hides-stopped-loop.md). The tester saw one more relative once, which has no test and wasn't tried: an ingress's expected withdrawal that is put back.
