@@ -276,7 +276,7 @@ fn an_alert_outlasts_an_outage_of_the_verifiers_that_its_dry_run_meets() {
 /// With no partner, a replica takes no long dry run for as long as the last was out.
 #[test]
 fn a_loss_pages_although_its_dry_run_waits_long_for_a_turn() {
-    let cluster = Cluster::fabric(&["--shards", "1", "--replicas", "1"]);
+    let cluster = Cluster::fabric(&["--verifiers", "1", "--replicas", "1"]);
     let filter = |id: &str, priority, matching, action| json!({"op": "set_filter", "id": id, "priority": priority, "match": matching, "action": action});
     let dst = "10.1.1.0/25";
     let mut filters =

@@ -333,3 +333,22 @@ fn a_loss_of_two_ports_pages_until_both_are_back_although_dry_runs_are_too_compl
     assert_eq!(mend_one(false), 1);
     assert_eq!(mend_one(true), 1, "the other port is still lost");
 }
+
+#[test]
+#[should_panic = "the other port is still lost"]
+fn known_issue_so_does_one_of_two_ports_that_only_older_filters_tell_apart() {
+    let dsts = subnets(3, 1);
+    let mut scene = rack(&[("h", &dsts)]);
+    scene.leader.is_overtaxed = true;
+    let filters = [22, 23].map(|dport| {
+        json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "action": "discard",
+            "match": {"dst": dsts[0], "dport": dport}})
+    });
+    let permit = json!({"op": "set_filter", "id": "p", "priority": 2, "action": "permit"});
+    scene.world.submit("tor2", [&filters[..], &[permit]].concat());
+    let delete = |id: &str| vec![json!({"op": "delete_filter", "id": id})];
+    let shown = scene.world.submit("tor2", delete("p")).violations[0].header.dport;
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", delete(&shown.to_string()));
+    assert_eq!(scene.settle(), 1, "the other port is still lost");
+}

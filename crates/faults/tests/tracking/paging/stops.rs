@@ -95,3 +95,32 @@ fn a_deleted_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
         assert_eq!(settle(&mut scene, ages), 0, "{matching} {ages}");
     }
 }
+
+#[test]
+#[should_panic = "only an expected loss is left"]
+fn known_issue_nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
+    let mut scene = Scene::forgetful();
+    let permit = json!({"op": "set_filter", "id": "p", "priority": 2, "action": "permit",
+        "match": {"dst": HOSTS[0]}});
+    scene.world.submit("tor2", vec![permit, null_filter(HOSTS[0])]);
+    scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit_with_expect("tor2", vec![delete_filter("p")], json!({}));
+    assert_eq!(settle(&mut scene, true), 1);
+    scene.lead("tor2", HOSTS[1], &["h"]);
+    assert_eq!(scene.settle(), 0, "only an expected loss is left");
+}
+
+#[test]
+#[should_panic = "is still lost"]
+fn known_issue_an_expected_withdrawal_at_an_ingress_that_is_put_back_excuses_no_stopped_loop() {
+    let mut scene = Scene::new(Default::default());
+    scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit_with_expect("tor1", both("discard".into()), json!({}));
+    scene.settle();
+    scene.world.submit("tor1", both(json!({"ports": ["up1"]})));
+    scene.settle();
+    scene.world.submit("tor2", both("discard".into()));
+    assert_pages_until_both_are_back(&mut scene, "");
+}
