@@ -21,7 +21,7 @@
 - **Following [whole sets through loops](stopped-loop-resolves-again.md) made the count worse.** Of seeds 7000 to 8499 and 20000 to 22999, 22 failed in some way on 01cb2caa and 25 after it. Three were mended, and six are new.
   Each of the six is a page that the model forbids, for an address that an unexpected change had cut off and that had not come back. None is a silence. The model has the translated address in the wrong rack, which
   accounts for two of them (22410, 22716) and six older ones. Putting that right shows [another bug](second-break-hides-the-first.md), so the model is as it was.
-- **Three of the 25 are gaps**: 7202, 8110 and 8263, of the first row below. The other 22 are pages that the model forbids.
+- **Three of the 25 are gaps**: 7202, 8110 and 8263, of the first row below. The other 22 are pages that the model forbids. The fixes for [wide `expect`s](blanket-expect-hides-stopped-loop.md) and [filters](search-misses-other-ports.md) changed none of the 4,500.
 - **Still open.** These causes were read from the histories, and no fix was tried. The first seed of each row has a `known_issue_…`.
 
 | seeds | what happens |

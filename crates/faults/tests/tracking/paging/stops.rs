@@ -97,8 +97,7 @@ fn a_deleted_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
 }
 
 #[test]
-#[should_panic = "only an expected loss is left"]
-fn known_issue_nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
+fn nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
     let mut scene = Scene::forgetful();
     let permit = json!({"op": "set_filter", "id": "p", "priority": 2, "action": "permit",
         "match": {"dst": HOSTS[0]}});
