@@ -23,6 +23,9 @@ pub struct Trace {
     /// Likewise the switches on the way whose tables aren't known, on a cluster's latest cut.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blind_spots: Vec<String>,
+    /// The switches that a path would go on to, but for their own ports being down. It isn't sent.
+    #[serde(skip)]
+    pub shut_peers: Vec<Name>,
 }
 
 /// Whether some path from an entry is delivered now and none was, or the reverse.

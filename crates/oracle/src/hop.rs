@@ -9,6 +9,7 @@ use hopcheck_model::{
     Action, End, Family, Fields, Header, Interval, Key, Masked, Match, Name, Port, Prefix, Rewrite,
     Stage, SwitchId,
 };
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -145,6 +146,8 @@ pub(crate) struct Hops<'a, 's> {
     pub nested_moves_left: usize,
     /// Whether some were left out.
     pub has_omitted: bool,
+    /// The switches that a move would have led to, but for their own ends of the links being down.
+    pub shut_peers: BTreeSet<SwitchId>,
     filtered: HashMap<(SwitchId, Stage, Option<&'a Name>, Stack), Choices<'a>>,
     routed: HashMap<(SwitchId, Stack), Choices<'a>>,
 }
@@ -157,6 +160,7 @@ impl<'a, 's> Hops<'a, 's> {
             only: Bdd::TRUE,
             nested_moves_left: usize::MAX,
             has_omitted: false,
+            shut_peers: BTreeSet::new(),
             filtered: HashMap::default(),
             routed: HashMap::default(),
         }
@@ -336,6 +340,7 @@ impl<'a, 's> Hops<'a, 's> {
             let to = match switch.ports.get(port) {
                 Some(Port::Link { peer, peer_port }) => {
                     if cut.table(*peer).down.contains(peer_port) {
+                        self.shut_peers.insert(*peer);
                         continue;
                     }
                     let arrival = Arrival::Port(peer_port.clone());

@@ -30,6 +30,7 @@ struct States {
     came_by: Vec<Option<Choice>>,
     looked_up: Vec<Key>,
     unmodelled: BTreeSet<String>,
+    shut_peers: Vec<Name>,
     too_complex: bool,
     /// Whether the farthest states have been given no steps.
     is_cut_off: bool,
@@ -72,6 +73,7 @@ impl Oracle {
             paths,
             unmodelled,
             blind_spots: Vec::new(),
+            shut_peers: states.shut_peers,
         };
         (trace, states.looked_up.iter().map(|&key| KeyRange { first: key, last: key }).collect())
     }
@@ -97,6 +99,7 @@ impl States {
             came_by: vec![None],
             looked_up: Vec::new(),
             unmodelled: BTreeSet::new(),
+            shut_peers: Vec::new(),
             too_complex: false,
             is_cut_off: false,
         };
@@ -154,6 +157,9 @@ impl States {
             }
             states.steps.push(steps);
         }
+        states
+            .shut_peers
+            .extend(hops.shut_peers.iter().map(|&it| cut.network.switch_name(it).clone()));
         States { too_complex: hops.has_omitted || states.is_cut_off, ..states }
     }
 

@@ -346,13 +346,15 @@ fn a_blind_switchs_port_may_have_come_up() {
 }
 
 #[test]
-#[should_panic = "the trace names no blind spot"]
-fn known_issue_so_it_may_for_a_trace() {
+fn so_it_may_for_a_trace() {
     let down = line("leaf1", json!({}), &[set_port("mid", false)]);
     let cluster =
         chain(&(down + &line("mid", json!({}), &[route("10.1.2.0/24", &["leaf1", "leaf2"])])));
-    let trace = cluster.run("trace", &["--from", "mid", "--dst", "10.1.2.1"], "");
-    assert!(trace.code != 0, "the trace names no blind spot");
+    let trace = |from, dst| cluster.run("trace", &["--from", from, "--dst", dst], "");
+    let blind_spots = &trace("mid", "10.1.2.1").exits(3).json()[0]["blind_spots"];
+    assert!(blind_spots[0].as_str().unwrap().starts_with("leaf1"), "{blind_spots}");
+    cluster.submit(&change("mid", 1, &[route("10.1.2.0/25", &["leaf2"])])).exits(0);
+    trace("mid", "10.1.2.1").exits(0);
 }
 
 /// leaf2 sends the prefix to `far`, which denies it, and to `mid`, which is blind and last did this.

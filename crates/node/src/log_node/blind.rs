@@ -51,8 +51,11 @@ impl<S> Serving<'_, S> {
             let mut trace = trace_at(self.node.ledger.head().position).await?;
             let hops = || trace.paths.iter().flat_map(|path| &path.hops);
             // The paths that aren't listed may meet any.
-            let is_met =
-                |it: &BlindSpot| !trace.complete || hops().any(|hop| hop.switch == it.switch);
+            let is_met = |it: &BlindSpot| {
+                !trace.complete
+                    || hops().any(|hop| hop.switch == it.switch)
+                    || trace.shut_peers.contains(&it.switch)
+            };
             blind.retain(|(spot, _)| is_met(spot));
             if blind.iter().any(|(_, is_awaited)| *is_awaited) {
                 blind = self.await_switches(asked, is_met).await?;
