@@ -19,6 +19,8 @@ type Values<T> = BTreeMap<Name, Vec<Option<T>>>;
 #[derive(Default)]
 pub struct Names {
     groups: Values<PortSet>,
+    /// For each group, the ports that it may have lost with their links since a controller last set it.
+    dropped: BTreeMap<Name, BTreeSet<Name>>,
     filters: Values<Arc<Filter>>,
     /// The routes that are recorded as going by a group.
     routes: BTreeMap<(VrfId, Prefix), Name>,
@@ -82,7 +84,11 @@ impl View<'_> {
     }
 
     fn routes_by(self, group: &Name, ports: &PortSet) -> impl Iterator<Item = (VrfId, Prefix)> {
-        let has_them = move |key| goes_by(self.actual, key, ports);
+        let live = move |all: &PortSet| {
+            PortSet::from_iter(all.iter().filter(|it| !self.actual.down.contains(*it)))
+        };
+        let wanted = live(ports);
+        let has_them = move |key| ports_of(self.actual, key).is_some_and(|it| live(it) == wanted);
         self.names.routes.iter().filter(move |it| it.1 == group && has_them(it.0)).map(|it| *it.0)
     }
 }
@@ -92,7 +98,10 @@ impl Names {
     pub fn handle_recorded(&mut self, op: &Op) {
         _ = op.route().map(|key| self.reached.remove(&key));
         match op.clone() {
-            Op::SetGroup { id, ports } => self.groups.entry(id).or_default().push(Some(ports)),
+            Op::SetGroup { id, ports } => {
+                self.dropped.remove(&id);
+                self.groups.entry(id).or_default().push(Some(ports));
+            }
             Op::DeleteGroup { id } => self.groups.entry(id).or_default().push(None),
             Op::SetFilter(it) => {
                 self.missed.remove(&it.id);
@@ -115,6 +124,8 @@ impl Names {
     /// The record doesn't say whose an id is. It is kept if it stands for a filter whose own id isn't
     /// recorded, unless it is that id but for its numbers, as after a reload of the rules.
     pub fn handle_first_reading(&mut self, actual: &Tables, ports: &[Name]) {
+        self.dropped = self.groups.keys().map(|id| (id.clone(), actual.down.clone())).collect();
+        self.follow_links(actual);
         let standing = std::mem::take(&mut self.standing);
         let unnamed =
             Vec::from_iter(actual.filters.values().filter(|it| !standing.contains(&it.id)));
@@ -126,6 +137,34 @@ impl Names {
             let own = unnamed.iter().find(|own| stands_for(own, &filter, ports));
             if own.is_some_and(|own| letters(&own.id) != letters(&filter.id)) {
                 self.filters.entry(filter.id.clone()).or_default().insert(0, Some(filter));
+            }
+        }
+    }
+
+    /// A router takes a next hop out with its link, and may or may not put it back. A group that no route
+    /// has any more does as its routes did, so that they stay by it, and have just the router's ports.
+    pub fn follow_links(&mut self, actual: &Tables) {
+        let mut shown = BTreeMap::<&Name, Vec<&PortSet>>::new();
+        for (key, id) in &self.routes {
+            let all = shown.entry(id).or_default();
+            all.extend(ports_of(actual, key).filter(|it| !all.contains(it)));
+        }
+        for (id, shown) in shown {
+            let Some(values) = self.groups.get_mut(id) else { continue };
+            let dropped = self.dropped.entry(id.clone()).or_default();
+            for &own in &shown {
+                let is_down = |port: &str| actual.down.contains(port);
+                let has_become = |old: &&mut PortSet| {
+                    !shown.contains(&&**old)
+                        && old.iter().all(|it| own.contains(it) || is_down(it))
+                        && own.iter().all(|it| old.contains(it) || dropped.contains(it))
+                };
+                if !values.iter().flatten().any(|it| it == own)
+                    && let Some(old) = values.iter_mut().flatten().rfind(has_become)
+                {
+                    dropped.extend(old.iter().filter(|it| !own.contains(it)).map(Name::from));
+                    *old = own.clone();
+                }
             }
         }
     }
@@ -181,6 +220,7 @@ impl Names {
         (actual, ports): (&'a Tables, &[Name]),
         awaited: impl Iterator<Item = &'b Op>,
     ) -> Cow<'a, Tables> {
+        self.follow_links(actual);
         for (key, id) in &self.routes {
             let first = self.values_shown(key, id, actual).next();
             self.reached.extend(first.filter(|&it| it > 0).map(|it| (*key, it)));
@@ -210,7 +250,8 @@ impl Names {
         id: &Name,
         actual: &Tables,
     ) -> impl Iterator<Item = usize> {
-        let is_own = move |it: &PortSet| goes_by(actual, key, it);
+        let own = ports_of(actual, key);
+        let is_own = move |it: &PortSet| own == Some(it);
         let values = self.groups.get(id).into_iter().flatten().enumerate();
         let ahead = values.skip(self.reached.get(key).copied().unwrap_or_default());
         ahead.filter(move |it| it.1.as_ref().is_some_and(is_own)).map(|it| it.0)
@@ -238,14 +279,12 @@ impl Names {
         self.reached.retain(|key, _| groups.contains(&&self.routes[key]));
         settle(&mut self.groups, &groups);
         settle(&mut self.filters, &filters);
+        self.dropped.retain(|id, _| self.groups.contains_key(id));
     }
 }
 
-/// Whether the route has these ports. Those that are down don't count: a router takes them out of its routes.
-fn goes_by(actual: &Tables, key: &(VrfId, Prefix), ports: &PortSet) -> bool {
-    let Some(Action::Ports(own)) = actual.routes.get(key) else { return false };
-    let is_up = |port: &&str| !actual.down.contains(*port);
-    own.iter().filter(is_up).eq(ports.iter().filter(is_up))
+fn ports_of<'a>(actual: &'a Tables, key: &(VrfId, Prefix)) -> Option<&'a PortSet> {
+    if let Action::Ports(own) = actual.routes.get(key)? { Some(own) } else { None }
 }
 
 fn settle<T>(all: &mut Values<T>, awaited: &[&Name]) {

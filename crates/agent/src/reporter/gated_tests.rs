@@ -9,6 +9,7 @@ use super::*;
 use crate::inheritance::Inheritance;
 
 mod filters;
+mod links;
 mod steps;
 
 struct Scene {

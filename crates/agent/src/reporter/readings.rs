@@ -100,6 +100,8 @@ impl Reporter {
                     Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
                 self.handle_foreign(ops, now);
             } else if let Some(written) = if resync { altered } else { Some(ops) } {
+                let groups = written.iter().filter(|it| matches!(it, Op::SetGroup { .. }));
+                groups.for_each(|op| self.names.handle_recorded(op));
                 self.awaited.handle_reported(&written, &self.ports);
             }
         }
@@ -137,6 +139,7 @@ impl Reporter {
         }
         self.handle_foreign(foreign, now);
         let (actual, names) = (&self.actual, &mut self.names);
+        names.follow_links(actual);
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, View { actual, names, ports: &self.ports });

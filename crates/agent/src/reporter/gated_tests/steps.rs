@@ -184,22 +184,6 @@ fn a_route_that_goes_back_to_its_groups_earlier_ports_is_reported_while_another_
 }
 
 #[test]
-fn a_route_stays_by_its_group_while_it_lacks_only_ports_that_are_down() {
-    let (both, by_group) = (|| ["p", "q"].into_iter().collect(), Action::Group("g".into()));
-    let one = Action::Ports(["q"].into_iter().collect());
-    let mut scene = Scene::new();
-    scene.gate(
-        [vec![Op::SetGroup { id: "g".into(), ports: both() }], set(1, by_group.clone())].concat(),
-    );
-    scene.write(set(1, Action::Ports(both())));
-    assert_eq!(scene.write([port(false), set(1, one.clone())].concat()), [port(false)]);
-    scene.write(port(true));
-    assert_eq!(scene.action(1), Some(one));
-    scene.write(set(1, Action::Ports(both())));
-    assert_eq!(scene.action(1), Some(by_group));
-}
-
-#[test]
 #[should_panic = "the router's own write is doubted"]
 fn known_issue_a_write_after_steps_that_were_installed_before_a_restart_is_not_doubted() {
     let scene = play(&words("ga wa g0 w0 R wa"), false, true);
