@@ -3,6 +3,6 @@
 - **Found by** the model tester `splicer`.
 - **It showed** as a `set_group` to the dead port alone, which the gate recorded, since no route went by the group any more.
 - **Cause.** A route counted as going by a group only with exactly its ports, and a router takes dead next hops out of its routes.
-- **Fix.** Ports that are down don't count (`goes_by` in `agent/src/names.rs`).
-- **Test.** `a_route_stays_by_its_group_while_it_lacks_only_ports_that_are_down`.
+- **Fix.** The group loses those ports too. The first fix ignored them, and made [another bug](group-keeps-dropped-next-hop.md).
+- **Test.** `routes_stay_by_their_group_which_has_just_the_next_hops_that_the_router_has`.
 - **Cost.** None. A route that lacks a port which is up is still recorded by its ports.

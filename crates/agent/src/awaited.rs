@@ -80,15 +80,18 @@ impl Awaited {
 
     /// Takes what is awaited out of a report that would bring the record to the switch's tables. So too an
     /// undone step that the switch has taken, while the record is further on in the plan for its packets:
-    /// the two together are no state of the switch's.
+    /// the two together are no state of the switch's. A port whose loss strands a route was never drained, so that is reported.
     pub fn spare(&self, report: &mut Vec<Op>, switch: View) {
         let packets = |ops: &[Op]| {
             let all = Vec::from_iter(switch.packets_of(ops).into_iter().map(|it| it.0));
             if all.is_empty() { vec![Match::ANY] } else { all }
         };
         let is_overtaken = |(steps, since): &(&[Op], Instant)| {
+            let mut later = self.ops.iter().filter(|it| it.1 >= *since && !it.0.is_of_a_premise());
+            if let Op::SetPort { port, up: false } = &steps[0] {
+                return later.any(|it| switch.may_lead_to(&it.0, port)) && !switch.strands(port);
+            }
             let own = packets(steps);
-            let later = self.ops.iter().filter(|it| it.1 >= *since && !it.0.is_of_a_premise());
             let mut later = later.flat_map(|it| packets(std::slice::from_ref(&it.0)));
             later.any(|it| own.iter().any(|own| own.overlaps(&it)))
         };

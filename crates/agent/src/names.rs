@@ -83,6 +83,43 @@ impl View<'_> {
         }
     }
 
+    /// Whether this may send packets to the port, or take away another way for them.
+    pub fn may_lead_to(self, op: &Op, port: &Name) -> bool {
+        let action = match op {
+            Op::SetRoute { action, .. } => action,
+            // It may replace one that stopped other packets.
+            Op::SetFilter(it) if self.names.filters.get(&it.id).is_none_or(|it| it.len() < 2) => {
+                &it.action
+            }
+            Op::SetGroup { ports, .. } => return ports.contains(port),
+            Op::SetPort { up, .. } => return !up,
+            _ => return true,
+        };
+        match action.forwarding() {
+            Action::Ports(ports) => ports.contains(port),
+            Action::Group(id) => self
+                .names
+                .groups
+                .get(id)
+                .into_iter()
+                .flatten()
+                .flatten()
+                .any(|it| it.contains(port)),
+            Action::Deliver | Action::Deny | Action::Discard => false,
+            Action::Permit | Action::Rewrite(_) => true,
+        }
+    }
+
+    /// Whether a route by this port has none left that is up, other than a link's own.
+    pub fn strands(self, port: &Name) -> bool {
+        let Tables { routes, down, local, .. } = self.actual;
+        routes.iter().any(|(&(vrf, dst), action)| {
+            matches!(action.forwarding(), Action::Ports(own)
+                if own.contains(port) && own.iter().all(|it| down.contains(it)))
+                && !local.values().any(|it| it.is_link && it.vrf == vrf && it.dst.covers(dst))
+        })
+    }
+
     fn routes_by(self, group: &Name, ports: &PortSet) -> impl Iterator<Item = (VrfId, Prefix)> {
         let live = move |all: &PortSet| {
             PortSet::from_iter(all.iter().filter(|it| !self.actual.down.contains(*it)))

@@ -121,3 +121,11 @@ fn a_shut_still_waits_for_a_later_change_that_may_lead_to_its_port() {
         assert!(!scene.cut().down.contains("p"), "{later:?}");
     }
 }
+
+#[test]
+#[should_panic = "the failure isn't reported"]
+fn known_issue_a_links_failure_is_reported_although_a_route_to_it_is_awaited() {
+    let mut scene = after_a_shut_and_an_unshut(by(1, "p"));
+    scene.write(port(false));
+    assert!(scene.cut().down.contains("p"), "the failure isn't reported");
+}

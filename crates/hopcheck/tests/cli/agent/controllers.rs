@@ -210,6 +210,26 @@ fn a_route_goes_on_by_a_controllers_group() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_group_loses_the_next_hop_that_the_router_deletes_with_its_link() {
+    let mut pair = Pair::imported(
+        "ip nexthop add id 1 via 10.2.1.2 dev up1; ip nexthop add id 2 via 10.2.2.2 dev up2; ip nexthop add id 9 group 1/2",
+    );
+    let group = |ports: &[&str]| json!({"op": "set_group", "id": "g", "ports": ports});
+    pair.start_agent(PATIENT);
+    gate(&pair, group(&["up1", "up2"]));
+    gate(&pair, json!({"op": "set_route", "dst": "10.1.2.0/25", "action": {"group": "g"}}));
+    pair.batch("route add 10.1.2.0/25 nhid 9");
+    pair.until_all_is_reported();
+    pair.batch("link set up1 down");
+    pair.until_all_is_reported();
+    let shown: Value = pair.shown().parse().unwrap();
+    let ops = shown["ops"].as_array().unwrap();
+    assert!(ops.contains(&group(&["up2"])), "{shown}");
+    assert!(ops.iter().any(|it| it["action"]["group"] == "g"), "{shown}");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_gated_filter_keeps_its_id_through_a_restart() {
     let mut pair = Pair::imported(
         "nft 'add table inet t; add chain inet t c { type filter hook prerouting priority 0; }'",
@@ -304,6 +324,36 @@ fn an_unsafe_step_pages_and_the_gate_stays_unsure_of_the_next() {
     pair.batch("route replace 10.1.2.0/24 via 10.2.1.2");
     pager.until("resolved", "packets go round r1, r2");
     pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_fault_pages_while_gated_steps_have_its_packets_in_doubt_and_after_a_restart() {
+    for restarts in [false, true] {
+        let mut pair = Pair::imported("");
+        pair.start_agent(PATIENT);
+        let mut pager = Pager::of(&pair.cluster, "2s");
+        gate(&pair, route("10.1.2.0/24", &["up2"]));
+        gate(&pair, route("10.1.2.0/24", &["up1"]));
+        pair.until_all_is_reported();
+        pair.batch("route replace 10.1.2.0/24 via 10.2.2.2");
+        let until_in_doubt = |pair: &Pair| {
+            eventually("it is in doubt", || (pair.traced(H2) == "unmodelled").then_some(()))
+        };
+        until_in_doubt(&pair);
+        if restarts {
+            pair.stop("r1", "agent");
+            pair.start_agent(PATIENT);
+            until_in_doubt(&pair);
+        }
+        pair.batch(&format!("route add blackhole {H2}"));
+        pager.until("firing", H2);
+        let back = json!({"op": "set_filter", "id": "back", "priority": 0, "ports": ["up2"],
+            "match": {"dst": "10.1.2.20"}, "action": {"ports": ["up2"]}});
+        pair.cluster.run("submit", &["-"], &change("r2", 1, &[back]));
+        pager.until("firing", "packets go round r1, r2");
+        assert!(pair.shown().contains("gated steps"), "the doubt has stood throughout");
+    }
 }
 
 #[needs("root", "nft", "ping")]
