@@ -33,16 +33,24 @@ pub fn as_idle(tables: &Tables, own: &Filter, ports: &[Name]) -> Option<Filter> 
         it.matching.covers(&in_vrf_of(own, it))
             && ports.iter().all(|port| has(it, port) || !has(own, port))
     };
-    let (before, after): (Vec<_>, Vec<_>) =
+    let (before, mut after): (Vec<_>, Vec<_>) =
         rivals(tables, own).partition(|it| acts_before(it, own));
+    // None of its packets gets past a wider one below it.
+    after.sort_by_key(|&it| (Reverse(it.priority), &it.id));
+    let wider = after.iter().position(covers);
+    after.truncate(wider.map_or(after.len(), |at| at + 1));
+    let lowest = wider.map_or(i64::MIN, |at| after[at].priority);
     let under = |wider: &Filter| {
         let ports = own.ports.clone().or(wider.ports.clone());
         Filter { matching: in_vrf_of(own, wider), ports, ..own.clone() }
     };
     let stops_nothing = own.action == Action::Permit
         && after.iter().all(|it| it.action == Action::Permit)
-        && doubts(tables, own).all(|it| it >= own.priority);
-    if stops_nothing { Some(own.clone()) } else { before.into_iter().find(covers).map(under) }
+        && doubts(tables, own).all(|it| it >= own.priority || it < lowest);
+    match stops_nothing {
+        true => Some(wider.map_or_else(|| own.clone(), |at| under(after[at]))),
+        false => before.into_iter().find(covers).map(under),
+    }
 }
 
 /// The agent names the VRF where a controller leaves it out.

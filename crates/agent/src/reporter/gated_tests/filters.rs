@@ -54,6 +54,19 @@ fn a_permit_that_alters_nothing_yet_stays_until_it_is_seen_to_be_missing() {
 }
 
 #[test]
+fn a_permit_stays_while_it_lies_above_a_wider_one() {
+    let mut scene = Scene::new();
+    scene.gate([rule("wide", 90, true, Permit), rule("block", 50, true, Deny)].concat());
+    scene.write([rule("nft 2", 0, true, Permit), rule("nft 3", -1, true, Deny)].concat());
+    scene.gate(rule("host", 100, false, Permit));
+    scene.wait(PATIENCE);
+    assert_eq!(scene.ranking(), "host 100, wide 90, block 50");
+    scene.gate(lift("wide"));
+    assert!(scene.write([lift("nft 2"), rule("nft 1", 0, false, Permit)].concat()).is_empty());
+    assert_eq!(scene.ranking(), "host 100, block 50");
+}
+
+#[test]
 fn a_filter_stays_while_it_lies_under_a_wider_one() {
     let mut scene = Scene::new();
     scene.gate(rule("host", 90, false, Deny));
