@@ -148,9 +148,10 @@ impl Awaited {
         };
         let mut ended = Vec::from_iter(self.ops.extract_if(.., is_reached));
         let is_shown = |op: &Op| match op {
-            Op::SetFilter(it) => {
-                named.filters.get(&it.id).is_some_and(|own| stands_for(own, it, switch.ports))
-            }
+            Op::SetFilter(it) => named
+                .filters
+                .get(&it.id)
+                .is_some_and(|own| stands_for(own, it, switch.ports) || switch.has_pieces_of(it)),
             _ => false,
         };
         let mut shown = self.end_up_to_each(is_shown);

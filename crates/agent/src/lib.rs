@@ -14,6 +14,7 @@ mod fpm;
 mod gateways;
 mod inheritance;
 mod inputs;
+mod listing;
 mod names;
 mod neighbours;
 mod netlink;
@@ -194,7 +195,7 @@ async fn report(
             // It may be a restored one, which needs a resync.
             () = new_log.notified() => comparisons.reset_immediately(),
             () = edited.notified() => wants_network = true,
-            Some(Observation { at, ops }) = observations.recv() => {
+            Some(Observation { at, ops, listing }) = observations.recv() => {
                 // A next hop may be at an address that is newer than what is known here.
                 if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
                     doubt.notify_one();
@@ -204,6 +205,7 @@ async fn report(
                     wants_network |= numbered.is_some_and(|before| !now.is_subset(&before));
                     numbered = Some(now);
                 }
+                listing.into_iter().for_each(|it| reporter.handle_listing(it, &ops));
                 reporter.handle_observed(clock.time_us(at), ops);
             }
             (measured, last_seq, had) = &mut measurement => {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Filter, Hook, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
 
 use crate::filter_order::{as_idle, set_priorities};
+use crate::listing::{Listing, name_pieces};
 
 /// For each name, what the switch may have under it: the recorded value, last, and those before it
 /// while that is awaited. `None` stands for a deletion.
@@ -28,6 +29,9 @@ pub struct Names {
     reached: BTreeMap<(VrfId, Prefix), usize>,
     /// The filters that the switch was seen to lack where they would have acted.
     missed: BTreeSet<Name>,
+    listing: Listing,
+    /// The filters that have left that.
+    unlisted: BTreeSet<Name>,
     /// Until the switch has been read, the filters that were recorded, under whose ids ever.
     inherited: Vec<Arc<Filter>>,
     /// The ids of those that still are.
@@ -46,7 +50,9 @@ impl View<'_> {
     /// A filter counts as shown whatever its priority.
     pub fn shows(self, op: &Op) -> bool {
         let View { actual, names, ports } = self;
-        let has = |it: &Filter| actual.filters.values().any(|own| stands_for(own, it, ports));
+        let has = |it: &Filter| {
+            actual.filters.values().any(|own| stands_for(own, it, ports)) || self.has_pieces_of(it)
+        };
         match op {
             Op::SetRoute { vrf, dst, action: Action::Group(id) } => {
                 names.value_shown(&(*vrf, *dst), id, actual).is_some()
@@ -62,6 +68,10 @@ impl View<'_> {
             }
             _ => false,
         }
+    }
+
+    pub fn has_pieces_of(self, filter: &Filter) -> bool {
+        !self.names.listing.pieces_of(filter, self.actual, self.ports).is_empty()
     }
 
     /// The packets whose fate these steps for one key may alter, while the switch shows the first.
@@ -142,6 +152,7 @@ impl Names {
             Op::DeleteGroup { id } => self.groups.entry(id).or_default().push(None),
             Op::SetFilter(it) => {
                 self.missed.remove(&it.id);
+                self.unlisted.remove(&it.id);
                 self.filters.entry(it.id.clone()).or_default().push(Some(it));
             }
             Op::DeleteFilter { id } => self.filters.entry(id).or_default().push(None),
@@ -152,6 +163,27 @@ impl Names {
         }
     }
 
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Says whether one of the controller's filters has come or gone.
+    pub fn handle_listing(&mut self, listing: Listing, ports: &[Name]) -> bool {
+        let (old, mut bears) = (std::mem::replace(&mut self.listing, listing), false);
+        for filter in self.filters.values().filter_map(|it| it.last()?.as_ref()) {
+            match [&old, &self.listing].map(|it| it.has(filter, ports)) {
+                [true, false] => _ = self.unlisted.insert(filter.id.clone()),
+                [false, true] => {
+                    self.unlisted.remove(&filter.id);
+                    self.missed.remove(&filter.id);
+                }
+                _ => continue,
+            }
+            bears = true;
+        }
+        bears
+    }
+
     /// The record has this filter at the agent's start, or had it a little earlier.
     pub fn handle_inherited(&mut self, filter: &Arc<Filter>, still_stands: bool) {
         self.standing.extend(still_stands.then(|| filter.id.clone()));
@@ -159,7 +191,7 @@ impl Names {
     }
 
     /// The record doesn't say whose an id is. It is kept if it stands for a filter whose own id isn't
-    /// recorded, unless it is that id but for its numbers, as after a reload of the rules.
+    /// recorded, or for an idle rule, unless it is that id but for its numbers, as after a reload of the rules.
     pub fn handle_first_reading(&mut self, actual: &Tables, ports: &[Name]) {
         self.dropped = self.groups.keys().map(|id| (id.clone(), actual.down.clone())).collect();
         self.follow_links(actual);
@@ -172,8 +204,16 @@ impl Names {
                 continue;
             }
             let own = unnamed.iter().find(|own| stands_for(own, &filter, ports));
-            if own.is_some_and(|own| letters(&own.id) != letters(&filter.id)) {
-                self.filters.entry(filter.id.clone()).or_default().insert(0, Some(filter));
+            let is_idle = standing.contains(&filter.id)
+                && own.is_none()
+                && self.listing.pieces_of(&filter, actual, ports).is_empty();
+            let idle = is_idle.then(|| self.listing.rules_for(&filter, ports).next()).flatten();
+            let own_id = own.map(|it| &it.id).or(idle.map(|it| &it.id));
+            if own_id.is_some_and(|it| letters(it) != letters(&filter.id)) {
+                let id = filter.id.clone();
+                let whole = own.and_then(|it| self.listing.whole_of(it, actual, ports));
+                let whole = whole.map(|it| Filter { id: id.clone(), ..it.clone() }.into());
+                self.filters.entry(id).or_default().insert(0, whole.or(Some(filter)));
             }
         }
     }
@@ -240,14 +280,26 @@ impl Names {
         if !priorities.is_empty() {
             set_priorities(named.to_mut(), &priorities);
         }
+        for (id, values) in &self.filters {
+            let pieces_of = |it: &Arc<Filter>| {
+                let mut all = self.listing.pieces_of(it, &named, ports);
+                all.retain(|it| actual.filters.contains_key(&it.id));
+                (!all.is_empty()).then_some(all)
+            };
+            if !named.filters.contains_key(id)
+                && let Some(pieces) = values.iter().rev().flatten().find_map(pieces_of)
+            {
+                name_pieces(named.to_mut(), id, &pieces);
+            }
+        }
         named
     }
 
     /// The controller's filters that the named tables lack, and that would be idle there.
     pub fn idle_in(&self, named: &Tables, ports: &[Name]) -> BTreeMap<Name, Arc<Filter>> {
         let last = self.filters.values().filter_map(|it| it.last()?.as_ref());
-        let lacking =
-            last.filter(|it| !named.filters.contains_key(&it.id) && !self.missed.contains(&it.id));
+        let is_gone = |id| self.missed.contains(id) || self.unlisted.contains(id);
+        let lacking = last.filter(|it| !named.filters.contains_key(&it.id) && !is_gone(&it.id));
         lacking.filter_map(|it| Some((it.id.clone(), as_idle(named, it, ports)?.into()))).collect()
     }
 
@@ -316,6 +368,7 @@ impl Names {
         self.reached.retain(|key, _| groups.contains(&&self.routes[key]));
         settle(&mut self.groups, &groups);
         settle(&mut self.filters, &filters);
+        self.unlisted.retain(|id| self.filters.contains_key(id));
         self.dropped.retain(|id, _| self.groups.contains_key(id));
     }
 }

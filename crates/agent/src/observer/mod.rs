@@ -26,6 +26,7 @@ use crate::dumps::Dumps;
 use crate::events::{KernelEvent, Link, Reconfiguration, RouteEvent};
 use crate::gateways::{Forget, Neighbour};
 use crate::inputs::{Input, Queue, Timed};
+use crate::listing::Listing;
 use crate::neighbours::Neighbours;
 use crate::netlink;
 use crate::router::Router;
@@ -38,6 +39,8 @@ const TICK: Duration = Duration::from_millis(10);
 pub struct Observation {
     pub at: Instant,
     pub ops: Vec<Op>,
+    /// If the filters may have changed.
+    pub listing: Option<Listing>,
 }
 
 pub type Observations = Sender<Observation>;
@@ -72,6 +75,8 @@ pub struct Observer {
     /// As the listener has been told, and up to when.
     tables: Tables,
     told_at: Instant,
+    /// It goes with the next observation.
+    listing: Option<Listing>,
     gap: Option<Gap>,
     /// The events that are being applied are parts of one change, which is told after them.
     is_gathering: bool,
@@ -94,6 +99,7 @@ impl Observer {
             listener: None,
             tables: Tables::default(),
             told_at: Instant::now(),
+            listing: None,
             gap: None,
             is_gathering: false,
             is_unsure: false,
@@ -335,6 +341,7 @@ impl Observer {
         let mut ops = self.tables.ops_to_reach(&self.with_routes_as_told(tables));
         removals.retain(|op| !ops.contains(op));
         ops.append(&mut removals);
+        self.listing = Some(Listing(self.router.interfaces().listed_filters()));
         Ok(ops)
     }
 
@@ -357,7 +364,7 @@ impl Observer {
         ops.iter().for_each(|op| self.tables.apply(op));
         self.told_at = self.told_at.max(at);
         if let Some((_, observations)) = &self.listener {
-            drop(observations.blocking_send(Observation { at, ops }));
+            drop(observations.blocking_send(Observation { at, ops, listing: self.listing.take() }));
         }
     }
 }

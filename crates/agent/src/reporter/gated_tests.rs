@@ -16,6 +16,7 @@ struct Scene {
     reporter: Reporter,
     /// What the switch has, and all that is recorded.
     switch: Tables,
+    listed: Vec<Filter>,
     log: Vec<Change>,
     /// The log's length after each report had come. A gated change may take the next place then.
     pauses: Vec<usize>,
@@ -32,7 +33,14 @@ impl Scene {
     /// The switch has route 0, and the agent knows of the controller.
     fn new() -> Scene {
         let (switch, log, now) = (Tables::default(), Vec::new(), Instant::now());
-        let mut scene = Scene { reporter: reporter(0), switch, log, pauses: Vec::new(), now };
+        let mut scene = Scene {
+            reporter: reporter(0),
+            switch,
+            listed: Vec::new(),
+            log,
+            pauses: Vec::new(),
+            now,
+        };
         scene.write(route(0, true));
         scene.gate(route(9, true));
         scene.write(route(9, true));
@@ -86,6 +94,7 @@ impl Scene {
     fn write(&mut self, ops: Vec<Op>) -> Vec<Vec<Op>> {
         let before = self.log.len();
         ops.iter().for_each(|op| self.switch.apply(op));
+        self.reporter.handle_listing(Listing(self.listed.clone()), &ops);
         self.reporter.handle_observed(10, ops);
         self.settle();
         self.log[before..].iter().map(|it| it.ops.clone()).collect()

@@ -23,6 +23,7 @@ use self::readings::{Fetch, Why};
 use crate::awaited::Awaited;
 use crate::doubts::Doubt;
 use crate::inheritance::Earlier;
+use crate::listing::Listing;
 use crate::names::{Names, View};
 
 /// With this many reports unanswered, as in an outage, later ones wait.
@@ -41,6 +42,8 @@ pub struct Reporter {
     /// What the switch has done that can't be reported yet, and how many operations that is.
     waiting: VecDeque<(i64, Vec<Op>)>,
     waiting_ops: usize,
+    /// The listings among those, each with how many changes had been observed by then.
+    listings: VecDeque<(u64, Listing)>,
     /// The switch's tables before that, and the time up to which they are known.
     actual: Tables,
     time_us: Option<i64>,
@@ -108,6 +111,7 @@ impl Reporter {
             weigh,
             waiting: VecDeque::new(),
             waiting_ops: 0,
+            listings: VecDeque::new(),
             actual: Tables::default(),
             time_us: None,
             has_tables: false,
@@ -143,6 +147,22 @@ impl Reporter {
     /// From this time until the first observation, the switch may have had any tables.
     pub fn handle_unseen_since(&mut self, time_us: i64) {
         self.unseen_us = Some(time_us);
+    }
+
+    /// The switch lists its filters so after these operations, which are to be handed in next.
+    pub fn handle_listing(&mut self, listing: Listing, ops: &[Op]) {
+        if listing != *self.listings.back().map_or(self.names.listing(), |it| &it.1) {
+            self.listings.push_back((self.observed + u64::from(!ops.is_empty()), listing));
+            self.take_listings();
+        }
+    }
+
+    fn take_listings(&mut self) {
+        while let Some((_, listing)) = self.listings.pop_front_if(|it| it.0 <= self.taken) {
+            if self.names.handle_listing(listing, &self.ports) {
+                self.handle_comparison_due();
+            }
+        }
     }
 
     pub fn handle_observed(&mut self, time_us: i64, ops: Vec<Op>) {
@@ -186,6 +206,7 @@ impl Reporter {
             return;
         }
         self.taken += 1;
+        self.take_listings();
         let zebra = Doubt::Zebra.end();
         let had_tables = self.has_tables;
         self.has_tables |= ops.iter().any(|op| op.written() != zebra.written());

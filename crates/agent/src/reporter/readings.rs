@@ -149,7 +149,8 @@ impl Reporter {
         let is_filter = |op: &&Op| matches!(op, Op::SetFilter(_));
         names.keep_for(self.awaited.ops().chain(self.awaited.undone.ops().filter(is_filter)));
         self.is_flagged |= has_given_up;
-        if has_given_up || !unlike.is_empty() {
+        let is_back = |id| self.recorded.as_ref().is_some_and(|it| !it.filters.contains_key(id));
+        if has_given_up || !unlike.is_empty() || idle.keys().any(is_back) {
             self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
         }
     }

@@ -12,6 +12,13 @@ fn rule(id: &str, priority: i64, is_wide: bool, action: Action) -> Vec<Op> {
 }
 
 impl Scene {
+    /// The switch comes to list just these filters, which the lowering makes this of.
+    fn list(&mut self, rules: Vec<Op>, lowered: Vec<Op>) -> Vec<Vec<Op>> {
+        let rules = Tables::from_iter(&rules).filters;
+        self.listed = rules.values().map(|it| Filter::clone(it)).collect();
+        self.write(lowered)
+    }
+
     /// In the order in which they act.
     fn ranking(&self) -> String {
         let mut all = Vec::from_iter(self.cut().filters.into_values());
@@ -81,32 +88,90 @@ fn a_filter_stays_while_it_lies_under_a_wider_one() {
 }
 
 #[test]
-#[should_panic = "it has left the cut"]
-fn known_issue_an_idle_filter_outlasts_a_restart() {
+fn an_idle_filter_outlasts_a_restart_if_the_switch_lists_it() {
+    for (listed, ranking) in [(rule("nft 1", 0, false, Permit), "allow 100"), (Vec::new(), "")] {
+        let mut scene = Scene::new();
+        scene.gate(rule("allow", 100, false, Permit));
+        scene.list(listed, Vec::new());
+        scene.wait(PATIENCE);
+        scene.restart(scene.log.len(), Vec::new());
+        assert_eq!(scene.ranking(), ranking);
+    }
+}
+
+#[test]
+fn a_permit_leaves_the_cut_if_it_is_flushed_and_not_if_only_its_deny_goes() {
+    let permit = || rule("nft 1", 0, false, Permit);
+    for (left, ranking) in [(Vec::new(), ""), (permit(), "allow 100")] {
+        let mut scene = with_an_exception();
+        scene.list([permit(), rule("nft 2", 0, true, Deny)].concat(), Vec::new());
+        scene.list(left, [lift("nft 1"), lift("nft 2")].concat());
+        assert_eq!(scene.ranking(), ranking);
+    }
+}
+
+#[test]
+fn an_idle_permit_goes_and_comes_back_with_its_rule() {
     let mut scene = Scene::new();
     scene.gate(rule("allow", 100, false, Permit));
     scene.wait(PATIENCE);
-    scene.restart(scene.log.len(), Vec::new());
-    assert_eq!(scene.ranking(), "allow 100", "it has left the cut");
+    for _ in 0..2 {
+        scene.list(rule("nft 1", 0, false, Permit), Vec::new());
+        assert_eq!(scene.ranking(), "allow 100");
+        scene.list(Vec::new(), Vec::new());
+        assert_eq!(scene.ranking(), "");
+    }
+}
+
+/// It denies all that leaves by a port.
+fn guard(id: &str) -> Vec<Op> {
+    let Op::SetFilter(it) = &rule(id, 0, true, Deny)[0] else { unreachable!() };
+    let ports = Some(["p"].into_iter().collect());
+    vec![Op::SetFilter(Filter { stage: Stage::Out, ports, ..Filter::clone(it) }.into())]
 }
 
 #[test]
-#[should_panic = "it is still in the cut"]
-fn known_issue_a_permit_that_is_flushed_with_its_deny_leaves_the_cut() {
-    let mut scene = with_an_exception();
-    scene.write([lift("nft 1"), lift("nft 2")].concat());
-    assert_eq!(scene.ranking(), "", "it is still in the cut");
+fn a_filter_that_the_switch_shows_in_another_shape_is_lifted_by_its_id() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        scene.gate(guard("guard"));
+        // As the lowering has it on a router with a tunnel.
+        scene.list(guard("nft 1"), ban("nft 1"));
+        scene.wait(PATIENCE);
+        if restarts {
+            scene.restart(scene.log.len(), Vec::new());
+        }
+        assert_eq!((scene.ranking(), scene.doubted()), ("guard 0".into(), Vec::new()));
+        scene.gate(lift("guard"));
+        assert_eq!(scene.ranking(), "", "its gated deletion alters nothing");
+        assert!(scene.list(Vec::new(), lift("nft 1")).is_empty());
+        assert!(scene.log.iter().all(|it| it.meta.is_none()));
+    }
 }
 
 #[test]
-#[should_panic = "its gated deletion alters nothing"]
-fn known_issue_a_filter_that_the_switch_shows_in_another_shape_is_lifted_by_its_id() {
-    let Op::SetFilter(it) = &ban("guard")[0] else { unreachable!() };
+fn one_that_is_in_several_pieces_has_a_doubt_under_its_id() {
+    let Op::SetFilter(it) = &rule("nft 1 (2)", -1, false, Deny)[0] else { unreachable!() };
+    let second = vec![Op::SetFilter(Filter { matching: to(6), ..Filter::clone(it) }.into())];
     let mut scene = Scene::new();
-    scene.gate(vec![Op::SetFilter(Filter { stage: Stage::Out, ..Filter::clone(it) }.into())]);
-    // As the lowering has it on a router with a tunnel.
-    scene.write(ban("nft 1"));
+    scene.gate(guard("guard"));
+    scene.list(guard("nft 1"), [ban("nft 1"), second].concat());
+    for _ in 0..2 {
+        assert_eq!(
+            (scene.ranking(), scene.doubted()),
+            ("guard 0, nft 1 (2) -1".into(), vec![to(5)])
+        );
+        scene.restart(scene.log.len(), Vec::new());
+    }
+    scene.list(Vec::new(), [lift("nft 1"), lift("nft 1 (2)")].concat());
+    assert_eq!(scene.cut(), scene.switch);
+}
+
+#[test]
+fn a_filter_of_the_switchs_own_is_no_piece_of_a_gated_one() {
+    let mut scene = Scene::new();
+    scene.list(ban("nft 1"), ban("nft 1"));
+    scene.gate(guard("guard"));
     scene.wait(PATIENCE);
-    scene.gate(lift("guard"));
-    assert_eq!(scene.ranking(), "", "its gated deletion alters nothing");
+    assert_eq!(scene.ids(), ["nft 1"]);
 }

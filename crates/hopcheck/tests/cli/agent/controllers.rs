@@ -6,7 +6,7 @@ use crate::harness::{change, eventually, route};
 use hopcheck_needs::needs;
 use serde_json::{Value, json};
 
-fn gate(pair: &Pair, op: Value) {
+pub fn gate(pair: &Pair, op: Value) {
     eventually("the gate passes it", || {
         let line = change("r1", pair.seq() + 1, std::slice::from_ref(&op));
         (pair.cluster.run("submit", &["--if-safe", "-"], &line).code == 0).then_some(())
@@ -93,7 +93,7 @@ fn a_gated_out_filter_keeps_its_id_beside_rp_filter() {
 }
 
 const GATED: &str = "10.7.0.0/24";
-const PATIENT: &[&str] = &["--compare-every-s", "3600", "--install-within-s", "3600"];
+pub const PATIENT: &[&str] = &["--compare-every-s", "3600", "--install-within-s", "3600"];
 
 fn null(dst: &str) -> Value {
     json!({"op": "set_route", "dst": dst, "action": "discard"})

@@ -1,0 +1,107 @@
+//! Gated filters that the lowering leaves out, or gives another shape.
+
+use super::controllers::{PATIENT, gate};
+use super::pair::{H2, Pair};
+use crate::harness::{change, eventually};
+use hopcheck_needs::needs;
+use serde_json::{Value, json};
+
+const CHAIN: &str =
+    "nft 'add table inet t; add chain inet t c { type filter hook forward priority 0; }'";
+const HASTY: &[&str] = &["--compare-every-s", "1", "--install-within-s", "0"];
+
+fn has(pair: &Pair, id: &str) -> bool {
+    pair.shown().contains(&format!(r#""id":"{id}""#))
+}
+
+fn permit(id: &str, priority: i64, dst: &str) -> Value {
+    json!({"op": "set_filter", "id": id, "priority": priority, "match": {"dst": dst}, "action": "permit"})
+}
+
+/// The router has policy routing or NAT, and has installed a gated filter for what leaves by link 1.
+fn guarded(script: &str, dst: &str) -> Pair {
+    let mut pair = Pair::imported(&format!("{CHAIN}\n{script}"));
+    pair.start_agent(PATIENT);
+    gate(
+        &pair,
+        json!({"op": "set_filter", "id": "guard", "stage": "out", "priority": 0,
+        "ports": ["up1"], "match": {"dst": dst}, "action": "deny"}),
+    );
+    pair.sh("r1", &format!("nft add rule inet t c oifname up1 ip daddr {dst} drop"));
+    pair.until_all_is_reported();
+    pair.until_traced(H2, "denied");
+    pair
+}
+
+fn lift(pair: &Pair) -> Value {
+    eventually("the gate decides", || {
+        let line = change("r1", pair.seq() + 1, &[json!({"op": "delete_filter", "id": "guard"})]);
+        let verdict = pair.cluster.run("submit", &["--if-safe", "-"], &line).json().remove(0);
+        (verdict["recorded"] == true || verdict["reason"] == "unmodelled").then_some(verdict)
+    })
+}
+
+const NAT: &str =
+    "nft 'add table ip n; add chain ip n c { type nat hook postrouting priority 100; }
+    add rule ip n c oifname up2 snat to 10.2.2.1'";
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_out_filter_is_lifted_by_its_id_beside_nat_or_policy_routing() {
+    let policy =
+        "ip route add 10.9.0.0/24 via 10.2.2.2 table 7; ip rule add from 10.8.0.0/24 table 7";
+    for (script, restarts) in [(NAT, false), (policy, true)] {
+        let mut pair = guarded(script, H2);
+        if restarts {
+            pair.stop("r1", "agent");
+            pair.start_agent(HASTY);
+            pair.stop("r1", "agent");
+            pair.start_agent(PATIENT);
+        }
+        let verdict = lift(&pair);
+        let firm = eventually("r1 is known", || Some(pair.traced(H2)).filter(|it| it != "blind"));
+        assert_eq!(
+            firm,
+            "delivered",
+            "the gate has judged the lifting: {verdict} {}",
+            pair.shown()
+        );
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn the_gate_does_not_pass_the_lifting_of_one_piece_of_several() {
+    let pair = guarded(&format!("{NAT}; ip route add 10.1.4.0/24 via 10.2.1.2"), "10.1.0.0/16");
+    assert_eq!(lift(&pair)["recorded"], false, "{}", pair.shown());
+    pair.sh("r1", "nft flush chain inet t c");
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_idle_permit_outlasts_a_restart_and_goes_with_its_rule() {
+    let mut pair = Pair::imported(CHAIN);
+    pair.start_agent(PATIENT);
+    gate(&pair, permit("allow", 100, H2));
+    pair.sh("r1", &format!("nft add rule inet t c ip daddr {H2} accept"));
+    pair.stop("r1", "agent");
+    pair.start_agent(HASTY);
+    pair.until_all_is_reported();
+    assert!(has(&pair, "allow"), "it has left the cut");
+    pair.sh("r1", "nft flush chain inet t c");
+    eventually("it leaves the cut", || (!has(&pair, "allow")).then_some(()));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+#[should_panic = "it has left the cut"]
+fn known_issue_a_permit_stays_beside_rp_filter() {
+    let mut pair =
+        Pair::imported(&format!("{CHAIN}; echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter"));
+    pair.sh("r1", &format!("nft add rule inet t c ip daddr {H2} accept"));
+    pair.start_agent(HASTY);
+    gate(&pair, permit("allow", 100, H2));
+    (0..2).for_each(|_| pair.until_all_is_reported());
+    assert!(has(&pair, "allow"), "it has left the cut");
+}
