@@ -10,6 +10,7 @@ use crate::inheritance::Inheritance;
 
 mod filters;
 mod links;
+mod placing;
 mod steps;
 
 struct Scene {
@@ -20,6 +21,8 @@ struct Scene {
     log: Vec<Change>,
     /// The log's length after each report had come. A gated change may take the next place then.
     pauses: Vec<usize>,
+    /// The reports in the order of their sending.
+    sent: Vec<Change>,
     now: Instant,
 }
 
@@ -39,6 +42,7 @@ impl Scene {
             listed: Vec::new(),
             log,
             pauses: Vec::new(),
+            sent: Vec::new(),
             now,
         };
         scene.write(route(0, true));
@@ -51,6 +55,7 @@ impl Scene {
         let mut held = BTreeMap::new();
         loop {
             if let Some((id, change)) = self.reporter.poll_change() {
+                self.sent.push(change.clone());
                 assert!(held.insert(change.seq.0, (id, change.clone())).is_none());
                 while let Some((id, change)) = held.remove(&(self.log.len() as u64 + 1)) {
                     self.log.push(change);
