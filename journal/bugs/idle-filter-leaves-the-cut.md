@@ -5,6 +5,8 @@
 - **Cause.** The lowering leaves out rules that alter no packet's fate, so the agent took them to be missing.
 - **Fix.** A controller's filter stays for as long as it would be idle in the router's tables. Once it would act and isn't there, it is deleted, with a verdict (`agent/src/filter_order.rs`).
 - **Tests.** In `reporter/gated_tests/filters.rs`.
-- **Cost.** An idle filter that was never installed, or has been removed, stays until it would act (`known_issue_a_permit_that_is_flushed…`). The gate counts on it meanwhile.
-- **Left.** A restart loses those that were gated before `--install-within-s`, since the record doesn't say whose a filter is (`known_issue_an_idle_filter_outlasts_a_restart`). The router's own idle rules are in no cut, nor in an imported base (`known_issue_a_rule_under_a_wider_one…` in `feeds/by_hand.rs`).
-  All three need a lowering that keeps idle rules, which wasn't tried.
+- **Second fix.** A permit that was flushed stayed in the cut, and a restart lost those that were gated before `--install-within-s`. The agent now also gets the rules as the router lists them (`agent/src/listing.rs`).
+  A filter whose rule is removed leaves the cut, and a restart keeps one that is listed. The test on a real kernel is `an_idle_permit_outlasts_a_restart_and_goes_with_its_rule`.
+- **Cost.** An idle filter that was never installed stays until it would act, or the agent restarts. The gate counts on it meanwhile. Each change of the router's rules compares each gated filter with all of them.
+- **Left.** The second fix serves only a filter that the router has as one plain rule, and not one that a jump and a rule make up together. The router's own idle rules are in no cut, nor in an imported base (`known_issue_a_rule_under_a_wider_one…` in `feeds/by_hand.rs`).
+  That needs a lowering that keeps idle rules, which wasn't tried.

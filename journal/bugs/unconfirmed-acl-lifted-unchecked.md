@@ -5,5 +5,7 @@
 - **Cause.** Anything that follows the routes ruled out `out` filters. But `rp_filter` acts before the lookup, and has no say in the leaving port.
 - **Fix.** It no longer does (`feeds/src/lower/filters.rs`). Such a router now has fewer filters and premises.
 - **Test.** `a_gated_out_filter_keeps_its_id_beside_rp_filter`.
-- **Left.** The same on a router with policy routing, NAT, a tunnel or a rule for two ports, and for any rule that is lowered to several filters (`known_issue_a_filter_that_the_switch_shows_in_another_shape…`). The way round it is to delete the ids that `show` lists.
-  No fix was tried for those. Giving the id to one of the pieces would have the gate judge part of the lifting. The gate could doubt a `delete_filter` of an absent id on a switch with an agent, but the contract says that it does nothing.
+- **Second fix,** for a router with policy routing, NAT or a tunnel, and any rule that is lowered to several filters. The agent finds the gated filter among the rules that the router lists, and gives its id to the first filter that comes of that rule (`agent/src/listing.rs`).
+  If that is the only one, the gate judges the lifting. If not, an unmodelled rule lies hidden under it, which a change under the id uncovers. The tests are in `cli/agent/gated_filters.rs` and `reporter/gated_tests/filters.rs`. None has a tunnel.
+- **Cost.** The lifting of a rule in several pieces is `unknown`, unless it also deletes the others and that unmodelled rule. The filter has the agent's priority.
+- **Left.** The id is still lost if the router has no one plain rule for the filter, if its port stands for several neighbours, or if its routes alter the named piece while no agent runs. So it is at a restart while no route takes the port.

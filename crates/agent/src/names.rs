@@ -191,24 +191,27 @@ impl Names {
     }
 
     /// The record doesn't say whose an id is. It is kept if it stands for a filter whose own id isn't
-    /// recorded, or for an idle rule, unless it is that id but for its numbers, as after a reload of the rules.
+    /// recorded, or for such a rule, unless it is that id but for its numbers, as after a reload of the rules.
     pub fn handle_first_reading(&mut self, actual: &Tables, ports: &[Name]) {
         self.dropped = self.groups.keys().map(|id| (id.clone(), actual.down.clone())).collect();
         self.follow_links(actual);
         let standing = std::mem::take(&mut self.standing);
         let unnamed =
             Vec::from_iter(actual.filters.values().filter(|it| !standing.contains(&it.id)));
-        let letters = |id: &str| String::from_iter(id.chars().filter(|it| it.is_alphabetic()));
+        let letters = |id: &str| {
+            String::from_iter(id.replace(", leaving", "").chars().filter(|it| it.is_alphabetic()))
+        };
         for filter in std::mem::take(&mut self.inherited) {
             if actual.filters.contains_key(&filter.id) {
                 continue;
             }
             let own = unnamed.iter().find(|own| stands_for(own, &filter, ports));
-            let is_idle = standing.contains(&filter.id)
-                && own.is_none()
-                && self.listing.pieces_of(&filter, actual, ports).is_empty();
-            let idle = is_idle.then(|| self.listing.rules_for(&filter, ports).next()).flatten();
-            let own_id = own.map(|it| &it.id).or(idle.map(|it| &it.id));
+            let is_unnamed = |_: &&Filter| {
+                let pieces = self.listing.pieces_of(&filter, actual, ports);
+                standing.contains(&filter.id) && pieces.iter().all(|it| !standing.contains(&it.id))
+            };
+            let listed = || self.listing.rules_for(&filter, ports).next().filter(is_unnamed);
+            let own_id = own.map(|it| &it.id).or_else(|| listed().map(|it| &it.id));
             if own_id.is_some_and(|it| letters(it) != letters(&filter.id)) {
                 let id = filter.id.clone();
                 let whole = own.and_then(|it| self.listing.whole_of(it, actual, ports));

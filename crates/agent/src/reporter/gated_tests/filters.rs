@@ -150,6 +150,17 @@ fn a_filter_that_the_switch_shows_in_another_shape_is_lifted_by_its_id() {
 }
 
 #[test]
+fn so_is_one_that_was_installed_while_no_agent_ran() {
+    let mut scene = Scene::new();
+    scene.record(guard("guard"));
+    scene.listed = Vec::from_iter(
+        Tables::from_iter(&guard("nft 1")).filters.into_values().map(Arc::unwrap_or_clone),
+    );
+    scene.restart(scene.log.len(), ban("nft 1"));
+    assert_eq!(scene.ids(), ["guard"]);
+}
+
+#[test]
 fn one_that_is_in_several_pieces_has_a_doubt_under_its_id() {
     let Op::SetFilter(it) = &rule("nft 1 (2)", -1, false, Deny)[0] else { unreachable!() };
     let second = vec![Op::SetFilter(Filter { matching: to(6), ..Filter::clone(it) }.into())];

@@ -74,6 +74,14 @@ fn an_out_filter_is_lifted_by_its_id_beside_nat_or_policy_routing() {
 fn the_gate_does_not_pass_the_lifting_of_one_piece_of_several() {
     let pair = guarded(&format!("{NAT}; ip route add 10.1.4.0/24 via 10.2.1.2"), "10.1.0.0/16");
     assert_eq!(lift(&pair)["recorded"], false, "{}", pair.shown());
+    let shown: Value = pair.shown().parse().unwrap();
+    let is_part = |it: &&Value| it["action"] == "deny" || it["id"] == "rest of guard";
+    let deletion = |it: &Value| json!({"op": it["op"].as_str().unwrap().replace("set", "delete"), "id": it["id"]});
+    let all = Vec::from_iter(shown["ops"].as_array().unwrap().iter().filter(is_part).map(deletion));
+    eventually("the gate passes the lifting of them all", || {
+        let line = change("r1", pair.seq() + 1, &all);
+        (pair.cluster.run("submit", &["--if-safe", "-"], &line).code == 0).then_some(())
+    });
     pair.sh("r1", "nft flush chain inet t c");
     pair.until_traced(H2, "delivered");
 }
