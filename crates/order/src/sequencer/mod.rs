@@ -25,6 +25,8 @@ use crate::{Enrolment, Obstacle, Progress, Refusal, Roster, Settings, Stamp, Tru
 
 /// No more timed changes than this are placed in one round, so that a backlog can't hold the leader up.
 const MOST_AT_ONCE: usize = 4096;
+/// So many changes of one switch and time stay in one round all the same: an agent's write, and the rules around it.
+const MOST_TOGETHER: usize = 3;
 /// With more changes waiting than this, a crowd of late sources is waited for no longer.
 const LARGEST_BACKLOG: usize = 1_000_000;
 const TICK_US: u64 = 1000;
@@ -85,6 +87,8 @@ pub struct Sequencer<T> {
     arrivals: u64,
     /// The steady time at which a timed change was last placed, and how many were then.
     burst: (u64, usize),
+    /// The last one's switch and own time, and how many in a row had those.
+    run: (Option<(SwitchId, Option<i64>)>, usize),
 }
 
 impl<T> Sequencer<T> {
@@ -109,6 +113,7 @@ impl<T> Sequencer<T> {
             position,
             arrivals: 0,
             burst: (0, 0),
+            run: (None, 0),
         }
     }
 
@@ -411,10 +416,13 @@ impl<T> Sequencer<T> {
         let steady_us = self.sources.steady_us();
         let count = if self.burst.0 == steady_us { self.burst.1 } else { 0 };
         let is_full = self.sources.backlog.is_deaf && self.holds.len() > MOST_AT_ONCE;
-        if !self.sources.is_due(turn.at_us) || count >= MOST_AT_ONCE || is_full {
+        let own = Some((turn.switch, turn.time_us));
+        let run = if self.run.0 == own { self.run.1 } else { 0 };
+        let may_rest = !(1..MOST_TOGETHER).contains(&run);
+        if !self.sources.is_due(turn.at_us) || may_rest && (count >= MOST_AT_ONCE || is_full) {
             return None;
         }
-        self.burst = (steady_us, count + 1);
+        (self.burst, self.run) = ((steady_us, count + 1), (own, run + 1));
         self.timed.pop()
     }
 
