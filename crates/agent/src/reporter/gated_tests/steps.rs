@@ -189,3 +189,12 @@ fn known_issue_a_write_after_steps_that_were_installed_before_a_restart_is_not_d
     let scene = play(&words("ga wa g0 w0 R wa"), false, true);
     assert_eq!(scene.doubted(), [], "the router's own write is doubted");
 }
+
+#[test]
+#[should_panic = "the router's route is in no cut"]
+fn known_issue_a_step_that_is_taken_while_no_agent_runs_is_reported() {
+    let mut scene = Scene::new();
+    scene.gate_all(&[route(1, true), route(1, false)]);
+    scene.restart(1, route(1, true));
+    assert_eq!(scene.action(1), Some(Action::Deliver), "the router's route is in no cut");
+}
