@@ -95,7 +95,13 @@ impl Awaited {
             let mut later = later.flat_map(|it| packets(std::slice::from_ref(&it.0)));
             later.any(|it| own.iter().any(|own| own.overlaps(&it)))
         };
-        let overtaken = self.undone.begun().filter(is_overtaken).map(|it| &it.0[0]);
+        let overtaken = Vec::from_iter(self.undone.begun().filter(is_overtaken).map(|it| &it.0[0]));
+        for step in &overtaken {
+            let Op::SetPort { port, .. } = step else { continue };
+            report.retain(
+                |op| !matches!(op, Op::SetGroup { id, .. } if switch.names.has_dropped(id, port)),
+            );
+        }
         let keys = HashSet::<_>::from_iter(self.ops().chain(overtaken).map(Op::written));
         report.retain(|op| !keys.contains(&op.written()));
     }

@@ -28,6 +28,14 @@ impl Listing {
         self.rules_for(filter, ports).next().is_some()
     }
 
+    /// Whether the filter's old rule now holds it in a wider match, as when the members of a set are merged.
+    pub fn has_widened(&self, old: &Listing, filter: &Filter, ports: &[Name]) -> bool {
+        old.rules_for(filter, ports).any(|old| {
+            let holds_it = |it: &Filter| Filter { matching: old.matching, ..it.clone() } == *old;
+            self.0.iter().any(|it| it.matching.covers(&old.matching) && holds_it(it))
+        })
+    }
+
     /// What the tables have of this filter.
     pub fn pieces_of(&self, filter: &Filter, tables: &Tables, ports: &[Name]) -> Vec<Arc<Filter>> {
         let rules = Vec::from_iter(self.rules_for(filter, ports));

@@ -172,6 +172,7 @@ impl Names {
         let (old, mut bears) = (std::mem::replace(&mut self.listing, listing), false);
         for filter in self.filters.values().filter_map(|it| it.last()?.as_ref()) {
             match [&old, &self.listing].map(|it| it.has(filter, ports)) {
+                [true, false] if self.listing.has_widened(&old, filter, ports) => continue,
                 [true, false] => _ = self.unlisted.insert(filter.id.clone()),
                 [false, true] => {
                     self.unlisted.remove(&filter.id);
@@ -247,6 +248,13 @@ impl Names {
                 }
             }
         }
+    }
+
+    /// Whether the group lacks this port because of its link.
+    pub fn has_dropped(&self, group: &Name, port: &Name) -> bool {
+        let last = self.groups.get(group).and_then(|it| it.last()?.as_ref());
+        self.dropped.get(group).is_some_and(|it| it.contains(port))
+            && last.is_some_and(|it| !it.contains(port))
     }
 
     /// Whether some of these may have to be reported under other ids.

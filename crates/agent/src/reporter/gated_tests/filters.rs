@@ -123,6 +123,16 @@ fn an_idle_permit_goes_and_comes_back_with_its_rule() {
     }
 }
 
+#[test]
+fn an_idle_permit_stays_when_its_rules_set_grows_around_it() {
+    let mut scene = Scene::new();
+    scene.gate(rule("allow", 100, false, Permit));
+    scene.list(rule("nft 1", 0, false, Permit), Vec::new());
+    scene.wait(PATIENCE);
+    scene.list(rule("nft 1", 0, true, Permit), Vec::new());
+    assert_eq!(scene.ranking(), "allow 100");
+}
+
 /// It denies all that leaves by a port.
 fn guard(id: &str) -> Vec<Op> {
     let Op::SetFilter(it) = &rule(id, 0, true, Deny)[0] else { unreachable!() };

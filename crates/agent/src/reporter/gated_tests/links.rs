@@ -123,6 +123,20 @@ fn a_shut_still_waits_for_a_later_change_that_may_lead_to_its_port() {
 }
 
 #[test]
+fn a_group_keeps_its_next_hop_for_as_long_as_the_shut_waits() {
+    let mut scene = grouped();
+    scene.gate_all(&[port(false), port(true), vec![Op::SetPort { port: "q".into(), up: false }]]);
+    scene.write([port(false), by(1, "q"), by(2, "q")].concat());
+    assert_eq!(
+        scene.by_group(1),
+        Some(ports("pq")),
+        "the router never had only a port that was down"
+    );
+    scene.wait(PATIENCE);
+    assert_eq!((scene.by_group(1), scene.cut().down), (Some(ports("q")), scene.switch.down));
+}
+
+#[test]
 #[should_panic = "the failure isn't reported"]
 fn known_issue_a_links_failure_is_reported_although_a_route_to_it_is_awaited() {
     let mut scene = after_a_shut_and_an_unshut(by(1, "p"));
