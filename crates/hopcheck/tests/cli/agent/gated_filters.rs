@@ -72,7 +72,8 @@ fn an_out_filter_is_lifted_by_its_id_beside_nat_or_policy_routing() {
 #[needs("root", "nft", "ping")]
 #[test]
 fn the_gate_does_not_pass_the_lifting_of_one_piece_of_several() {
-    let pair = guarded(&format!("{NAT}; ip route add 10.1.4.0/24 via 10.2.1.2"), "10.1.0.0/16");
+    let routes = "ip route add 10.1.2.128/25 via 10.2.2.2; ip route add 10.1.2.192/26 via 10.2.1.2";
+    let pair = guarded(&format!("{NAT}; {routes}"), "10.1.2.0/24");
     assert_eq!(lift(&pair)["recorded"], false, "{}", pair.shown());
     let shown: Value = pair.shown().parse().unwrap();
     let is_part = |it: &&Value| it["action"] == "deny" || it["id"] == "rest of guard";
