@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hopcheck_feeds::comes_of;
-use hopcheck_model::{Filter, Hook, Name, Tables, Unmodelled};
+use hopcheck_model::{Filter, Name, Tables};
 
 use crate::names::stands_for;
 
@@ -56,20 +56,4 @@ fn is_a_piece(own: &Filter, rule: &Filter) -> bool {
     own.action == rule.action
         && own.matching.overlaps(&rule.matching)
         && comes_of(&own.id, &rule.id)
-}
-
-/// Gives a controller's id to the piece that acts first. If there are others, a change under that id would
-/// leave them standing. So an unmodelled rule lies just under the piece, where only such a change uncovers it.
-pub fn name_pieces(tables: &mut Tables, id: &Name, pieces: &[Arc<Filter>]) {
-    let Some(first) = pieces.iter().max_by_key(|it| it.priority) else { return };
-    tables.filters.remove(&first.id);
-    tables.filters.insert(id.clone(), Filter { id: id.clone(), ..Filter::clone(first) }.into());
-    if pieces.len() > 1 {
-        let Filter { stage, priority, ports, matching, .. } = Filter::clone(first);
-        let hook = Some(Hook::Filter { stage, priority: priority - 1, ports });
-        let why =
-            format!("the router's rule for {id:?} is several filters, and only one has that id");
-        let id = Name::from(format!("rest of {id}"));
-        tables.unmodelled.insert(id.clone(), Arc::new(Unmodelled { id, matching, hook, why }));
-    }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Filter, Hook, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
 
 use crate::filter_order::{as_idle, set_priorities};
-use crate::listing::{Listing, name_pieces};
+use crate::listing::Listing;
 
 /// For each name, what the switch may have under it: the recorded value, last, and those before it
 /// while that is awaited. `None` stands for a deletion.
@@ -282,25 +282,23 @@ impl Names {
                 actual.filters.contains_key(&own.id).then(|| (own.clone(), value.priority))
             };
             if let Some((own, priority)) = named.filters.values().find_map(given) {
-                let filters = &mut named.to_mut().filters;
-                filters.remove(&own.id);
-                filters.insert(id.clone(), Filter { id: id.clone(), ..Filter::clone(&own) }.into());
+                rename(named.to_mut(), &own, id);
                 priorities.insert(id, priority);
             }
         }
         if !priorities.is_empty() {
             set_priorities(named.to_mut(), &priorities);
         }
+        // Of a rule in another shape, the piece that acts first takes the id.
         for (id, values) in &self.filters {
-            let pieces_of = |it: &Arc<Filter>| {
-                let mut all = self.listing.pieces_of(it, &named, ports);
-                all.retain(|it| actual.filters.contains_key(&it.id));
-                (!all.is_empty()).then_some(all)
+            let first_piece = |it: &Arc<Filter>| {
+                let all = self.listing.pieces_of(it, &named, ports).into_iter();
+                all.filter(|it| actual.filters.contains_key(&it.id)).max_by_key(|it| it.priority)
             };
             if !named.filters.contains_key(id)
-                && let Some(pieces) = values.iter().rev().flatten().find_map(pieces_of)
+                && let Some(own) = values.iter().rev().flatten().find_map(first_piece)
             {
-                name_pieces(named.to_mut(), id, &pieces);
+                rename(named.to_mut(), &own, id);
             }
         }
         named
@@ -382,6 +380,11 @@ impl Names {
         self.unlisted.retain(|id| self.filters.contains_key(id));
         self.dropped.retain(|id, _| self.groups.contains_key(id));
     }
+}
+
+fn rename(tables: &mut Tables, own: &Filter, id: &Name) {
+    tables.filters.remove(&own.id);
+    tables.filters.insert(id.clone(), Filter { id: id.clone(), ..own.clone() }.into());
 }
 
 fn ports_of<'a>(actual: &'a Tables, key: &(VrfId, Prefix)) -> Option<&'a PortSet> {

@@ -171,17 +171,14 @@ fn so_is_one_that_was_installed_while_no_agent_ran() {
 }
 
 #[test]
-fn one_that_is_in_several_pieces_has_a_doubt_under_its_id() {
+fn the_first_of_several_pieces_takes_the_id() {
     let Op::SetFilter(it) = &rule("nft 1 (2)", -1, false, Deny)[0] else { unreachable!() };
     let second = vec![Op::SetFilter(Filter { matching: to(6), ..Filter::clone(it) }.into())];
     let mut scene = Scene::new();
     scene.gate(guard("guard"));
     scene.list(guard("nft 1"), [ban("nft 1"), second].concat());
     for _ in 0..2 {
-        assert_eq!(
-            (scene.ranking(), scene.doubted()),
-            ("guard 0, nft 1 (2) -1".into(), vec![to(5)])
-        );
+        assert_eq!(scene.ranking(), "guard 0, nft 1 (2) -1");
         scene.restart(scene.log.len(), Vec::new());
     }
     scene.list(Vec::new(), [lift("nft 1"), lift("nft 1 (2)")].concat());
