@@ -9,7 +9,7 @@ use hopcheck_messages::{self as message, REQUEST_SERVICE, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
 use hopcheck_net::{Caller, LinkError};
-use hopcheck_uplink::{BEAT, Directory, Exchange};
+use hopcheck_uplink::{BEAT, Directory, Exchange, Lineage};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -18,6 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::server::Peer;
+
+const REPLACED: &str = "the cluster's log has been restored or replaced; make the call again";
 
 /// Lines of JSON, or why there are none.
 pub(crate) type Lines = Result<Vec<String>, Status>;
@@ -84,13 +86,21 @@ impl Questions {
 
     /// Sends a request to the leader. Waits through any outage.
     pub async fn open(&self, request: &Request) -> Replies {
+        self.open_if(request, |_| true).await.expect("any log will do")
+    }
+
+    async fn open_if(
+        &self,
+        request: &Request,
+        is_wanted: impl FnMut(Lineage) -> bool,
+    ) -> Option<Replies> {
         // A revocation comes before its leader is followed. The caller's connection then closes.
         let exchange = tokio::select! {
             biased;
             Some(_) = OptionFuture::from(self.caller.as_ref().map(|it| it.lapsed())) => pending().await,
-            exchange = self.directory.ask(REQUEST_SERVICE, request) => exchange,
+            exchange = self.directory.ask_if(REQUEST_SERVICE, request, is_wanted) => exchange?,
         };
-        Replies { exchange, network: Arc::default() }
+        Some(Replies { exchange, network: Arc::default() })
     }
 
     /// Asks until a leader has answered in full, and returns what `read` makes of the replies.
@@ -100,9 +110,14 @@ impl Questions {
         read: impl FnOnce(&Network, Vec<Reply>) -> T + Send + 'static,
     ) -> Result<T, Status> {
         let questions = self.clone();
+        // Another log has forgotten that a copy of this call was answered, and perhaps undone since.
+        let mut log = Some(self.directory.lineage()).filter(|it| *it != Lineage::default());
         let asking = self.runtime.spawn(async move {
             loop {
-                let (mut replies, mut all) = (questions.open(&request).await, Vec::new());
+                let is_wanted = |now| !request.may_alter() || *log.get_or_insert(now) == now;
+                let replies = questions.open_if(&request, is_wanted).await;
+                let (mut replies, mut all) =
+                    (replies.ok_or_else(|| Status::unavailable(REPLACED))?, Vec::new());
                 loop {
                     match replies.next().await {
                         Ok(Some(reply)) => all.push(reply),

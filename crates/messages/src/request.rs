@@ -66,6 +66,21 @@ pub enum Request {
     Undo(Undo),
 }
 
+impl Request {
+    /// Whether it can leave something in the log.
+    pub fn may_alter(&self) -> bool {
+        use super::Inquiry::{Alerts, Declare, Trust, Waivers};
+        match self {
+            Self::Edit(file) => file.mode != Some(GateMode::DryRun),
+            Self::Load { .. } | Self::Retire { .. } | Self::Undo(_) => true,
+            Self::Inquire(it) => {
+                matches!(it, Declare { .. } | Waivers(Some(_)) | Alerts(Some(_)) | Trust(_))
+            }
+            _ => false,
+        }
+    }
+}
+
 /// What follows [`Request::Load`]. Chunks may be sent without waiting for replies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Load {

@@ -414,17 +414,31 @@ impl Directory {
 
     /// Sends `request` to the leader on a new link. Waits through any outage.
     pub async fn ask(&self, service: &str, request: &(impl Serialize + Sync)) -> Exchange {
+        self.ask_if(service, request, |_| true).await.expect("any log will do")
+    }
+
+    /// The same, but gives up at a leader whose log isn't wanted.
+    pub async fn ask_if(
+        &self,
+        service: &str,
+        request: &(impl Serialize + Sync),
+        mut is_wanted: impl FnMut(Lineage) -> bool,
+    ) -> Option<Exchange> {
         let mut whereabouts = self.whereabouts.clone();
         loop {
-            let Whereabouts { leader, changes, .. } = whereabouts.borrow_and_update().clone();
+            let Whereabouts { leader, lineage, changes, .. } =
+                whereabouts.borrow_and_update().clone();
             if let Some(leader) = leader {
+                if !is_wanted(lineage) {
+                    return None;
+                }
                 let open = async {
                     let mut link = self.transport.connect(&leader, service).await?;
                     link.sender.send(request).await.map(|()| link)
                 };
                 let opened = unless_changed(&mut whereabouts, changes, open).await;
                 if let Ok(link) = opened {
-                    return Exchange { link, whereabouts, changes };
+                    return Some(Exchange { link, whereabouts, changes });
                 }
             }
             sleep(REDIAL).await;

@@ -1,5 +1,8 @@
 //! What was read from one log isn't used in another that has replaced it.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use hopcheck_api::HistoryRequest;
 use hopcheck_client::{Client, Error, Target};
 
@@ -33,4 +36,25 @@ fn a_search_doesnt_go_on_in_another_log() {
     cluster.submit(&changes(2..=6)).exits(1);
     assert!(page(&cluster, &old).unwrap_err().to_string().contains("search again"));
     assert!(page(&cluster, &next(&cluster)).unwrap()[0].contains(r#""position":4"#));
+}
+
+#[test]
+fn a_vouch_that_waits_in_a_gateway_is_not_given_to_a_restored_log() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let address = cluster.server.split(',').next().unwrap().to_owned();
+    let mut call = TcpStream::connect(&address).unwrap();
+    replace_log(&mut cluster, |cluster| {
+        let vouch = r#"{"switches": ["spine1"], "seconds": 3600, "reason": "upgrade"}"#;
+        let head = format!("Host: {address}\r\nConnection: close\r\nExpect: 100-continue");
+        let length = format!("Content-Length: {}", vouch.len());
+        write!(call, "POST /v1/trust HTTP/1.1\r\n{head}\r\n{length}\r\n\r\n").unwrap();
+        // The gateway says this once it is serving the call.
+        call.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+        call.write_all(vouch.as_bytes()).unwrap();
+        wipe(cluster, "log1");
+        upkeep(cluster, "log restore saved --name log1").exits(0);
+    });
+    let answer = std::io::read_to_string(call).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains(r#"{"error""#), "{answer}");
 }
