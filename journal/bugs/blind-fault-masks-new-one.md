@@ -6,6 +6,6 @@
 - **Fix.** An intent's entries are compared again on the paths that keep off blind switches (`engine/src/intents/blind.rs`).
 - **Test.** `an_intent_that_is_broken_only_by_a_blind_switchs_last_tables…` in `cli/blind_senders.rs`.
 - **Cost.** One more walk from an intent's entries, if a changed state is worse for headers that they bring to a blind switch.
-- **Left, and not tried.** The same for `agree`, `inconsistent` and `dead end`, which the tester's random runs showed. These have no test.
+- **Left, and not tried.** The same for `agree`, `inconsistent` and `dead end`, which the tester's random runs showed. `known_issue_an_inconsistency_that_a_blind_switch_has_ended…` shows one.
 - **Left.** A new loss passes for a header that nothing known delivers, although a blind switch may have begun to. To count that would hold up every null route for unused addresses, and those must pass
   (`known_issue_a_blind_switch_could_have_begun_to_deliver_what_a_change_discards`).

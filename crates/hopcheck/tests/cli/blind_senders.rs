@@ -401,3 +401,14 @@ fn known_issue_a_blind_switch_could_have_begun_to_deliver_what_a_change_discards
     let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("far", dst, json!("discard")));
     assert!(gated.code != 0, "the gate has passed a black hole");
 }
+
+/// It stands by `mid`'s last tables, and so isn't new. But `mid` has begun to deny the prefix.
+#[test]
+#[should_panic = "the two are inconsistent"]
+fn known_issue_an_inconsistency_that_a_blind_switch_has_ended_hides_no_new_one() {
+    let (cluster, dst) = (beside_a_blind_path("deliver"), "10.1.9.0/24");
+    let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("far", dst, json!("deliver")));
+    let denies = json!({"op": "set_route", "dst": dst, "action": "deny"});
+    let report = cluster.submit(&change("mid", 1, &[denies]));
+    assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
+}
