@@ -5,4 +5,4 @@
 - **Fix.** An entry that meets a filter which the change sets speaks only for what the two share.
 - **Tests.** `loops::a_filter_for_another_prefix_excuses_no_stopped_loop` and `a_filter_that_stops_a_loop_…` in `tests/tracking/paging`.
 - **Cost.** If a filter stops a loop only after a rewrite, or by replacing one with another match, a blanket `expect` no longer excuses the loss. One that names just the lost prefix does.
-- **Left.** Ports, groups and deleted filters have [their own fix](blanket-expect-hides-stopped-loop.md). An ingress's expected withdrawal still excuses the loss after it is put back, since what is retired doesn't say by which route. No fix was tried. `stops::known_issue_an_expected_withdrawal_…` shows it.
+- **Relatives.** Ports, groups and deleted filters have [their own fix](blanket-expect-hides-stopped-loop.md). So has [an ingress's expected withdrawal](withdrawal-put-back-hides-stopped-loop.md).

@@ -12,6 +12,7 @@ use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
 
 use super::due::Due;
+use super::retirements::Withdrawal;
 use super::retrial::{Kept, Retrial, is_undone, link_excuses};
 use super::routes::Search;
 use super::sequel::{Reach, Sequel};
@@ -110,6 +111,9 @@ pub(crate) struct Alarm {
     /// What was waived after it had paged, or a later change has retired. It is excused for good.
     #[serde(default)]
     pub(super) retired: Vec<Expect>,
+    /// For a loop: those of them that only other switches' routes have retired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) withdrawals: Vec<(Withdrawal, Match)>,
     /// The waivers by which it was last asked what they retire.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) waived_by: Vec<Name>,
@@ -220,6 +224,7 @@ impl Alarm {
             gravity: if is_undeclared { Gravity::Unweighed } else { Gravity::Grave },
             spared_by: Vec::new(),
             retired: Vec::new(),
+            withdrawals: Vec::new(),
             waived_by: Vec::new(),
             retired_through: Position(0),
             route: None,

@@ -3,11 +3,14 @@
 //! A later change may expect the loss of the very prefix that an alarm follows, as when that is
 //! withdrawn while its port is down. The finding then stands as it did, so only the steps tell.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Row, Step, SwitchId, VrfId,
-    Waiver,
+    Action, Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Row, Step,
+    SwitchId, VrfId, Waiver,
 };
+use serde::{Deserialize, Serialize};
 
 use super::Alarms;
 use super::alarm::{Alarm, Phase};
@@ -42,16 +45,28 @@ impl Alarms {
         let Some(after) = loops.iter().map(|it| read(it)).min() else { return Ok(()) };
         let after = after.max(Position(now.0.saturating_sub(MOST_REPLAYED))).max(ledger.oldest());
         let (network, mut meant) = (network_of(ledger)?, Vec::new());
+        let known = loops.iter().flat_map(|it| &it.withdrawals).map(|it| it.0);
+        let (mut known, mut put_back) = (BTreeSet::from_iter(known), BTreeMap::new());
         for placed in ledger.steps(after).take(now.0.saturating_sub(after.0) as usize) {
             let placed = placed?;
             let all =
                 placed.step.changes.iter().flat_map(meant_by).take(MOST_RETIRED - meant.len());
-            meant.extend(all.map(|it| (placed.position, it)));
+            for (matching, loops) in all {
+                meant.push((placed.position, (matching, loops)));
+                if let Loops::All(withdrawal) = loops {
+                    known.insert(withdrawal);
+                    put_back.remove(&withdrawal);
+                }
+            }
+            for change in placed.step.changes.iter().filter(|_| !known.is_empty()) {
+                let own = Withdrawal::put_back_by(change).filter(|it| known.contains(it));
+                put_back.extend(own.map(|it| (it, placed.position)));
+            }
         }
         for alarm in loops {
             let after = read(alarm);
             alarm.retired_through = now;
-            if meant.is_empty() {
+            if meant.is_empty() && put_back.is_empty() {
                 continue;
             }
             let undo = alarm.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
@@ -62,14 +77,19 @@ impl Alarms {
                 if alarm.retired.len() < MOST_RETIRED
                     && (own.is_empty() || own.iter().any(|it| it.overlaps(&matching)))
                     && match loops {
-                        Loops::All => true,
+                        Loops::All(_) => true,
                         Loops::Of(at) => has(at),
                         Loops::Named(at) => has(at) && holds_one_of(&lost, &matching),
                     }
                 {
-                    alarm.keep_retired(Expect { kind: Kind::BlackHole, matching, intent: None });
+                    let elsewhere = match loops {
+                        Loops::All(it) if !has(it.switch) => Some(it),
+                        _ => None,
+                    };
+                    alarm.keep_retired_by(elsewhere, matching);
                 }
             }
+            alarm.take_back_retired(|it| put_back.get(it).is_some_and(|&at| at > after));
         }
         Ok(())
     }
@@ -179,6 +199,31 @@ impl Alarm {
         })
     }
 
+    /// What only other switches' routes have retired stays so until those are put back.
+    fn keep_retired_by(&mut self, elsewhere: Option<Withdrawal>, matching: Match) {
+        let entry = Expect { kind: Kind::BlackHole, matching, intent: None };
+        let is_for_good =
+            self.retired.contains(&entry) && self.withdrawals.iter().all(|it| it.1 != matching);
+        match elsewhere.filter(|_| !is_for_good) {
+            Some(own) if self.withdrawals.contains(&(own, matching)) => {}
+            Some(own) if self.withdrawals.len() < MOST_RETIRED => {
+                self.withdrawals.push((own, matching))
+            }
+            _ => self.withdrawals.retain(|it| it.1 != matching),
+        }
+        self.keep_retired(entry);
+    }
+
+    fn take_back_retired(&mut self, is_put_back: impl Fn(&Withdrawal) -> bool) {
+        for (_, matching) in
+            Vec::from_iter(self.withdrawals.extract_if(.., |it| is_put_back(&it.0)))
+        {
+            if self.withdrawals.iter().all(|it| it.1 != matching) {
+                self.retired.retain(|it| (it.kind, it.matching) != (Kind::BlackHole, matching));
+            }
+        }
+    }
+
     pub(super) fn keep_retired(&mut self, entry: Expect) {
         if !self.retired.contains(&entry) {
             self.retired.push(entry);
@@ -218,10 +263,43 @@ pub(super) fn holds_one_of(routes: &[(VrfId, Prefix)], matching: &Match) -> bool
     })
 }
 
+/// A route that a change wrote, expecting its loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Withdrawal {
+    switch: SwitchId,
+    vrf: VrfId,
+    dst: Prefix,
+    is_a_deletion: bool,
+}
+
+impl Withdrawal {
+    fn by(switch: SwitchId, op: &Op) -> Option<Self> {
+        let is_a_deletion = matches!(op, Op::DeleteRoute { .. });
+        op.route().map(|(vrf, dst)| Self { switch, vrf, dst, is_a_deletion })
+    }
+
+    /// Those that the change would take back: by a route that leads on, or by deleting a null route.
+    fn put_back_by(change: &Change) -> impl Iterator<Item = Self> {
+        change.ops.iter().flat_map(move |op| {
+            let kinds: &[bool] = match op {
+                Op::SetRoute { action: Action::Discard | Action::Deny, .. } => &[],
+                Op::SetRoute { action: Action::Ports(ports), .. } if ports.is_empty() => &[],
+                Op::SetRoute { .. } => &[false, true],
+                _ => &[false],
+            };
+            let own = Self::by(change.switch, op).filter(|own| {
+                let mut meant = change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
+                !meant.any(|it| it.matching.overlaps(&Match::route(own.vrf, own.dst)))
+            });
+            kinds.iter().filter_map(move |&is_a_deletion| Some(Self { is_a_deletion, ..own? }))
+        })
+    }
+}
+
 /// The loops that a change's `expect` speaks for.
 #[derive(Clone, Copy)]
 enum Loops {
-    All,
+    All(Withdrawal),
     Of(SwitchId),
     /// Those of the switch whose prefix it names. The operations don't show which headers they lose.
     Named(SwitchId),
@@ -236,10 +314,10 @@ fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Loops)> {
                 Some((within_filter(matching, it.matching)?, Loops::Of(change.switch)))
             }
             Op::Clear => Some((matching, Loops::Of(change.switch))),
-            _ => Some((
-                within(matching, &op.route().map(|it| Match::route(it.0, it.1))?)?,
-                Loops::All,
-            )),
+            _ => {
+                let own = Withdrawal::by(change.switch, op)?;
+                Some((within(matching, &Match::route(own.vrf, own.dst))?, Loops::All(own)))
+            }
         });
         let is_unshown = matching.dst.is_some() && change.ops.iter().any(may_lose_more);
         is_unshown.then_some((matching, Loops::Named(change.switch))).into_iter().chain(parts)

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::cases::{HOSTS, Scene};
-use super::world::{null_filter, port, route};
+use super::world::{null_filter, port, route, unroute};
 
 /// Each has the match of a wide `expect`, and whether its history is dropped.
 fn scenes() -> impl Iterator<Item = (Scene, Value, bool)> {
@@ -111,15 +111,22 @@ fn nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
 }
 
 #[test]
-#[should_panic = "is still lost"]
-fn known_issue_an_expected_withdrawal_at_an_ingress_that_is_put_back_excuses_no_stopped_loop() {
-    let mut scene = Scene::new(Default::default());
-    scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
-    assert_eq!(scene.settle(), 1);
-    scene.world.submit_with_expect("tor1", both("discard".into()), json!({}));
-    scene.settle();
-    scene.world.submit("tor1", both(json!({"ports": ["up1"]})));
-    scene.settle();
-    scene.world.submit("tor2", both("discard".into()));
-    assert_pages_until_both_are_back(&mut scene, "");
+fn an_expected_withdrawal_at_an_ingress_excuses_a_stopped_loop_until_it_is_put_back() {
+    let backs =
+        [both(json!({"ports": ["up1"]})), HOSTS.map(unroute).into(), both("discard".into())];
+    for (back, is_put_back) in backs.into_iter().zip([true, true, false]) {
+        for (mut scene, matching, ages) in scenes() {
+            scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
+            assert_eq!(scene.settle(), 1);
+            scene.world.submit_with_expect("tor1", both("discard".into()), matching);
+            settle(&mut scene, ages);
+            scene.world.submit("tor1", back.clone());
+            settle(&mut scene, ages);
+            scene.world.submit("tor2", both("discard".into()));
+            match is_put_back {
+                true => assert_pages_until_both_are_back(&mut scene, &format!("{back:?} {ages}")),
+                false => assert_eq!(scene.settle(), 0, "{ages}"),
+            }
+        }
+    }
 }
