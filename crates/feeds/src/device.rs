@@ -32,6 +32,8 @@ pub struct Device {
     /// The ports whose states its groups were worked out from.
     pub watched_ports: BTreeSet<Name>,
     pub neighbours: Vec<Neighbour>,
+    /// By interface, the addresses that have answered there, each with its link-layer address.
+    pub answers: BTreeMap<Name, BTreeMap<IpAddr, Vec<u8>>>,
     pub tunnels: Vec<Tunnel>,
     /// Those of its VXLAN devices. `None` if the dumps don't say.
     pub forwarding: Option<Arc<ForwardingEntries>>,

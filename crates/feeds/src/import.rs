@@ -39,9 +39,11 @@ pub struct Import {
 pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let (mut notes, mut links, mut dumps) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     for dir in dirs {
-        let mut devices = read_devices(format, dir, &mut notes)?;
-        links.extend(cabling::links(dir, &mut devices, &mut notes)?);
-        dumps.push(devices);
+        dumps.push(read_devices(format, dir, &mut notes)?);
+    }
+    share_answers(&mut dumps);
+    for (dir, devices) in dirs.iter().zip(&mut dumps) {
+        links.extend(cabling::links(dir, devices, &mut notes)?);
     }
     doubt_dropped_dumps(&mut dumps);
     if format == Format::Ovs {
@@ -85,6 +87,19 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         &mut notes,
     );
     Ok(Import { network: Arc::unwrap_or_clone(network), base, changes, notes })
+}
+
+/// Neighbour entries expire, and a host that any folder has heard shows that its segment is no link.
+fn share_answers(dumps: &mut [Devices]) {
+    let mut all = BTreeMap::<Name, BTreeMap<Name, BTreeMap<_, _>>>::new();
+    for device in dumps.iter_mut().flat_map(Devices::values_mut) {
+        for (port, answers) in std::mem::take(&mut device.answers) {
+            all.entry(device.name.clone()).or_default().entry(port).or_default().extend(answers);
+        }
+    }
+    for device in dumps.iter_mut().flat_map(Devices::values_mut) {
+        device.answers = all.get(&device.name).cloned().unwrap_or_default();
+    }
 }
 
 /// Otherwise a dump that was collected on one day alone would seem to come or go with all its rules.

@@ -2,7 +2,7 @@
 //!
 //! Two interfaces that alone share a subnet, and use no other gateway there, are the ends of a link,
 //! unless it has room for hosts and neither routes across it, as on a LAN with two routers.
-//! On a segment with more on it, each interface stays an edge port. It also gets a port for each
+//! On a segment with more on it, such as a host that has answered either, each interface stays an edge port. It also gets a port for each
 //! neighbour that a next hop joins it to.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,13 +56,24 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
     }
     let interface = |end: &End| &devices[&end.0].interfaces[&end.1];
     let lists_link_local = devices.values().all(|it| it.addresses().any(is_link_local));
+    let own_addresses = BTreeSet::from_iter(devices.values().flat_map(Device::addresses));
     let (mut pairs, mut crowded) = (BTreeSet::new(), BTreeSet::new());
     for (subnet, members) in &subnets {
         let is_point_to_point = subnet.length() + 2 >= subnet.family().width();
         let members = Vec::from_iter(members);
-        crowded.extend(
-            members.iter().filter(|_| members.len() > 2 && !is_point_to_point).map(|it| it.0),
-        );
+        let is_a_hosts = |(&ip, mac): (&IpAddr, &Vec<u8>)| {
+            subnet.covers(host(ip))
+                && !own_addresses.contains(&ip)
+                && !members.iter().any(|it| interface(it.0).mac().as_ref() == Some(mac))
+        };
+        let has_heard_a_host = |(device, port): &End| {
+            devices[device].answers.get(port).is_some_and(|it| it.iter().any(is_a_hosts))
+        };
+        if !is_point_to_point
+            && (members.len() > 2 || members.iter().any(|it| has_heard_a_host(it.0)))
+        {
+            crowded.extend(members.iter().map(|it| it.0));
+        }
         // Where several pairs reuse one point-to-point subnet, cables tell which go together.
         for (index, (a, a_ip)) in
             members.iter().enumerate().filter(|_| members.len() == 2 || is_point_to_point)

@@ -59,6 +59,9 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 
 fn add(device: &mut Device, text: &str) -> anyhow::Result<()> {
     for Entry { dst, dev, lladdr, state } in files::json::<Vec<Entry>>(text)? {
+        if !lladdr.is_empty() && !state.iter().any(|it| it == "NOARP") {
+            device.answers.entry(dev.clone()).or_default().insert(dst, octets(&lladdr));
+        }
         let resolution = match state.first().map(String::as_str) {
             // Under traffic an entry is `FAILED` only until the next packet. An answer takes no time.
             Some("FAILED" | "INCOMPLETE") => Resolution::Failed,

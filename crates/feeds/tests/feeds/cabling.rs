@@ -41,6 +41,34 @@ fn a_next_hop_on_a_shared_segment_leads_to_whoever_has_its_address() {
 }
 
 #[test]
+fn a_lan_that_two_routers_route_across_is_no_link_if_a_host_has_answered_there() {
+    let (whole, parts) = ("a:p b:p", "a:p (to b p) b:p (to a p)");
+    let (stranger, peer) = ("02:00:00:00:00:77", "02:00:00:00:00:02");
+    for (dst, mac, state, link, end) in [
+        ("10.0.0.77", stranger, "STALE", parts, "delivered a:p"),
+        ("10.0.0.2", peer, "REACHABLE", whole, "delivered a"),
+        ("10.0.0.77", peer, "REACHABLE", whole, "delivered a"),
+        ("10.0.0.77", "", "FAILED", whole, "delivered a"),
+        ("10.0.0.255", "ff:ff:ff:ff:ff:ff", "NOARP", whole, "delivered a"),
+    ] {
+        let entry = json!([{"dst": dst, "dev": "p", "lladdr": mac, "state": [state]}]).to_string();
+        let a = ("a", "10.0.0.1/24", "10.9.2.0/24 via 10.0.0.2 dev p");
+        let model = hosts(&[a, ("b", "10.0.0.2/24", "")], &[("a/neigh.json", &entry)]);
+        assert_eq!(model.links(), [link]);
+        model.expect(&[("a 10.0.0.77", end), ("a 10.9.2.1", "delivered b:lan")]);
+        let mut local = model.import.base.values().flat_map(|it| it.local.values());
+        assert_eq!(local.any(|it| it.is_link), link == whole);
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered a\"")]
+fn known_issue_a_lan_whose_hosts_no_dump_lists_is_no_link() {
+    let a = ("a", "10.0.0.1/24", "10.9.2.0/24 via 10.0.0.2 dev p");
+    hosts(&[a, ("b", "10.0.0.2/24", "")], &[]).expect(&[("a 10.0.0.77", "delivered a:p")]);
+}
+
+#[test]
 fn over_a_cable_the_neighbour_must_have_the_next_hops_address() {
     let routes =
         "10.9.2.0/25 via 10.0.0.2 dev p\n10.9.2.128/25 via 10.0.0.7 dev p\n10.8.0.0/16 dev p";
