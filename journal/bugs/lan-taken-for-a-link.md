@@ -12,4 +12,4 @@
 
 **Cost.** An idle /24 link needs `cabling.json` or LLDP. A LAN that was imported as a link must be imported again.
 
-**Still open.** A LAN across which its two routers route to each other is still a link, so audits ask for no route to it. No dump tells it from a link with a wide subnet.
+A LAN across which its two routers route to each other is [a bug of its own](routed-lan-taken-for-a-link.md).

@@ -1,5 +1,7 @@
 //! First-match lists, some of whose entries are in doubt.
 
+use std::collections::HashSet;
+
 use hopcheck_model::{Action, Name};
 
 use super::walk::MOST_ENTRIES;
@@ -111,35 +113,52 @@ pub fn differences(a: &Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, To
     Ok(all)
 }
 
-/// Leaves out what earlier entries hide, and the permits and doubts with which all later ones agree.
+/// An entry, and whether an earlier one hides it.
+type Marked = (Entry<Option<Action>>, bool);
+
+/// Leaves out the permits and doubts with which all later entries agree, and most that earlier ones hide.
+/// Hidden permits stay, and the denies of a rule that is hidden altogether: they act once a change lifts the wider one.
 /// If it `ends_in_permit`, the result need no longer cover the packets that are permitted.
 pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
-    let mut visible = Outcomes::new();
+    let (mut all, mut visible) = (Vec::<Marked>::new(), Vec::<usize>::new());
     for entry in list {
-        let hides = |it: &Entry<Option<Action>>| {
+        let hides = |it: &&Entry<Option<Action>>| {
             let is_the_same_doubt = entry.doubt.is_some() && it.then.is_none();
             (it.doubt.is_none() || is_the_same_doubt) && it.condition.covers(&entry.condition)
         };
-        let is_hidden = visible.iter().rev().take(FURTHEST).any(hides);
-        visible.extend((!is_hidden).then_some(entry));
+        let wider = visible.iter().rev().take(FURTHEST).map(|&it| &all[it].0).find(hides);
+        match (wider.map(|it| &it.then), &entry.doubt, &entry.then) {
+            (None, ..) => {
+                visible.push(all.len());
+                all.push((entry, false));
+            }
+            (Some(Some(Action::Permit)), _, Some(Action::Permit)) => {}
+            (_, None, Some(Action::Permit | Action::Deny)) => all.push((entry, true)),
+            _ => {}
+        }
     }
-    let mut kept = Outcomes::new();
-    for entry in visible.into_iter().rev() {
+    // A permit has its chain's id, and not its rule's.
+    let shown = HashSet::<Name>::from_iter(visible.iter().map(|&it| all[it].0.id.clone()));
+    all.retain(|(it, is_hidden)| {
+        !is_hidden || it.then != Some(Action::Deny) || !shown.contains(&it.id)
+    });
+    let mut kept = Vec::new();
+    for (entry, is_hidden) in all.into_iter().rev() {
         let may_go =
             entry.then == Some(Action::Permit) || entry.doubt.is_some() && entry.then.is_some();
         if !may_go || !all_agree(&entry, &kept, ends_in_permit) {
-            kept.push(entry);
+            kept.push((entry, is_hidden));
         }
     }
-    kept.reverse();
-    kept
+    kept.into_iter().rev().map(|it| it.0).collect()
 }
 
-/// `later` has the nearest last.
-fn all_agree(entry: &Entry<Option<Action>>, later: &Outcomes, ends_in_permit: bool) -> bool {
-    for other in
-        later.iter().rev().take(FURTHEST).filter(|it| it.condition.overlaps(&entry.condition))
-    {
+/// `later` has the nearest last. A hidden entry gives no reason for a doubt.
+fn all_agree(entry: &Entry<Option<Action>>, later: &[Marked], ends_in_permit: bool) -> bool {
+    let bears = |(it, is_hidden): &&Marked| {
+        (!is_hidden || entry.doubt.is_none()) && it.condition.overlaps(&entry.condition)
+    };
+    for (other, _) in later.iter().rev().take(FURTHEST).filter(bears) {
         match (&entry.doubt, &other.doubt) {
             (None, Some(_)) => return false,
             (_, Some(_)) => {}

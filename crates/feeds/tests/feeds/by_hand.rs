@@ -227,9 +227,35 @@ fn known_issue_a_route_out_of_a_management_port_is_in_doubt_after_a_clear() {
 }
 
 #[test]
+fn a_rule_under_a_wider_one_acts_once_that_is_lifted() {
+    for (table, chain) in [("raw", "PREROUTING"), ("filter", "FORWARD")] {
+        for (policy, narrow, wanted) in
+            [("ACCEPT", "DROP", "denied r"), ("DROP", "ACCEPT", "delivered r:wan")]
+        {
+            let rules = format!(
+                "*{table}\n:{chain} {policy} [0:0]\n-A {chain} -d 192.0.2.0/24 -j DROP
+-A {chain} -d 192.0.2.7/32 -j {narrow}\nCOMMIT"
+            );
+            let model = router("", &[(TWO_PORTS.0, &rules)]);
+            model.expect(&[("r:lan 192.0.2.7", "denied r")]);
+            let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
+            let id = denials.max_by_key(|it| it.priority).unwrap().id.clone();
+            model.after(&[Op::DeleteFilter { id }]).expect(&[("r:lan 192.0.2.7", wanted)]);
+        }
+    }
+}
+
+#[test]
+fn such_a_rule_casts_no_doubt_while_it_is_hidden() {
+    let rules = "*raw\n:PREROUTING DROP [0:0]\n-A PREROUTING -d 192.0.2.0/24 -j DROP
+-A PREROUTING -m set --match-set bad src -j DROP\n-A PREROUTING -d 192.0.2.7/32 -j ACCEPT\nCOMMIT";
+    assert_eq!(router("", &[(TWO_PORTS.0, rules)]).oracle.unmodelled_switches(), 0);
+}
+
+#[test]
 #[should_panic(expected = "left: \"delivered r:wan\"")]
-fn known_issue_a_rule_under_a_wider_one_acts_once_that_is_lifted() {
-    let rules = "*raw\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -d 192.0.2.0/24 -j DROP
+fn known_issue_so_does_one_under_a_rule_for_all_packets() {
+    let rules = "*raw\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -j DROP
 -A PREROUTING -d 192.0.2.7/32 -j DROP\nCOMMIT";
     let model = router("", &[(TWO_PORTS.0, rules)]);
     let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
