@@ -330,15 +330,6 @@ impl Device {
         all.filter(move |(_, it)| it.master.as_ref() == Some(master)).map(|(name, _)| name)
     }
 
-    /// Whether it is a bridge, or lies on one, that has a member which is down. A link may have been on that.
-    pub fn bridges_to_a_dead_port(&self, interface: &Name) -> bool {
-        let parent = self.interfaces.get(interface).and_then(|it| it.parent.as_ref());
-        let all = [interface].into_iter().chain(parent);
-        all.filter(|it| self.interfaces.get(*it).is_some_and(|it| it.is_bridge == Some(true)))
-            .flat_map(|it| self.members(it))
-            .any(|it| self.interfaces[it].is_down)
-    }
-
     pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
         self.interfaces.values().flat_map(|it| &it.addresses).map(|it| it.ip)
     }

@@ -55,14 +55,6 @@ impl Peer {
         is_host(dst) && self.may_have(dst.family().address(dst.bits()))
     }
 
-    /// For an address that it may have, whatever settings it has that its dumps lack.
-    fn surely_answers(&self, address: IpAddr) -> bool {
-        address.is_ipv6()
-            || self.arp < Arp::InItsSubnets
-                && !self.unanswered.contains(&address)
-                && (self.addresses.contains(&address) || !self.all_addresses.contains(&address))
-    }
-
     /// Whether its settings may keep it from answering this interface for an address that it has.
     fn may_ignore(&self, asker: &Interface, address: IpAddr) -> bool {
         let is_near = || asker.addresses.iter().any(|it| it.subnet.covers(host(address)));
@@ -295,11 +287,8 @@ impl<'a> NextHops<'a> {
         let link = self.links_of(interface).find(has_it);
         let live = own.filter(|it| !it.is_down);
         match live.and_then(|it| it.resolutions.get(&gateway)) {
-            // A switch's own interfaces are newer than an entry that no packet has refreshed.
-            Some(Resolution::Failed)
-                if !link.is_some_and(|it| it.1.surely_answers(gateway))
-                    || self.device.bridges_to_a_dead_port(interface) =>
-            {
+            // Over a link too: a layer-2 switch in it may have lost the far end, or its frames.
+            Some(Resolution::Failed) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
             Some(Resolution::Fixed { mac, is_by_hand })

@@ -52,10 +52,12 @@ fn a_neighbours_settings_decide_which_gateways_it_answers_for() {
 }
 
 #[test]
-fn a_failed_entry_counts_unless_the_gateway_is_on_the_linked_port() {
-    for (gateway, wanted) in [(LINK, "delivered b:lan"), (LOOPBACK, "unknown")] {
-        let failed = format!(r#"[{{"dst": "{gateway}", "dev": "up", "state": ["FAILED"]}}]"#);
-        pair(gateway, &[("a/neigh.json", &failed)]).expect(&[(ACROSS, wanted)]);
+fn a_failed_entry_counts_wherever_the_gateway_is() {
+    for gateway in [LINK, LOOPBACK] {
+        for (state, wanted) in [("FAILED", "unknown"), ("STALE", "delivered b:lan")] {
+            let entry = format!(r#"[{{"dst": "{gateway}", "dev": "up", "state": ["{state}"]}}]"#);
+            pair(gateway, &[("a/neigh.json", &entry)]).expect(&[(ACROSS, wanted)]);
+        }
     }
 }
 
@@ -382,7 +384,7 @@ fn a_failed_entry_counts_on_a_bridge_with_a_member_that_is_down() {
     for (cable, state, wanted) in [
         ("NO-CARRIER,UP", "FAILED", "unknown"),
         ("NO-CARRIER,UP", "REACHABLE", "delivered b:lan"),
-        ("UP,LOWER_UP", "FAILED", "delivered b:lan"),
+        ("UP,LOWER_UP", "FAILED", "unknown"),
     ] {
         bridged(cable, state).expect(&[(ACROSS, wanted)]);
     }
@@ -417,4 +419,31 @@ fn a_check_of_sources_meets_arp_from_a_port_with_no_address() {
         edited(&[&edits[..], &[edit]].concat(), &[("b/netconf.json", netconf)])
             .expect(&[("a 10.9.2.7 src=10.9.1.7", wanted)]);
     }
+}
+
+/// a keeps its carrier, since a layer-2 switch lies between, and goes on sending b its share.
+#[test]
+#[should_panic(expected = "left: \"delivered a:wan\"")]
+fn known_issue_a_far_end_that_is_down_draws_packets_before_its_entry_has_failed() {
+    let edits = [
+        ["a/interfaces.txt", "2: up", "3: wan: <UP,LOWER_UP>\n inet 10.4.0.1/24\n2: up"],
+        ["a/routes.txt", "/16 via", "/16 nexthop via 10.4.0.9 dev wan nexthop via"],
+        ["b/interfaces.txt", "up: <UP,LOWER_UP>", "up: <BROADCAST>"],
+    ];
+    let failed = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["FAILED"]}}]"#);
+    edited(&edits, &[("a/neigh.json", &failed)]).expect(&[(ACROSS, "unknown")]);
+    edited(&edits, &[]).expect(&[(ACROSS, "unknown")]);
+}
+
+/// By default the kernel goes on using a next hop that has lost its carrier, and no daemon mends a static route.
+#[test]
+#[should_panic(expected = "left: \"delivered a:wan\"")]
+fn known_issue_a_shut_by_hand_under_a_static_multipath_route_is_in_doubt() {
+    let edits = [
+        ["a/interfaces.txt", "2: up", "3: wan: <UP,LOWER_UP>\n inet 10.4.0.1/24\n2: up"],
+        ["a/routes.txt", "/16 via", "/16 proto static nexthop via 10.4.0.9 dev wan nexthop via"],
+    ];
+    edited(&edits, &[])
+        .after_on("b", &[Op::SetPort { port: "up".into(), up: false }])
+        .expect(&[(ACROSS, "unknown")]);
 }

@@ -234,7 +234,21 @@ fn a_check_of_sources_meets_arp_only_while_the_neighbour_has_a_route_that_needs_
     pair.sh("r2", "ip route add 10.0.0.1 via 10.2.2.1");
     pair.sh("r1", by_arp);
     pair.until_shown("up1 (asks from 10.0.0.1)", true);
+    eventually("the gateway answers", || pair.pings(H2).then_some(()));
     pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_gateway_on_the_linked_port_is_unmodelled_while_it_does_not_answer() {
+    let pair = started("echo 50 > /proc/sys/net/ipv4/neigh/up1/retrans_time_ms");
+    for (arp, end) in [("off", "unmodelled"), ("on", "delivered")] {
+        pair.sh("r2", &format!("ip link set up1 arp {arp}"));
+        pair.sh("r1", "ip neigh flush dev up1");
+        eventually(end, || {
+            (pair.pings(H2) == (arp == "on") && pair.traced(H2) == end).then_some(())
+        });
+    }
 }
 
 #[needs("root", "nft", "ping")]
