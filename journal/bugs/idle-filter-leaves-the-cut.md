@@ -8,5 +8,4 @@
 - **Second fix.** A permit that was flushed stayed in the cut, and a restart lost those that were gated before `--install-within-s`. The agent now also gets the rules as the router lists them (`agent/src/listing.rs`).
   A filter whose rule is removed leaves the cut, and a restart keeps one that is listed. The test on a real kernel is `an_idle_permit_outlasts_a_restart_and_goes_with_its_rule`.
 - **Cost.** An idle filter that was never installed stays until it would act, or the agent restarts. The gate counts on it meanwhile. Each change of the router's rules compares each gated filter with all of them.
-- **Left.** The second fix serves only a filter that the router has as one plain rule, and not one that a jump and a rule make up together. The router's own idle rules are in no cut, nor in an imported base (`known_issue_a_rule_under_a_wider_one…` in `feeds/by_hand.rs`).
-  That needs a lowering that keeps idle rules, which wasn't tried.
+- **Left.** The second fix serves only a filter that the router has as one plain rule, and not one that a jump and a rule make up together. Of the router's own idle rules, only [those under a wider one](shadowed-rule-not-imported.md) are in the cut and in an imported base.
