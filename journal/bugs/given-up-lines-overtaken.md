@@ -9,5 +9,5 @@
 - **A gRPC client that resent only the later lines** still reordered them. The leader now remembers each line that it drops while held, and answers its submission's later ones of that switch `held` until it has come again
   (`gate/src/given_up.rs`; `a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out`). It keeps 262,144.
 - **A new leader didn't know of them.** They are now logged ahead of the `held`, as `gate.held-lines`, until they are decided or replaced (`gate/src/held_lines.rs`; `cli/held_lines.rs`).
-  That costs such an answer one entry of the log, of up to about 120 KiB. The log keeps 4,096.
+  That costs such an answer one entry of the log, of up to about 120 KiB. The log keeps 4,096, and past that the bug is open (`known_issue_and_however_many_others_are_held`). No fix was tried.
 - **What stays the client's task.** A line that got `deadline` may have reached no node, so the client must send it again ahead of its switch's later ones.

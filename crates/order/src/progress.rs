@@ -1,5 +1,7 @@
 //! Progress reports, and how a gateway gathers them for the leader.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use hopcheck_model::{Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
@@ -29,18 +31,24 @@ impl Progress {
     }
 }
 
+/// Each passed report is of another change, and this is about as many as a gateway's core reads ahead.
+const MOST_PASSED: usize = 1 << 16;
+
 /// The latest report of each switch that is connected to a gateway.
 #[derive(Debug, Default)]
 pub struct Marks {
     latest: Vec<Option<Mark>>,
     moved: Vec<SwitchId>,
+    /// The reports that one with a higher `last_seq` replaced before they were sent, by the change
+    /// that follows them.
+    passed: BTreeMap<(SwitchId, Seq), Progress>,
+    /// Their keys, oldest first.
+    passed_order: VecDeque<(SwitchId, Seq)>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Mark {
     progress: Progress,
-    /// The last report with a lower `last_seq`, if it was replaced before it was sent.
-    passed: Option<Progress>,
     sent: bool,
     connected: bool,
 }
@@ -59,15 +67,23 @@ impl Marks {
             Some(Mark { sent: false, .. }) => return,
             _ => {}
         }
-        let passed = self.latest[index].and_then(|old| {
-            let is_passed = !old.sent && old.progress.last_seq < progress.last_seq;
-            if is_passed { Some(old.progress) } else { old.passed }
-        });
-        if self.latest[index]
-            .replace(Mark { progress, passed, sent: false, connected: true })
-            .is_none_or(|old| old.sent)
+        let old = self.latest[index].replace(Mark { progress, sent: false, connected: true });
+        match old.filter(|old| !old.sent) {
+            None => self.moved.push(progress.switch),
+            Some(old) if old.progress.last_seq < progress.last_seq => self.pass(old.progress),
+            Some(_) => {}
+        }
+    }
+
+    fn pass(&mut self, report: Progress) {
+        let key = (report.switch, report.last_seq.next());
+        if self.passed.insert(key, report).is_none() {
+            self.passed_order.push_back(key);
+        }
+        if self.passed_order.len() > MOST_PASSED
+            && let Some(oldest) = self.passed_order.pop_front()
         {
-            self.moved.push(progress.switch);
+            self.passed.remove(&oldest);
         }
     }
 
@@ -75,7 +91,10 @@ impl Marks {
     /// overtake it, since it says for how long no report was lost.
     pub fn unsent_before(&self, switch: SwitchId, seq: Seq) -> Option<Progress> {
         let mark = (*self.latest.get(switch.index())?)?;
-        let mut unsent = (!mark.sent).then_some(mark.progress).into_iter().chain(mark.passed);
+        // After a sign-off, it would make the switch a source again.
+        let has_left = mark.sent && mark.progress.sign_off;
+        let passed = self.passed.get(&(switch, seq)).copied().filter(|_| !has_left);
+        let mut unsent = (!mark.sent).then_some(mark.progress).into_iter().chain(passed);
         unsent.find(|it| it.last_seq.next() == seq && !it.sign_off)
     }
 

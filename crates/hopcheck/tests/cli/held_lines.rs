@@ -33,6 +33,21 @@ async fn it_does_so_through_a_failover() {
     assert_eq!(seqs_if_a_held_line_is_left_out(Cluster::change_leader).await, [1, 2]);
 }
 
+/// The log keeps 4,096 such lines.
+#[tokio::test]
+#[should_panic = "it was overtaken"]
+async fn known_issue_and_however_many_others_are_held() {
+    let crowd_out = |cluster: &mut Cluster| {
+        let held = change("tor2", 0, &[]).replacen('{', r#"{"after": {"spine2": 1}, "#, 1);
+        // The last line is refused, so the command doesn't wait for those that are held.
+        cluster
+            .run("submit", &["--if-safe", "--key", "k", "-"], &(held.repeat(4096) + "{}\n"))
+            .exits(2);
+        cluster.change_leader();
+    };
+    assert_eq!(seqs_if_a_held_line_is_left_out(crowd_out).await, [1, 2], "it was overtaken");
+}
+
 #[tokio::test]
 async fn a_held_line_that_has_been_decided_since_holds_up_none_under_a_new_leader() {
     let mut cluster = Cluster::fabric(&[]);

@@ -33,8 +33,8 @@ fn a_resync_does_not_overtake_the_progress_that_shows_that_nothing_was_lost() {
 }
 
 #[test]
-#[should_panic = "only one passed report is kept"]
-fn known_issue_nor_if_the_progress_of_a_later_change_is_read_with_it() {
-    let heard = heard_before_a_resync(&[2, 3]);
-    assert_eq!(heard, ["a1", "t100", "a2"], "only one passed report is kept");
+fn nor_if_the_progress_of_later_changes_is_read_with_it() {
+    for last in [3, 5000] {
+        assert_eq!(heard_before_a_resync(&Vec::from_iter(2..=last)), ["a1", "t100", "a2"]);
+    }
 }
