@@ -4,7 +4,7 @@ use hopcheck_model::{Action, Change, Op, Tables};
 
 #[derive(Default)]
 pub struct Inheritance {
-    /// The record's filters and groups, and at least the routes by those.
+    /// The record's filters, groups and local prefixes, and at least the routes by those.
     pub tables: Tables,
     /// The changes that may be yet to be installed.
     pub latest: Vec<Change>,

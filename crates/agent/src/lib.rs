@@ -147,8 +147,13 @@ async fn report(
     let following =
         neighbours::follow(client, &network, cursor, &doubt, [&new_log, &edited], inputs);
     let mut following = std::pin::pin!(following);
-    let neighbours =
-        Neighbours::new(network.clone(), switch, settings.management.clone(), interfaces);
+    let neighbours = Neighbours::new(
+        network.clone(),
+        switch,
+        settings.management.clone(),
+        interfaces,
+        &inheritance.tables,
+    );
     inputs.send(Input::Begin(neighbours, observe));
     let (hear, mut events) = mpsc::unbounded_channel();
     let options = SessionOptions {

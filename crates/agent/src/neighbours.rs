@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hopcheck_client::Client;
 use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, is_forwarded, local_id};
-use hopcheck_model::{Family, SwitchId, SwitchInterfaces};
+use hopcheck_model::{Family, SwitchId, SwitchInterfaces, Tables};
 use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Prefix, Role};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -41,6 +41,8 @@ pub struct Neighbours {
     /// The ids of the local prefixes whose addresses have gone since, and of those not yet taken.
     removed: BTreeSet<Name>,
     untaken: Vec<Name>,
+    /// The ids that are recorded as links' subnets, until the first declaration.
+    recorded_links: BTreeSet<Name>,
     /// `None` if something has changed since they were worked out.
     surroundings: Option<Surroundings>,
 }
@@ -51,6 +53,7 @@ impl Neighbours {
         switch: SwitchId,
         management: Option<Vec<Name>>,
         (_, all): Answer,
+        recorded: &Tables,
     ) -> Self {
         let name = network.switch_name(switch).clone();
         let declarations =
@@ -66,6 +69,12 @@ impl Neighbours {
             restored,
             removed,
             untaken,
+            recorded_links: recorded
+                .local
+                .values()
+                .filter(|it| it.is_link)
+                .map(|it| it.id.clone())
+                .collect(),
             surroundings: None,
         }
     }
@@ -132,6 +141,10 @@ impl Neighbours {
         let own = earlier.iter().flat_map(|it| it.iter()).flat_map(|it| local_ids(it, false));
         let mut ended = BTreeSet::from_iter(own.filter(|it| !kept.contains(it)));
         ended.extend(earlier.iter().flat_map(|it| &self.link_ids(it) - &links));
+        // An edit may have made a link's port an edge port.
+        let on_edges =
+            &self.subnet_ids(&[&all[..], &last].concat(), |it| *it == Port::Edge) - &links;
+        ended.extend(&std::mem::take(&mut self.recorded_links) & &on_edges);
         self.removed.extend(ended.iter().cloned());
         self.untaken.extend(ended);
         self.surroundings.take_if(|_| all != last);
@@ -146,12 +159,14 @@ impl Neighbours {
 
     /// Those of the subnets on linked ports.
     fn link_ids(&self, interfaces: &[Interface]) -> BTreeSet<Name> {
+        self.subnet_ids(interfaces, |it| matches!(it, Port::Link { .. }))
+    }
+
+    fn subnet_ids(&self, interfaces: &[Interface], is_wanted: fn(&Port) -> bool) -> BTreeSet<Name> {
         let own =
             self.network.switch(self.network.switch_id(&self.name).expect("the network has it"));
-        let linked = interfaces
-            .iter()
-            .filter(|it| matches!(own.ports.get(&it.name), Some(Port::Link { .. })));
-        let ids = linked.flat_map(|interface| {
+        let wanted = interfaces.iter().filter(|it| own.ports.get(&it.name).is_some_and(is_wanted));
+        let ids = wanted.flat_map(|interface| {
             let subnets = interface.addresses.iter().map(|it| it.subnet());
             let is_a_links = |it: &Prefix| it.length() < it.family().width() && is_forwarded(*it);
             subnets.filter(is_a_links).map(|it| local_id(&interface.vrf, it))

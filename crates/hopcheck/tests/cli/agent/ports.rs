@@ -125,7 +125,9 @@ fn a_dead_gateway_is_remembered_while_its_route_is_away() {
     };
     pair.batch("route add 10.9.0.0/24 via 10.1.1.99");
     until_failed("10.9.0.1");
-    pair.batch("route del 10.9.0.0/24\nneigh del 10.1.1.99 dev host");
+    pair.batch("route del 10.9.0.0/24");
+    // The kernel may have collected the entry already.
+    pair.sh("r1", "ip neigh del 10.1.1.99 dev host || ! ip neigh show 10.1.1.99 | grep .");
     // Each is seen by a later poll, which has heard what to forget.
     pair.batch("route add 10.8.0.0/24 via 10.1.1.98\nroute add 10.7.0.0/24 via 10.1.1.97");
     ["10.8.0.1", "10.7.0.1"].into_iter().for_each(until_failed);
@@ -328,4 +330,18 @@ fn a_route_into_a_tunnel_is_unmodelled_while_its_end_has_no_forwarding_entry() {
     until("unmodelled");
     pair.sh("r1", &format!("bridge fdb add {entry}"));
     until("delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_subnet_is_a_links_no_more_once_an_edit_has_made_its_port_an_edge_port() {
+    let pair = started("");
+    let is_local = |subnet: &str| pair.shown().contains(&format!(r#""id":"default {subnet}""#));
+    assert!(is_local("10.2.2.0/24"));
+    let edits = [
+        r#"{"op": "remove_switch", "switch": "r2"}"#,
+        r#"{"op": "add_edge_port", "switch": "r1", "port": "up2"}"#,
+    ];
+    pair.edit(&edits.join(", "));
+    eventually("its declaration ends", || (!is_local("10.2.2.0/24")).then_some(()));
 }
