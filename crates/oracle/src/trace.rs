@@ -8,8 +8,8 @@ use crate::table::Table;
 use crate::witness::headers;
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{
-    Action, End, Filter, Header, Hook, Hop, Key, KeyRange, Name, Path, PortSet, Prefix, Scope,
-    Stage, SwitchId, Trace, Unmodelled,
+    Action, End, Filter, Header, Hook, Hop, Key, KeyRange, Name, Path, Port, PortSet, Prefix,
+    Scope, Stage, SwitchId, Trace, Unmodelled,
 };
 use std::collections::BTreeSet;
 
@@ -104,7 +104,9 @@ impl States {
             is_cut_off: false,
         };
         // No state from before the first link is the same as one after it.
-        let mut found = vec![(start, false)];
+        let ports = &cut.network.switch(start.switch).ports;
+        let arrival = start.arrival.port().and_then(|it| ports.get(it));
+        let mut found = vec![(start, matches!(arrival, Some(Port::Link { .. })))];
         let mut numbers: HashMap<(State, bool), usize> =
             [(found[0].clone(), 0)].into_iter().collect();
         let (first, mut rewritten) = (found[0].0.stack.clone(), 0);

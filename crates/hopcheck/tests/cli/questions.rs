@@ -54,6 +54,14 @@ fn a_trace_of_files_lists_every_path_or_one_for_each_ending() {
 }
 
 #[test]
+fn a_loop_through_the_start_of_a_trace_ends_there() {
+    let start = ["--from", "spine2", "--port", "t1", "--dst", "10.1.2.7", "-"];
+    let bounce = change("spine2", 1, &[route("10.1.2.0/24", &["t1"])]);
+    let trace = Run::new(fabric().path(), &[&["trace"], &FILES[..], &start].concat(), &bounce);
+    assert!(paths(&trace).contains(&"spine2#1 tor1#0 spine2#1 loop".into()), "{:?}", paths(&trace));
+}
+
+#[test]
 fn past_cuts_can_be_traced_compared_shown_and_exported() {
     let cluster = Cluster::fabric(&[]);
     let dir = cluster.dir.path();
