@@ -21,6 +21,8 @@ use crate::{Host, Index, LogError, LogStatus, transfer};
 const ANSWER: Duration = Duration::from_secs(2);
 const FIND_LEADER: Duration = Duration::from_secs(15);
 const BACKUP_TRIES: u32 = 3;
+/// How often the search for a leader begins afresh after a long request has broken off.
+const LONG_TRIES: u32 = 5;
 
 /// A client of the log nodes in a cluster file.
 pub struct Admin {
@@ -119,7 +121,7 @@ impl Admin {
         &self,
         request: &Request,
     ) -> Result<(T, Link), LogError> {
-        let mut deadline = Instant::now() + FIND_LEADER;
+        let (mut deadline, mut long_tries) = (Instant::now() + FIND_LEADER, 0);
         loop {
             let statuses = self.statuses().await;
             let mut leaders = self.leaders(&statuses).await;
@@ -134,6 +136,7 @@ impl Admin {
                     let mut link = self.host.connect(leader.clone()).await?;
                     Ok((call(&mut link, request).await?, link))
                 };
+                let asked_at = Instant::now();
                 let answer = tokio::select! {
                     biased;
                     answer = asking => answer,
@@ -148,6 +151,9 @@ impl Admin {
                         return Err(LogError::Refused(why));
                     }
                     Err(error) => tracing::debug!(%error, "the log's leader has changed"),
+                }
+                if asked_at.elapsed() > ANSWER && long_tries < LONG_TRIES {
+                    (deadline, long_tries) = (Instant::now() + FIND_LEADER, long_tries + 1);
                 }
             }
             if Instant::now() > deadline {

@@ -1,5 +1,6 @@
 //! The log through restarts and lost disks, over real sockets and files.
 
+mod admin;
 mod cluster;
 
 use std::fs;
