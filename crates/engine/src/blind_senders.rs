@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Action, End, Kind, Op, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
+use crate::blind_masks::masking;
 use crate::intents::broken_for_blind;
 use crate::judge::Expectations;
 use crate::sets::{Bdd, Set};
@@ -242,6 +243,17 @@ impl<'a> BlindSenders<'a> {
             self.harm(&mut walker.bdd, class, changed, graphs, &fates);
         let worse = walker.bdd.union(&[faulty, denied, newly_delivered, undelivered, diverted]);
         class.pick(&mut walker.bdd, worse)?;
+        self.harmed_sender(walker, class, visits).or_else(|| {
+            masking(walker, class, worse, (self.arrivals.blind, &self.expectations), visits)
+        })
+    }
+
+    fn harmed_sender(
+        &self,
+        walker: &mut Walker,
+        class: &Class,
+        visits: &mut usize,
+    ) -> Option<SwitchId> {
         let view = class.plane.view(Side::After);
         let graphs = Sided::from_fn(|side: Side| {
             let own = self.arrivals.switches(view).flat_map(|it| own_starts(view, it));

@@ -22,6 +22,7 @@
 //! | `meet`, `blind_senders`, `together`, `diff` | what the gate, plans and `diff` ask |
 
 mod audit;
+mod blind_masks;
 mod blind_senders;
 mod budget;
 mod chart;

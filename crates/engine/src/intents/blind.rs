@@ -78,20 +78,27 @@ pub(crate) fn broken_for_blind(
         let suspects = walker.bdd.and(suspects, carried);
         class.pick(&mut walker.bdd, suspects)?;
         // What is no news only by a blind switch's last tables may be news.
-        if must != Must::Agree {
-            let entries = known_entries(case, arrivals);
-            let mut paths = paths_from(walker, &entries);
-            let graph = &paths.before.analysis.graph;
-            let mut met = (0..graph.len()).filter_map(|it| graph.vertex(it).switch());
-            if let Some(blind) = met.find(|&it| arrivals.is_blind(it)) {
-                let bdd = &mut walker.bdd;
-                paths.before.keep_to(bdd, |it| !arrivals.is_blind(it));
-                paths.after.keep_to(bdd, |it| !arrivals.is_blind(it));
-                let harm = Shift::of(bdd, &paths, &entries).harm(bdd, must, known);
-                let harm = bdd.and(harm, suspects);
-                if class.pick(bdd, harm).is_some() {
-                    return Some(blind);
+        let entries = known_entries(case, arrivals);
+        let mut paths = paths_from(walker, &entries);
+        let graph = &paths.before.analysis.graph;
+        let met = (0..graph.len()).filter_map(|it| graph.vertex(it).switch());
+        let blind = met.chain(watched.from.switches()).find(|&it| arrivals.is_blind(it));
+        if let Some(blind) = blind {
+            let bdd = &mut walker.bdd;
+            paths.before.keep_to(bdd, |it| !arrivals.is_blind(it));
+            paths.after.keep_to(bdd, |it| !arrivals.is_blind(it));
+            let mut shift = Shift::of(bdd, &paths, &entries);
+            if must == Must::Agree {
+                // Only the first arrival makes a finding of another entry's miss.
+                for entry in &entries {
+                    let arrived = paths.before.hits[paths.before.id(entry.before)];
+                    shift.newly_hit = bdd.minus(shift.newly_hit, arrived);
                 }
+            }
+            let harm = shift.harm(bdd, must, known);
+            let harm = bdd.and(harm, suspects);
+            if class.pick(bdd, harm).is_some() {
+                return Some(blind);
             }
         }
         let (paths, bdd) = (paths_from(walker, &Vec::from_iter(arrivals.all())), &mut walker.bdd);

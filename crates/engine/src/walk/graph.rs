@@ -235,11 +235,22 @@ impl Graph {
 
     /// The arcs between vertices with at least this many outer headers. The vertices keep their ids.
     pub(super) fn at_depth(&self, depth: u32) -> Graph {
-        let mut part = Graph { vertices: self.vertices.clone(), ..Graph::default() };
         let is_deep = |id: VertexId| self.vertex(id).depth() >= depth;
+        self.with_arcs(|from, to| is_deep(from) && is_deep(to))
+    }
+
+    /// The same graph, but a path that comes to one of these switches neither ends nor goes on.
+    pub fn stopping_at(mut self, stops: impl Fn(SwitchId) -> bool) -> Graph {
+        let part = self.with_arcs(|from, _| !self.vertex(from).switch().is_some_and(&stops));
+        self.endings.retain(|it| !stops(it.switch));
+        Graph { ids: self.ids, endings: self.endings, ..part }
+    }
+
+    fn with_arcs(&self, is_kept: impl Fn(VertexId, VertexId) -> bool) -> Graph {
+        let mut part = Graph { vertices: self.vertices.clone(), ..Graph::default() };
         for id in 0..self.len() {
             part.arc_starts.push(part.arcs.len() as u32);
-            part.arcs.extend(self.arcs(id).iter().filter(|arc| is_deep(id) && is_deep(arc.to())));
+            part.arcs.extend(self.arcs(id).iter().filter(|arc| is_kept(id, arc.to())));
         }
         part.arc_starts.push(part.arcs.len() as u32);
         part.components = Components::of(&part);

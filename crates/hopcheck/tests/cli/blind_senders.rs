@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use crate::blind_causes::{bad, both_exit, line};
 use crate::harness::*;
 
-fn proposal(switch: &str, dst: &str, action: Value) -> String {
+pub fn proposal(switch: &str, dst: &str, action: Value) -> String {
     line(switch, json!({}), &[json!({"op": "set_route", "dst": dst, "action": action})])
 }
 

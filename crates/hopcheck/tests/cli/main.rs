@@ -6,6 +6,7 @@ mod alerts;
 mod alerts_after_edits;
 mod blind;
 mod blind_causes;
+mod blind_masks;
 mod blind_senders;
 mod by_hand;
 mod check;

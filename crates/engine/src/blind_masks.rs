@@ -1,0 +1,73 @@
+//! Whether a finding is no news only by a blind switch's last tables.
+//!
+//! That switch may have mended its part. So the two sides are compared again, on the paths that keep off blind switches.
+
+use hopcheck_model::{Kind, Row, SwitchId};
+
+use crate::Blind;
+use crate::judge::Expectations;
+use crate::sets::Set;
+use crate::store::{Side, Sided};
+use crate::walk::{Analysis, Class, Finding, Graph, Vertex, Walker, entry_doors};
+
+/// A blind switch without which the step would have a new and unexpected finding for one of the `suspects`.
+pub(crate) fn masking(
+    walker: &mut Walker,
+    class: &Class,
+    suspects: Set,
+    (blind, expectations): (&Blind, &Expectations),
+    visits: &mut usize,
+) -> Option<SwitchId> {
+    let views = Sided::from_fn(|side| class.plane.view(side));
+    let network = class.plane.network();
+    let mut entries = Vec::new();
+    for switch in (0..network.switch_slots() as u32).map(SwitchId) {
+        if network.has_switch(switch) && !blind.has(switch) {
+            entry_doors(class.plane, switch, &mut entries);
+        }
+    }
+    let roots = |side: Side| entries.iter().filter_map(move |it| it.1[side].map(Vertex::Door));
+    let known = Sided::from_fn(|side| {
+        let graph = Graph::explore(walker, views[side], class, roots(side));
+        *visits += graph.len();
+        Analysis::of(walker, views[side], class, graph.stopping_at(|it| blind.has(it)))
+    });
+    let bdd = &mut walker.bdd;
+    let [mut looping, mut lost, mut inconsistent, mut wanted] = [Set::NONE; 4];
+    for (_, doors) in &entries {
+        let Sided { before, after } = Sided::from_fn(|side| {
+            let root = doors[side].map(|door| known[side].graph.id(Vertex::Door(door)));
+            root.map(|root| known[side].fate(root)).unwrap_or_default()
+        });
+        wanted = bdd.union(&[wanted, before.delivered, after.delivered]);
+        let totals = [&mut looping, &mut lost, &mut inconsistent];
+        for (kind, total) in
+            [Kind::Loop, Kind::BlackHole, Kind::Inconsistent].into_iter().zip(totals)
+        {
+            let [old, new] = [before, after].map(|it| it.finding(bdd, kind, Row::From));
+            bdd.grow_by_excess(total, new, old);
+        }
+    }
+    let dead_ends = Sided::from_fn(|side| {
+        let roots = Vec::from_iter(roots(side).map(|root| known[side].graph.id(root)));
+        known[side].losses(bdd, &roots).remove(&Finding::DeadEnd).unwrap_or_default()
+    });
+    lost = bdd.and(lost, wanted);
+    bdd.grow_by_excess(&mut lost, dead_ends.after, dead_ends.before);
+    let kinds =
+        [(looping, Kind::Loop), (lost, Kind::BlackHole), (inconsistent, Kind::Inconsistent)];
+    let news = kinds.map(|(set, kind)| {
+        let unexpected = expectations.unexpected(bdd, class, kind, None);
+        bdd.and(set, unexpected)
+    });
+    let news = bdd.union(&news);
+    let news = bdd.and(news, suspects);
+    class.pick(bdd, news)?;
+
+    // If those headers come to none, the finding was of a blind switch's own entries.
+    let graph = &known.before.graph;
+    let reached = graph.forward(bdd, roots(Side::Before).map(|it| (graph.id(it), news)), |_| true);
+    let reached = (0..graph.len()).filter(|&id| !reached[id].is_empty());
+    let mut met = reached.filter_map(|id| graph.vertex(id).switch());
+    met.find(|&it| blind.has(it)).or(blind.switches.first().copied())
+}

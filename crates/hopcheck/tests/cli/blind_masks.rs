@@ -1,0 +1,72 @@
+//! A finding that stands only by a blind switch's last tables excuses no new one at the gate.
+
+use serde_json::{Value, json};
+
+use crate::blind_causes::{bad, both_exit, line};
+use crate::blind_senders::proposal;
+use crate::harness::*;
+
+const DST: &str = "10.1.9.0/24";
+
+fn out(ports: &[&str]) -> Value {
+    json!({"ports": ports})
+}
+
+/// `hub` has links to `a`, `b` and `c`. Behind `c` lie `blind` and then `last`. `lone` has no link.
+fn star(actions: &[(&str, Value)]) -> Cluster {
+    let edges = ["hub", "lone"].map(|name| json!({"name": name, "edge_ports": ["h"]}));
+    let others = ["a", "b", "c", "blind", "last"].map(|it| json!({"name": it, "transit": true}));
+    let links = [("hub", "a"), ("hub", "b"), ("hub", "c"), ("c", "blind"), ("blind", "last")];
+    let switches = [&edges[..], &others].concat();
+    let network = json!({"switches": switches, "links": links.map(|(x, y)| [x, y, y, x])});
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    let spread = [("hub", out(&["a", "b", "c"])), ("c", out(&["blind"]))];
+    let base = spread.iter().chain(actions).map(|(at, action)| proposal(at, DST, action.clone()));
+    cluster.run("load", &["-"], &base.collect::<String>()).exits(0);
+    cluster.submit(&bad("blind", 1)).exits(2);
+    cluster
+}
+
+/// The blind switch turns out to have mended its part, and the change is then unsafe.
+fn assert_rests_on_blind(cluster: &Cluster, gated: &str, mended: &str) {
+    both_exit(cluster, gated, 3);
+    let mended = json!({"op": "set_route", "dst": DST, "action": mended});
+    cluster.submit(&change("blind", 1, &[mended]));
+    cluster.run("submit", &["--if-safe", "-"], gated).exits(1);
+}
+
+#[test]
+fn an_inconsistency() {
+    let denies = proposal("b", DST, json!("deny"));
+    let with = |a| star(&[("a", a), ("b", json!("discard")), ("blind", json!("deny"))]);
+    both_exit(&with(json!("deny")), &denies, 0);
+    let cluster = with(json!("deliver"));
+    let meant = json!({"expect": [{"kind": "inconsistent", "match": {"dst": "10.1.9.0/25"}}]});
+    let half = json!({"op": "set_route", "dst": "10.1.9.0/25", "action": "deny"});
+    both_exit(&cluster, &line("b", meant, &[half]), 0);
+    assert_rests_on_blind(&cluster, &denies, "deliver");
+}
+
+#[test]
+fn a_dead_end() {
+    let deletes = line("b", json!({}), &[json!({"op": "delete_route", "dst": DST})]);
+    let actions = [("a", json!("discard")), ("b", json!("discard")), ("blind", out(&["last"]))];
+    both_exit(&star(&actions[1..]), &deletes, 0);
+    assert_rests_on_blind(&star(&actions), &deletes, "discard");
+}
+
+#[test]
+fn a_broken_agree() {
+    let delivers = proposal("b", DST, json!("deliver"));
+    let from = [json!({"switch": "hub"}), json!({"switch": "lone"})];
+    let intent = json!({"id": "same", "must": "agree", "from": from}).to_string();
+    let with = |a| {
+        let cluster = star(&[("a", a), ("b", json!("discard")), ("blind", json!("deliver"))]);
+        cluster.run("intents", &["-"], &intent);
+        cluster
+    };
+    both_exit(&with(json!("deliver")), &delivers, 0);
+    assert_rests_on_blind(&with(json!("discard")), &delivers, "discard");
+}
