@@ -136,10 +136,14 @@ impl<'a> NextHops<'a> {
     fn presumed(&self, target: &Target) -> Option<Action> {
         let Target::Forward(hops) = target else { return None };
         let port = |hop: &NextHop| {
-            let is_link = self.around.peers.contains_key(&hop.interface)
-                && self.device.interfaces.get(&hop.interface).is_some_and(|it| it.is_port());
-            (is_link && hop.gateway.is_some() || is_dead(&hop.interface))
-                .then(|| hop.interface.clone())
+            if is_dead(&hop.interface) {
+                return Some(hop.interface.clone());
+            }
+            self.device.interfaces.get(&hop.interface).filter(|it| it.is_port())?;
+            let gateway = hop.gateway?;
+            self.links_of(&hop.interface)
+                .find(|(port, peer)| **port == hop.interface || peer.addresses.contains(&gateway))
+                .map(|it| it.0.clone())
         };
         let is_new = |hop: &&NextHop| {
             self.device.interfaces.get(&hop.interface).is_some_and(|it| it.is_port())

@@ -41,6 +41,17 @@ fn a_next_hop_on_a_shared_segment_leads_to_whoever_has_its_address() {
 }
 
 #[test]
+fn a_gateway_that_fails_on_a_shared_segment_leaves_its_routes_as_they_were() {
+    let a = ("a", "10.0.0.1/24", "default via 10.0.0.2 dev p");
+    let all = [a, ("b", "10.0.0.2/24", ""), ("c", "10.0.0.3/24", "")];
+    let entry = r#"[{"dst": "10.0.0.2", "dev": "p", "state": ["FAILED"]}]"#;
+    let failed = hosts(&all, &[("a/neigh.json", entry)]);
+    failed.expect(&[("a 10.9.2.1", "unknown")]);
+    let routes = |it: Model| Vec::from_iter(it.import.base.into_values().map(|it| it.routes));
+    assert_eq!(routes(failed), routes(hosts(&all, &[])));
+}
+
+#[test]
 fn a_lan_that_two_routers_route_across_is_no_link_if_a_host_has_answered_there() {
     let (whole, parts) = ("a:p b:p", "a:p (to b p) b:p (to a p)");
     let (stranger, peer) = ("02:00:00:00:00:77", "02:00:00:00:00:02");
