@@ -29,7 +29,8 @@ pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec
             has_one(&shared)
                 && (askers.is_empty() || !has_one(&askers) && !peer.addresses.contains(&own.ip))
         };
-        let why = match own.addresses.iter().any(is_unreachable) {
+        let is_lent = |&it: &IpAddr| !is_near(own, host(it));
+        let why = match own.addresses.iter().any(is_unreachable) || shared.iter().any(is_lent) {
             true => "it answers no ARP from a neighbour whose address it has itself",
             false => (askers.iter().any(|&it| is_ignored(device, fibs, (name, own), it)))
                 .then_some(

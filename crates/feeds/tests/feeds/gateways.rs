@@ -359,6 +359,21 @@ fn a_neighbour_that_sends_no_arp_needs_no_route_back() {
 }
 
 #[test]
+fn an_unnumbered_neighbour_gets_no_answer_if_it_asks_from_an_anycast_loopback() {
+    let (own, anycast) = (" inet 10.0.0.1/32\n", " inet 10.0.0.9/32\n");
+    for (first, second, wanted) in [(own, anycast, "delivered b:lan"), (anycast, own, "unknown")] {
+        let loopback = format!("\n1: lo: <LOOPBACK,UP,LOWER_UP>\n{first}{second}");
+        let edits = [
+            ["a/interfaces.txt", "inet 10.2.0.1/30", &loopback],
+            ["a/routes.txt", LINK, LOOPBACK],
+            ["b/interfaces.txt", "\n inet 10.2.0.2/30\n inet 10.3.0.2/32", ""],
+            ["b/interfaces.txt", "2: lan", &format!("{anycast}2: lan")],
+        ];
+        edited(&edits, &[]).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
 fn a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast() {
     let at_a = ["a/interfaces.txt", "10.2.0.1/30", "10.2.0.1/30\n inet 10.4.0.1/24"];
     for (old, new, wanted) in [
