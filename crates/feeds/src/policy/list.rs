@@ -1,6 +1,6 @@
 //! First-match lists, some of whose entries are in doubt.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use hopcheck_model::{Action, Name};
 
@@ -8,7 +8,7 @@ use super::walk::MOST_ENTRIES;
 use super::{Condition, TooMany};
 
 /// How many entries are looked at, to show that another is needless.
-const FURTHEST: usize = 512;
+pub const FURTHEST: usize = 512;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry<T> {
@@ -117,7 +117,7 @@ pub fn differences(a: &Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, To
 type Marked = (Entry<Option<Action>>, bool);
 
 /// Leaves out the permits and doubts with which all later entries agree, and most that earlier ones hide.
-/// Hidden permits stay, and the denies of a rule that is hidden altogether: they act once a change lifts the wider one.
+/// Hidden permits stay, and the denies that their own rule doesn't repeat: they act once a change lifts the wider one.
 /// If it `ends_in_permit`, the result need no longer cover the packets that are permitted.
 pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
     let (mut all, mut visible) = (Vec::<Marked>::new(), Vec::<usize>::new());
@@ -138,9 +138,13 @@ pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
         }
     }
     // A permit has its chain's id, and not its rule's.
-    let shown = HashSet::<Name>::from_iter(visible.iter().map(|&it| all[it].0.id.clone()));
+    let mut shown = HashMap::<Name, Vec<Condition>>::new();
+    for (entry, _) in visible.iter().map(|&it| &all[it]) {
+        shown.entry(entry.id.clone()).or_default().push(entry.condition.clone());
+    }
     all.retain(|(it, is_hidden)| {
-        !is_hidden || it.then != Some(Action::Deny) || !shown.contains(&it.id)
+        let mut own = shown.get(&it.id).into_iter().flatten().rev().take(FURTHEST);
+        !is_hidden || it.then != Some(Action::Deny) || !own.any(|own| own.covers(&it.condition))
     });
     let mut kept = Vec::new();
     for (entry, is_hidden) in all.into_iter().rev() {

@@ -246,6 +246,23 @@ fn a_rule_under_a_wider_one_acts_once_that_is_lifted() {
 }
 
 #[test]
+fn so_does_the_hidden_part_of_a_rule() {
+    let rules = "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -p tcp -m tcp --dport 0:100 -j DROP
+-A FORWARD -p tcp -m multiport --dports 22,443 -j DROP\nCOMMIT";
+    without_first_deny(rules).expect(&[
+        ("r:lan 192.0.2.7 proto=6 dport=22", "denied r"),
+        ("r:lan 192.0.2.7 proto=6 dport=23", "delivered r:wan"),
+    ]);
+}
+
+fn without_first_deny(rules: &str) -> Model {
+    let model = router("", &[(TWO_PORTS.0, rules)]);
+    let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
+    let id = denials.max_by_key(|it| it.priority).unwrap().id.clone();
+    model.after(&[Op::DeleteFilter { id }])
+}
+
+#[test]
 fn such_a_rule_casts_no_doubt_while_it_is_hidden() {
     let rules = "*raw\n:PREROUTING DROP [0:0]\n-A PREROUTING -d 192.0.2.0/24 -j DROP
 -A PREROUTING -m set --match-set bad src -j DROP\n-A PREROUTING -d 192.0.2.7/32 -j ACCEPT\nCOMMIT";
