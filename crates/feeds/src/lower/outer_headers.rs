@@ -85,8 +85,9 @@ impl OuterHeaders {
         rule.overlaps(&real) && !rule.covers(&Match { sport: real.sport, dscp: real.dscp, ..*rule })
     }
 
-    /// For each other header that the list may treat differently, what it does then.
-    fn doubts(&self, list: &Outcomes) -> Result<Outcomes, TooMany> {
+    /// For each other header that the list may treat differently, what it does then. Each doubt comes
+    /// after the index of the entry that takes the modelled header.
+    fn doubts(&self, list: &Outcomes) -> Result<Vec<(usize, Outcomes)>, TooMany> {
         let rules = list.iter().map(|it| &it.condition.matching);
         let splitting = Vec::from_iter(rules.filter(|it| self.is_split_by(it)));
         if splitting.is_empty() {
@@ -106,26 +107,43 @@ impl OuterHeaders {
                 .for_each(|it| it.condition.matching = self.as_modelled(it.condition.matching));
             own
         };
-        let (modelled, mut all) = (seen_by(self.sport.first, self.dscp.first), Outcomes::new());
+        let mut taking = Vec::<(usize, Entry<_>)>::new();
+        for (index, entry) in list.iter().enumerate().filter(|it| it.1.doubt.is_none()) {
+            let own = entry.condition.and(&self.modelled().into());
+            let nearest = || taking.iter().rev().take(list::FURTHEST);
+            let own = own.filter(|own| !nearest().any(|it| it.1.condition.covers(own)));
+            taking.extend(own.map(|condition| (index, Entry { condition, ..entry.clone() })));
+        }
+        let mut all = Vec::from_iter(taking.iter().map(|it| (it.0, Outcomes::new())));
+        let modelled = seen_by(self.sport.first, self.dscp.first);
         for sport in values(self.sport, |it| it.sport) {
             for dscp in values(self.dscp, |it| it.dscp) {
-                let mut doubts = list::differences(&modelled, &seen_by(sport, dscp), WHY)?;
-                doubts.retain(|it| !all.contains(it));
-                all.extend(doubts);
+                let other = seen_by(sport, dscp);
+                if list::are_alike(&modelled, &other) {
+                    continue;
+                }
+                for ((_, entry), (_, own)) in taking.iter().zip(&mut all) {
+                    let mut doubts = list::differences(&vec![entry.clone()], &other, WHY)?;
+                    doubts.retain(|it| !own.contains(it));
+                    own.extend(doubts);
+                }
             }
         }
         Ok(all)
     }
 }
 
-/// Puts the doubts that a list of filters needs above it.
+/// Puts each doubt just above the filter that it is about, so that those before that shield it.
 pub(super) fn doubt_filters(around: &Surroundings, list: Outcomes) -> Result<Outcomes, TooMany> {
-    let mut all = Outcomes::new();
+    let mut all = Vec::new();
     for headers in &around.directory.outer_headers {
-        all.extend(headers.doubts(&list)?);
+        for (index, doubts) in headers.doubts(&list)? {
+            all.extend(doubts.into_iter().map(|it| (index, it)));
+        }
     }
-    all.extend(list);
-    Ok(all)
+    all.extend(list.into_iter().enumerate());
+    all.sort_by_key(|it| it.0);
+    Ok(all.into_iter().map(|it| it.1).collect())
 }
 
 /// A route for one TOS is unmodelled, and a tunnel's packets may have that.

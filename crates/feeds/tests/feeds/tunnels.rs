@@ -118,6 +118,21 @@ fn a_filter_for_the_upper_source_ports_is_in_doubt() {
 }
 
 #[test]
+fn such_a_filter_casts_no_doubt_on_what_an_earlier_one_takes() {
+    let edit = ["a/interfaces.txt", "srcport 0 0", "srcport 100 200"];
+    for (chain, first, wanted) in [
+        ("INPUT", "-d 10.0.0.0/24", "delivered b:lan"),
+        ("INPUT", "-d 10.0.1.0/24", "unknown"),
+        ("INPUT", "-d 10.0.0.0/24 -p udp -m udp --sport 0:160", "unknown"),
+        ("FORWARD", "-d 10.0.1.0/24", "delivered b:lan"),
+    ] {
+        let rule = format!("{first} -j ACCEPT\n-A {chain} -p udp -m udp --sport 150:200");
+        overlay(edit, &[("b/iptables-legacy.txt", &drops(chain, &rule))])
+            .expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
 fn the_outer_header_may_inherit_its_tos() {
     let rules = drops("INPUT", "-p udp -m dscp --dscp 0x0a");
     let model = |tos: &str| {
