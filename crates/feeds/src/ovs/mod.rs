@@ -118,14 +118,28 @@ pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
         };
         let marking = Vec::from_iter(devices.values().filter(marks).map(|it| it.name.clone()));
         let step = Step::Assign { variable, mask: u128::MAX, value };
-        for device in devices.values_mut().filter(|it| marking.iter().any(|name| *name != it.name))
-        {
-            let linked =
-                links.iter().flatten().filter(|it| it.0 == device.name).map(|it| it.1.clone());
+        for device in devices.values_mut().filter(|_| !marking.is_empty()) {
+            let by_another = marking.iter().any(|name| *name != device.name);
+            let own = links.iter().filter(|link| link.iter().any(|it| it.0 == device.name));
+            let marked = own.filter(|link| by_another || is_in_a_cycle(link, links));
+            let linked = marked.flatten().filter(|it| it.0 == device.name).map(|it| it.1.clone());
             let rule = Rule::new("", Case::arriving(linked), [step.clone()]);
             Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
         }
     }
+}
+
+/// Only then can a packet come back by it, since no switch sends one out of the port that it came by.
+fn is_in_a_cycle(link: &[End; 2], links: &BTreeSet<[End; 2]>) -> bool {
+    let (mut reached, mut count) = (BTreeSet::from([&link[0].0]), 0);
+    while std::mem::replace(&mut count, reached.len()) < reached.len() {
+        for [(one, _), (other, _)] in links.iter().filter(|it| *it != link) {
+            if reached.contains(one) || reached.contains(other) {
+                reached.extend([one, other]);
+            }
+        }
+    }
+    reached.contains(&link[1].0)
 }
 
 /// A port that is down gets a premise too if the far end of its link has one in any folder. That

@@ -13,10 +13,14 @@ const PORT_LINE: &str = "): addr:";
 const LOCAL: Name = Name::new_static("LOCAL");
 /// The list of a spanning tree's ports cuts their names to this.
 const ROW_NAME_BYTES: usize = 10;
+/// And OpenFlow's list to this.
+const PORT_NAME_BYTES: usize = 15;
 const NUMBERED_TABLES: usize = 256;
 
 #[derive(Default)]
 pub struct Switch {
+    /// That of its `LOCAL` port, which is the bridge's own.
+    bridge: Option<String>,
     /// By number.
     names: BTreeMap<String, Name>,
     down: BTreeSet<Name>,
@@ -54,7 +58,10 @@ impl Switch {
             if let Some((port, _)) = line.split_once(PORT_LINE)
                 && let Some((number, name)) = port.split_once('(')
             {
-                // Names are cut to 15 bytes, so two may look alike.
+                if number == LOCAL {
+                    self.bridge = Some(name.into());
+                }
+                // Names are cut, so two may look alike.
                 let name: Name = match device.interfaces.contains_key(name) {
                     _ if number == LOCAL => LOCAL,
                     true => format!("{name} ({number})").into(),
@@ -85,15 +92,14 @@ impl Switch {
     /// From `ovs-appctl rstp/show` or `stp/show`. OpenFlow 1.3 lists a blocked port as live.
     pub fn read_spanning_tree(&mut self, device: &mut Device, text: &str) {
         let mut rows = BTreeMap::<_, Vec<_>>::new();
-        for line in text.lines() {
+        for line in self.own_tree(&device.name, text) {
             if let [name, role, state, _cost, _number] = Vec::from_iter(line.split_whitespace())[..]
             {
                 rows.entry(name).or_default().push((role, state));
             }
         }
         for (name, rows) in rows {
-            let fits =
-                |it: &&Name| **it == name || name.len() == ROW_NAME_BYTES && it.starts_with(name);
+            let fits = |it: &&Name| is_cut_from(name, it, ROW_NAME_BYTES);
             let (down, up): (Vec<_>, Vec<_>) =
                 self.names.values().filter(fits).partition(|it| self.down.contains(*it));
             let disabled = rows.iter().filter(|it| it.0.eq_ignore_ascii_case("disabled")).count();
@@ -120,6 +126,20 @@ impl Switch {
                 }
             }
         }
+    }
+
+    /// The dump has a heading for each of the host's bridges that runs a spanning tree. If nothing
+    /// tells which is this one, any may be.
+    fn own_tree<'a>(&self, switch: &str, text: &'a str) -> Vec<&'a str> {
+        let heading = |line: &'a str| line.trim().strip_prefix("---- ")?.strip_suffix(" ----");
+        let named = text.lines().filter_map(heading).find(|it| *it == switch);
+        let (bridge, mut is_own) = (self.bridge.as_deref().or(named), true);
+        Vec::from_iter(text.lines().filter(|line| {
+            if let Some((bridge, heading)) = bridge.zip(heading(line)) {
+                is_own = is_cut_from(bridge, heading, PORT_NAME_BYTES);
+            }
+            is_own
+        }))
     }
 
     pub fn read_groups(&mut self, text: &str) -> anyhow::Result<()> {
@@ -198,4 +218,8 @@ impl Switch {
     pub fn has_named_tables(&self) -> bool {
         !self.table_names.is_empty()
     }
+}
+
+fn is_cut_from(listed: &str, name: &str, bytes: usize) -> bool {
+    listed == name || listed.len() == bytes && name.starts_with(listed)
 }

@@ -169,6 +169,38 @@ fn spanning_tree_lists_only_ten_bytes_of_a_ports_name() {
 }
 
 #[test]
+fn another_bridges_spanning_tree_blocks_no_port() {
+    let tree = "---- br1 ----\n  enp94s0f1. Designated Forwarding 2000 128.1
+---- br2 ----\n  enp94s0f1. Alternate Discarding 2000 128.1";
+    let (open, blocked) = ("delivered s:enp94s0f1.30", "unlinked_port s:enp94s0f1.30 (dead)");
+    for (bridge, wanted) in [("br0", open), ("br1", open), ("br2", blocked)] {
+        let ports = format!(" 1(a): addr:0\n 2(enp94s0f1.30): addr:0\n LOCAL({bridge}): addr:0");
+        let flows = " ip actions=output:2";
+        let files = [("s.ports.txt", &*ports), ("s.flows.txt", flows), ("s.stp.txt", tree)];
+        Model::new(Format::Ovs, &files).expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}
+
+#[test]
+fn a_switchs_own_vlan_tag_comes_back_by_a_second_link() {
+    let ports = " 1(a): addr:0\n 2(b): addr:0\n 3(c): addr:0\n 4(d): addr:0";
+    let flows = " in_port=1 actions=push_vlan:0x8100,output:2
+ in_port=3 actions=push_vlan:0x8100,output:4";
+    let model = |more: &str| {
+        let files = [
+            ("cabling.json", &*format!(r#"{{"links": [["s", "c", "t", "c"]{more}]}}"#)),
+            ("s.ports.txt", ports),
+            ("t.ports.txt", ports),
+            ("s.flows.txt", flows),
+            ("t.flows.txt", " in_port=2 actions=output:3"),
+        ];
+        Model::new(Format::Ovs, &files)
+    };
+    model(r#", ["s", "b", "t", "b"]"#).expect(&[("s:a 10.0.0.1", "unknown")]);
+    assert_eq!(model("").oracle.unmodelled_switches(), 0);
+}
+
+#[test]
 fn a_second_vlan_tag_is_in_doubt_whoever_has_pushed_the_first() {
     let push = "push_vlan:0x8100";
     let group = format!(" group_id=1,type=indirect,bucket=actions={push},output:2");
