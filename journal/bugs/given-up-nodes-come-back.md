@@ -19,7 +19,7 @@
   An uplink that starts asks the nodes of its file that aren't the first leader's members whether they hold a later restore. A node stops if a peer's later restore, and that peer's file, have its name at another address.
 - **Not chosen.** Going back for as long as the new log has recorded nothing. The gateway would record changes in the old log, and leave them there when the new one returns.
 - **Tests.** `upkeep::given_up` in the command tests, `only_a_later_restore_may_have_other_members` and `a_node_whose_name_a_restore_has_given_to_another_is_given_up`.
-- **Cost.** Gateways and verifiers need a restart to follow an earlier log or a new founding that has other members. So they do if each log node's file has its peers at addresses of its own, as behind proxies.
+- **Cost.** Gateways and verifiers need a restart to follow an earlier log or a new founding that has other members.
   A start takes 2 s more if the file lists a silent node that is no member. There is a new service, `lineage`, which earlier builds turn away; the protocol is the same.
 - **Left.** The old nodes reach no holder of the new log, and a gateway starts, or was cut off throughout, and hears none either. All of them then hold and hear just what they would if the chosen node were merely down, when they must go on.
-  `known_issue_nor_does_one_that_starts_with_the_old_file` shows it. With TLS, a holder that has restarted and had no leader since counts as unheard, since it serves no gateway until it knows the revocations. Stop the machines that you give up.
+  `known_issue_nor_does_one_that_starts_with_the_old_file` shows it. Stop the machines that you give up.

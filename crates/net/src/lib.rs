@@ -26,4 +26,4 @@ pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};
 pub use standing::{FIRST_BYTE_OF_TLS, STANDING_SERVICE, StandingCheck};
 pub use tls::{Credential, SERVER_NAME, TlsError};
-pub use transport::{LOG_SERVICE, Listener, Transport};
+pub use transport::{LINEAGE_SERVICE, LOG_SERVICE, Listener, Transport};

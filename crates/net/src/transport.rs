@@ -24,6 +24,10 @@ use crate::{
 
 /// The service by which the log replicates. With TLS, it takes log nodes and administrators only.
 pub const LOG_SERVICE: &str = "log";
+/// Tells which log is on a node's disk, and its members, whether or not that log runs.
+pub const LINEAGE_SERVICE: &str = "lineage";
+/// A node serves these before it knows all revocations, which it learns only from a running log.
+const EARLY_SERVICES: [&str; 2] = [LOG_SERVICE, LINEAGE_SERVICE];
 /// Changes only if nodes of two releases can no longer work together.
 const PROTOCOL: u32 = 9;
 const GREETING_BYTES: usize = 4096;
@@ -136,7 +140,7 @@ impl Transport {
         link.receiver.limit = MAX_FRAME_BYTES;
         if self.credential.is_some() {
             self.revocations.compare(&mut link).await?;
-            if service != LOG_SERVICE {
+            if !EARLY_SERVICES.contains(&service) {
                 self.revocations.mark_complete();
             }
         }
@@ -214,8 +218,8 @@ impl Transport {
             digest = Some(link.receiver.recv().await?);
         }
         if let (Ok(()), Some(holder)) = (&answer, holder) {
-            // The log's own links are how it finds out. One known to be revoked needn't wait.
-            if greeting.service != LOG_SERVICE
+            // One known to be revoked needn't wait.
+            if !EARLY_SERVICES.contains(&&*greeting.service)
                 && !self.revocations.covers(&holder.name, holder.issued_s)
             {
                 self.revocations.completed().await;

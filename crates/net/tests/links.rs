@@ -4,8 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use hopcheck_net::{
-    Access, Authority, Config, Credential, LOG_SERVICE, Link, LinkError, Listener, Node, Role,
-    StandingCheck, Transport, unix_s,
+    Access, Authority, Config, Credential, LINEAGE_SERVICE, LOG_SERVICE, Link, LinkError, Listener,
+    Node, Role, StandingCheck, Transport, unix_s,
 };
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -199,6 +199,18 @@ async fn a_compressing_link_sends_fewer_bytes_and_the_same_messages() {
     for message in messages {
         assert_eq!(receiver.recv::<String>().await.unwrap(), message);
     }
+}
+
+#[tokio::test]
+async fn a_node_that_waits_for_its_log_can_be_asked_which_that_is() {
+    let (config, _folder) = with_tls("one");
+    let [log, verifier] = ["log1", "v1"].map(|it| Transport::new(&config, it).unwrap());
+    let mut listener = log.listen(&config.nodes[0]).await.unwrap();
+    let node = Node::new("log1", Role::Log, listener.local_address().to_string());
+    verifier.revocations().extend([("admin".into(), unix_s())].into());
+    verifier.connect(&node, LINEAGE_SERVICE).await.unwrap();
+    assert_eq!(listener.accept().await.peer, "v1");
+    assert!(log.revocations().known().is_empty() && !verifier.revocations().is_complete());
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use lineage::{find_successor, is_same_node};
 
-pub use lineage::{LINEAGE_SERVICE, Lineage};
+pub use lineage::Lineage;
 pub use presence::{PRESENCE_SERVICE, Presence};
 
 /// Takes a [`Lineage`] that has been replaced, and the last position that it is known to have had.

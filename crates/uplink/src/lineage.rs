@@ -4,14 +4,11 @@
 //! that acknowledges is lost, so whoever has followed the new log must not go back.
 
 use futures::future::join_all;
-use hopcheck_net::{Node, Transport};
+use hopcheck_net::{LINEAGE_SERVICE, Node, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::SILENCE;
-
-/// Gives the [`Lineage`] and the members of the log on a node's disk, whether or not that runs.
-pub const LINEAGE_SERVICE: &str = "lineage";
 
 /// Tells a log from one that has replaced it, and gives the same positions to other steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +27,7 @@ impl Lineage {
     /// A later restore or recovery has, if it keeps a member. Any other log has only if it has the
     /// very same members: its leader then has a majority of them, so `known` can't be running.
     pub(crate) fn replaces(self, members: &[Node], known: Self, known_members: &[Node]) -> bool {
-        let is_known = |node| known_members.iter().any(|it| is_same_node(it, node));
+        let is_known = |node| known_members.iter().any(|it| is_same_member(it, node));
         match self.is_restored_since(known) {
             true => members.iter().any(is_known),
             false => members.len() == known_members.len() && members.iter().all(is_known),
@@ -38,7 +35,11 @@ impl Lineage {
     }
 
     fn is_restored_since(self, other: Self) -> bool {
-        self.generation > 0 && (other.generation, other.began_us) < (self.generation, self.began_us)
+        // Each founding begins the generations again.
+        let is_of_older_founding =
+            self.founded_us != other.founded_us && self.began_us < other.began_us;
+        let is_later = (other.generation, other.began_us) < (self.generation, self.began_us);
+        self.generation > 0 && is_later && !is_of_older_founding
     }
 }
 
@@ -61,7 +62,7 @@ pub(crate) async fn find_successor<'a>(
             held.is_restored_since(lineage) && held.replaces(&its_members, lineage, members);
         is_successor.then_some(node)
     };
-    let outsiders = listed.iter().filter(|node| !members.iter().any(|it| is_same_node(it, node)));
+    let outsiders = listed.iter().filter(|node| !members.iter().any(|it| is_same_member(it, node)));
     let asked = Vec::from_iter(outsiders.map(holds_one));
     join_all(asked).await.into_iter().flatten().next()
 }
@@ -69,6 +70,22 @@ pub(crate) async fn find_successor<'a>(
 /// A new machine may have the name of one that still runs.
 pub(crate) fn is_same_node(a: &Node, b: &Node) -> bool {
     a.name == b.name && a.address == b.address
+}
+
+/// Two leaders may dial one node by different proxies. A member's `listen` is its address in its own file.
+fn is_same_member(a: &Node, b: &Node) -> bool {
+    let [own, other] = [a, b].map(|it| it.listen.as_ref().unwrap_or(&it.address));
+    is_same_node(a, b) || a.name == b.name && own == other
+}
+
+#[test]
+fn a_restore_does_not_replace_a_log_that_was_founded_after_it() {
+    let nodes = |names: [&str; 2]| names.map(|it| Node::new(it, hopcheck_net::Role::Log, it));
+    let founded = Lineage { founded_us: 91, generation: 0, began_us: 90 };
+    for (began_us, replaces) in [(70, false), (95, true)] {
+        let restored = Lineage { founded_us: 1, generation: 7, began_us };
+        assert_eq!(restored.replaces(&nodes(["1", "2"]), founded, &nodes(["1", "4"])), replaces);
+    }
 }
 
 #[test]

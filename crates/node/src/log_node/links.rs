@@ -85,7 +85,12 @@ async fn await_office(
 
 fn members(node: &LogNode) -> Vec<Node> {
     let members = node.log.status().members.into_iter();
-    members.map(|member| Node::new(member.name, Role::Log, member.address)).collect()
+    members
+        .map(|member| Node {
+            listen: member.own_address,
+            ..Node::new(member.name, Role::Log, member.address)
+        })
+        .collect()
 }
 
 fn follow_revocations(node: &LogNode) -> watch::Receiver<Revoked> {

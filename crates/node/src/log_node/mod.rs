@@ -38,8 +38,8 @@ use hopcheck_cluster::message::{
 use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
-use hopcheck_net::{Config, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
-use hopcheck_uplink::{LINEAGE_SERVICE, LOSS_SERVICE, PRESENCE_SERVICE, Presence};
+use hopcheck_net::{Config, LINEAGE_SERVICE, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
+use hopcheck_uplink::{LOSS_SERVICE, PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 

@@ -1,7 +1,7 @@
 //! Commands that are given a cluster file whose log nodes aren't the log's members.
 
 use super::{CONFIG, await_log_status, changes, history, upkeep, wipe};
-use crate::harness::{Background, Cluster, Run, eventually, free_ports, hopcheck};
+use crate::harness::{Background, Cluster, Run, change, eventually, free_ports, hopcheck};
 use hopcheck_net::{Config, Node, Role};
 use nix::sys::signal::Signal;
 use std::collections::BTreeSet;
@@ -269,4 +269,31 @@ fn a_verifier_that_was_retired_and_stopped_is_not_awaited_by_the_next_leader() {
     assert!(!is_listed(&cluster));
     cluster.restart("verifier3");
     eventually("it has joined again", || is_listed(&cluster).then_some(()));
+}
+
+#[test]
+fn gateways_follow_a_restore_although_each_log_node_has_its_own_way_to_its_peers() {
+    let mut cluster = Cluster::fabric(&[]);
+    let logs = FIRST_THREE.map(|it| it.0);
+    for (name, host) in logs.into_iter().zip(["127.1", "127.0.1", "localhost"]) {
+        let mut config = Config::load(&cluster.dir.path().join(CONFIG)).unwrap();
+        for peer in config.nodes.iter_mut().filter(|it| it.role == Role::Log && it.name != name) {
+            peer.address = peer.address.replace("127.0.0.1", host);
+        }
+        config.save(&cluster.dir.path().join(name)).unwrap();
+        cluster.kill(name);
+    }
+    // It takes a restore after which another node leads, and they are all tried.
+    let mut nodes = logs.map(|name| start(&cluster, name, name));
+    for (seq, chosen) in (1..).zip(logs) {
+        let submit = ["--deadline-ms", "120000", "-"];
+        let record = || cluster.run("submit", &submit, &change("tor1", seq, &[])).exits(0);
+        upkeep(&cluster, &format!("log backup saved{seq}")).exits(0);
+        record();
+        drop(nodes);
+        logs.iter().for_each(|name| wipe(&cluster, name));
+        run(&cluster, &format!("log restore saved{seq} --name {chosen}"), chosen).exits(0);
+        nodes = logs.map(|name| start(&cluster, name, name));
+        record();
+    }
 }

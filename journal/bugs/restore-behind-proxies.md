@@ -1,0 +1,8 @@
+# Gateways refused a restore in place if log nodes dialled each other through proxies
+
+- **Found by** the model tester `quartermaster`, in [this round's fix](given-up-nodes-come-back.md).
+- **It showed** as a `/readyz` that stayed at 503.
+- **Cause.** Each leader named the members by the addresses that it dials, so two leaders had none in common.
+- **Fix.** It also gives each member's own address, in the `listen` field that the message already had.
+- **Test.** `gateways_follow_a_restore_although_each_log_node_has_its_own_way_to_its_peers`.
+- **Cost.** None.
