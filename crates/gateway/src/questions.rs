@@ -19,7 +19,8 @@ use tonic::Status;
 
 use crate::server::Peer;
 
-const REPLACED: &str = "the cluster's log has been restored or replaced; make the call again";
+const REPLACED: &str =
+    "the cluster's log has been restored or replaced; make the call again if it still holds";
 
 /// Lines of JSON, or why there are none.
 pub(crate) type Lines = Result<Vec<String>, Status>;
@@ -117,7 +118,7 @@ impl Questions {
                 let is_wanted = |now| !request.may_alter() || *log.get_or_insert(now) == now;
                 let replies = questions.open_if(&request, is_wanted).await;
                 let (mut replies, mut all) =
-                    (replies.ok_or_else(|| Status::unavailable(REPLACED))?, Vec::new());
+                    (replies.ok_or_else(|| Status::failed_precondition(REPLACED))?, Vec::new());
                 loop {
                     match replies.next().await {
                         Ok(Some(reply)) => all.push(reply),

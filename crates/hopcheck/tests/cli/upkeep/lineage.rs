@@ -56,5 +56,6 @@ fn a_vouch_that_waits_in_a_gateway_is_not_given_to_a_restored_log() {
         upkeep(cluster, "log restore saved --name log1").exits(0);
     });
     let answer = std::io::read_to_string(call).unwrap();
-    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains(r#"{"error""#), "{answer}");
+    // After a 503, clients would send it again by themselves.
+    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains(r#"{"error""#), "{answer}");
 }
