@@ -26,6 +26,10 @@ impl Garbled {
         self.0.is_empty()
     }
 
+    pub fn has(&self, ops: u64) -> bool {
+        self.0.iter().any(|it| it.ops == Some(ops))
+    }
+
     pub fn note(&mut self, ops: Option<u64>, after: Seq) {
         let fits = self.0.len() < MOST_REPORTS || self.0.iter().any(|it| it.ops == ops);
         let ops = ops.filter(|_| fits);

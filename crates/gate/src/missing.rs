@@ -89,12 +89,15 @@ struct Clashes {
 
 impl Clashes {
     /// A resync that is one of them leaves those with higher `seq`s, and any that aren't known.
-    fn mend_before(&mut self, resync: &Change) {
-        let may_be_one = !self.reports.is_empty() && !resync.is_an_agents_resync();
-        match may_be_one.then(|| self.reports.remove(&resync.ops_digest())).flatten() {
-            Some(own) => self.reports.retain(|_, seq| *seq >= own),
-            None => *self = Self::default(),
+    fn mend_through(&mut self, resync: u64) {
+        if let Some(own) = self.reports.remove(&resync) {
+            self.reports.retain(|_, seq| *seq >= own);
         }
+    }
+
+    /// Ahead of its turn, a report with these operations may be an earlier twin. Says whether it was its turn.
+    fn mend_first(&mut self, ops: u64) -> bool {
+        self.reports.get(&ops) == self.reports.values().min() && self.reports.remove(&ops).is_some()
     }
 }
 
@@ -169,25 +172,45 @@ impl Missing {
 
     /// Takes in a placed change, and says whether it has mended anything.
     pub fn mend(&mut self, change: &Change) -> bool {
-        let mut is_news = self.fill_through(change.seq);
+        let is_resent = self.is_resent_resync(change);
+        let is_in_its_place = is_resent && self.refused.is_some_and(|it| it <= change.seq);
+        if is_in_its_place {
+            self.refused = Some(change.seq.next());
+        }
+        let mut is_news = self.fill_through(change.seq) || is_in_its_place;
         is_news |= change.may_skip() && std::mem::take(&mut self.is_restored);
         is_news |= change.may_skip()
+            && (!is_resent || self.garbled.has(change.ops_digest()))
             && self.garbled.mend_before(|| change.ops_digest(), change.seq)
             || self.garbled.mend_first(|| change.ops_digest(), change.seq)
             || self.garbled.mend_first(|| change.report_digest(), change.seq);
         if change.may_skip() && self.refused_after < change.seq {
-            // An agent's is newer than any refused `seq` that those came after.
-            is_news |= change.is_an_agents_resync() && self.garbled.mend_all();
-            let is_overtaken = self.has_overtaken(change);
-            is_news |= self.refused.take_if(|_| !is_overtaken).is_some() || self.has_clashes();
-            self.clashes.mend_before(change);
+            is_news |= self.has_clashes();
+            if is_resent {
+                self.clashes.mend_through(change.ops_digest());
+            } else {
+                // An agent's is newer than any refused `seq` that those came after.
+                is_news |= change.is_an_agents_resync() && self.garbled.mend_all();
+                let is_overtaken = self.has_overtaken(change);
+                is_news |= self.refused.take_if(|_| !is_overtaken).is_some();
+                self.clashes = Clashes::default();
+            }
         } else if self.has_clashes() {
-            is_news |= self.clashes.reports.remove(&change.ops_digest()).is_some();
+            is_news |= self.clashes.mend_first(change.ops_digest());
         }
         if self.refused.is_none() {
             self.refused_in_turn = Seq(0);
         }
         is_news
+    }
+
+    /// A resync that was itself refused may be older than the reports that were refused in other ways.
+    fn is_resent_resync(&self, change: &Change) -> bool {
+        let is_known = |ops| self.clashes.reports.contains_key(&ops) || self.garbled.has(ops);
+        change.may_skip()
+            && !change.is_an_agents_resync()
+            && (self.has_clashes() || !self.garbled.is_empty())
+            && is_known(change.ops_digest())
     }
 
     /// The cause that takes most to mend.

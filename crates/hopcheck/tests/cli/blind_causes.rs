@@ -291,6 +291,32 @@ fn nor_does_a_resync_that_clashed_mend_the_clashes_after_it() {
     assert!(blind(&cluster).is_empty());
 }
 
+/// spine1's collector begins again at `seq` 1, with a resync. It then resends it all from 5 on.
+#[test]
+fn a_switch_is_blind_until_the_last_of_its_refused_reports_has_been_resent() {
+    let report = |place: usize, seq: usize| match place {
+        0 => resync(json!({"seq": seq})),
+        _ => change("spine1", seq as u64, &[route(&format!("10.1.2.{}", place % 2), &["t2"])]),
+    };
+    for (count, whole, spoilt) in [
+        (4, "", ""),
+        (2, r#""seq":1"#, r#""seq":"1""#),
+        (2, r#""seq":2"#, r#""seq":"2""#),
+        (2, r#""seq":2"#, r#""seq":2,"vendor":1"#),
+    ] {
+        let cluster = Cluster::fabric(&[]);
+        cluster.submit(&[1, 2, 3, 4].map(|seq| change("spine1", seq, &[])).concat()).exits(0);
+        for place in 0..count {
+            cluster.submit(&report(place, place + 1).replace(whole, spoilt)).exits(2);
+        }
+        for place in 0..count {
+            assert_eq!(blind(&cluster), ["spine1"], "{spoilt} before {place}");
+            cluster.submit(&report(place, place + 5)).exits(0);
+        }
+        assert!(blind(&cluster).is_empty(), "{spoilt}");
+    }
+}
+
 #[test]
 fn two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
     let cluster = Cluster::fabric(&[]);
