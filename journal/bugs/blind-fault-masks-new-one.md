@@ -6,7 +6,7 @@
 - **Fix.** An intent's entries are compared again on the paths that keep off blind switches (`engine/src/intents/blind.rs`).
 - **Test.** `an_intent_that_is_broken_only_by_a_blind_switchs_last_tables…` in `cli/blind_senders.rs`.
 - **Cost.** One more walk from an intent's entries, if a changed state is worse for headers that they bring to a blind switch.
-- **Second fix.** The tester's random runs showed the same for `agree`, `inconsistent` and `dead end`. Those, and the `from` rows, are compared in that way too (`engine/src/blind_masks.rs`; `cli/blind_masks.rs`).
+- **Second fix.** The tester's random runs showed the same for `agree`, `inconsistent` and `dead end`. The model tester `referee` showed it for `from` and `cuts off` (`blind-path-hides-cut-off`). All are compared in that way too (`engine/src/blind_masks.rs`; `cli/blind_masks.rs`).
   While a switch is blind, that costs a change that alters some packets' fate a walk from all entries.
 - **Left.** A new delivery passes although a blind switch, which last delivered the header, may have begun to deny it (`known_issue_an_inconsistency_that_a_blind_switch_has_ended…`). The known paths show no finding then,
   so the second fix misses it. It is [a denial that the switch has added](blind-switch-acts-by-itself.md).

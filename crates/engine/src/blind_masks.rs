@@ -2,13 +2,13 @@
 //!
 //! That switch may have mended its part. So the two sides are compared again, on the paths that keep off blind switches.
 
-use hopcheck_model::{Kind, Row, SwitchId};
+use hopcheck_model::{Kind, SwitchId};
 
 use crate::Blind;
 use crate::judge::Expectations;
 use crate::sets::Set;
 use crate::store::{Side, Sided};
-use crate::walk::{Analysis, Class, Finding, Graph, Vertex, Walker, entry_doors};
+use crate::walk::{Analysis, Class, Fate, Finding, Graph, Vertex, Walker, entry_doors};
 
 /// A blind switch without which the step would have a new and unexpected finding for one of the `suspects`.
 pub(crate) fn masking(
@@ -40,11 +40,13 @@ pub(crate) fn masking(
             root.map(|root| known[side].fate(root)).unwrap_or_default()
         });
         wanted = bdd.union(&[wanted, before.delivered, after.delivered]);
-        let totals = [&mut looping, &mut lost, &mut inconsistent];
-        for (kind, total) in
-            [Kind::Loop, Kind::BlackHole, Kind::Inconsistent].into_iter().zip(totals)
-        {
-            let [old, new] = [before, after].map(|it| it.finding(bdd, kind, Row::From));
+        for (kind, row) in Fate::ROWS {
+            let [old, new] = [before, after].map(|it| it.finding(bdd, kind, row));
+            let total = match kind {
+                Kind::Loop => &mut looping,
+                Kind::BlackHole => &mut lost,
+                _ => &mut inconsistent,
+            };
             bdd.grow_by_excess(total, new, old);
         }
     }

@@ -12,12 +12,13 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Action, End, Kind, Op, Port, Step, SwitchId};
+use hopcheck_model::{Action, End, Kind, Match, Op, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::blind_masks::masking;
 use crate::intents::broken_for_blind;
-use crate::judge::Expectations;
+use crate::judge::{Expectations, changed_switches};
+use crate::meet::meetings;
 use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, Sided, View};
 use crate::walk::{Class, Graph, Vertex, VertexId, Walker};
@@ -164,13 +165,30 @@ impl<'a> Arrivals<'a> {
         self.blind.has(switch)
     }
 
+    /// See [`meetings`]. The graph is of the side after the step.
+    pub fn meetings(
+        &self,
+        walker: &mut Walker,
+        class: &Class,
+        after: &Graph,
+    ) -> Vec<(VertexId, SwitchId, Set)> {
+        meetings(walker, class.plane.view(Side::After), class, after, &self.blind.switches)
+    }
+
     /// The blind ones that the network has.
     fn switches(&self, view: View) -> impl Iterator<Item = SwitchId> {
         self.blind.switches.iter().copied().filter(move |&it| view.network.has_switch(it))
     }
 
     /// The headers that the other blind switches could send to this one, directly or through known ones.
-    fn fed_to(&self, bdd: &mut Bdd, switch: SwitchId, after: &Graph, visits: &mut usize) -> Set {
+    fn fed_to(
+        &self,
+        walker: &mut Walker,
+        class: &Class,
+        switch: SwitchId,
+        after: &Graph,
+        visits: &mut usize,
+    ) -> Set {
         if self.at_blind.iter().any(|it| it.switch() == Some(switch)) {
             return Set::ALL;
         }
@@ -180,9 +198,11 @@ impl<'a> Arrivals<'a> {
             return Set::NONE;
         }
         *visits += after.len();
+        let own = self.meetings(walker, class, after).into_iter().filter(|it| it.1 == switch);
+        let bdd = &mut walker.bdd;
         let reached = after.forward(bdd, seeds, |_| true);
-        let own = (0..after.len()).filter(|&it| after.vertex(it).switch() == Some(switch));
-        bdd.union(&Vec::from_iter(own.map(|it| reached[it])))
+        let fed = Vec::from_iter(own.map(|(id, _, set)| bdd.and(set, reached[id])));
+        bdd.union(&fed)
     }
 
     pub fn all(&self) -> impl Iterator<Item = Sided<Vertex>> {
@@ -200,22 +220,20 @@ impl<'a> Arrivals<'a> {
 pub(crate) struct BlindSenders<'a> {
     expectations: Expectations<'a>,
     arrivals: Arrivals<'a>,
-    /// The step alters an ACL or writes a `deny` route. Any other only leads packets to standing denials.
-    alters_policy: bool,
+    /// Of the filters that the step alters, and the `deny` routes that it writes.
+    policy: Vec<Match>,
 }
 
 impl<'a> BlindSenders<'a> {
     pub fn new(plane: &Plane, step: &'a Step, blind: &'a Blind) -> Self {
-        let alters_policy = step.changes.iter().flat_map(|it| &it.ops).any(|op| {
-            matches!(
-                op,
-                Op::SetFilter(_)
-                    | Op::DeleteFilter { .. }
-                    | Op::SetRoute { action: Action::Deny, .. }
-            )
-        });
+        let denies =
+            step.ops().filter(|(_, op)| matches!(op, Op::SetRoute { action: Action::Deny, .. }));
+        let denies =
+            denies.filter_map(|(_, op)| op.route()).map(|(vrf, dst)| Match::route(vrf, dst));
+        let policy =
+            denies.chain(plane.delta.filters.iter().map(|it| it.filter.matching)).collect();
         let (expectations, arrivals) = (Expectations::of(step), Arrivals::new(plane, blind));
-        Self { expectations, arrivals, alters_policy }
+        Self { expectations, arrivals, policy }
     }
 
     /// A blind switch whose packets of the class would be harmed. `graphs` are those of the `changed` states.
@@ -266,8 +284,9 @@ impl<'a> BlindSenders<'a> {
         let fates = Sided::from_fn(|side| Fates::of(walker, class, side, &graphs[side]));
         let (delivered, denied) =
             self.other_paths(walker, class, (&graphs.after, &fates.after), visits);
-        let delivered = if self.alters_policy { Set::ALL } else { delivered };
         let bdd = &mut walker.bdd;
+        let policed = self.policed(bdd, class);
+        let delivered = bdd.or(delivered, policed);
         self.arrivals.by_switch().enumerate().find_map(|(place, (switch, roots))| {
             let harm = self.harm(bdd, class, &roots, &graphs, &fates);
             let closed = bdd.and(harm.denied, delivered);
@@ -279,6 +298,21 @@ impl<'a> BlindSenders<'a> {
             }
             class.pick(bdd, harmed).map(|_| switch)
         })
+    }
+
+    /// The headers whose policy the step may alter. It only leads others to standing denials.
+    fn policed(&self, bdd: &mut Bdd, class: &Class) -> Set {
+        let denies = |side, switch| {
+            class
+                .action(side, switch)
+                .is_some_and(|id| *class.plane.actions.get(id) == Action::Deny)
+        };
+        let newly_denies = |&it: &SwitchId| denies(Side::After, it) && !denies(Side::Before, it);
+        let may_be_rewritten = self.arrivals.blind.may_tunnel && !self.policy.is_empty();
+        if may_be_rewritten || changed_switches(class).iter().any(newly_denies) {
+            return Set::ALL;
+        }
+        class.set_of(bdd, &self.policy)
     }
 
     /// The headers that some path from a blind switch may deliver after the step, and those that one may deny.
@@ -304,13 +338,13 @@ impl<'a> BlindSenders<'a> {
         for switch in arrivals.switches(view) {
             // No link takes the rest, so those are denied on all paths.
             let (sendable, on_all_links) = walker.permitted_on_links(view, class, switch);
-            let bdd = &mut walker.bdd;
-            bdd.grow_by_excess(&mut denied, sendable, on_all_links);
+            walker.bdd.grow_by_excess(&mut denied, sendable, on_all_links);
             // But to another blind switch's packets, all of them are just one path.
             if sendable != Set::ALL {
-                let fed = arrivals.fed_to(bdd, switch, graph, visits);
-                bdd.grow_by_excess(&mut denied, fed, sendable);
+                let fed = arrivals.fed_to(walker, class, switch, graph, visits);
+                walker.bdd.grow_by_excess(&mut denied, fed, sendable);
             }
+            let bdd = &mut walker.bdd;
             // Its own `in` filter that ends one path of a state ends all of them.
             let unfiltered = filtering.contains(&switch).then(|| {
                 *visits += graph.len();

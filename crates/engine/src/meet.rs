@@ -11,7 +11,7 @@ use crate::judge::{Area, Known, areas, changed_pairs, changed_switches, judge};
 use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided, View};
-use crate::walk::{Class, Graph, Vertex, Walker};
+use crate::walk::{Class, Graph, Vertex, VertexId, Walker};
 use crate::{Blind, Engine, Spread};
 
 /// A step that touches more classes than this, and whose altered paths have more states too, is taken
@@ -153,18 +153,7 @@ fn meet_in(
         let view = class.plane.view(side);
         let graph = Graph::explore(walker, view, class, roots());
         *visits += graph.len();
-        let (is_blind, mut meetings) = (|it: &_| switches.binary_search(it).is_ok(), Vec::new());
-        for (id, vertex) in (0..graph.len()).map(|id| (id, graph.vertex(id))) {
-            let Some(switch) = vertex.switch() else { continue };
-            if is_blind(&switch) {
-                meetings.push((id, switch, Set::ALL));
-            } else if view.config(switch).peers.iter().any(is_blind) {
-                for (action, set) in walker.actions_at(view, class, vertex).0 {
-                    let peers = unsure_links(view, switch, &action, switches);
-                    meetings.extend(peers.into_iter().map(|(_, peer)| (id, peer, set)));
-                }
-            }
-        }
+        let meetings = meetings(walker, view, class, &graph, switches);
         if !meetings.is_empty() {
             let seeds = roots().map(|root| (graph.id(root), Set::ALL));
             let reached = graph.forward(&mut walker.bdd, seeds, |_| true);
@@ -182,6 +171,29 @@ fn meet_in(
         Ok(graphs) => senders.harmed(walker, class, (&pairs, &graphs), visits),
         Err(downstream) => Some(downstream),
     }
+}
+
+/// Each vertex that is a blind switch's, or may have a live link to one, with the headers that go there.
+pub(crate) fn meetings(
+    walker: &mut Walker,
+    view: View,
+    class: &Class,
+    graph: &Graph,
+    switches: &[SwitchId],
+) -> Vec<(VertexId, SwitchId, Set)> {
+    let (is_blind, mut meetings) = (|it: &_| switches.binary_search(it).is_ok(), Vec::new());
+    for (id, vertex) in (0..graph.len()).map(|id| (id, graph.vertex(id))) {
+        let Some(switch) = vertex.switch() else { continue };
+        if is_blind(&switch) {
+            meetings.push((id, switch, Set::ALL));
+        } else if view.config(switch).peers.iter().any(is_blind) {
+            for (action, set) in walker.actions_at(view, class, vertex).0 {
+                let peers = unsure_links(view, switch, &action, switches);
+                meetings.extend(peers.into_iter().map(|(_, peer)| (id, peer, set)));
+            }
+        }
+    }
+    meetings
 }
 
 /// The action's ports that are down only because a blind peer last said so of its end, each with that peer.

@@ -135,16 +135,16 @@ fn from_entries(walker: &mut Walker, case: Case, arrivals: &Arrivals) -> (Set, (
     let roots = || entries.iter().filter_map(|(_, doors)| doors.after.map(Vertex::Door));
     let own = || own.iter().filter_map(|(_, doors)| doors.after.map(Vertex::Door));
     let paths = Paths::new(walker, Side::After, case, roots().chain(own()));
+    let meetings = arrivals.meetings(walker, case.class, &paths.analysis.graph);
     let (graph, bdd) = (&paths.analysis.graph, &mut walker.bdd);
     let seeds = roots().map(|root| (paths.id(root), Set::ALL));
     let reached = graph.forward(bdd, seeds, |it| may_pass(watched, graph.vertex(it)));
     let view = case.class.plane.view(Side::After);
     let is_entry = |&switch: &SwitchId| view.entry_ports(switch).next().is_some();
     let mut carried = if blind.iter().any(is_entry) { Set::ALL } else { Set::NONE };
-    for id in (0..graph.len())
-        .filter(|&it| graph.vertex(it).switch().is_some_and(|it| arrivals.is_blind(it)))
-    {
-        bdd.grow_by(&mut carried, reached[id]);
+    for (id, _, set) in meetings {
+        let set = bdd.and(set, reached[id]);
+        bdd.grow_by(&mut carried, set);
     }
     let (mut arriving, mut missing) = (Set::NONE, Set::NONE);
     for hits in roots().map(|root| paths.hits[paths.id(root)]) {

@@ -12,11 +12,16 @@ fn out(ports: &[&str]) -> Value {
     json!({"ports": ports})
 }
 
-/// `hub` has links to `a`, `b` and `c`. Behind `c` lie `blind` and then `last`. `lone` has no link.
 fn star(actions: &[(&str, Value)]) -> Cluster {
+    star_with(actions, "")
+}
+
+/// `hub` has links to the neighbours `a` and `b`, and to `c`. Behind that lie `blind` and then `last`.
+fn star_with(actions: &[(&str, Value)], more: &str) -> Cluster {
     let edges = ["hub", "lone"].map(|name| json!({"name": name, "edge_ports": ["h"]}));
     let others = ["a", "b", "c", "blind", "last"].map(|it| json!({"name": it, "transit": true}));
-    let links = [("hub", "a"), ("hub", "b"), ("hub", "c"), ("c", "blind"), ("blind", "last")];
+    let links =
+        [("a", "b"), ("hub", "a"), ("hub", "b"), ("hub", "c"), ("c", "blind"), ("blind", "last")];
     let switches = [&edges[..], &others].concat();
     let network = json!({"switches": switches, "links": links.map(|(x, y)| [x, y, y, x])});
     let dir = tempfile::tempdir().unwrap();
@@ -24,7 +29,7 @@ fn star(actions: &[(&str, Value)]) -> Cluster {
     let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
     let spread = [("hub", out(&["a", "b", "c"])), ("c", out(&["blind"]))];
     let base = spread.iter().chain(actions).map(|(at, action)| proposal(at, DST, action.clone()));
-    cluster.run("load", &["-"], &base.collect::<String>()).exits(0);
+    cluster.run("load", &["-"], &(base.collect::<String>() + more)).exits(0);
     cluster.submit(&bad("blind", 1)).exits(2);
     cluster
 }
@@ -55,6 +60,23 @@ fn a_dead_end() {
     let actions = [("a", json!("discard")), ("b", json!("discard")), ("blind", out(&["last"]))];
     both_exit(&star(&actions[1..]), &deletes, 0);
     assert_rests_on_blind(&star(&actions), &deletes, "discard");
+}
+
+#[test]
+fn nor_does_its_last_delivery_excuse_cutting_an_entry_off() {
+    let into_hole = proposal("b", DST, out(&["a"]));
+    let actions = [("a", json!("discard")), ("b", json!("deliver")), ("blind", json!("deliver"))];
+    assert_rests_on_blind(&star(&actions), &into_hole, "discard");
+}
+
+#[test]
+fn an_intent_may_come_to_it_by_a_port_that_it_last_said_was_down() {
+    let down = line("blind", json!({}), &[json!({"op": "set_port", "port": "c", "up": false})]);
+    let cluster = star_with(&[("blind", out(&["last"])), ("last", json!("discard"))], &down);
+    let intent = json!({"id": "closed", "must": "not_reach", "from": [{"switch": "hub"}]});
+    cluster.run("intents", &["-"], &intent.to_string());
+    both_exit(&cluster, &proposal("last", DST, json!("deliver")), 3);
+    both_exit(&cluster, &proposal("last", "10.1.8.0/24", json!("deliver")), 0);
 }
 
 #[test]

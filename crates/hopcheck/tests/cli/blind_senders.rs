@@ -276,6 +276,24 @@ fn a_blind_switch_could_have_begun_to_deliver_what_was_lost_and_is_now_denied() 
 }
 
 #[test]
+fn so_it_could_what_a_deletion_leaves_to_a_wider_deny() {
+    let dst = "10.1.9.0/24";
+    let routes = [(dst, "discard"), ("10.1.8.0/23", "deny")];
+    let cluster = chain(&routes.map(|(dst, action)| proposal("mid", dst, json!(action))).concat());
+    both_exit(&cluster, &line("mid", json!({}), &[json!({"op": "delete_route", "dst": dst})]), 3);
+}
+
+#[test]
+fn a_filter_for_other_addresses_has_no_say_in_a_new_routes_verdict() {
+    let cluster = chain(&ban("far", "set_filter"));
+    let onward = proposal("mid", "10.1.9.0/24", json!({"ports": ["far"]}));
+    let permit = ban("leaf2", "set_filter").replace("10.1.9.", "10.7.7.").replace("deny", "permit");
+    let code = |step: &str| cluster.run("submit", &["--dry-run", "--atomic", "-"], step).code;
+    assert_eq!(code(&permit), 0);
+    assert_eq!(code(&(permit + &onward)), code(&onward));
+}
+
+#[test]
 fn so_it_could_what_a_new_acl_denies() {
     let cluster = chain(&ban("far", "set_filter"));
     let closes = ban("mid", "set_filter").replace("10.1.9.", "10.1.8.");
@@ -421,4 +439,33 @@ fn known_issue_an_inconsistency_that_a_blind_switch_has_ended_hides_no_new_one()
     let denies = json!({"op": "set_route", "dst": dst, "action": "deny"});
     let report = cluster.submit(&change("mid", 1, &[denies]));
     assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
+}
+
+/// Once leaf1's missing report has come, the gate must say what it said before, or have said `unknown`.
+fn assert_not_passed_in_vain(base: &str, gated: &str, missing: Value) {
+    let cluster = chain(base);
+    let code = || cluster.run("submit", &["--dry-run", "-"], gated).code;
+    let while_blind = code();
+    cluster.submit(&change("leaf1", 1, &[missing]));
+    assert!(while_blind != 0 || code() == 0, "the gate has passed a black hole");
+}
+
+#[test]
+#[should_panic = "the gate has passed a black hole"]
+fn known_issue_a_blind_switchs_lost_packets_are_not_lost_elsewhere() {
+    let dst = "10.1.9.0/24";
+    let base = [("leaf2", "deliver"), ("mid", "discard"), ("far", "discard")];
+    let base = base.map(|(switch, action)| proposal(switch, dst, json!(action))).concat();
+    let onward = proposal("mid", dst, json!({"ports": ["far"]}));
+    assert_not_passed_in_vain(&base, &onward, route(dst, &["mid"]));
+}
+
+#[test]
+#[should_panic = "the gate has passed a black hole"]
+fn known_issue_a_blind_switchs_port_may_have_gone_down_behind_an_acl() {
+    let dst = "10.1.9.0/24";
+    let via = |switch, port| proposal(switch, dst, json!({"ports": [port]}));
+    let acl = ban("leaf2", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
+    let base = via("leaf1", "h") + &via("leaf2", "far") + &acl;
+    assert_not_passed_in_vain(&base, &via("leaf2", "leaf1"), set_port("leaf2", false));
 }
