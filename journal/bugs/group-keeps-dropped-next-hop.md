@@ -7,4 +7,4 @@
 - **Not chosen.** A premise that the port is down would have made every gated repair of it `unknown`.
 - **Tests.** In `reporter/gated_tests/links.rs`, and `a_group_loses_the_next_hop_that_the_router_deletes_with_its_link`.
 - **Cost.** The agent reports a `set_group`. A route that drops the next hop while another of its group keeps it is recorded by its ports meanwhile, so a gated change of the group doesn't move it.
-  So is one that gets the next hop back after the agent has restarted with the link already up.
+- **It made** [undrain-group-rewritten](undrain-group-rewritten.md) and [group-after-restart](group-after-restart.md).

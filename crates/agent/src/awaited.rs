@@ -1,10 +1,10 @@
 //! What a controller has recorded, and the switch doesn't show yet.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Match, Name, Op, Tables};
+use hopcheck_model::{Match, Name, Op, Prefix, Tables, VrfId};
 
 use crate::inheritance::Earlier;
 use crate::names::{View, stands_for};
@@ -25,6 +25,15 @@ pub struct Awaited {
 impl Awaited {
     pub fn ops(&self) -> impl Iterator<Item = &Op> {
         self.ops.iter().map(|it| &it.0)
+    }
+
+    /// The routes for which a step is awaited, or which stand at an undone step that names no group.
+    pub fn unfinished_routes(&self, actual: &Tables) -> BTreeSet<(VrfId, Prefix)> {
+        let is_taken = |op: &&Op| {
+            matches!(op, Op::SetRoute { vrf, dst, action }
+                if actual.routes.get(&(*vrf, *dst)) == Some(action))
+        };
+        self.ops().chain(self.undone.ops().filter(is_taken)).filter_map(Op::route).collect()
     }
 
     /// The switch has done this. Returns what was its own doing, and not awaited.

@@ -22,6 +22,11 @@ pub struct Names {
     groups: Values<PortSet>,
     /// For each group, the ports that it may have lost with their links since a controller last set it.
     dropped: BTreeMap<Name, BTreeSet<Name>>,
+    /// The groups that no controller has set since they were taken from the record, as they were then.
+    /// It doesn't say which ports an earlier agent has taken out of them.
+    inherited_groups: BTreeMap<Name, PortSet>,
+    /// The routes that have gone by those ever since.
+    inherited_routes: BTreeSet<(VrfId, Prefix)>,
     filters: Values<Arc<Filter>>,
     /// The routes that are recorded as going by a group.
     routes: BTreeMap<(VrfId, Prefix), Name>,
@@ -143,13 +148,20 @@ impl View<'_> {
 impl Names {
     /// A controller has recorded this.
     pub fn handle_recorded(&mut self, op: &Op) {
-        _ = op.route().map(|key| self.reached.remove(&key));
+        if let Some(key) = op.route() {
+            self.reached.remove(&key);
+            self.inherited_routes.remove(&key);
+        }
         match op.clone() {
             Op::SetGroup { id, ports } => {
                 self.dropped.remove(&id);
+                self.inherited_groups.remove(&id);
                 self.groups.entry(id).or_default().push(Some(ports));
             }
-            Op::DeleteGroup { id } => self.groups.entry(id).or_default().push(None),
+            Op::DeleteGroup { id } => {
+                self.inherited_groups.remove(&id);
+                self.groups.entry(id).or_default().push(None);
+            }
             Op::SetFilter(it) => {
                 self.missed.remove(&it.id);
                 self.unlisted.remove(&it.id);
@@ -161,6 +173,24 @@ impl Names {
             }
             _ => _ = op.route().map(|key| self.routes.remove(&key)),
         }
+    }
+
+    /// The record has this group, or this route by one, at the agent's start.
+    pub fn handle_inherited_group(&mut self, op: &Op) {
+        self.handle_recorded(op);
+        self.inherited_routes.extend(op.route());
+        if let Op::SetGroup { id, ports } = op {
+            self.inherited_groups.insert(id.clone(), ports.clone());
+        }
+    }
+
+    /// An earlier agent has reported this, so no route had the group's earlier ports any more.
+    pub fn handle_reported(&mut self, op: &Op) {
+        let Op::SetGroup { id, ports } = op else { return };
+        let earlier = self.groups.insert(id.clone(), vec![Some(ports.clone())]);
+        let earlier = earlier.iter().flatten().flatten().flat_map(|it| it.iter());
+        let lost = earlier.filter(|it| !ports.contains(it)).map(Name::from);
+        self.dropped.entry(id.clone()).or_default().extend(lost);
     }
 
     pub fn listing(&self) -> &Listing {
@@ -194,8 +224,9 @@ impl Names {
     /// The record doesn't say whose an id is. It is kept if it stands for a filter whose own id isn't
     /// recorded, or for such a rule, unless it is that id but for its numbers, as after a reload of the rules.
     pub fn handle_first_reading(&mut self, actual: &Tables, ports: &[Name]) {
-        self.dropped = self.groups.keys().map(|id| (id.clone(), actual.down.clone())).collect();
-        self.follow_links(actual);
+        for id in self.inherited_groups.keys() {
+            self.dropped.entry(id.clone()).or_default().extend(actual.down.iter().cloned());
+        }
         let standing = std::mem::take(&mut self.standing);
         let unnamed =
             Vec::from_iter(actual.filters.values().filter(|it| !standing.contains(&it.id)));
@@ -224,26 +255,35 @@ impl Names {
 
     /// A router takes a next hop out with its link, and may or may not put it back. A group that no route
     /// has any more does as its routes did, so that they stay by it, and have just the router's ports.
-    pub fn follow_links(&mut self, actual: &Tables) {
-        let mut shown = BTreeMap::<&Name, Vec<&PortSet>>::new();
+    /// The routes that are `joining` a group never had its ports, so they have dropped none.
+    pub fn follow_links(&mut self, actual: &Tables, joining: &BTreeSet<(VrfId, Prefix)>) {
+        let mut shown = BTreeMap::<&Name, Vec<(&PortSet, bool, bool)>>::new();
         for (key, id) in &self.routes {
             let all = shown.entry(id).or_default();
-            all.extend(ports_of(actual, key).filter(|it| !all.contains(it)));
+            let kind = |own| (own, joining.contains(key), self.inherited_routes.contains(key));
+            all.extend(ports_of(actual, key).map(kind).filter(|it| !all.contains(it)));
         }
+        let is_down = |port: &str| actual.down.contains(port);
         for (id, shown) in shown {
             let Some(values) = self.groups.get_mut(id) else { continue };
             let dropped = self.dropped.entry(id.clone()).or_default();
-            for &own in &shown {
-                let is_down = |port: &str| actual.down.contains(port);
+            for &(own, is_joining, is_inherited) in &shown {
+                // Any other port may be one that it has dropped. If that goes again, it wasn't.
+                let inherited = self.inherited_groups.get(id).filter(|_| is_inherited);
+                let may_come = |port: &str| dropped.contains(port) || inherited.is_some();
+                let may_go = |port: &str| {
+                    is_down(port) && !is_joining || inherited.is_some_and(|it| !it.contains(port))
+                };
                 let has_become = |old: &&mut PortSet| {
-                    !shown.contains(&&**old)
-                        && old.iter().all(|it| own.contains(it) || is_down(it))
-                        && own.iter().all(|it| old.contains(it) || dropped.contains(it))
+                    shown.iter().all(|it| it.0 != *old)
+                        && old.iter().all(|it| own.contains(it) || may_go(it))
+                        && own.iter().all(|it| old.contains(it) || may_come(it))
                 };
                 if !values.iter().flatten().any(|it| it == own)
                     && let Some(old) = values.iter_mut().flatten().rfind(has_become)
                 {
-                    dropped.extend(old.iter().filter(|it| !own.contains(it)).map(Name::from));
+                    let lost = old.iter().filter(|it| !own.contains(it) && is_down(it));
+                    dropped.extend(lost.map(Name::from));
                     *old = own.clone();
                 }
             }
@@ -318,7 +358,6 @@ impl Names {
         (actual, ports): (&'a Tables, &[Name]),
         awaited: impl Iterator<Item = &'b Op>,
     ) -> Cow<'a, Tables> {
-        self.follow_links(actual);
         for (key, id) in &self.routes {
             let first = self.values_shown(key, id, actual).next();
             self.reached.extend(first.filter(|&it| it > 0).map(|it| (*key, it)));

@@ -192,6 +192,10 @@ impl Reporter {
         self.is_level() && self.waiting.front().is_some_and(|it| it.1.is_empty())
     }
 
+    fn follow_links(&mut self) {
+        self.names.follow_links(&self.actual, &self.awaited.unfinished_routes(&self.actual));
+    }
+
     fn take_waiting(&mut self) {
         let Some((time_us, ops)) = self.waiting.pop_front() else { return };
         self.waiting_ops -= ops.len();
@@ -229,6 +233,7 @@ impl Reporter {
         let ops = if had_tables { self.awaited.handle_written(ops) } else { Vec::new() };
         if self.has_tables && !had_tables {
             self.names.handle_first_reading(&self.actual, &self.ports);
+            self.follow_links();
             let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
             self.awaited.handle_first_reading(switch, self.earlier.take().as_ref());
         }

@@ -75,7 +75,7 @@ impl Reporter {
         }
         for op in inheritance.groups() {
             self.is_shared = true;
-            self.names.handle_recorded(&op);
+            self.names.handle_inherited_group(&op);
         }
         inheritance.tables.filters.values().for_each(|it| self.names.handle_inherited(it, true));
         self.earlier = inheritance.earlier.map(Earlier::new);
@@ -100,8 +100,7 @@ impl Reporter {
                     Vec::from_iter(ops.into_iter().filter(|it| can_show(it) && *it != Op::Clear));
                 self.handle_foreign(ops, now);
             } else if let Some(written) = if resync { altered } else { Some(ops) } {
-                let groups = written.iter().filter(|it| matches!(it, Op::SetGroup { .. }));
-                groups.for_each(|op| self.names.handle_recorded(op));
+                written.iter().for_each(|op| self.names.handle_reported(op));
                 self.awaited.handle_reported(&written, &self.ports);
             }
         }
@@ -138,8 +137,8 @@ impl Reporter {
                 .extend(altered.into_iter().filter(|op| names_premises || !op.is_of_a_premise()));
         }
         self.handle_foreign(foreign, now);
+        self.follow_links();
         let (actual, names) = (&self.actual, &mut self.names);
-        names.follow_links(actual);
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();
         self.awaited.confirm(&unlike, &named, View { actual, names, ports: &self.ports });

@@ -89,6 +89,79 @@ fn a_gated_change_of_a_group_stays_while_a_link_fails_and_is_installed_without_t
     assert!(scene.log.iter().all(|it| it.meta.is_none()));
 }
 
+#[test]
+fn a_route_that_is_yet_to_join_its_group_takes_no_next_hop_out_of_it() {
+    let joins = set(1, Action::Group("g".into()));
+    for steps in [[port(true), joins.clone()], [joins, port(true)]] {
+        for restarts in [false, true] {
+            let mut scene = Scene::new();
+            scene.gate(group("pq"));
+            scene.write([port(false), by(1, "q")].concat());
+            steps.iter().for_each(|it| scene.gate(it.clone()));
+            if restarts {
+                scene.restart(1, Vec::new());
+                scene.wait(Duration::ZERO);
+            }
+            for step in [port(true), by(1, "pq")] {
+                assert_eq!(scene.by_group(1), Some(ports("pq")));
+                assert!(scene.write(step).is_empty());
+            }
+            scene.wait(PATIENCE);
+            assert!(scene.log.iter().all(|it| it.meta.is_none()));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_a_plan_has_drained_and_is_yet_to_put_back() {
+    let (mut scene, joins) = (Scene::new(), set(1, Action::Group("g".into())));
+    scene.gate([group("pq"), joins.clone()].concat());
+    scene.write(by(1, "pq"));
+    scene.gate_all(&[by(1, "q"), port(false), port(true), joins]);
+    for step in [by(1, "q"), port(false), port(true)] {
+        scene.write(step);
+        assert_eq!(scene.cut().groups["g"], ports("pq"));
+        assert!(scene.doubted().contains(&to(1)));
+    }
+    scene.write(by(1, "pq"));
+    assert_eq!((scene.by_group(1), scene.doubted()), (Some(ports("pq")), Vec::new()));
+}
+
+#[test]
+fn a_route_that_is_installed_without_a_dead_next_hop_goes_by_its_group() {
+    let mut scene = Scene::new();
+    scene.write(port(false));
+    scene.gate([group("pq"), set(1, Action::Group("g".into()))].concat());
+    assert_eq!(scene.write(by(1, "q")), [group("q")]);
+}
+
+#[test]
+fn a_group_takes_back_a_next_hop_that_it_dropped_under_an_earlier_agent() {
+    let back = [port(true), by(1, "pq"), by(2, "pq")];
+    for is_recent in [true, false] {
+        for unseen in (0..=back.len()).rev() {
+            let mut scene = without_p();
+            scene.restart(if is_recent { 1 } else { scene.log.len() }, back[..unseen].concat());
+            back[unseen..].iter().for_each(|it| _ = scene.write(it.clone()));
+            for _ in 0..2 {
+                let all = [1, 2].map(|it| scene.by_group(it));
+                assert_eq!(all, [Some(ports("pq")), Some(ports("pq"))], "{is_recent}, {unseen}");
+                scene.wait(PATIENCE);
+            }
+        }
+    }
+}
+
+#[test]
+fn routes_that_return_to_an_inherited_groups_ports_go_by_it() {
+    let mut scene = grouped();
+    scene.restart(scene.log.len(), [by(1, "pqr"), by(2, "pqr")].concat());
+    scene.write([by(1, "pq"), by(2, "pq")].concat());
+    assert_eq!(scene.by_group(1), Some(ports("pq")));
+    scene.write([by(1, "q"), by(2, "q")].concat());
+    assert_eq!(scene.by_group(1), None, "the link is up, so the route has left its group");
+}
+
 /// The switch may never have meant to shut the port.
 fn after_a_shut_and_an_unshut(later: Vec<Op>) -> Scene {
     let mut scene = Scene::new();
