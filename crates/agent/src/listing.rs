@@ -28,12 +28,14 @@ impl Listing {
         self.rules_for(filter, ports).next().is_some()
     }
 
-    /// Whether the filter's old rule now holds it in a wider match, as when the members of a set are merged.
-    pub fn has_widened(&self, old: &Listing, filter: &Filter, ports: &[Name]) -> bool {
-        old.rules_for(filter, ports).any(|old| {
-            let holds_it = |it: &Filter| Filter { matching: old.matching, ..it.clone() } == *old;
-            self.0.iter().any(|it| it.matching.covers(&old.matching) && holds_it(it))
-        })
+    /// What one of an earlier listing's rules has become, if it still holds the filter in a wider match, as
+    /// when the members of a set are merged. A legacy table has no sets, and its ids are only places.
+    pub fn successor_of(&self, old: &Filter, filter: &Filter) -> Option<&Filter> {
+        let holds_it = |it: &&Filter| {
+            (it.matching.covers(&old.matching) || it.matching.covers(&filter.matching))
+                && Filter { matching: old.matching, ..(*it).clone() } == *old
+        };
+        if old.id.starts_with("nft legacy ") { None } else { self.0.iter().find(holds_it) }
     }
 
     /// What the tables have of this filter.

@@ -37,6 +37,8 @@ pub struct Names {
     listing: Listing,
     /// The filters that have left that.
     unlisted: BTreeSet<Name>,
+    /// For those that have only been merged with other members of a set, the wider rule that it has.
+    merged: BTreeMap<Name, Filter>,
     /// Until the switch has been read, the filters that were recorded, under whose ids ever.
     inherited: Vec<Arc<Filter>>,
     /// The ids of those that still are.
@@ -165,6 +167,7 @@ impl Names {
             Op::SetFilter(it) => {
                 self.missed.remove(&it.id);
                 self.unlisted.remove(&it.id);
+                self.merged.remove(&it.id);
                 self.filters.entry(it.id.clone()).or_default().push(Some(it));
             }
             Op::DeleteFilter { id } => self.filters.entry(id).or_default().push(None),
@@ -201,9 +204,20 @@ impl Names {
     pub fn handle_listing(&mut self, listing: Listing, ports: &[Name]) -> bool {
         let (old, mut bears) = (std::mem::replace(&mut self.listing, listing), false);
         for filter in self.filters.values().filter_map(|it| it.last()?.as_ref()) {
-            match [&old, &self.listing].map(|it| it.has(filter, ports)) {
-                [true, false] if self.listing.has_widened(&old, filter, ports) => continue,
-                [true, false] => _ = self.unlisted.insert(filter.id.clone()),
+            let merged = self.merged.remove(&filter.id);
+            let listed = merged.as_ref().unwrap_or(filter);
+            match [old.has(listed, ports), self.listing.has(filter, ports)] {
+                [true, false] => {
+                    let successors = old
+                        .rules_for(listed, ports)
+                        .filter_map(|it| self.listing.successor_of(it, filter));
+                    let mut holders = successors.chain(self.listing.rules_for(listed, ports));
+                    if let Some(rule) = holders.next() {
+                        self.merged.insert(filter.id.clone(), rule.clone());
+                        continue;
+                    }
+                    self.unlisted.insert(filter.id.clone());
+                }
                 [false, true] => {
                     self.unlisted.remove(&filter.id);
                     self.missed.remove(&filter.id);
@@ -417,6 +431,7 @@ impl Names {
         settle(&mut self.groups, &groups);
         settle(&mut self.filters, &filters);
         self.unlisted.retain(|id| self.filters.contains_key(id));
+        self.merged.retain(|id, _| self.filters.contains_key(id));
         self.dropped.retain(|id, _| self.groups.contains_key(id));
     }
 }

@@ -133,6 +133,34 @@ fn an_idle_permit_stays_when_its_rules_set_grows_around_it() {
     assert_eq!(scene.ranking(), "allow 100");
 }
 
+#[test]
+fn it_goes_when_that_rule_is_removed() {
+    let mut scene = Scene::new();
+    scene.gate(rule("allow", 100, false, Permit));
+    for is_wide in [false, true] {
+        scene.list(rule("nft 1", 0, is_wide, Permit), Vec::new());
+    }
+    scene.wait(PATIENCE);
+    scene.list(rule("nft 2", 0, true, Permit), Vec::new());
+    assert_eq!(scene.ranking(), "allow 100", "the rules were only reloaded");
+    scene.list(Vec::new(), Vec::new());
+    assert_eq!(scene.ranking(), "");
+}
+
+#[test]
+fn an_idle_permit_goes_when_a_wider_rule_takes_its_place_in_a_legacy_table() {
+    let at =
+        |place, is_wide| rule(&format!("nft legacy filter FORWARD {place}"), 0, is_wide, Permit);
+    for second in [at(2, true), Vec::new()] {
+        let mut scene = Scene::new();
+        scene.gate(rule("host", 100, false, Permit));
+        scene.list([at(1, false), second].concat(), Vec::new());
+        scene.wait(PATIENCE);
+        scene.list(at(1, true), Vec::new());
+        assert_eq!(scene.ranking(), "");
+    }
+}
+
 /// It denies all that leaves by a port.
 fn guard(id: &str) -> Vec<Op> {
     let Op::SetFilter(it) = &rule(id, 0, true, Deny)[0] else { unreachable!() };

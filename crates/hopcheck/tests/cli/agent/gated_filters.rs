@@ -96,3 +96,17 @@ fn known_issue_a_permit_stays_beside_rp_filter() {
     (0..2).for_each(|_| pair.until_all_is_reported());
     assert!(has(&pair, "allow"), "it has left the cut");
 }
+
+#[needs("root", "nft", "ping", "iptables-legacy")]
+#[test]
+fn a_permit_goes_with_its_legacy_rule_although_a_wider_one_moves_up() {
+    let mut pair = Pair::imported(&format!(
+        "iptables-legacy -A FORWARD -d {H2} -j ACCEPT; iptables-legacy -A FORWARD -d 10.1.2.0/25 -j ACCEPT"
+    ));
+    pair.start_agent(HASTY);
+    gate(&pair, permit("allow", 100, H2));
+    pair.until_all_is_reported();
+    assert!(has(&pair, "allow"), "it has left the cut");
+    pair.sh("r1", "iptables-legacy -D FORWARD 1");
+    eventually("it leaves the cut", || (!has(&pair, "allow")).then_some(()));
+}
