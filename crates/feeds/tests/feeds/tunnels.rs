@@ -253,17 +253,19 @@ fn a_network_with_no_link_for_decap_has_doubts_in_place_of_those_filters() {
 3: up: <UP,LOWER_UP>\n inet 10.2.0.2/30\n5: vx: <UP,LOWER_UP>\n vxlan id 7 local 10.0.0.2 dstport 4789";
     let routes = [("10.9.2.0/24", "lan"), ("10.2.0.0/30", "up"), ("10.0.0.1/32", "up")];
     let checks = r#"[{"family": "inet", "interface": "all", "rp_filter": "loose"}]"#;
-    for (dump, wanted) in [
-        (("xfrm.txt", ""), "delivered b:lan"),
-        (("netconf.json", checks), "unknown"),
-        (("iptables-legacy.txt", &drops("PREROUTING", "-i vx")), "unknown"),
+    let with_way_back = [&routes[..], &[("10.9.1.0/24", "vx")]].concat();
+    for (dump, routes, wanted) in [
+        (("xfrm.txt", ""), &routes[..], "delivered b:lan"),
+        (("netconf.json", checks), &routes, "unknown"),
+        (("netconf.json", checks), &with_way_back, "delivered b:lan"),
+        (("iptables-legacy.txt", &drops("PREROUTING", "-i vx")), &routes, "unknown"),
     ] {
         let mut model = checked_overlay([""; 3]);
         let b = model.import.network.switch_id("b").unwrap();
         let link = ["decap (out)", "decap (in)"].map(|port| (b, port.into()));
         model.import.network.apply(&Edit::RemoveLink(link)).unwrap();
         model
-            .under_agent("b", &[("interfaces.txt", interfaces), dump], &routes)
+            .under_agent("b", &[("interfaces.txt", interfaces), dump], routes)
             .expect(&[("a:lan 10.9.2.7 src=10.9.1.7", wanted)]);
     }
 }

@@ -294,12 +294,13 @@ fn a_filter_for_other_addresses_has_no_say_in_a_new_routes_verdict() {
 }
 
 #[test]
-fn so_it_could_what_a_new_acl_denies() {
+fn so_it_could_what_a_new_acl_denies_but_a_new_route_may_lead_to_an_old_one() {
     let cluster = chain(&ban("far", "set_filter"));
     let closes = ban("mid", "set_filter").replace("10.1.9.", "10.1.8.");
     both_exit(&cluster, &closes, 3);
     let meant = r#"{"expect": [{"kind": "inconsistent", "match": {"dst": "10.1.8.0/24"}}], "#;
     both_exit(&cluster, &closes.replacen('{', meant, 1), 0);
+    both_exit(&cluster, &proposal("mid", "10.1.9.0/24", json!({"ports": ["far"]})), 0);
 }
 
 #[test]
