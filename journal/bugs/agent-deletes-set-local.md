@@ -5,3 +5,4 @@
 - **Cause.** The agent waited for the router to show a declaration, and then corrected the record.
 - **Fix.** Others' declarations aren't compared.
 - **Test.** `an_operators_local_prefix_is_not_awaited`.
+- **Cost.** None is known. Nothing was measured.

@@ -6,3 +6,4 @@
 - **Fix.** At its start, which follows each edit of its ports, it ends each recorded link declaration of its own form whose subnet is on an edge port (`agent/src/neighbours.rs`).
 - **Test.** `a_subnet_is_a_links_no_more_once_an_edit_has_made_its_port_an_edge_port`.
 - **Left.** On a switch with no agent, the edit needs a `delete_local` by hand.
+- **Cost.** None is known. Nothing was measured.

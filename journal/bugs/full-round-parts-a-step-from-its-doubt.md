@@ -6,3 +6,4 @@
 - **Fix.** Up to three changes of one switch and time stay in one round.
 - **Tests.** `reporter/gated_tests/placing.rs` gives the agent's reports to the real sequencer.
 - **Left,** by reading. The leader also stops between any two changes when it has no room for untimed ones that have been released. That has no test.
+- **Cost.** None is known. Nothing was measured.

@@ -5,3 +5,4 @@
 - **Cause.** The manual moves one node's `data_dir` away and lets the others set theirs aside. An earlier build can't open a later one's folder, even for that.
 - **Fix.** The manual says to move every log node's folder away. The build that fails is already out, so no code here can mend it.
 - **Test.** None in the suite, since it needs the earlier build. The tester saw it work with every folder moved.
+- **Cost.** None is known. Nothing was measured.

@@ -5,3 +5,4 @@
 - **Cause.** To take the edit back for its alarm, the network was copied for each of its parts.
 - **Fix.** Each inverse is taken before its part is applied.
 - **Test.** `an_outage_pages_after_an_unsafe_edit_that_adds_many_vrfs`.
+- **Cost.** None is known. Nothing was measured.

@@ -7,3 +7,4 @@
 - **Tests.** `a_links_failure_waits_for_…` in `reporter/gated_tests/links.rs`.
 - **Left.** If such a change is awaited and no route is stranded, the failure still looks just like the plan, and waits. Routes that went with the link are reported at once, but a neighbour with no agent may go on sending to it
   (`known_issue_a_links_failure_is_reported_although_a_route_to_it_is_awaited`). No fix was tried. The agent would have to take the later changes out of the cut and put them back, and a restart between would lose them.
+- **Cost.** None is known. Nothing was measured.

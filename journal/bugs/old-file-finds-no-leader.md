@@ -5,3 +5,4 @@
 - **Cause.** The command asked the stray node at the file's address whether it led.
 - **Fix.** If that node takes no part, the leader is dialled at its logged address.
 - **Test.** `a_name_can_be_used_again_at_another_address` now makes that node lead.
+- **Cost.** None is known. Nothing was measured.

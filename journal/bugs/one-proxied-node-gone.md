@@ -6,3 +6,4 @@
 - **Fix.** A guess also agrees with the address that the others dialled. Two answers must still be the same.
 - **Test.** `a_silent_node_is_the_one_that_others_have_heard_at_the_same_proxy`.
 - **Left.** The same, if each peer has a proxy of its own for that node alone.
+- **Cost.** None is known. Nothing was measured.

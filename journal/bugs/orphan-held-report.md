@@ -7,3 +7,4 @@
 - **Test.** `a_report_that_an_earlier_agent_left_held_is_skipped`.
 - **Left.** It goes by `status`, which lists a thousand held changes.
 - **A tester's find in the fix** (`pilot`: `held-typo-ends-agent`). It followed a mistyped `seq` to the end of the range. It now follows none that is 100 million ahead (`a_held_typo_is_not_followed`).
+- **Cost.** One resync.

@@ -5,3 +5,4 @@
 - **Cause.** An agent leaves alone the addresses that the cluster knew when it began, and went by the lost log for those.
 - **Fix.** It takes them from the restored log.
 - **Test.** `the_resync_skips_the_lost_changes_and_has_their_local_prefixes`.
+- **Cost.** None is known. Nothing was measured.

@@ -9,3 +9,5 @@
 **Fix.** The manual and the refusal say to add the new node first, and then to remove the old one. The refusal stays.
 
 **Test.** `upkeep::members::a_sole_log_node_is_replaced_by_adding_the_new_one_first`.
+
+**Cost.** None is known. Nothing was measured.
