@@ -1,6 +1,6 @@
 # A loss never paged while long dry runs filled the shards
 
-- **Found by** the model tester `klaxon`. A change lost two protocols, and the one that its verdict showed was mended before it paged. The other never paged.
+- **Found by** the model testers `klaxon` and `registrar`. A change lost two protocols, and the one that its verdict showed was mended before it paged. The other never paged.
 - **Cause.** The ten seconds after which a retrial counts as too complex included its wait for a turn. The alarm was then left to audits, which don't list a prefix that is lost everywhere.
 - **Fix.** Only the time that the shards have it counts. It keeps its place in the lane while the alarms' rounds go on (`log_node/retrials.rs`).
 - **Test.** `paging::a_loss_pages_although_its_dry_run_waits_long_for_a_turn`, in `cli`.

@@ -96,8 +96,12 @@ impl Replica {
     }
 
     /// Those of the log nodes in its cluster file, and of the `logged` ones.
+    ///
+    /// A node that is being added goes by its file alone. The log may have an outdated address for
+    /// the node that it replaces, and every quorum of that time has a majority of the older members.
     pub fn addresses(&self, logged: Option<&Members>) -> Addresses {
         let listed = Members::listed_in(&self.config);
+        let logged = logged.filter(|it| it.voters.iter().all(|voters| voters.contains(&self.id)));
         let known = listed.nodes.iter().chain(logged.iter().flat_map(|it| &it.nodes));
         let dialled = known.map(|(id, member)| (*id, self.node_of(member).address)).collect();
         Addresses::of(self.id, dialled, &self.answered.lock())

@@ -297,3 +297,33 @@ fn gateways_follow_a_restore_although_each_log_node_has_its_own_way_to_its_peers
         record();
     }
 }
+
+#[test]
+fn a_node_can_be_replaced_after_a_restore_at_other_addresses() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.stop();
+    let mut logs = [("log1", Some(port)), ("log2", Some(port + 1)), ("log3", Some(port + 2))];
+    write_file(&cluster, "moved.toml", &logs);
+    run(&cluster, "log restore saved --name log1", "moved.toml").exits(0);
+    let _nodes = logs.map(|(name, _)| start(&cluster, name, "moved.toml"));
+    let await_whole = |file| {
+        eventually("the log is whole", || {
+            (run(&cluster, "log status", file).code == 0).then_some(())
+        });
+    };
+    await_whole("moved.toml");
+    logs[2] = ("log4", Some(port + 3));
+    write_file(&cluster, "next.toml", &logs);
+    let _new = start(&cluster, "log4", "next.toml");
+    // It would hang, so it isn't waited for.
+    let mut members = hopcheck();
+    members.current_dir(cluster.dir.path()).args(["log", "members", "--config", "next.toml"]);
+    let _members = Background::start(&mut members);
+    eventually("log4 has taken the place of log3", || {
+        let lines = run(&cluster, "log status --json", "next.toml").json();
+        let members = lines.last()?["status"]["members"].as_array()?.iter();
+        members.map(|it| &it["name"]).eq(logs.map(|it| it.0).iter()).then_some(())
+    });
+    await_whole("next.toml");
+}
