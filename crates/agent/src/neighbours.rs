@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hopcheck_client::Client;
 use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, is_forwarded, local_id};
-use hopcheck_model::{Family, SwitchId, SwitchInterfaces, Tables};
+use hopcheck_model::{Family, Switch, SwitchId, SwitchInterfaces, Tables};
 use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Prefix, Role};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -116,7 +116,7 @@ impl Neighbours {
                 (None, _) => Role::Port,
             }
         };
-        let mut all = router.declaration(role_of);
+        let mut all = router.declaration(self.own_switch(), role_of);
         // A port that is shut loses its IPv6 addresses. They come back with it, sooner than neighbours would hear.
         for own in
             all.iter_mut().filter(|it| router.interfaces.get(&it.name).is_some_and(|it| it.is_down))
@@ -157,14 +157,17 @@ impl Neighbours {
         (all, self.surroundings.get_or_insert_with(work_out))
     }
 
+    fn own_switch(&self) -> &Switch {
+        self.network.switch(self.network.switch_id(&self.name).expect("the network has it"))
+    }
+
     /// Those of the subnets on linked ports.
     fn link_ids(&self, interfaces: &[Interface]) -> BTreeSet<Name> {
         self.subnet_ids(interfaces, |it| matches!(it, Port::Link { .. }))
     }
 
     fn subnet_ids(&self, interfaces: &[Interface], is_wanted: fn(&Port) -> bool) -> BTreeSet<Name> {
-        let own =
-            self.network.switch(self.network.switch_id(&self.name).expect("the network has it"));
+        let own = self.own_switch();
         let wanted = interfaces.iter().filter(|it| own.ports.get(&it.name).is_some_and(is_wanted));
         let ids = wanted.flat_map(|interface| {
             let subnets = interface.addresses.iter().map(|it| it.subnet());

@@ -167,6 +167,7 @@ impl Route {
             metric: self.metric.into(),
             preference: self.preference.clone(),
             source: self.source,
+            next_hop_id: self.next_hop_id.map(Into::into),
             hops,
             ..IpRoute::to(dst)
         }

@@ -134,7 +134,27 @@ impl Router {
                 && !around.has_a_neighbour_in(it.dst)
                 && !self.routes.get(it.dst).iter().chain([&it.route]).any(|own| asks(it.dst, own))
         };
-        !self.is_interdependent.get() && events.iter().all(is_plain)
+        !self.is_interdependent.get()
+            && events.iter().all(is_plain)
+            && self.keeps_static_choices(events)
+    }
+
+    /// Whether the ports of the static multipath routes stay the same, since other prefixes have them too.
+    fn keeps_static_choices(&self, events: &[RouteEvent]) -> bool {
+        let choice = |dst, route: &Route| route.describe(dst, &self.names).static_choice();
+        let mut open = BTreeSet::new();
+        for RouteEvent { dst, route, .. } in events {
+            let all = self.routes.get(*dst).iter().chain([route]);
+            open.extend(all.filter(|it| it.hops.len() > 1).flat_map(|it| choice(*dst, it)));
+        }
+        let prefixes = BTreeSet::from_iter(events.iter().map(|it| it.dst));
+        let mut others =
+            self.routes.iter().filter(|it| it.1.hops.len() > 1 && !prefixes.contains(&it.0));
+        open.is_empty()
+            || others.any(|(dst, route)| {
+                open = &open - &choice(dst, route);
+                open.is_empty()
+            })
     }
 
     /// The router with all its routes.

@@ -29,8 +29,10 @@ pub struct Device {
     pub unmodelled: Vec<Unmodelled>,
     /// The same, each for one port. They don't count if it turns out to be for management.
     pub port_doubts: Vec<(Name, Unmodelled)>,
-    /// The ports whose states its groups were worked out from.
+    /// The ports whose states its groups, or their far ends' rules, were worked out from.
     pub watched_ports: BTreeSet<Name>,
+    /// The ports of its static multipath routes, each with their family.
+    pub(crate) static_choices: BTreeSet<(Name, Family)>,
     pub neighbours: Vec<Neighbour>,
     /// By interface, the addresses that have answered there, each with its link-layer address.
     pub answers: BTreeMap<Name, BTreeMap<IpAddr, Vec<u8>>>,
@@ -76,6 +78,8 @@ pub struct Interface {
     /// For each neighbour whose link-layer address doesn't come from its own answers.
     pub resolutions: BTreeMap<IpAddr, Resolution>,
     pub takes_no_ipv6: bool,
+    /// The families in which routes pass over it while it has no carrier.
+    pub ignores_linkdown: BTreeSet<Family>,
     /// The families in which its packets may be exempt from IPsec's policies.
     pub may_skip_ipsec: BTreeSet<Family>,
     pub reverse_path: Option<ReversePath>,

@@ -2,7 +2,7 @@
 //!
 //! It is a RIB, and FRR's belief about the kernel. Where the kernel's own dump exists, prefer that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Match, Name, Prefix};
 use serde::Deserialize;
@@ -206,6 +206,10 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
             }
             None => target(device, entry),
         };
+        let ports = BTreeSet::from_iter(target.interfaces());
+        if entry.protocol == "kernel" && ports.len() > 1 {
+            device.static_choices.extend(ports.into_iter().map(|it| (it.clone(), dst.family())));
+        }
         // Where nothing else does, an interface's own subnet shows its VRF. A leaked route doesn't.
         routes.push((entry.protocol != "connected", Route { table, dst, metric: 0, target }));
     }

@@ -12,7 +12,7 @@ use crate::cabling::{self, End};
 use crate::device::{DEFAULT_VRF, Device};
 use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Declarations, Directory, Lowered, Surroundings};
-use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises};
+use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
 use crate::{eos, frr, linux, ovs, sonic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +48,8 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     doubt_dropped_dumps(&mut dumps);
     if format == Format::Ovs {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
-        ovs::watch_far_ends(&mut dumps, &links);
     }
+    watch_far_ends(&mut dumps, &links);
     let network = Arc::new(build_network(format, &dumps, &links)?);
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
     let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
@@ -69,7 +69,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             tables.local = last[switch].local.clone();
             let mut ops = last[switch].ops_to_reach(tables);
             restate_inner_premises(tables, &mut ops);
-            if format == Format::Ovs {
+            if matches!(format, Format::Ovs | Format::Linux | Format::Frr) {
                 end_premises_of_repaired_ports(tables, &mut ops);
             }
             if !ops.is_empty() {
@@ -298,7 +298,10 @@ fn lower(
     network: &Arc<Network>,
     notes: &mut BTreeSet<String>,
 ) -> BTreeMap<SwitchId, Tables> {
-    let declare = |it: &Device| (it.name.clone(), it.declaration(|_| Role::Data).into());
+    let declare = |it: &Device| {
+        let switch = network.switch(network.id_for_switch(&it.name));
+        (it.name.clone(), it.declaration(switch, |_| Role::Data).into())
+    };
     let declarations: Declarations = devices.values().map(declare).collect();
     let directory = Arc::new(Directory::new(network, declarations.clone()));
     let lower = |device: &mut Device| {

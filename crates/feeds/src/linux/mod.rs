@@ -11,6 +11,7 @@ mod nft;
 mod route_dump;
 mod routes;
 mod rules;
+mod static_routes;
 mod sysctl;
 mod unread;
 mod xfrm;

@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::device::{Device, ReversePath};
 use crate::files;
 
-/// Its other settings are for multicast and neighbours, or show in the routes' flags.
+/// Its other settings are for multicast and neighbours.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Settings {
@@ -17,6 +17,7 @@ struct Settings {
     interface: Name,
     forwarding: Option<bool>,
     rp_filter: Value,
+    ignore_routes_with_linkdown: bool,
 }
 
 /// Call it once the device has its interfaces.
@@ -31,6 +32,10 @@ pub fn add_netconf(device: &mut Device, text: &str) -> anyhow::Result<()> {
         // IPv4 goes by the arrival port's switch, and IPv6 by the one for all.
         interface.does_not_forward.extend(is_off(("inet", name)).then_some(Family::V4));
         interface.does_not_forward.extend(is_off(("inet6", "all")).then_some(Family::V6));
+        let ignores = |key| all.get(&key).is_some_and(|it| it.ignore_routes_with_linkdown);
+        let in_ipv4 = ignores(("inet", name)) || ignores(("inet", "all"));
+        interface.ignores_linkdown.extend(in_ipv4.then_some(Family::V4));
+        interface.ignores_linkdown.extend(ignores(("inet6", name)).then_some(Family::V6));
         let mode = |name| match &all.get(&("inet", name))?.rp_filter {
             Value::Null => None,
             mode if mode == "off" => None,

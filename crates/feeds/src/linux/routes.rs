@@ -83,6 +83,7 @@ impl IpRoute {
 }
 
 pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
+    device.static_choices.extend(route.static_choice());
     let Some(mut target) = target(device, route) else { return };
     // The kernel's route for an address shows the address, if nothing else does.
     if let (Target::Connected(name), Some(ip), "kernel", false) =

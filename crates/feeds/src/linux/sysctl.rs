@@ -35,13 +35,16 @@ fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
         // In a name, sysctl writes a slash for a dot.
         let port = port.replace('/', ".");
         // Setting one of these for all sets it for each, and is then no longer read.
-        let is_for_all = port == "all" && !matches!(key, "disable_ipv6" | "force_forwarding");
+        let is_copied = family == Family::V6
+            && matches!(key, "disable_ipv6" | "force_forwarding" | "ignore_routes_with_linkdown");
+        let is_for_all = port == "all" && !is_copied;
         let named = device.interfaces.iter_mut().filter(|it| is_for_all || *it.0 == port);
         for (_, interface) in named.filter(|_| value != "0") {
             match key {
                 "disable_ipv6" => interface.takes_no_ipv6 = true,
                 "disable_policy" | "disable_xfrm" => _ = interface.may_skip_ipsec.insert(family),
                 "force_forwarding" => _ = interface.does_not_forward.remove(&family),
+                "ignore_routes_with_linkdown" => _ = interface.ignores_linkdown.insert(family),
                 "arp_ignore" | "arp_filter" => {
                     let answers = match (key, value) {
                         ("arp_filter", _) | (_, "2") => Arp::InItsSubnets,

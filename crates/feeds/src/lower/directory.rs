@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Prefix, Role};
-use hopcheck_model::{SwitchId, TunnelEnd};
+use hopcheck_model::{Switch, SwitchId, TunnelEnd};
 
 use super::DECAP_LINK;
 use super::outer_headers::OuterHeaders;
@@ -33,6 +33,7 @@ pub(crate) struct Peer {
     pub unanswered: BTreeSet<IpAddr>,
     pub arp: Arp,
     pub may_drop_discovery: bool,
+    pub is_used_without_carrier: bool,
     /// As declared, or else as its link-local addresses have it.
     pub macs: BTreeSet<Vec<u8>>,
 }
@@ -43,6 +44,7 @@ const ARP_LIMITS: [(Arp, &str); 2] =
 
 /// Likewise.
 const DROPS_DISCOVERY: &str = " (may drop neighbour discovery)";
+const USED_WITHOUT_CARRIER: &str = " (used with no carrier)";
 /// A tunnel's interface is declared again for each link-layer address that it takes frames for, as in
 /// `vx (at 02:00:00:00:00:01)`. So is a port whose link-local address was made from another.
 const AT: &str = " (at ";
@@ -189,6 +191,7 @@ impl Directory {
             askers: askers(all, whole),
             unanswered: unanswered.collect(),
             may_drop_discovery: has(DROPS_DISCOVERY),
+            is_used_without_carrier: has(USED_WITHOUT_CARRIER),
             macs: macs.unwrap_or_else(made),
             arp: ARP_LIMITS.into_iter().find(|it| has(it.1)).map_or(Arp::ForAny, |it| it.0),
             vrf: interface.map(|it| it.vrf.clone()),
@@ -260,7 +263,7 @@ impl Surroundings {
 impl Device {
     /// Its interfaces, for other switches to read. `role_of` gives the role of a port that the device
     /// itself says nothing special of. The device must have its routes.
-    pub fn declaration(&self, role_of: impl Fn(&Name) -> Role) -> Vec<Declared> {
+    pub fn declaration(&self, switch: &Switch, role_of: impl Fn(&Name) -> Role) -> Vec<Declared> {
         let mut all = BTreeMap::new();
         let routed = self.interfaces.iter().filter(|(_, it)| it.part_of.is_none());
         for (name, interface) in routed {
@@ -340,6 +343,9 @@ impl Device {
             }
             let drops = || remark(format!("{name}{DROPS_DISCOVERY}"), port.vrf());
             all.extend(port.may_drop_discovery.then(drops));
+            let is_link = matches!(switch.ports.get(name), Some(Port::Link { .. }));
+            let used = || remark(format!("{name}{USED_WITHOUT_CARRIER}"), port.vrf());
+            all.extend((is_link && self.uses_without_carrier(name)).then(used));
             let limit = ARP_LIMITS.iter().find(|it| it.0 == port.arp);
             all.extend(limit.map(|(_, mark)| remark(format!("{name}{mark}"), port.vrf())));
         }

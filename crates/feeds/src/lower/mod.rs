@@ -31,7 +31,9 @@ use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};
 pub(crate) use self::next_hops::UNNUMBERED;
-pub(crate) use self::premises::{end_premises_of_repaired_ports, restate_inner_premises};
+pub(crate) use self::premises::{
+    end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends,
+};
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};
 
 pub struct Lowered {
@@ -71,7 +73,7 @@ impl Device {
         tables.down = down.map(|(name, _)| name.clone()).collect();
         premises::of_management(self, around, &fibs, &mut tables);
         premises::of_arp_filters(self, around, &fibs, &mut tables);
-        premises::of_ports(self, &mut tables);
+        premises::of_ports(self, around, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_tunnels
             || checks_exits

@@ -142,23 +142,6 @@ fn is_in_a_cycle(link: &[End; 2], links: &BTreeSet<[End; 2]>) -> bool {
     reached.contains(&link[1].0)
 }
 
-/// A port that is down gets a premise too if the far end of its link has one in any folder. That
-/// tells it from a port that was shut by hand, whose far end no dump has followed.
-pub fn watch_far_ends(dumps: &mut [Devices], links: &BTreeSet<[End; 2]>) {
-    let is_watched = |(switch, port): &End| {
-        dumps.iter().filter_map(|it| it.get(switch)).any(|it| it.watched_ports.contains(port))
-    };
-    let ends = Vec::from_iter(links.iter().filter(|it| it.iter().any(is_watched)).flatten());
-    for devices in dumps {
-        for (switch, port) in &ends {
-            let Some(device) = devices.get_mut(switch) else { continue };
-            if device.interfaces.get(port).is_some_and(|it| it.is_down) {
-                device.watched_ports.insert(port.clone());
-            }
-        }
-    }
-}
-
 /// `flows` come highest priority first.
 fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
     let (mut routes, mut lowest) = (Vec::new(), BTreeMap::<Prefix, u16>::new());

@@ -167,14 +167,18 @@ fn a_gateway_checks_the_source_of_an_arp_request_like_any_other() {
 }
 
 /// Each edit is a file, a text in it and what replaces that.
-fn edited(edits: &[[&str; 3]], more: &[(&str, &str)]) -> Model {
+pub fn edited(edits: &[[&str; 3]], more: &[(&str, &str)]) -> Model {
+    Model::of_folder(Format::Linux, edited_dumps(edits, more).path()).unwrap()
+}
+
+pub fn edited_dumps(edits: &[[&str; 3]], more: &[(&str, &str)]) -> tempfile::TempDir {
     let mut files = files(LINK, more);
     for [name, old, new] in edits {
         let (_, text) = files.iter_mut().find(|it| it.0 == *name).unwrap();
         assert!(text.contains(old), "{old}");
         *text = text.replace(old, new);
     }
-    Model::of_folder(Format::Linux, crate::folder(&files).path()).unwrap()
+    crate::folder(&files)
 }
 
 /// a's route goes to b's link-local address, which b also has on `lan`.
@@ -448,17 +452,4 @@ fn known_issue_a_far_end_that_is_down_draws_packets_before_its_entry_has_failed(
     let failed = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["FAILED"]}}]"#);
     edited(&edits, &[("a/neigh.json", &failed)]).expect(&[(ACROSS, "unknown")]);
     edited(&edits, &[]).expect(&[(ACROSS, "unknown")]);
-}
-
-/// By default the kernel goes on using a next hop that has lost its carrier, and no daemon mends a static route.
-#[test]
-#[should_panic(expected = "left: \"delivered a:wan\"")]
-fn known_issue_a_shut_by_hand_under_a_static_multipath_route_is_in_doubt() {
-    let edits = [
-        ["a/interfaces.txt", "2: up", "3: wan: <UP,LOWER_UP>\n inet 10.4.0.1/24\n2: up"],
-        ["a/routes.txt", "/16 via", "/16 proto static nexthop via 10.4.0.9 dev wan nexthop via"],
-    ];
-    edited(&edits, &[])
-        .after_on("b", &[Op::SetPort { port: "up".into(), up: false }])
-        .expect(&[(ACROSS, "unknown")]);
 }

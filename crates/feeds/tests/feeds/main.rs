@@ -7,6 +7,7 @@ mod firewall;
 mod formats;
 mod gateways;
 mod kernel;
+mod multipath;
 mod nftables;
 mod odd_text;
 mod open_bugs;

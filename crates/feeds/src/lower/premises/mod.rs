@@ -15,6 +15,7 @@ use self::routes::each_table;
 use super::fib::Fibs;
 use super::next_hops::has_data_ports;
 use super::{Surroundings, arp};
+use crate::cabling::End;
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, ReversePath, host};
 
 /// For the filters that were worked out from the routes.
@@ -123,12 +124,42 @@ pub(super) fn of_tunnel_exit(
     }
 }
 
-pub(super) fn of_ports(device: &Device, tables: &mut Tables) {
-    for port in &device.watched_ports {
+/// The far end of a static multipath route's link says when it is down, so that its report breaks no premise.
+pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    let shared = around.peers.iter().filter(|(port, peer)| {
+        device.uses_without_carrier(port)
+            || peer.is_used_without_carrier && tables.down.contains(*port)
+    });
+    let why = match device.is_openflow {
+        true => "its groups were worked out for another state of this port",
+        false => {
+            "a static multipath route uses this link even with no carrier, and was read for another state of it"
+        }
+    };
+    for port in Vec::from_iter(shared.map(|it| it.0).chain(&device.watched_ports)) {
         let claim = Claim::Port { port: port.clone(), up: !tables.down.contains(port) };
-        let why = "its groups were worked out for another state of this port".into();
-        let premise = Premise { id: id_of(port), claim, why };
+        let premise = Premise { id: id_of(port), claim, why: why.into() };
         tables.apply(&Op::SetPremise(premise.into()));
+    }
+}
+
+/// A port that is down gets a premise too if the far end of its link has one in any folder. That
+/// tells it from a port that was shut by hand, whose far end no dump has followed.
+pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTreeSet<[End; 2]>) {
+    let is_watched = |(switch, port): &End| {
+        dumps
+            .iter()
+            .filter_map(|it| it.get(switch))
+            .any(|it| it.watched_ports.contains(port) || it.uses_without_carrier(port))
+    };
+    let ends = Vec::from_iter(links.iter().filter(|it| it.iter().any(is_watched)).flatten());
+    for devices in dumps {
+        for (switch, port) in &ends {
+            let Some(device) = devices.get_mut(switch) else { continue };
+            if device.interfaces.get(port).is_some_and(|it| it.is_down) {
+                device.watched_ports.insert(port.clone());
+            }
+        }
     }
 }
 
@@ -137,7 +168,7 @@ fn id_of(port: &Name) -> Name {
 }
 
 /// For the difference of two dumps, the second of which has these tables. An import of earlier dumps
-/// may have claimed that a port is down, for a group that neither of these has any more.
+/// may have claimed that a port is down, for a group or a route that neither of these has any more.
 pub(crate) fn end_premises_of_repaired_ports(tables: &Tables, ops: &mut Vec<Op>) {
     let repaired = ops.iter().filter_map(|op| match op {
         Op::SetPort { port, up: true } => Some(id_of(port)),

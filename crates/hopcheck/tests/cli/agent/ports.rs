@@ -183,6 +183,52 @@ fn ipv6_is_denied_on_a_port_that_has_it_turned_off() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn the_gate_passes_no_shut_under_a_static_multipath_route() {
+    let mut pair = Pair::imported("");
+    pair.sh(
+        "r2",
+        "ip route replace 10.1.1.0/24 via 10.2.1.1; ip route replace fd01:1::/64 via fd02:1::1",
+    );
+    let agent = pair.agent("r2", &pair.cluster);
+    pair.spawn("r2", "agent", agent);
+    pair.start_agent(SELDOM);
+    let until_doubted = |is_doubted: bool| {
+        eventually(&format!("the shut is doubted: {is_doubted}"), || {
+            let shut = r#"{"switch": "r2", "ops": [{"op": "set_port", "port": "up2", "up": false}],
+                "expect": [{"kind": "black_hole", "match": {"dst": "10.2.2.0/24"}},
+                {"kind": "black_hole", "match": {"dst": "fd02:2::/64"}}]}"#;
+            let said = pair.cluster.run("submit", &["--dry-run", "-"], &shut.replace('\n', ""));
+            let verdict = said.json().pop()?;
+            if is_doubted { verdict["reason"] == "unmodelled" } else { said.code == 0 }
+                .then_some(())
+        })
+    };
+    let spread = "route replace 10.1.2.0/24 nexthop via 10.2.1.2 nexthop via 10.2.2.2";
+    let ignore =
+        |it| format!("echo {it} > /proc/sys/net/ipv4/conf/up2/ignore_routes_with_linkdown");
+    for (script, is_doubted) in [
+        (format!("ip {spread}"), true),
+        (ignore(1), false),
+        (ignore(0), true),
+        ("ip route replace 10.1.2.0/24 via 10.2.1.2".into(), false),
+        (format!("ip {spread}"), true),
+    ] {
+        pair.sh("r1", &script);
+        until_doubted(is_doubted);
+    }
+    for (state, end) in [("down", "delivered+unlinked_port"), ("up", "delivered+delivered")] {
+        pair.sh("r2", &format!("ip link set up2 {state}"));
+        eventually(end, || (pair.traced(H2) == end).then_some(()));
+        // By this, r2's report breaks no premise of r1's if it comes first.
+        eventually("r2 claims to be down only while it is", || {
+            let shown = pair.cluster.run("show", &["r2"], "").stdout;
+            (shown.contains(r#""port up2""#) == (state == "down")).then_some(())
+        });
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_port_that_goes_dormant_still_forwards() {
     let pair = started("");
     pair.batch("link set up1 mode dormant\nlink set up1 state dormant");
