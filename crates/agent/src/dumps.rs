@@ -72,7 +72,7 @@ impl Dumps {
         // Each change of `disable_ipv6` adds or deletes an address, unless the port has none either way.
         let keys = ["disable_ipv6", "disable_policy", "force_forwarding"];
         dumps.texts.push(("sysctl6.txt", settings("ipv6", &keys)));
-        let keys = ["arp_ignore", "arp_filter", "disable_policy", "disable_xfrm"];
+        let keys = ["arp_announce", "arp_ignore", "arp_filter", "disable_policy", "disable_xfrm"];
         dumps.texts.push(("sysctl4.txt", settings("ipv4", &keys)));
         if netlink::has_ipsec() {
             dumps.texts.push(("xfrm.txt", ipsec::listing()?));

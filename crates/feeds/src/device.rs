@@ -33,6 +33,8 @@ pub struct Device {
     pub watched_ports: BTreeSet<Name>,
     /// The ports of its static multipath routes, each with their family.
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
+    /// For each port with a gateway, whether a routing daemon has one there, and so talks to it.
+    pub(crate) has_sessions: BTreeMap<Name, bool>,
     pub neighbours: Vec<Neighbour>,
     /// By interface, the addresses that have answered there, each with its link-layer address.
     pub answers: BTreeMap<Name, BTreeMap<IpAddr, Vec<u8>>>,
@@ -86,6 +88,8 @@ pub struct Interface {
     pub arp: Arp,
     /// It answers ARP only if the route back to the asker leaves by it.
     pub has_arp_filter: bool,
+    /// With `arp_announce`. Otherwise it asks for the next hop of the device's own packet from that packet's source.
+    pub asks_from_its_own: bool,
     /// IPv6's neighbour discovery may not get in or out.
     pub may_drop_discovery: bool,
     /// It has no link-local address, from which to ask for IPv6 neighbours for a forwarded packet.
@@ -99,7 +103,9 @@ pub enum Arp {
     #[default]
     ForAny,
     ForItsOwn,
-    /// For its own, from a neighbour in the same subnet.
+    /// For its own, from a neighbour in the same subnet, or one that it routes to by this interface.
+    ByRouteBack,
+    /// For its own, from an address in the same subnet.
     InItsSubnets,
     Never,
 }

@@ -207,6 +207,10 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
             None => target(device, entry),
         };
         let ports = BTreeSet::from_iter(target.interfaces());
+        for &port in ports.iter().filter(|_| matches!(target, Target::Forward(_))) {
+            let is_static = is_the_kernels || entry.protocol == "static";
+            *device.has_sessions.entry(port.clone()).or_default() |= !is_static;
+        }
         if entry.protocol == "kernel" && ports.len() > 1 {
             device.static_choices.extend(ports.into_iter().map(|it| (it.clone(), dst.family())));
         }

@@ -84,6 +84,10 @@ impl IpRoute {
 
 pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
+    for port in route.hops.iter().filter(|it| it.gateway.is_some()).filter_map(|it| it.dev.clone())
+    {
+        *device.has_sessions.entry(port).or_default() |= !route.is_static();
+    }
     let Some(mut target) = target(device, route) else { return };
     // The kernel's route for an address shows the address, if nothing else does.
     if let (Target::Connected(name), Some(ip), "kernel", false) =

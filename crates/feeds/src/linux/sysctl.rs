@@ -45,9 +45,11 @@ fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
                 "disable_policy" | "disable_xfrm" => _ = interface.may_skip_ipsec.insert(family),
                 "force_forwarding" => _ = interface.does_not_forward.remove(&family),
                 "ignore_routes_with_linkdown" => _ = interface.ignores_linkdown.insert(family),
+                "arp_announce" => interface.asks_from_its_own = true,
                 "arp_ignore" | "arp_filter" => {
                     let answers = match (key, value) {
-                        ("arp_filter", _) | (_, "2") => Arp::InItsSubnets,
+                        ("arp_filter", _) => Arp::ByRouteBack,
+                        (_, "2") => Arp::InItsSubnets,
                         (_, "1" | "3") => Arp::ForItsOwn,
                         (_, "8") => Arp::Never,
                         _ => Arp::ForAny,

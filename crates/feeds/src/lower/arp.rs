@@ -2,14 +2,15 @@
 //!
 //! It must not be one of the router's own. With `arp_filter` or `rp_filter`, the route back to it counts too.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use hopcheck_model::{Family, Header, Hook, Match, Name, Prefix, Stage, Unmodelled, VrfId};
+use hopcheck_model::{Family, Header, Hook, Match, Name, Prefix, Stage, Tables, Unmodelled, VrfId};
 
 use super::fib::{Effect, Exits, Fibs};
-use super::{Peer, Surroundings};
+use super::{Peer, Surroundings, add_unmodelled};
 use crate::device::{
-    Address, Device, Interface, LOCAL_TABLE, ReversePath, RouteRule, RuleAction, host,
+    Address, Arp, Device, Interface, LOCAL_TABLE, ReversePath, RouteRule, RuleAction, host,
 };
 use crate::policy::{Case, OWN};
 
@@ -46,6 +47,36 @@ pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec
         })
     };
     around.peers.iter().filter_map(doubt).collect()
+}
+
+/// A router asks for the next hop of a tunnel's packet from the tunnel's address, which a neighbour with
+/// `arp_ignore` at 2 doesn't answer. Says whether that turns on the routes.
+pub(super) fn doubt_tunnels(device: &Device, around: &Surroundings, tables: &mut Tables) -> bool {
+    let sources = BTreeSet::from_iter(device.tunnels.iter().filter_map(|it| it.address));
+    let mut follows_routes = false;
+    for (port, peer) in around.peers.iter().filter(|it| it.1.arp == Arp::InItsSubnets) {
+        let name = device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
+        let Some(own) = device.interfaces.get(name) else { continue };
+        let is_fixed = |it| own.resolutions.get(it).is_some_and(|it| it.mac().is_some());
+        if own.is_down || own.asks_from_its_own || peer.addresses.iter().any(is_fixed) {
+            continue;
+        }
+        for src in sources.iter().filter(|it| it.is_ipv4() && !is_near(own, host(**it))) {
+            follows_routes = true;
+            if device.has_sessions.get(name) == Some(&false) {
+                let ports = Some([port].into_iter().collect());
+                let rule = Unmodelled {
+                    id: format!("ARP from {src} on {port}").into(),
+                    matching: Match { src: Some(host(*src).into()), ..Match::ANY },
+                    hook: Some(Hook::Filter { stage: Stage::Out, priority: i64::MAX, ports }),
+                    why: "the neighbour answers no ARP from a tunnel's address; set `arp_announce`"
+                        .into(),
+                };
+                add_unmodelled(tables, rule);
+            }
+        }
+    }
+    follows_routes
 }
 
 fn is_near(port: &Interface, dst: Prefix) -> bool {

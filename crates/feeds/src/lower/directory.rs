@@ -39,8 +39,11 @@ pub(crate) struct Peer {
 }
 
 /// A port that answers only some ARP requests is declared a second time, with one of these after its name.
-const ARP_LIMITS: [(Arp, &str); 2] =
-    [(Arp::ForItsOwn, " (ARP for its own)"), (Arp::InItsSubnets, " (ARP in its subnets)")];
+const ARP_LIMITS: [(Arp, &str); 3] = [
+    (Arp::ForItsOwn, " (ARP for its own)"),
+    (Arp::ByRouteBack, " (ARP by the route back)"),
+    (Arp::InItsSubnets, " (ARP in its subnets)"),
+];
 
 /// Likewise.
 const DROPS_DISCOVERY: &str = " (may drop neighbour discovery)";

@@ -67,6 +67,7 @@ impl Device {
         for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
+        let checks_sessions = arp::doubt_tunnels(self, around, &mut tables);
         let checks_exits = tunnel_exits::doubt(self, &fibs, around, &mut tables);
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
@@ -77,6 +78,7 @@ impl Device {
         let is_interdependent = filters_follow_routes
             || checks_tunnels
             || checks_exits
+            || checks_sessions
             || tables.premises.bear_on_sources()
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();

@@ -62,7 +62,7 @@ impl Peer {
             && address != UNNUMBERED
             && (self.unanswered.contains(&address)
                 || self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
-                || self.arp >= Arp::InItsSubnets && !is_near())
+                || self.arp >= Arp::ByRouteBack && !is_near())
     }
 
     /// True too if its dumps may have left out the addresses of that sort.

@@ -89,6 +89,23 @@ fn the_routers_own_chains_see_a_tunnels_packets() {
 }
 
 #[test]
+fn a_tunnels_end_asks_for_its_gateway_from_the_tunnels_address() {
+    for (own, far, origin, wanted) in [
+        ("all.arp_announce = 0", "arp_ignore = 2", "static", "unknown"),
+        ("lan.arp_announce = 2", "arp_ignore = 2", "static", "unknown"),
+        ("all.arp_announce = 2", "arp_ignore = 2", "static", "delivered b:lan"),
+        ("all.arp_announce = 0", "arp_ignore = 2", "bgp", "delivered b:lan"),
+        ("all.arp_announce = 0", "arp_ignore = 1", "static", "delivered b:lan"),
+        ("all.arp_announce = 0", "arp_filter = 1", "static", "delivered b:lan"),
+    ] {
+        let edit = ["a/routes.txt", "dev up", &format!("dev up proto {origin}")];
+        let [own, far] = [format!("net.ipv4.conf.{own}"), format!("net.ipv4.conf.all.{far}")];
+        overlay(edit, &[("a/sysctl4.txt", &own), ("b/sysctl4.txt", &far)])
+            .expect(&[(ACROSS, wanted), ("b:lan 10.9.1.7", "delivered a:lan")]);
+    }
+}
+
+#[test]
 fn the_outer_header_has_the_devices_tos_and_one_of_its_source_ports() {
     for (settings, sport, dscp) in
         [("srcport 0 0", 32768, 0), ("srcport 100 200 tos 0x28", 100, 10)]
