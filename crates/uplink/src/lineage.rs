@@ -27,9 +27,10 @@ impl Lineage {
     /// A later restore or recovery has, if it keeps a member. Any other log has only if it has the
     /// very same members: its leader then has a majority of them, so `known` can't be running.
     pub(crate) fn replaces(self, members: &[Node], known: Self, known_members: &[Node]) -> bool {
-        let is_known = |node| known_members.iter().any(|it| is_same_member(it, node));
+        let is_known = |node| known_members.iter().any(|it| is_same_node(it, node));
+        let may_be_known = |node| known_members.iter().any(|it| may_be_same_member(it, node));
         match self.is_restored_since(known) {
-            true => members.iter().any(is_known),
+            true => members.iter().any(may_be_known),
             false => members.len() == known_members.len() && members.iter().all(is_known),
         }
     }
@@ -62,7 +63,11 @@ pub(crate) async fn find_successor<'a>(
             held.is_restored_since(lineage) && held.replaces(&its_members, lineage, members);
         is_successor.then_some(node)
     };
-    let outsiders = listed.iter().filter(|node| !members.iter().any(|it| is_same_member(it, node)));
+    // In a file, `listen` is only where the node binds.
+    let outsiders = listed.iter().filter(|node| {
+        let node = Node::new(&node.name, node.role, &node.address);
+        !members.iter().any(|it| may_be_same_member(it, &node))
+    });
     let asked = Vec::from_iter(outsiders.map(holds_one));
     join_all(asked).await.into_iter().flatten().next()
 }
@@ -73,7 +78,8 @@ pub(crate) fn is_same_node(a: &Node, b: &Node) -> bool {
 }
 
 /// Two leaders may dial one node by different proxies. A member's `listen` is its address in its own file.
-fn is_same_member(a: &Node, b: &Node) -> bool {
+/// Two machines can share that, so it never takes an uplink back to an earlier log.
+fn may_be_same_member(a: &Node, b: &Node) -> bool {
     let [own, other] = [a, b].map(|it| it.listen.as_ref().unwrap_or(&it.address));
     is_same_node(a, b) || a.name == b.name && own == other
 }
@@ -86,6 +92,16 @@ fn a_restore_does_not_replace_a_log_that_was_founded_after_it() {
         let restored = Lineage { founded_us: 1, generation: 7, began_us };
         assert_eq!(restored.replaces(&nodes(["1", "2"]), founded, &nodes(["1", "4"])), replaces);
     }
+}
+
+#[test]
+fn machines_that_share_their_own_addresses_bring_back_no_earlier_log() {
+    let on = |machine| {
+        let node = Node::new("1", hopcheck_net::Role::Log, machine);
+        [Node { listen: Some("0.0.0.0:1".into()), ..node }]
+    };
+    let old = Lineage { founded_us: 1, generation: 0, began_us: 1 };
+    assert!(!old.replaces(&on("a:1"), Lineage { generation: 7, began_us: 70, ..old }, &on("b:1")));
 }
 
 #[test]

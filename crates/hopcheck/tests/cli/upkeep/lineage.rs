@@ -57,5 +57,10 @@ fn a_vouch_that_waits_in_a_gateway_is_not_given_to_a_restored_log() {
     });
     let answer = std::io::read_to_string(call).unwrap();
     // After a 503, clients would send it again by themselves.
-    assert!(answer.starts_with("HTTP/1.1 409") && answer.contains(r#"{"error""#), "{answer}");
+    assert!(
+        answer.starts_with("HTTP/1.1 409")
+            && answer.contains(r#"{"error""#)
+            && answer.contains("restored"),
+        "{answer}"
+    );
 }
