@@ -81,7 +81,8 @@ pub enum Report {
 /// switch show nothing about them.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Clashes {
-    /// Each one's `seq`, by the digest of its operations.
+    /// Each one's `seq`, by the digest of its operations. If those have come under two `seq`s, the
+    /// digest's complement has the later one too.
     reports: BTreeMap<u64, Seq>,
     /// There are others, whose operations aren't known.
     has_more: bool,
@@ -90,14 +91,26 @@ struct Clashes {
 impl Clashes {
     /// A resync that is one of them leaves those with higher `seq`s, and any that aren't known.
     fn mend_through(&mut self, resync: u64) {
-        if let Some(own) = self.reports.remove(&resync) {
+        if let Some(own) = self.remove(resync) {
             self.reports.retain(|_, seq| *seq >= own);
         }
     }
 
-    /// Ahead of its turn, a report with these operations may be an earlier twin. Says whether it was its turn.
-    fn mend_first(&mut self, ops: u64) -> bool {
-        self.reports.get(&ops) == self.reports.values().min() && self.reports.remove(&ops).is_some()
+    /// Ahead of its turn, a report whose operations came twice may be the earlier. Says whether it is mended.
+    fn mend(&mut self, ops: u64) -> bool {
+        let is_early = self.reports.get(&!ops) > self.reports.values().min();
+        !is_early && self.remove(ops).is_some()
+    }
+
+    fn insert(&mut self, ops: u64, seq: Seq) {
+        if let Some(other) = self.reports.insert(ops, seq).filter(|it| *it != seq) {
+            self.reports.extend([ops, !ops].map(|it| (it, seq.max(other))));
+        }
+    }
+
+    fn remove(&mut self, ops: u64) -> Option<Seq> {
+        self.reports.remove(&!ops);
+        self.reports.remove(&ops)
     }
 }
 
@@ -152,7 +165,7 @@ impl Missing {
 
     pub fn note_clash(&mut self, seq: Seq, digest: u64, received: Seq) {
         if self.clashes.reports.len() < MOST_CLASHES {
-            self.clashes.reports.insert(digest, seq);
+            self.clashes.insert(digest, seq);
         } else {
             self.clashes.has_more |= !self.clashes.reports.contains_key(&digest);
         }
@@ -196,7 +209,7 @@ impl Missing {
                 self.clashes = Clashes::default();
             }
         } else if self.has_clashes() {
-            is_news |= self.clashes.mend_first(change.ops_digest());
+            is_news |= self.clashes.mend(change.ops_digest());
         }
         if self.refused.is_none() {
             self.refused_in_turn = Seq(0);

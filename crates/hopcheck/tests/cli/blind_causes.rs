@@ -317,6 +317,35 @@ fn a_switch_is_blind_until_the_last_of_its_refused_reports_has_been_resent() {
     }
 }
 
+/// Whether spine1 is blind once these have been refused for its used `seq`s, and those recorded.
+fn is_blind_after(refused: &[String], recorded: &str) -> bool {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&[1, 2].map(|seq| change("spine1", seq, &[])).concat()).exits(0);
+    refused.iter().for_each(|line| _ = cluster.submit(line).exits(2));
+    cluster.submit(recorded).exits(0);
+    !blind(&cluster).is_empty()
+}
+
+#[test]
+fn different_reports_that_clashed_may_be_resent_in_any_order() {
+    let again = |old, new| numbered(old).replace(&format!(":{old},"), &format!(":{new},"));
+    assert!(!is_blind_after(&[1, 2].map(numbered), &(again(2, 3) + &again(1, 4))));
+}
+
+#[test]
+#[should_panic = "the switch is trusted"]
+fn known_issue_a_malformed_resync_that_is_resent_mends_no_later_clash() {
+    let refused = [resync(json!({"seq": 1, "vendor": 1})), numbered(2)];
+    assert!(is_blind_after(&refused, &resync(json!({"seq": 3}))), "the switch is trusted");
+}
+
+#[test]
+#[should_panic = "the switch is blind"]
+fn known_issue_a_resync_that_was_malformed_and_then_clashed_mends_both() {
+    let refused = [json!({"seq": 1, "vendor": 1}), json!({"seq": 1})].map(resync);
+    assert!(!is_blind_after(&refused, &resync(json!({"seq": 3}))), "the switch is blind");
+}
+
 #[test]
 fn two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
     let cluster = Cluster::fabric(&[]);
