@@ -10,6 +10,29 @@ use crate::sets::Set;
 use crate::store::{Side, Sided};
 use crate::walk::{Analysis, Class, Fate, Finding, Graph, Vertex, Walker, entry_doors};
 
+/// How packets can fare from the blind switches, by their last tables.
+pub(crate) fn last_fates(walker: &mut Walker, class: &Class, blind: &Blind) -> Sided<Fate> {
+    Sided::from_fn(|side| {
+        let view = class.plane.view(side);
+        let switches = blind.switches.iter().filter(|&&it| view.network.has_switch(it));
+        let mut roots = Vec::from_iter(switches.flat_map(|&switch| {
+            let ports = view.network.switch(switch).ports.keys().map(Some).chain([None]);
+            ports.map(move |port| Vertex::Door(view.door(switch, port)))
+        }));
+        roots.dedup();
+        let paths = Analysis::new(walker, view, class, roots.iter().copied());
+        let fates = Vec::from_iter(roots.into_iter().map(|it| paths.fate(paths.graph.id(it))));
+        let mut any =
+            |of: fn(&Fate) -> Set| walker.bdd.union(&Vec::from_iter(fates.iter().map(of)));
+        Fate {
+            delivered: any(|it| it.delivered),
+            denied: any(|it| it.denied),
+            lost: any(|it| it.lost),
+            looping: any(|it| it.looping),
+        }
+    })
+}
+
 /// A blind switch without which the step would have a new and unexpected finding for one of the `suspects`.
 pub(crate) fn masking(
     walker: &mut Walker,

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Action, End, Kind, Match, Op, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use crate::blind_masks::masking;
+use crate::blind_masks::{last_fates, masking};
 use crate::intents::broken_for_blind;
 use crate::judge::{Expectations, changed_switches};
 use crate::meet::meetings;
@@ -262,7 +262,20 @@ impl<'a> BlindSenders<'a> {
         let worse = walker.bdd.union(&[faulty, denied, newly_delivered, undelivered, diverted]);
         class.pick(&mut walker.bdd, worse)?;
         self.harmed_sender(walker, class, visits).or_else(|| {
-            masking(walker, class, worse, (self.arrivals.blind, &self.expectations), visits)
+            // Its tables hide a gain only by having that fate already, and a loss only by delivering.
+            let Sided { before, after } = last_fates(walker, class, self.arrivals.blind);
+            let bdd = &mut walker.bdd;
+            let pairs = [
+                (faulty, before.lost),
+                (faulty, before.looping),
+                (denied, before.denied),
+                (newly_delivered, before.delivered),
+                (undelivered, after.delivered),
+            ];
+            let suspects = pairs.map(|(altered, theirs)| bdd.and(altered, theirs));
+            let suspects = bdd.union(&suspects);
+            class.pick(bdd, suspects)?;
+            masking(walker, class, suspects, (self.arrivals.blind, &self.expectations), visits)
         })
     }
 
@@ -308,7 +321,8 @@ impl<'a> BlindSenders<'a> {
                 .is_some_and(|id| *class.plane.actions.get(id) == Action::Deny)
         };
         let newly_denies = |&it: &SwitchId| denies(Side::After, it) && !denies(Side::Before, it);
-        let may_be_rewritten = self.arrivals.blind.may_tunnel && !self.policy.is_empty();
+        let rewrites = self.arrivals.blind.may_tunnel || !class.plane.rewrites.is_empty();
+        let may_be_rewritten = rewrites && !self.policy.is_empty();
         if may_be_rewritten || changed_switches(class).iter().any(newly_denies) {
             return Set::ALL;
         }

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::blind_causes::{bad, both_exit, line};
-use crate::blind_senders::proposal;
+use crate::blind_senders::{loaded, proposal};
 use crate::harness::*;
 
 const DST: &str = "10.1.9.0/24";
@@ -24,12 +24,9 @@ fn star_with(actions: &[(&str, Value)], more: &str) -> Cluster {
         [("a", "b"), ("hub", "a"), ("hub", "b"), ("hub", "c"), ("c", "blind"), ("blind", "last")];
     let switches = [&edges[..], &others].concat();
     let network = json!({"switches": switches, "links": links.map(|(x, y)| [x, y, y, x])});
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
-    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
     let spread = [("hub", out(&["a", "b", "c"])), ("c", out(&["blind"]))];
     let base = spread.iter().chain(actions).map(|(at, action)| proposal(at, DST, action.clone()));
-    cluster.run("load", &["-"], &(base.collect::<String>() + more)).exits(0);
+    let cluster = loaded(&network, &(base.collect::<String>() + more));
     cluster.submit(&bad("blind", 1)).exits(2);
     cluster
 }
@@ -91,4 +88,19 @@ fn a_broken_agree() {
     };
     both_exit(&with(json!("deliver")), &delivers, 0);
     assert_rests_on_blind(&with(json!("discard")), &delivers, "discard");
+}
+
+#[test]
+fn many_new_local_routes_pass_beside_a_blind_leaf() {
+    let leaves = Vec::from_iter((0..64).map(|it| format!("leaf{it}")));
+    let switches = leaves.iter().map(|it| json!({"name": it, "edge_ports": ["h"]}));
+    let switches = Vec::from_iter(switches.chain([json!({"name": "spine", "transit": true})]));
+    let links = Vec::from_iter(leaves.iter().map(|it| json!([it, "up", "spine", it])));
+    let up = leaves[1..].iter().map(|it| (it.as_str(), out(&["up"])));
+    let base = up.chain([("spine", out(&["leaf0"])), ("leaf0", json!("discard"))]);
+    let base = String::from_iter(base.map(|(at, action)| proposal(at, "10.1.0.0/16", action)));
+    let cluster = loaded(&json!({"switches": switches, "links": links}), &base);
+    cluster.submit(&bad("leaf1", 1)).exits(2);
+    let routes = (0..600).map(|it| route(&format!("10.1.{}.{}", it / 256, it % 256), &["h"]));
+    both_exit(&cluster, &line("leaf0", json!({}), &Vec::from_iter(routes)), 0);
 }

@@ -9,6 +9,14 @@ pub fn proposal(switch: &str, dst: &str, action: Value) -> String {
     line(switch, json!({}), &[json!({"op": "set_route", "dst": dst, "action": action})])
 }
 
+pub fn loaded(network: &Value, base: &str) -> Cluster {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    cluster.run("load", &["-"], base).exits(0);
+    cluster
+}
+
 /// leaf1 has links to leaf2 and mid. far lies behind mid. All that is known goes straight to leaf2.
 fn chain(more: &str) -> Cluster {
     let network = json!({
@@ -21,12 +29,9 @@ fn chain(more: &str) -> Cluster {
             ["mid", "leaf2", "leaf2", "mid"], ["mid", "far", "far", "mid"], ["far", "leaf2", "leaf2", "far"],
         ],
     });
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
-    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
     let base = [("leaf1", "leaf2"), ("mid", "leaf2"), ("leaf2", "h")]
         .map(|(switch, port)| proposal(switch, "10.1.2.0/24", json!({"ports": [port]})));
-    cluster.run("load", &["-"], &(base.concat() + more)).exits(0);
+    let cluster = loaded(&network, &(base.concat() + more));
     cluster.submit(&bad("leaf1", 1)).exits(2);
     cluster
 }
@@ -284,6 +289,20 @@ fn so_it_could_what_a_deletion_leaves_to_a_wider_deny() {
 }
 
 #[test]
+fn so_it_could_what_a_new_acl_denies_by_its_translated_source() {
+    let dst = "10.1.9.0/24";
+    let filter = |switch, src: &str, action: Value| {
+        let matching = json!({"dst": dst, "src": src});
+        let op = json!({"op": "set_filter", "id": "f", "priority": 1, "match": matching, "action": action});
+        line(switch, json!({}), &[op])
+    };
+    let nat =
+        filter("mid", "192.168.0.0/16", json!({"set": {"src": "203.0.113.9"}, "ports": ["far"]}));
+    let discards = ["mid", "far"].map(|switch| proposal(switch, dst, json!("discard")));
+    both_exit(&chain(&(nat + &discards.concat())), &filter("far", "203.0.113.9", json!("deny")), 3);
+}
+
+#[test]
 fn a_filter_for_other_addresses_has_no_say_in_a_new_routes_verdict() {
     let cluster = chain(&ban("far", "set_filter"));
     let onward = proposal("mid", "10.1.9.0/24", json!({"ports": ["far"]}));
@@ -399,16 +418,13 @@ fn beside_a_blind_path(action: &str) -> Cluster {
             ["leaf2", "far", "far", "leaf2"],
         ],
     });
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
-    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
     let base = [
         line("leaf2", json!({}), &[route(dst, &["between", "far"])]),
         line("between", json!({}), &[route(dst, &["mid"])]),
         proposal("mid", dst, json!(action)),
         proposal("far", dst, json!("deny")),
     ];
-    cluster.run("load", &["-"], &base.concat()).exits(0);
+    let cluster = loaded(&network, &base.concat());
     cluster.submit(&bad("mid", 1)).exits(2);
     cluster
 }
