@@ -287,6 +287,24 @@ fn so_does_one_that_begins_to_count_when_a_port_comes_up() {
 }
 
 #[test]
+#[should_panic = "its route wasn't read"]
+fn known_issue_so_does_one_whose_route_is_past_the_first_250_000_rules() {
+    let raise_behind = |rules: u32| {
+        let [_, mut scene] = Scene::of_both_sizes();
+        let group = |it: u32| json!({"op": "set_group", "id": it.to_string(), "ports": ["t1"]});
+        scene.world.submit("spine2", (0..rules).map(group).collect());
+        let racks = (1..50).map(|it| route(&format!("10.{it}.0.0/24"), json!({"ports": ["h"]})));
+        scene.world.submit("tor2", racks.chain(port("h2", false)).collect());
+        scene.lead("tor2", "10.99.0.0/24", &["h2"]);
+        assert_eq!(scene.audit(), 1);
+        scene.world.submit("tor2", port("h2", true));
+        scene.audit()
+    };
+    assert_eq!(raise_behind(1), 2);
+    assert_eq!(raise_behind(270_000), 2, "its route wasn't read");
+}
+
+#[test]
 fn nor_does_it_end_the_alert_of_a_second_outage() {
     let [_, mut scene] = Scene::of_both_sizes();
     for (host, alerts) in [("10.0.0.5", 1), (HOSTS[0], 2)] {

@@ -79,6 +79,18 @@ impl Leader {
         self.paged = lost.paged;
     }
 
+    /// The same, if no log node has the lost outbox, and an Alertmanager lists what fired.
+    pub fn restore_by_an_alertmanager(&mut self, mut lost: Self, now_ms: u64) {
+        let (url, mut listed) = ("a/api/v2/alerts", Vec::new());
+        lost.outbox.handle_settings(&[url.into()], now_ms);
+        while let Some(due) = lost.outbox.poll_notification(url, now_ms) {
+            listed.extend(serde_json::from_value::<Vec<_>>(due.for_alertmanager("c")).unwrap());
+            lost.outbox.handle_sent(url);
+        }
+        self.restore_after(Self { outbox: Outbox::default(), ..lost }, now_ms);
+        self.outbox.handle_listed(URL, listed, "c", now_ms);
+    }
+
     /// The next leader finds a register without the fields that 0.5.0 lacks.
     pub fn upgrade(&mut self) {
         let json = serde_json::to_string(&self.tracker.register).unwrap();

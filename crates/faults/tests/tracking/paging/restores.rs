@@ -4,6 +4,7 @@ use hopcheck_faults::{Home, Outbox};
 use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
+use super::leader::Leader;
 use super::world::route;
 
 const NEW: &str = "10.9.0.0/24";
@@ -212,7 +213,12 @@ fn a_lost_alert_goes_on_although_the_restored_log_has_no_change_at_all() {
 /// tor2 gains so many prefixes and loses them in one change. After a restore all come back but
 /// one. Returns how many alerts fire then.
 fn mend_all_but(left: usize, count: usize) -> usize {
-    let all = Vec::from_iter((0..count).map(|it| format!("10.9.{}.0/24", 2 * it)));
+    mend_all_after(Leader::restore_after, left, count)
+}
+
+fn mend_all_after(restore: fn(&mut Leader, Leader, u64), left: usize, count: usize) -> usize {
+    let subnet = |it: usize| format!("10.{}.{}.0/24", 9 + it / 128, 2 * (it % 128));
+    let all = Vec::from_iter((0..count).map(subnet));
     let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
     lost.world.submit("tor2", all.iter().map(|it| route(it, json!({"ports": ["h"]}))).collect());
     for each in [&mut lost, &mut scene] {
@@ -220,7 +226,7 @@ fn mend_all_but(left: usize, count: usize) -> usize {
         each.settle();
     }
     scene.now_ms = lost.now_ms;
-    scene.leader.restore_after(lost.leader, scene.now_ms);
+    restore(&mut scene.leader, lost.leader, scene.now_ms);
     scene.settle();
     assert_eq!(scene.settle(), 1);
     all.iter().filter(|it| **it != all[left]).for_each(|it| deliver(&mut scene, it));
@@ -234,8 +240,8 @@ fn a_prefix_past_the_64th_operation_of_a_lost_alert_is_followed() {
     assert_eq!(mend_all_but(127, 128), 1, "it is still lost");
 }
 
-#[test]
-fn a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
+/// Returns how many alerts fire once a restore has dropped the waiver.
+fn restore_a_waived_loss(restore: fn(&mut Leader, Leader, u64)) -> usize {
     let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
     lost.lead("tor2", NEW, &["h"]);
     for each in [&mut lost, &mut scene] {
@@ -244,9 +250,21 @@ fn a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
     lost.waive("10.0.0.0/8");
     assert_eq!(lost.settle(), 0);
     scene.now_ms = lost.now_ms;
-    scene.leader.restore_after(lost.leader, scene.now_ms);
+    restore(&mut scene.leader, lost.leader, scene.now_ms);
     scene.settle();
-    assert_eq!(scene.settle(), 1, "its waiver is gone");
+    scene.settle()
+}
+
+#[test]
+fn a_loss_that_was_waived_before_it_paged_outlasts_a_restore() {
+    assert_eq!(restore_a_waived_loss(Leader::restore_after), 1, "its waiver is gone");
+}
+
+#[test]
+#[should_panic = "no webhook has heard of it"]
+fn known_issue_so_it_does_if_no_log_node_has_the_lost_outbox() {
+    let paged = restore_a_waived_loss(Leader::restore_by_an_alertmanager);
+    assert_eq!(paged, 1, "no webhook has heard of it");
 }
 
 #[test]
@@ -270,4 +288,14 @@ fn each_prefix_of_it_pages_when_a_waiver_of_the_backup_ends() {
         deliver(&mut scene, last);
         assert_eq!(scene.settle(), 0);
     }
+}
+
+#[test]
+#[should_panic = "it is past what the annotation holds"]
+fn known_issue_all_of_a_large_change_is_followed_if_only_an_alertmanager_has_its_alert() {
+    assert_eq!(mend_all_but(319, 320), 1);
+    let by_an_alertmanager = Leader::restore_by_an_alertmanager;
+    assert_eq!(mend_all_after(by_an_alertmanager, 64, 65), 1);
+    let left = mend_all_after(by_an_alertmanager, 319, 320);
+    assert_eq!(left, 1, "it is past what the annotation holds");
 }
