@@ -5,4 +5,5 @@
 - **Fix.** Only the time that the shards have it counts. It keeps its place in the lane while the alarms' rounds go on (`log_node/retrials.rs`).
 - **Test.** `paging::a_loss_pages_although_its_dry_run_waits_long_for_a_turn`, in `cli`.
 - **Cost.** That page, and the end of an alert that needs a retrial, wait for the turn. A root cause may page first, after ten seconds.
-- **Left.** Time behind other work on the replica itself, such as a dry run whose client has gone, still counts.
+- **Behind other work on its replica,** such as a dry run whose client has gone, its time still counted. A model developer read that in the code. Now it counts only while a replica has it as the next thing to answer.
+  The test is `strain::a_dry_run_is_not_being_answered_behind_…` in `cluster`'s fleet tests. It wasn't shown on real processes. After one retrial that really is slow, the next wait for the replica to finish it.

@@ -301,9 +301,9 @@ impl Leader {
         self.fleet.ask(question)
     }
 
-    /// Whether the shards have it, and so it no longer waits for its turn.
+    /// Whether a replica is at it, so that it waits neither for its turn nor behind other work.
     pub fn is_answering(&self, id: QuestionId) -> bool {
-        self.fleet.position_of(id).is_some()
+        self.fleet.is_answering(id)
     }
 
     pub fn has_responses(&self, id: QuestionId) -> bool {

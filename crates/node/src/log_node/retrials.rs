@@ -28,7 +28,7 @@ struct Pending<'a> {
     retrial: Arc<Retrial>,
     asked: Asked<'a>,
     asked_at: Instant,
-    /// Since when the shards have had it.
+    /// Since when a replica has been at it.
     begun_at: Option<Instant>,
 }
 

@@ -128,6 +128,10 @@ impl Cursor {
         self.rewind.is_some() || self.unanswered.front().is_some_and(|(end, _)| end.is_none())
     }
 
+    pub fn is_at(&self, question: u64) -> bool {
+        self.unanswered.front().is_some_and(|(_, it)| it.question == Some(question))
+    }
+
     /// Whether it has something to answer before this question.
     pub fn has_yet_to_reach(&self, question: u64) -> bool {
         self.unanswered.front().is_some_and(|(_, it)| it.question != Some(question))

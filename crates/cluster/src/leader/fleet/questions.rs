@@ -173,6 +173,14 @@ impl Fleet {
         self.questions.try_of(id).map(|(_, it)| it.position)
     }
 
+    pub fn is_answering(&self, id: QuestionId) -> bool {
+        let Some((&wire_id, attempt)) = self.questions.try_of(id) else { return false };
+        attempt.parts.iter().filter(|part| part.response.is_none()).any(|part| {
+            let own = self.shards.iter().filter(|it| it.id == part.shard);
+            own.flat_map(Shard::cursors).any(|it| it.link == part.link && it.is_at(wire_id))
+        })
+    }
+
     pub fn has_responses(&self, id: QuestionId) -> bool {
         self.questions.done.contains_key(&id)
     }
