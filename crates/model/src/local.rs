@@ -2,12 +2,15 @@
 //!
 //! They alter no path and no verdict. Audits and alerts take notice of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{End, Expect, Family, Header, Kind, Match, Name, Op, Prefix, SwitchId, Tables, VrfId};
+
+/// Declarations cover a route between them only if they are at most this many bits longer.
+const MOST_PART_BITS: u8 = 8;
 
 /// A switch's own prefix, to which other switches need no route: a loopback, or a subnet that
 /// isn't announced. It outlasts a `clear`, as a port's state does.
@@ -118,6 +121,35 @@ impl LocalPrefixes {
         let last = Prefix::host(dst.family(), dst.last());
         let inside = self.by_prefix.range((vrf, dst)..=(vrf, last)).map(|(_, alike)| alike);
         around.chain(inside).flatten().map(|(switch, local)| (*switch, &**local))
+    }
+
+    /// Whether one switch has declarations inside the route that `count`, and that add up to all of it.
+    /// The route is then no summary either.
+    pub fn fill(&self, route: (VrfId, Prefix), count: impl Fn(&Local) -> bool) -> bool {
+        !self.filling(route, MOST_PART_BITS, &count).is_empty()
+    }
+
+    fn filling(
+        &self,
+        (vrf, dst): (VrfId, Prefix),
+        bits: u8,
+        count: &impl Fn(&Local) -> bool,
+    ) -> BTreeSet<SwitchId> {
+        let half = |address| {
+            self.filling(
+                (vrf, Prefix::new(dst.family(), address, dst.length() + 1)),
+                bits - 1,
+                count,
+            )
+        };
+        let has_halves = bits > 0 && dst.length() < dst.family().width();
+        let mut switches = if has_halves { half(dst.last()) } else { BTreeSet::new() };
+        if !switches.is_empty() {
+            switches = &switches & &half(dst.bits());
+        }
+        let whole = self.by_prefix.get(&(vrf, dst)).into_iter().flatten();
+        switches.extend(whole.filter(|it| count(&it.1)).map(|it| it.0));
+        switches
     }
 
     pub fn holding(&self, header: &Header) -> impl Iterator<Item = &Local> {

@@ -23,13 +23,18 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
         let all = &mut delivered[node.state.switch.index()];
         *all = sets.or(*all, here);
     }
-    let all = graph.cut.tables.iter().flat_map(|table| table.local.values());
-    let here = all.filter(|it| it.excuses(end) && it.vrf == sets.block.range.first.vrf);
-    let prefixes = BTreeSet::from_iter(here.map(|it| it.dst));
+    let by_switch = graph.cut.tables.iter().map(|table| {
+        let all = table.local.values();
+        let here = all.filter(|it| it.excuses(end) && it.vrf == sets.block.range.first.vrf);
+        BTreeSet::from_iter(here.map(|it| it.dst))
+    });
+    let by_switch = Vec::from_iter(by_switch.filter(|it| !it.is_empty()));
+    let prefixes = BTreeSet::from_iter(by_switch.iter().flatten().copied());
     let claims = |route: Prefix| {
         let (family, length) = (route.family(), route.length());
         length > if family == Family::V4 { 16 } else { 48 }
             || (0..=length).any(|it| prefixes.contains(&Prefix::new(family, route.bits(), it)))
+            || add_up_to(&prefixes, route, 8) && by_switch.iter().any(|it| add_up_to(it, route, 8))
     };
     for ((table, delivered), own) in graph.cut.tables.iter().zip(delivered).zip(declared) {
         let undeclared = sets.minus(delivered, own);
@@ -43,6 +48,14 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
         excused = sets.minus(excused, anothers);
     }
     excused
+}
+
+/// Whether those of the parts that are at most `bits` longer make the whole.
+fn add_up_to(parts: &BTreeSet<Prefix>, whole: Prefix, bits: u8) -> bool {
+    let half = |address| Prefix::new(whole.family(), address, whole.length() + 1);
+    parts.contains(&whole)
+        || bits > 0
+            && [whole.last(), whole.bits()].iter().all(|&it| add_up_to(parts, half(it), bits - 1))
 }
 
 /// The headers that come to each node from some start, and are delivered right there.

@@ -29,7 +29,9 @@ pub(super) fn excused(bdd: &mut Bdd, analysis: &Analysis, starts: &[VertexId], e
     let reached = graph.forward(bdd, starts.iter().map(|&it| (it, excused)), |_| true);
     let claims = |switch| {
         class.route(Side::After, switch).is_some_and(|(_, route)| {
-            Local::is_claimed_by((class.dest.vrf, route.dest.prefix), around.iter().copied())
+            let route = (class.dest.vrf, route.dest.prefix);
+            Local::is_claimed_by(route, around.iter().copied())
+                || class.plane.local.fill(route, |it| it.excuses(end))
         })
     };
     for ending in graph.endings().iter().filter(|it| it.end == End::Delivered && claims(it.switch))

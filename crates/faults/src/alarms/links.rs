@@ -27,6 +27,7 @@ impl Alarm {
             let claims = |&it: &_| {
                 oracle.route_of(it, &header).is_some_and(|route| {
                     Local::is_claimed_by((header.vrf, route), links.iter().map(|it| it.matching))
+                        || evidence.cuts.local.fill((header.vrf, route), |it| it.is_link)
                 })
             };
             let owners = Vec::from_iter(delivering.filter(claims));

@@ -169,11 +169,21 @@ fn an_outage_pages_although_another_switch_calls_its_prefix_a_link() {
 
 #[test]
 fn so_it_does_if_the_prefix_is_as_wide_as_a_summary() {
+    assert_a_wide_prefix_pages_under(&["10.2.0.0/16"]);
+}
+
+#[test]
+fn so_it_does_if_each_half_of_such_a_prefix_is_called_a_link() {
+    assert_a_wide_prefix_pages_under(&["10.2.0.0/17", "10.2.128.0/17"]);
+}
+
+fn assert_a_wide_prefix_pages_under(links: &[&str]) {
     let wide = "10.2.0.0/16";
-    let link = json!({"op": "set_local", "id": "up9", "dst": wide, "link": true});
+    let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
     let cluster = fabric_with(&[
         change("tor1", 0, &[route(wide, &["up1"])]),
-        change("spine1", 0, &[route(wide, &["t2"]), link]),
+        change("spine1", 0, &[route(wide, &["t2"])]),
+        change("spine1", 0, &Vec::from_iter(links.iter().map(link))),
         change("tor2", 0, &[route(wide, &["h"])]),
     ]);
     let mut pager = Pager::of(&cluster, "0s");
