@@ -287,6 +287,28 @@ fn so_does_one_that_begins_to_count_when_a_port_comes_up() {
 }
 
 #[test]
+fn so_does_one_that_a_group_or_a_filter_makes_count_beside_many_other_routes() {
+    let group = |id, ports: &[&str]| json!({"op": "set_group", "id": id, "ports": ports});
+    let (dst, down, up) = ("10.99.0.0/24", port("h2", false).remove(0), port("h2", true).remove(0));
+    let unfilter = json!({"op": "delete_filter", "id": dst});
+    for [before, after] in
+        [[down, up], [group("g", &[]), group("g", &["h2"])], [null_filter(dst), unfilter]]
+    {
+        let mut scene = Scene::new(Settings::default());
+        let racks = (1..50).map(|it| route(&format!("10.{it}.0.0/24"), json!({"ports": ["h"]})));
+        let others = (0..1100)
+            .map(|it| route(&format!("8.{}.{}.0/24", it / 256, it % 256), json!({"group": "up"})));
+        let own =
+            [group("up", &["up1"]), group("g", &["h2"]), route(dst, json!({"group": "g"})), before];
+        scene.world.submit("spine1", vec![route("8.0.0.0/8", "deny".into())]);
+        scene.world.submit("tor2", own.into_iter().chain(racks).chain(others).collect());
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit("tor2", vec![after.clone()]);
+        assert_eq!(scene.settle(), 2, "{after}");
+    }
+}
+
+#[test]
 #[should_panic = "its route wasn't read"]
 fn known_issue_so_does_one_whose_route_is_past_the_first_250_000_rules() {
     let raise_behind = |rules: u32| {
