@@ -278,7 +278,7 @@ impl Alarms {
         }
         let searching = self.alarms.values_mut().rev().filter(|it| it.is_searching());
         for alarm in in_time(searching, spent) {
-            alarm.search_routes(ledger, now.max(oldest), waivers)?;
+            alarm.search_routes(ledger, now.max(oldest), waivers, spent)?;
         }
         let ended = self.alarms.values().filter(|it| it.has_ended() && !it.is_late);
         let unsettled = ended.filter(|it| it.phase == Phase::Unsettled);

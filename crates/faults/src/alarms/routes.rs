@@ -3,6 +3,7 @@
 //! No audit lists a prefix that is lost everywhere, so its alarm mustn't be left to audits.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
@@ -12,12 +13,14 @@ use hopcheck_model::{
 use serde::{Deserialize, Serialize};
 
 use super::alarm::{Alarm, Phase};
+use super::in_time;
+use super::retrial::Kept;
 use crate::cuts::{Cut, Cuts};
 use crate::network_of;
 use crate::probes::spread_over;
 use crate::waivers::covers;
 
-/// One look tries so many headers, times the network's switches.
+/// The tables are read for so many headers at once, times the network's switches.
 const MOST_WORK: usize = 100_000;
 /// It follows them from so many switches.
 pub(super) const MOST_STARTS: usize = 8;
@@ -49,12 +52,31 @@ impl Alarm {
         ledger: &Ledger,
         now: Position,
         waivers: &[Waiver],
+        spent: &dyn Fn() -> Duration,
     ) -> Result<(), Error> {
-        let (network, mut search) = (network_of(ledger)?, self.search.take().unwrap_or_default());
         let kept = self.kept.clone().expect("only then it searches");
         let undos = [kept.undo(), self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default()];
-        let own = self.header().resolve(&network);
-        let written = matches_of(ledger, &undos, now)?;
+        let mut untried = self.untried_headers(ledger, &undos, now)?.into_iter();
+        let most = MOST_WORK / network_of(ledger)?.switch_slots().clamp(400, MOST_WORK);
+        let batches = std::iter::repeat_with(|| Vec::from_iter(untried.by_ref().take(most)));
+        for next in in_time(batches, spent) {
+            self.search.get_or_insert_default().is_done = next.len() < most;
+            self.try_headers(ledger, (now, waivers), (&kept, &undos), &next)?;
+            if !self.is_searching() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn untried_headers(
+        &self,
+        ledger: &Ledger,
+        undos: &[Step],
+        now: Position,
+    ) -> Result<BTreeSet<(Prefix, Header)>, Error> {
+        let own = self.header().resolve(&*network_of(ledger)?);
+        let written = matches_of(ledger, undos, now)?;
         let written = written.into_iter().filter_map(|it| {
             let own_address = own.map(|it| (it.vrf, Prefix::host(it.family, it.dst)));
             let (vrf, dst) = destination_of(&it).or(own_address)?;
@@ -78,14 +100,24 @@ impl Alarm {
             let parts = own.map(move |it| Header { dst: it.2, ..first });
             spread_over(first, &dst.to_string()).chain(parts).map(move |header| (dst, header))
         });
-        let untried = BTreeSet::from_iter(all.filter(|&it| Some(it) > search.tried));
-        let most = MOST_WORK / network.switch_slots().clamp(400, MOST_WORK);
-        let next = Vec::from_iter(untried.into_iter().take(most));
+        let tried = self.search.as_ref().and_then(|it| it.tried);
+        Ok(all.filter(|&it| Some(it) > tried).collect())
+    }
 
+    fn try_headers(
+        &mut self,
+        ledger: &Ledger,
+        (now, waivers): (Position, &[Waiver]),
+        (kept, undos): (&Kept, &[Step; 2]),
+        next: &[(Prefix, Header)],
+    ) -> Result<(), Error> {
+        let (network, mut search) = (network_of(ledger)?, self.search.take().unwrap_or_default());
+        let own = self.header().resolve(&network);
         let is_dropped = self.is_dropped(ledger.oldest());
         let around = [self.before(), self.opened.position].into_iter().filter(|_| !is_dropped);
         let headers = next.iter().map(|it| it.1).collect();
-        let cuts = Cuts::read(ledger, &around.chain([now]).collect(), headers, undos.iter())?;
+        let undone = undos.iter().filter(|_| is_dropped);
+        let cuts = Cuts::read(ledger, &around.chain([now]).collect(), headers, undone)?;
         let now = &cuts.at[&now];
         let stand_in = is_dropped.then(|| kept.around(now).1.after(&undos[1]));
         let before = stand_in.as_ref().unwrap_or_else(|| &cuts.at[&self.before()]);
@@ -99,8 +131,7 @@ impl Alarm {
         };
         let loss = Violation { finding: Some(Row::CutsOff), blame: None, ..self.witness.clone() };
         let kind = if is_dropped { Kind::BlackHole } else { self.first_kind() };
-        search.is_done = next.len() < most;
-        for &(dst, header) in &next {
+        for &(dst, header) in next {
             search.tried = Some((dst, header));
             let is_meant = covers(kept.expect.iter(), &loss, Some(header))
                 || self.retired.iter().any(|it| it.matching.holds(&header));

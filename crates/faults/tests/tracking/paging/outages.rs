@@ -352,3 +352,14 @@ fn known_issue_so_does_one_of_two_ports_that_only_older_filters_tell_apart() {
     scene.world.submit("tor2", delete(&shown.to_string()));
     assert_eq!(scene.settle(), 1, "the other port is still lost");
 }
+
+#[test]
+fn a_wide_outage_is_resolved_promptly_if_it_comes_back_on_another_port() {
+    let dsts = Vec::from_iter((2..12).flat_map(|it| subnets(it, 100)));
+    let mut scene = rack(&[("h", &dsts)]);
+    scene.world.submit("tor2", dsts.iter().map(|it| route(it, "discard".into())).collect());
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", out_of("h2", &dsts));
+    (0..4).for_each(|_| scene.round());
+    assert_eq!(scene.leader.paged.len(), 0);
+}
