@@ -6,4 +6,4 @@
 - **Fix.** `alarms/arrears.rs` takes the newest first, over all retained history. Each part of a round stops after half a second, and the search for a break stops at the first. Root causes don't wait for overdue verdicts.
 - **Tests.** `paging::backlog`. The script pages after 4 to 5 s, in a development build on a busy machine.
 - **Cost.** Turning alerts on reads all retained verdicts, behind the new ones. A finding whose breaks take over 2 s to look for counts as unbroken.
-- **Left.** A prefix that was lost everywhere before the retained history, with alerts off, is like one that the base lacks: nothing says that it was ever delivered. An outage in the midst of a storm waits for the newer verdicts (`known_issue_an_outage_in_the_midst_of_a_storm…`).
+- **Left.** A prefix that was lost everywhere before the retained history, with alerts off, is like one that the base lacks: nothing says that it was ever delivered. An outage in the midst of a storm has [its own fix](outage-amid-a-storm-waits.md).

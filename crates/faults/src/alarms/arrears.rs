@@ -1,16 +1,23 @@
 //! The verdicts that are old enough to page, and have yet to be looked at.
 //!
 //! The newest go first, so neither a storm of unsafe changes nor the history from before alerts were
-//! turned on holds up the page for what breaks next.
+//! turned on holds up the page for what breaks next. Most of a storm has been taken back by then, so
+//! a few verdicts whose rules are still there go out of turn.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Judgement, Position, Reason};
+use hopcheck_model::{Judgement, Position, Reason, Row};
 use serde::{Deserialize, Serialize};
 
 use super::{MOST_MARKS, STRETCH};
+use crate::cuts::MOST_REPLAYED;
 
 /// A round reads this many stretches of verdicts.
 const ROUND_READS: usize = 256;
+/// A verdict that goes out of turn divides a span, so none does once there are this many.
+const MOST_SPANS: usize = 16 * MOST_MARKS;
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,9 +62,6 @@ impl Arrears {
     ) -> Result<Vec<(Position, Judgement, Option<u64>)>, Error> {
         let (mut taken, oldest) = (Vec::new(), ledger.oldest());
         self.0.retain(|it| it.through > oldest);
-        let may_page = |it: &Judgement| {
-            it.unexpected || !it.suspected.is_empty() || it.doubt == Some(Reason::TooComplex)
-        };
         let mut read = 0;
         while let Some(span) = self.0.last_mut().filter(|it| it.through > floor)
             && taken.len() < wanted
@@ -81,4 +85,62 @@ impl Arrears {
         }
         Ok(taken)
     }
+
+    /// The same, of those that have cut an entry off, by a step with a rule that no later one has altered.
+    pub fn take_lasting(
+        &mut self,
+        ledger: &Ledger,
+        floor: Position,
+        wanted: usize,
+    ) -> Result<Vec<(Position, Judgement, Option<u64>)>, Error> {
+        let (mut taken, wanted) = (Vec::new(), wanted.min(MOST_SPANS.saturating_sub(self.0.len())));
+        let last = self.0.last().map(|it| it.through).filter(|&it| it > floor && wanted > 0);
+        let Some(last) = last else { return Ok(taken) };
+        for position in lasting(ledger, floor, last)?.into_iter().rev().take(wanted) {
+            let at = self.0.partition_point(|it| it.through < position);
+            let span = self.0[at];
+            let Some(judgement) = ledger.verdict(position)?.filter(|_| span.after < position)
+            else {
+                continue;
+            };
+            let rest = [
+                Span { through: Position(position.0 - 1), ..span },
+                Span { after: position, ..span },
+            ];
+            self.0.splice(at..=at, rest.into_iter().filter(|it| it.after < it.through));
+            taken.push((position, judgement, span.unix_ms));
+        }
+        Ok(taken)
+    }
+}
+
+fn may_page(verdict: &Judgement) -> bool {
+    verdict.unexpected || !verdict.suspected.is_empty() || verdict.doubt == Some(Reason::TooComplex)
+}
+
+/// This only decides whose turn it is, so hashes stand for the rules and their keys.
+fn lasting(ledger: &Ledger, floor: Position, last: Position) -> Result<BTreeSet<Position>, Error> {
+    let after = floor.max(Position(last.0.saturating_sub(MOST_REPLAYED / 2))).max(ledger.oldest());
+    let count = ledger.head().stored.0.saturating_sub(after.0).min(MOST_REPLAYED);
+    let (hasher, mut writers) =
+        (foldhash::quality::FixedState::default(), foldhash::HashMap::default());
+    for verdict in ledger.verdicts(after).take(count as usize) {
+        let (placed, judgement) = verdict?;
+        if placed.position > last && writers.is_empty() {
+            break;
+        }
+        let mut witnesses = judgement.violations.iter().chain(&judgement.suspected);
+        let counts = placed.position <= last
+            && may_page(&judgement)
+            && witnesses.any(|it| it.finding == Some(Row::CutsOff));
+        for (switch, op) in placed.step.ops() {
+            let key = hasher.hash_one((switch, op.written()));
+            if counts {
+                writers.insert(key, (placed.position, hasher.hash_one(op)));
+            } else if writers.get(&key).is_some_and(|it| it.1 != hasher.hash_one(op)) {
+                writers.remove(&key);
+            }
+        }
+    }
+    Ok(writers.into_values().map(|it| it.0).collect())
 }

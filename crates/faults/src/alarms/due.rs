@@ -15,7 +15,7 @@ use crate::waivers::Given;
 use crate::{network_of, step_at};
 
 /// A round examines so many of the oldest beside the newest, so that those too get their turn.
-const ROUND_OLDEST: usize = 25;
+pub(super) const ROUND_OLDEST: usize = 25;
 
 pub(super) struct Due {
     pub number: u64,

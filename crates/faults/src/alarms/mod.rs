@@ -18,6 +18,7 @@ mod links;
 mod lulls;
 mod naming;
 mod orphans;
+mod repeats;
 mod retirements;
 mod retrial;
 mod routes;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use self::alarm::{Alarm, Evidence, Phase};
 use self::arrears::Arrears;
 use self::deferred::{Deferred, MOST_DEFERRED, ROUND_DEFERRED};
+use self::due::ROUND_OLDEST;
 pub use self::retrial::Retrial;
 use crate::alerts::Alert;
 use crate::cuts::Cuts;
@@ -455,6 +457,8 @@ impl Alarms {
         }
         let room = MOST_ALARMS.saturating_sub(self.alarms.len()).min(ROUND_ALARMS);
         let mut taken = self.arrears.take(ledger, earlier, room)?;
+        let room = (MOST_ALARMS - FRESH_ALARMS).saturating_sub(self.alarms.len() + taken.len());
+        taken.append(&mut self.arrears.take_lasting(ledger, earlier, room.min(ROUND_OLDEST))?);
         let room = self.room_for_arrears().saturating_sub(taken.len());
         taken.append(&mut self.arrears.take(ledger, Position(0), room)?);
         for (position, judgement, unix_ms) in taken.into_iter().rev() {

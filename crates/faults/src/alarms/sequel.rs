@@ -16,6 +16,7 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::repeats::Repeats;
 use crate::cuts::{Cut, Cuts};
 
 /// One look reads so many steps, and takes so many operations from them.
@@ -144,20 +145,28 @@ impl Unread {
         for (index, unread) in all.iter().enumerate() {
             unread.ops.keys().for_each(|&it| by_switch.entry(it).or_default().push(index));
         }
-        for after in Vec::from_iter(all.iter().map(|it| it.after)) {
+        let (afters, mut repeats) =
+            (Vec::from_iter(all.iter().map(|it| it.after)), Repeats::default());
+        let mut note = |(position, change): (Position, Change)| {
+            for &index in &by_switch[&change.switch] {
+                if all[index].after < position {
+                    all[index].note(&change, &network);
+                }
+            }
+        };
+        for after in afters {
             let (from, to) = (after.max(read), now.0.min(after.0 + MOST_STEPS));
             for placed in ledger.steps(from).take(to.saturating_sub(from.0) as usize) {
                 let placed = placed?;
-                for change in &placed.step.changes {
-                    for &index in by_switch.get(&change.switch).into_iter().flatten() {
-                        if all[index].after < placed.position {
-                            all[index].note(change, &network);
-                        }
-                    }
+                for change in
+                    placed.step.changes.iter().filter(|it| by_switch.contains_key(&it.switch))
+                {
+                    repeats.push(placed.position, change).into_iter().for_each(&mut note);
                 }
             }
             read = from.max(Position(to));
         }
+        repeats.take_all().into_iter().for_each(note);
         Ok(())
     }
 

@@ -3,15 +3,23 @@
 use std::time::Duration;
 
 use hopcheck_ledger::Settings;
+use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
-use super::world::route;
+use super::world::{null_filter, port, route, unroute};
 
 /// Breaks and mends one route this many times.
 fn flap(scene: &mut Scene, times: usize) {
     for _ in 0..times {
         scene.lead("spine1", "10.0.0.2", &[]);
         scene.lead("spine1", "10.0.0.2", &["t1"]);
+    }
+}
+
+/// A filter takes the place of the null route, so the unsafe change looks like one of a flap.
+fn lose_by_a_rule_that_goes(scene: &mut Scene, dst: &str) {
+    for op in [route(dst, "discard".into()), null_filter(dst), unroute(dst)] {
+        scene.world.submit("tor2", vec![op]);
     }
 }
 
@@ -49,7 +57,7 @@ fn so_it_does_if_its_change_had_left_the_history_by_then() {
 fn an_outage_after_a_storm_of_unsafe_changes_pages_at_once_and_those_within_it_page_once() {
     let mut scene = Scene::new(Settings::default());
     scene.settle();
-    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    lose_by_a_rule_that_goes(&mut scene, HOSTS[0]);
     scene.lead("spine2", "10.0.0.5", &[]);
     flap(&mut scene, 1500);
     scene.world.submit("tor2", vec![route(HOSTS[1], "discard".into())]);
@@ -59,18 +67,35 @@ fn an_outage_after_a_storm_of_unsafe_changes_pages_at_once_and_those_within_it_p
     assert_eq!(scene.settle(), 3);
 }
 
-#[test]
-#[should_panic = "it waits behind the storm"]
-fn known_issue_an_outage_in_the_midst_of_a_storm_pages_at_once_too() {
+fn assert_pages_at_once_amid_a_storm(outage: impl FnOnce(&mut Scene)) {
     let mut scene = Scene::new(Settings::default());
     scene.settle();
     flap(&mut scene, 750);
-    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    outage(&mut scene);
     flap(&mut scene, 750);
     (0..2).for_each(|_| scene.round());
     let at_once = scene.leader.paged.len();
+    scene.leader.fail_over();
     assert_eq!(scene.settle(), 1);
     assert_eq!(at_once, 1, "it waits behind the storm");
+}
+
+#[test]
+fn an_outage_in_the_midst_of_a_storm_pages_at_once_too() {
+    let null = route(HOSTS[0], "discard".into());
+    for ops in [vec![null], vec![null_filter(HOSTS[0])], port("h", false)] {
+        assert_pages_at_once_amid_a_storm(|scene| {
+            scene.world.submit("tor2", vec![json!({"op": "delete_local", "id": "l"})]);
+            // A repeat leaves its rule there.
+            (0..2).for_each(|_| _ = scene.world.submit("tor2", ops.clone()));
+        });
+    }
+}
+
+#[test]
+#[should_panic = "it waits behind the storm"]
+fn known_issue_so_does_one_whose_rule_has_been_replaced() {
+    assert_pages_at_once_amid_a_storm(|scene| lose_by_a_rule_that_goes(scene, HOSTS[0]));
 }
 
 #[test]
