@@ -1,13 +1,18 @@
 //! Where a controller's filters may stand among the switch's, with no packet's fate altered.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Filter, Hook, Match, Name, Stage, Tables};
 
+/// Each one that is raised is compared with all the others, at every report.
+const MOST_RAISED: usize = 1024;
+
 /// Gives some filters these priorities, unless the switch has them in another order that matters.
-pub fn set_priorities(tables: &mut Tables, priorities: &BTreeMap<&Name, i64>) {
+pub fn set_priorities(tables: &mut Tables, gated: BTreeMap<Name, i64>) {
+    let Some(priorities) = with_inbound_raised(tables, gated) else { return };
     let wanted = |it: &Filter| priorities.get(&it.id).copied().unwrap_or(it.priority);
     let keeps_its_place = |own: &Filter| {
         let keeps_order = |other: &Filter| {
@@ -17,12 +22,47 @@ pub fn set_priorities(tables: &mut Tables, priorities: &BTreeMap<&Name, i64>) {
         rivals(tables, own).filter(|it| it.action != own.action).all(keeps_order)
             && doubts(tables, own).all(|it| (own.priority > it) == (wanted(own) > it))
     };
-    if priorities.keys().all(|id| keeps_its_place(&tables.filters[*id])) {
+    if priorities.keys().all(|id| keeps_its_place(&tables.filters[id])) {
         for filter in tables.filters.values_mut().filter(|it| wanted(it) != it.priority) {
             let priority = wanted(filter);
             Arc::make_mut(filter).priority = priority;
         }
     }
+}
+
+/// Packets for the switch itself meet no forward chain, so the lowering puts filters for them before its
+/// rules. Adds the lowest priorities that keep those there. `None` if another filter is in the way.
+fn with_inbound_raised(
+    tables: &Tables,
+    mut priorities: BTreeMap<Name, i64>,
+) -> Option<BTreeMap<Name, i64>> {
+    let delivered = tables.routes.iter().filter(|it| *it.1 == Action::Deliver);
+    let addresses =
+        LazyCell::new(|| Vec::from_iter(delivered.map(|(&(vrf, dst), _)| Match::route(vrf, dst))));
+    let is_inbound = |it: &Filter| {
+        let is_within = |own: &Match| Match { vrf: None, ..*own }.covers(&it.matching);
+        it.id.starts_with("route ") || addresses.iter().any(is_within)
+    };
+    let gated = BTreeSet::from_iter(priorities.keys().cloned());
+    // The last to act comes first, so each has its final priority when it is taken.
+    let mut rest = BTreeSet::from_iter(gated.iter().map(|id| (tables.filters[id].priority, id)));
+    while let Some((_, id)) = rest.pop_first() {
+        let (own, wanted) = (&tables.filters[id], priorities[id]);
+        let before =
+            rivals(tables, own).filter(|it| it.action != own.action && acts_before(it, own));
+        for other in before.filter(|it| !gated.contains(&it.id)) {
+            let priority = priorities.get(&other.id).copied().unwrap_or(other.priority);
+            if (Reverse(priority), &other.id) < (Reverse(wanted), id) {
+                continue;
+            }
+            if !is_inbound(other) || priorities.len() > gated.len() + MOST_RAISED {
+                return None;
+            }
+            priorities.insert(other.id.clone(), wanted.checked_add(1)?);
+            rest.insert((other.priority, &other.id));
+        }
+    }
+    Some(priorities)
 }
 
 /// The filter as it may be added to the tables, if it is **idle** there: it lies under a wider one, or

@@ -265,6 +265,24 @@ impl Names {
                 self.filters.entry(id).or_default().insert(0, whole.or(Some(filter)));
             }
         }
+        self.forget_replaced_values(&standing, ports);
+        // An earlier agent has seen these go.
+        let last = self.filters.values().filter_map(|it| it.last()?.as_ref());
+        let gone = last.filter(|it| !standing.contains(&it.id) && !self.listing.has(it, ports));
+        self.unlisted.extend(gone.map(|it| it.id.clone()));
+    }
+
+    /// The record doesn't tell a new agent which steps were installed. A rule that says what a recorded
+    /// filter does is that one, and no sign that another still has an earlier value.
+    fn forget_replaced_values(&mut self, standing: &BTreeSet<Name>, ports: &[Name]) {
+        let last = standing.iter().filter_map(|id| self.filters.get(id)?.last()?.clone());
+        let last = Vec::from_iter(last);
+        let says = |a: &Filter, b: &Filter| stands_for(a, b, ports) || stands_for(b, a, ports);
+        for (id, values) in &mut self.filters {
+            for value in values.iter_mut().rev().skip(standing.contains(id).into()) {
+                value.take_if(|old| last.iter().any(|new| new.id != *id && says(new, old)));
+            }
+        }
     }
 
     /// A router takes a next hop out with its link, and may or may not put it back. A group that no route
@@ -330,21 +348,26 @@ impl Names {
             }
         }
         let mut priorities = BTreeMap::new();
-        for (id, values) in self.filters.iter().filter(|it| !actual.filters.contains_key(it.0)) {
+        // One that the switch has lost takes only a rule that no other does.
+        let mut filters = Vec::from_iter(&self.filters);
+        filters.sort_by_key(|it| {
+            self.missed.contains(it.0) && it.1.last().is_some_and(Option::is_some)
+        });
+        for &(id, values) in filters.iter().filter(|it| !actual.filters.contains_key(it.0)) {
             let given = |own: &Arc<Filter>| {
                 let value = values.iter().flatten().rfind(|it| stands_for(own, it, ports))?;
                 actual.filters.contains_key(&own.id).then(|| (own.clone(), value.priority))
             };
             if let Some((own, priority)) = named.filters.values().find_map(given) {
                 rename(named.to_mut(), &own, id);
-                priorities.insert(id, priority);
+                priorities.insert(id.clone(), priority);
             }
         }
         if !priorities.is_empty() {
-            set_priorities(named.to_mut(), &priorities);
+            set_priorities(named.to_mut(), priorities);
         }
         // Of a rule in another shape, the piece that acts first takes the id.
-        for (id, values) in &self.filters {
+        for (id, values) in filters {
             let first_piece = |it: &Arc<Filter>| {
                 let all = self.listing.pieces_of(it, &named, ports).into_iter();
                 all.filter(|it| actual.filters.contains_key(&it.id)).max_by_key(|it| it.priority)

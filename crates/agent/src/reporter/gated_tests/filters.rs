@@ -47,6 +47,97 @@ fn filters_keep_their_gated_priorities_while_the_switch_has_them_in_that_order()
     assert_eq!(scene.ranking(), "allow 100, block 50");
 }
 
+/// For route 0's address, which is the switch's own.
+fn inbound(id: &str, priority: i64, action: Action) -> Vec<Op> {
+    let Op::SetFilter(it) = &rule(id, priority, false, action)[0] else { unreachable!() };
+    vec![Op::SetFilter(Filter { matching: to(0), ..Filter::clone(it) }.into())]
+}
+
+#[test]
+fn the_filters_for_the_switchs_own_addresses_rise_above_them() {
+    let mut scene = Scene::new();
+    scene.gate([rule("allow", 100, false, Permit), rule("block", 50, true, Deny)].concat());
+    let forward = [rule("nft 1", -2, false, Permit), rule("nft 2", -3, true, Deny)].concat();
+    scene.write([inbound("route own", -1, Permit), forward].concat());
+    assert_eq!(scene.ranking(), "allow 100, route own 51, block 50");
+    scene.write(inbound("nft 3", 0, Deny));
+    for _ in 0..2 {
+        assert_eq!(scene.ranking(), "allow 100, nft 3 52, route own 51, block 50");
+        scene.restart(scene.log.len(), Vec::new());
+    }
+    scene.write(lift("nft 2"));
+    assert_eq!(scene.ranking(), "allow 100, nft 3 0, route own -1");
+}
+
+#[test]
+fn a_filters_earlier_value_takes_no_rule_from_a_later_filter_at_a_restart() {
+    let moved = [inbound("ban-1", 50, Deny), inbound("nft 1", -1, Deny)];
+    for ([gated, written], ranking) in
+        [([lift("ban-1"), lift("nft 1")], "ban-2 60"), (moved, "ban-2 60, ban-1 50")]
+    {
+        for is_recent in [true, false] {
+            let mut scene = Scene::new();
+            scene.gate(rule("ban-1", 50, false, Deny));
+            scene.write(ban("nft 1"));
+            let old = if is_recent { 1 } else { scene.log.len() };
+            scene.gate(gated.clone());
+            scene.write(written.clone());
+            scene.gate(rule("ban-2", 60, false, Deny));
+            scene.write(ban("nft 2"));
+            scene.restart(old, Vec::new());
+            assert_eq!(scene.ranking(), ranking);
+            assert_eq!(scene.write(lift("nft 2")), [lift("ban-2")]);
+            scene.wait(PATIENCE);
+            assert!(scene.log.iter().all(|it| it.meta.is_none()));
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_filter_whose_rule_was_removed_with_no_gated_change() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        scene.gate(rule("ban-1", 50, false, Deny));
+        scene.write(ban("nft 1"));
+        scene.write(lift("nft 1"));
+        scene.gate(rule("ban-2", 60, false, Deny));
+        scene.write(ban("nft 2"));
+        if restarts {
+            scene.restart(1, Vec::new());
+        }
+        scene.wait(PATIENCE);
+        assert_eq!(scene.ranking(), "ban-2 60");
+    }
+}
+
+#[test]
+fn a_restart_does_not_bring_back_a_permit_that_was_flushed() {
+    let (mut scene, permit) = (with_an_exception(), || rule("nft 1", 0, false, Permit));
+    scene.list([permit(), rule("nft 2", 0, true, Deny)].concat(), Vec::new());
+    scene.list(Vec::new(), [lift("nft 1"), lift("nft 2")].concat());
+    scene.restart(1, Vec::new());
+    assert_eq!(scene.ranking(), "");
+    scene.list(permit(), Vec::new());
+    assert_eq!(scene.ranking(), "allow 100");
+}
+
+#[test]
+#[should_panic = "a router that is up to date is doubted"]
+fn known_issue_idle_permits_that_were_each_installed_leave_no_doubt() {
+    let (mut scene, permit) = (Scene::new(), |id| rule(id, 0, false, Permit));
+    scene.gate(rule("allow-1", 50, false, Permit));
+    scene.list(permit("nft 1"), Vec::new());
+    scene.gate(lift("allow-1"));
+    scene.list(Vec::new(), Vec::new());
+    scene.gate(rule("allow-2", 50, false, Permit));
+    scene.list(permit("nft 2"), Vec::new());
+    scene.gate(rule("block", 10, true, Deny));
+    let both = [permit("nft 2"), rule("nft 3", -1, true, Deny)].concat();
+    scene.list(both.clone(), both);
+    assert_eq!(scene.doubted(), [], "a router that is up to date is doubted");
+    assert_eq!(scene.ranking(), "allow-2 50, block 10");
+}
+
 #[test]
 fn a_permit_that_alters_nothing_yet_stays_until_it_is_seen_to_be_missing() {
     let mut scene = Scene::new();
@@ -207,6 +298,7 @@ fn the_first_of_several_pieces_takes_the_id() {
     scene.list(guard("nft 1"), [ban("nft 1"), second].concat());
     for _ in 0..2 {
         assert_eq!(scene.ranking(), "guard 0, nft 1 (2) -1");
+        assert_eq!(scene.doubted(), []);
         scene.restart(scene.log.len(), Vec::new());
     }
     scene.list(Vec::new(), [lift("nft 1"), lift("nft 1 (2)")].concat());

@@ -7,8 +7,12 @@ use hopcheck_needs::needs;
 use serde_json::{Value, json};
 
 pub fn gate(pair: &Pair, op: Value) {
+    gate_together(pair, &[op]);
+}
+
+pub fn gate_together(pair: &Pair, ops: &[Value]) {
     eventually("the gate passes it", || {
-        let line = change("r1", pair.seq() + 1, std::slice::from_ref(&op));
+        let line = change("r1", pair.seq() + 1, ops);
         (pair.cluster.run("submit", &["--if-safe", "-"], &line).code == 0).then_some(())
     });
 }

@@ -1,6 +1,6 @@
 //! Gated filters that the lowering leaves out, or gives another shape.
 
-use super::controllers::{PATIENT, gate};
+use super::controllers::{PATIENT, gate, gate_together};
 use super::pair::{H2, Pair};
 use crate::harness::eventually;
 use hopcheck_needs::needs;
@@ -64,9 +64,68 @@ fn an_out_filter_is_lifted_by_its_id_beside_nat_or_policy_routing() {
 #[test]
 #[should_panic = "the gate has judged only one piece"]
 fn known_issue_a_filter_that_is_in_several_pieces_is_lifted_as_a_whole() {
+    assert_eq!(once_lifted(&in_pieces()), "delivered", "the gate has judged only one piece");
+}
+
+fn in_pieces() -> Pair {
     let routes = "ip route add 10.1.2.128/25 via 10.2.2.2; ip route add 10.1.2.192/26 via 10.2.1.2";
-    let pair = guarded(&format!("{NAT}; {routes}"), "10.1.2.0/24");
-    assert_eq!(once_lifted(&pair), "delivered", "the gate has judged only one piece");
+    guarded(&format!("{NAT}; {routes}"), "10.1.2.0/24")
+}
+
+fn filters(pair: &Pair) -> Vec<Value> {
+    let shown: Value = pair.shown().parse().unwrap();
+    shown["ops"].as_array().unwrap().iter().filter(|it| it["op"] == "set_filter").cloned().collect()
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_filter_that_is_in_several_pieces_is_lifted_by_the_ids_that_show_lists() {
+    let pair = in_pieces();
+    let pieces = filters(&pair).into_iter().filter(|it| it["action"] == "deny");
+    let all = Vec::from_iter(pieces.map(|it| json!({"op": "delete_filter", "id": it["id"]})));
+    assert!(all.len() > 1, "{all:?}");
+    gate_together(&pair, &all);
+    pair.until_all_is_reported();
+    let firm = eventually("r1 is known", || Some(pair.traced(H2)).filter(|it| it != "blind"));
+    assert_eq!(firm, "delivered", "the gate has judged the whole lifting");
+    pair.sh("r1", "nft flush chain inet t c");
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn routes_that_move_those_pieces_get_firm_verdicts() {
+    let pair = in_pieces();
+    let (before, seq) = (filters(&pair), pair.seq());
+    for route in ["10.1.2.224/27 via 10.2.2.2", "10.1.2.64/27 via 10.2.2.2"] {
+        pair.batch(&format!("route add {route}"));
+        pair.until_all_is_reported();
+    }
+    assert_ne!(filters(&pair), before);
+    let is_new = |it: &Value| it["switch"] == "r1" && it["seq"].as_u64() > Some(seq);
+    let verdicts = Vec::from_iter(pair.verdicts().into_iter().filter(is_new));
+    assert!(verdicts.len() >= 4, "{verdicts:?}");
+    assert!(verdicts.iter().all(|it| it["reason"] != "unmodelled"), "{verdicts:?}");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn filters_keep_their_priorities_although_a_deny_covers_the_routers_own_address() {
+    let mut pair = Pair::imported(CHAIN);
+    pair.start_agent(PATIENT);
+    let mut block = permit("block", 50, "10.1.0.0/16");
+    block["action"] = "deny".into();
+    gate_together(&pair, &[permit("host", 100, H2), block]);
+    pair.sh(
+        "r1",
+        &format!("nft 'add rule inet t c ip daddr {H2} accept; add rule inet t c ip daddr 10.1.0.0/16 drop'"),
+    );
+    eventually("it is reported", || has(&pair, "route 10.1.1.1/32").then_some(()));
+    let ranking = filters(&pair).into_iter().map(|it| json!([it["id"], it["priority"]]));
+    assert_eq!(
+        Value::from_iter(ranking),
+        json!([["block", 50], ["host", 100], ["route 10.1.1.1/32", 51]])
+    );
 }
 
 #[needs("root", "nft", "ping")]
