@@ -7,5 +7,6 @@
 - **Tried first:** 503. The model tester `quartermaster` showed that the commands then send it again at once, so that an `undo` took back the new log's change of that `seq` (`undo-command-crosses-restore`).
 - **Cost.** Such a call fails, and its user must make it again.
 - **Test.** `a_vouch_that_waits_in_a_gateway_is_not_given_to_a_restored_log`.
-- **Left.** A copy that the gateway reads only after it has heard of the new log is the same as a new call. The leader doesn't check the log either, so a copy could slip through to the last leader's
-  address in the moment before a waking gateway sees that its link has ended. Neither has been seen. A command that is still retrying when the restore ends, as after its gateway has died, sends such a copy. No test shows these.
+- **A copy that a paused gateway read only after it had heard of the new log** still got through (`quartermaster`: `paused-gateway-copy-crosses-restore`). A call now belongs to the log under which its connection
+  was opened, even one that waited to be accepted (`gateway/src/bound_log.rs`; `nor_is_one_that_the_gateway_reads_only_afterwards`). Such connections are closed once their calls have ended, so each client reconnects once after a restore.
+- **A waking gateway** could send a copy to the last leader's address before it saw that its link had ended. It now asks that node for its log first, which costs each such call one more link (`uplink/tests/requests.rs`).

@@ -6,6 +6,7 @@
 
 mod amend;
 mod bare;
+mod bound_log;
 mod call;
 pub mod core;
 mod datagrams;

@@ -17,6 +17,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
+use crate::bound_log::BoundLog;
 use crate::server::Peer;
 
 const REPLACED: &str =
@@ -65,6 +66,7 @@ pub(crate) struct Questions {
     /// Has threads to spare, so that a long reply delays no worker.
     runtime: Handle,
     caller: Option<Arc<Caller>>,
+    log: Option<BoundLog>,
 }
 
 pub(crate) fn json(value: &impl Serialize) -> String {
@@ -73,12 +75,12 @@ pub(crate) fn json(value: &impl Serialize) -> String {
 
 impl Questions {
     pub fn new(directory: Directory) -> Self {
-        Self { directory, runtime: Handle::current(), caller: None }
+        Self { directory, runtime: Handle::current(), caller: None, log: None }
     }
 
     /// For requests that alter something, which are logged with their sender.
     pub fn of(&self, peer: &Peer) -> Self {
-        Self { caller: Some(peer.caller.clone()), ..self.clone() }
+        Self { caller: Some(peer.caller.clone()), log: Some(peer.log.clone()), ..self.clone() }
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {
@@ -87,19 +89,15 @@ impl Questions {
 
     /// Sends a request to the leader. Waits through any outage.
     pub async fn open(&self, request: &Request) -> Replies {
-        self.open_if(request, |_| true).await.expect("any log will do")
+        self.open_in(None, request).await.expect("any log will do")
     }
 
-    async fn open_if(
-        &self,
-        request: &Request,
-        is_wanted: impl FnMut(Lineage) -> bool,
-    ) -> Option<Replies> {
+    async fn open_in(&self, log: Option<Lineage>, request: &Request) -> Option<Replies> {
         // A revocation comes before its leader is followed. The caller's connection then closes.
         let exchange = tokio::select! {
             biased;
             Some(_) = OptionFuture::from(self.caller.as_ref().map(|it| it.lapsed())) => pending().await,
-            exchange = self.directory.ask_if(REQUEST_SERVICE, request, is_wanted) => exchange?,
+            exchange = self.directory.ask_in(log, REQUEST_SERVICE, request) => exchange?,
         };
         Some(Replies { exchange, network: Arc::default() })
     }
@@ -111,12 +109,11 @@ impl Questions {
         read: impl FnOnce(&Network, Vec<Reply>) -> T + Send + 'static,
     ) -> Result<T, Status> {
         let questions = self.clone();
-        // Another log has forgotten that a copy of this call was answered, and perhaps undone since.
-        let mut log = Some(self.directory.lineage()).filter(|it| *it != Lineage::default());
         let asking = self.runtime.spawn(async move {
+            let log = questions.log.as_ref().filter(|_| request.may_alter());
+            let log = OptionFuture::from(log.map(BoundLog::lineage)).await;
             loop {
-                let is_wanted = |now| !request.may_alter() || *log.get_or_insert(now) == now;
-                let replies = questions.open_if(&request, is_wanted).await;
+                let replies = questions.open_in(log, &request).await;
                 let (mut replies, mut all) =
                     (replies.ok_or_else(|| Status::failed_precondition(REPLACED))?, Vec::new());
                 loop {

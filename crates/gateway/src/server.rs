@@ -1,6 +1,8 @@
 //! Accepts connections, finds out who is calling, and serves every protocol on the one port.
 
 use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -26,6 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tower::{BoxError, ServiceExt};
 
+use crate::bound_log::BoundLog;
 use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::oversize::Submissions;
 use crate::worker::Worker;
@@ -49,11 +52,12 @@ pub(crate) struct Peer {
     pub upload: Upload,
     /// Set by the first message of a `Submit` call.
     pub is_gated: Arc<OnceLock<bool>>,
+    pub log: BoundLog,
 }
 
 impl Peer {
-    fn new(caller: Arc<Caller>, worker: Arc<Worker>, upload: Upload) -> Self {
-        Self { caller, worker, upload, is_gated: Arc::default() }
+    fn new(caller: Arc<Caller>, worker: Arc<Worker>, upload: Upload, log: BoundLog) -> Self {
+        Self { caller, worker, upload, is_gated: Arc::default(), log }
     }
 }
 
@@ -95,9 +99,10 @@ pub(crate) async fn accept(
     gateway: Arc<Gateway>,
 ) -> anyhow::Result<()> {
     let server = Arc::new(Server::new(node, transport, &gateway));
+    let mut log = BoundLog::current(&gateway.workers[0].directory);
     loop {
         let room = gateway.connections.room.clone().acquire_owned().await?;
-        let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+        let socket = match next_socket(&listener, &mut log, &gateway).await {
             Ok(socket) => socket,
             Err(error) => {
                 tracing::warn!(%error, "can't accept a connection");
@@ -108,13 +113,36 @@ pub(crate) async fn accept(
         let worker = gateway.workers.iter().min_by_key(|it| it.connections.load(Relaxed));
         let (server, worker) = (server.clone(), worker.expect("there is a worker").clone());
         worker.connections.fetch_add(1, Relaxed);
+        let log = log.clone();
         worker.runtime.clone().spawn(async move {
-            if let Err(error) = server.serve(socket, &worker).await {
+            if let Err(error) = server.serve(socket, &worker, log).await {
                 tracing::debug!(%error, "a connection failed");
             }
             worker.connections.fetch_sub(1, Relaxed);
             drop(room);
         });
+    }
+}
+
+/// Moves `log` on once no connection from before a restore is left to accept.
+async fn next_socket(
+    listener: &TcpListener,
+    log: &mut BoundLog,
+    gateway: &Gateway,
+) -> io::Result<std::net::TcpStream> {
+    loop {
+        tokio::select! {
+            biased;
+            () = log.replaced() => {}
+            accepted = listener.accept() => return accepted?.0.into_std(),
+        }
+        let next = BoundLog::current(&gateway.workers[0].directory);
+        // Only the kernel can tell, since the runtime may not have looked since a pause.
+        match SockRef::from(listener).accept() {
+            Ok((socket, _)) => return socket.set_nonblocking(true).map(|()| socket.into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => *log = next,
+            Err(error) => return Err(error),
+        }
     }
 }
 
@@ -141,13 +169,14 @@ impl Server {
         self: &Arc<Self>,
         socket: std::net::TcpStream,
         worker: &Arc<Worker>,
+        log: BoundLog,
     ) -> Result<(), BoxError> {
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         let (stream, caller) = self.door.admit(TcpStream::from_std(socket)?).await?;
         // One that has lapsed already stays connected, to be told so at each request.
         let valid = caller.clone().filter(|it| it.check().is_ok());
         // A task of its own, so that watching the credential costs nothing for each message.
-        let talk = tokio::spawn(self.clone().talk(stream, caller, worker.clone()));
+        let talk = tokio::spawn(self.clone().talk(stream, caller, worker.clone(), log));
         let talk = AbortOnDropHandle::new(talk);
         let Some(valid) = valid else { return talk.await? };
         tokio::select! {
@@ -161,6 +190,7 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         caller: Option<Arc<Caller>>,
         worker: Arc<Worker>,
+        log: BoundLog,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(1, stream);
         let first = stream.fill_buf().await?.first().copied();
@@ -170,11 +200,11 @@ impl Server {
             return Ok(Box::pin(standing::serve(stream, &self.gateway)).await?);
         }
         if first != Some(PREFACE[0]) {
-            return Box::pin(self.serve_http(stream, caller, &worker)).await;
+            return Box::pin(self.serve_http(stream, caller, &worker, log)).await;
         }
         let caller = authenticate(caller.as_ref())?.clone();
         let upload = self.gateway.connections.pools.upload();
-        bare::serve(stream, Peer::new(caller, worker, upload)).await
+        bare::serve(stream, Peer::new(caller, worker, upload, log)).await
     }
 
     async fn serve_http(
@@ -182,17 +212,29 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         caller: Option<Arc<Caller>>,
         worker: &Arc<Worker>,
+        log: BoundLog,
     ) -> Result<(), BoxError> {
         let (stream, inflow) = self.gateway.connections.pools.meter(stream);
         let route = |request: Request<Incoming>| {
             let (parts, body) = request.into_parts();
             let (body, upload) = inflow.meter(body);
-            let peer = caller.clone().map(|caller| Peer::new(caller, worker.clone(), upload));
+            let peer =
+                caller.clone().map(|caller| Peer::new(caller, worker.clone(), upload, log.clone()));
             self.clone().route(Request::from_parts(parts, body), peer)
         };
-        self.protocols
-            .serve_connection(TokioIo::new(stream), hyper::service::service_fn(route))
-            .await
+        let service = hyper::service::service_fn(route);
+        let mut connection = pin!(self.protocols.serve_connection(TokioIo::new(stream), service));
+        let replaced = async {
+            log.replaced().await;
+            // A call that has come gets its refusal, since a client would repeat one that is cut off.
+            tokio::task::yield_now().await;
+        };
+        tokio::select! {
+            biased;
+            ended = connection.as_mut() => return ended,
+            () = replaced => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await
     }
 
     async fn route(

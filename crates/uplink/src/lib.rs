@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use lineage::{find_successor, is_same_node};
+use lineage::{find_successor, held_by, is_same_node};
 
 pub use lineage::Lineage;
 pub use presence::{PRESENCE_SERVICE, Presence};
@@ -368,6 +368,12 @@ struct Whereabouts {
     changes: u64,
 }
 
+impl Whereabouts {
+    fn followed(&self) -> Option<Lineage> {
+        (self.changes > 0).then_some(self.lineage)
+    }
+}
+
 /// Opens links of their own, for requests. Cheap to clone.
 #[derive(Clone)]
 pub struct Directory {
@@ -407,6 +413,20 @@ impl Directory {
         self.whereabouts.borrow().lineage
     }
 
+    /// The same, or `None` before the first.
+    pub fn followed(&self) -> Option<Lineage> {
+        self.whereabouts.borrow().followed()
+    }
+
+    /// Waits until [`Self::followed`] is another.
+    pub async fn lineage_after(&self, old: Option<Lineage>) -> Lineage {
+        let mut whereabouts = self.whereabouts.clone();
+        match whereabouts.wait_for(|it| it.followed() != old).await.map(|it| it.lineage) {
+            Ok(lineage) => lineage,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// The nodes of the log.
     pub fn members(&self) -> Vec<Node> {
         self.whereabouts.borrow().members.clone()
@@ -414,26 +434,33 @@ impl Directory {
 
     /// Sends `request` to the leader on a new link. Waits through any outage.
     pub async fn ask(&self, service: &str, request: &(impl Serialize + Sync)) -> Exchange {
-        self.ask_if(service, request, |_| true).await.expect("any log will do")
+        self.ask_in(None, service, request).await.expect("any log will do")
     }
 
-    /// The same, but gives up at a leader whose log isn't wanted.
-    pub async fn ask_if(
+    /// The same, but gives up at a leader of another log than this one.
+    pub async fn ask_in(
         &self,
+        log: Option<Lineage>,
         service: &str,
         request: &(impl Serialize + Sync),
-        mut is_wanted: impl FnMut(Lineage) -> bool,
     ) -> Option<Exchange> {
         let mut whereabouts = self.whereabouts.clone();
         loop {
             let Whereabouts { leader, lineage, changes, .. } =
                 whereabouts.borrow_and_update().clone();
             if let Some(leader) = leader {
-                if !is_wanted(lineage) {
+                if log.is_some_and(|it| it != lineage) {
                     return None;
                 }
                 let open = async {
                     let mut link = self.transport.connect(&leader, service).await?;
+                    // After a pause, another log may be at that address. Releases that can't tell
+                    // close the link.
+                    if log.is_some()
+                        && held_by(&self.transport, &leader).await.is_ok_and(|it| it.0 != lineage)
+                    {
+                        return Err(LinkError::Closed);
+                    }
                     link.sender.send(request).await.map(|()| link)
                 };
                 let opened = unless_changed(&mut whereabouts, changes, open).await;

@@ -4,7 +4,7 @@
 //! that acknowledges is lost, so whoever has followed the new log must not go back.
 
 use futures::future::join_all;
-use hopcheck_net::{LINEAGE_SERVICE, Node, Transport};
+use hopcheck_net::{LINEAGE_SERVICE, LinkError, Node, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -55,10 +55,7 @@ pub(crate) async fn find_successor<'a>(
     members: &[Node],
 ) -> Option<&'a Node> {
     let holds_one = async |node: &'a Node| {
-        let asking =
-            async { transport.connect(node, LINEAGE_SERVICE).await?.receiver.recv().await };
-        let (held, its_members): (Lineage, Vec<Node>) =
-            timeout(SILENCE, asking).await.ok()?.ok()?;
+        let (held, its_members) = timeout(SILENCE, held_by(transport, node)).await.ok()?.ok()?;
         let is_successor =
             held.is_restored_since(lineage) && held.replaces(&its_members, lineage, members);
         is_successor.then_some(node)
@@ -70,6 +67,14 @@ pub(crate) async fn find_successor<'a>(
     });
     let asked = Vec::from_iter(outsiders.map(holds_one));
     join_all(asked).await.into_iter().flatten().next()
+}
+
+/// The log on the node's disk, and its members.
+pub(crate) async fn held_by(
+    transport: &Transport,
+    node: &Node,
+) -> Result<(Lineage, Vec<Node>), LinkError> {
+    transport.connect(node, LINEAGE_SERVICE).await?.receiver.recv().await
 }
 
 /// A new machine may have the name of one that still runs.

@@ -3,11 +3,12 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use hopcheck_api::HistoryRequest;
+use hopcheck_api::trust_request::Term;
+use hopcheck_api::{HistoryRequest, TrustRequest};
 use hopcheck_client::{Client, Error, Target};
 
 use super::{changes, replace_log, upkeep, wipe};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 
 fn page(cluster: &Cluster, cursor: &str) -> Result<Vec<String>, Error> {
     let request = HistoryRequest { limit: 2, cursor: cursor.into(), ..Default::default() };
@@ -63,4 +64,43 @@ fn a_vouch_that_waits_in_a_gateway_is_not_given_to_a_restored_log() {
             && answer.contains("restored"),
         "{answer}"
     );
+}
+
+/// Returns once the first gateway follows the restored log.
+fn restore(cluster: &mut Cluster) {
+    replace_log(cluster, |cluster| {
+        wipe(cluster, "log1");
+        upkeep(cluster, "log restore saved --name log1").exits(0);
+    });
+    eventually("the log is restored", || cluster.status().get("restores").map(drop));
+}
+
+#[test]
+fn nor_is_one_that_the_gateway_reads_only_afterwards() {
+    let mut cluster = Cluster::fabric(&["--gateways", "1"]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let mut call = TcpStream::connect(&cluster.server).unwrap();
+    let vouch = r#"{"switches": ["spine1"], "seconds": 3600, "reason": "upgrade"}"#;
+    let head = format!("Host: {}\r\nContent-Length: {}", cluster.server, vouch.len());
+    write!(call, "POST /v1/trust HTTP/1.1\r\n{head}\r\nConnection: close").unwrap();
+    restore(&mut cluster);
+    // The gateway may have closed the connection.
+    let answer = write!(call, "\r\n\r\n{vouch}").and_then(|()| std::io::read_to_string(call));
+    let blind_spots = cluster.status()["blind_spots"].to_string();
+    assert!(blind_spots.contains("spine1"), "{answer:?}");
+}
+
+#[test]
+fn a_client_that_has_run_through_a_restore_can_vouch() {
+    let mut cluster = Cluster::fabric(&["--gateways", "1"]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::new(&Target::new(&cluster.server).unwrap()) });
+    runtime.block_on(client.status()).unwrap();
+    restore(&mut cluster);
+    runtime.block_on(client.status()).unwrap();
+    let (switches, term) = (vec!["spine1".into()], Some(Term::Seconds(3600)));
+    let vouch = TrustRequest { switches, term, reason: "upgrade".into(), attempt: 1 };
+    runtime.block_on(client.lines(async |mut stub| stub.trust(vouch.clone()).await)).unwrap();
+    assert!(!cluster.status()["blind_spots"].to_string().contains("spine1"));
 }
