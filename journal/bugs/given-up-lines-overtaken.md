@@ -9,5 +9,8 @@
 - **A gRPC client that resent only the later lines** still reordered them. The leader now remembers each line that it drops while held, and answers its submission's later ones of that switch `held` until it has come again
   (`gate/src/given_up.rs`; `a_line_with_no_seq_stays_behind_an_earlier_one_that_its_call_leaves_out`). It keeps 262,144.
 - **A new leader didn't know of them.** They are now logged ahead of the `held`, as `gate.held-lines`, until they are decided or replaced (`gate/src/held_lines.rs`; `cli/held_lines.rs`).
-  That costs such an answer one entry of the log, of up to about 120 KiB. The log keeps 4,096, and past that the bug is open (`known_issue_and_however_many_others_are_held`). No fix was tried.
+  That costs such an answer one entry of the log, of up to about 240 KiB.
+- **One long submission crowded the others out** of the 4,096 that the log kept. It now also keeps 4,096 that are each the first of a switch in its submission (`and_however_many_others_of_one_switch_are_held`).
+- **Left.** The first line isn't always enough: a client may resend it, and leave out the second (`known_issue_and_if_it_is_the_second_of_three_that_is_left_out`). So first lines don't displace the latest submissions' others,
+  as abandoned ones never expire. To keep all would take a format that isn't logged whole.
 - **What stays the client's task.** A line that got `deadline` may have reached no node, so the client must send it again ahead of its switch's later ones.

@@ -3,7 +3,7 @@
 //! A new leader takes them for [given up](crate::given_up), so that no later line passes them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::SwitchId;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,8 @@ use crate::blobs::{self, Blob, Blobs};
 use crate::candidate::Candidate;
 
 const BLOB: &str = "gate.held-lines";
-/// They are logged whole. The first lines of the latest submissions are kept.
+/// They are logged whole. So many of the latest submissions' are kept, and as many more that are each
+/// the first of a switch in its submission.
 const MOST_LINES: usize = 4096;
 
 #[derive(Default)]
@@ -74,7 +75,11 @@ impl HeldLines {
             if self.lines.len() > MOST_LINES {
                 let mut all = Vec::from_iter(std::mem::take(&mut self.lines));
                 all.sort_by_key(|(_, it)| Reverse(it.since_us));
-                self.lines.extend(all.into_iter().take(MOST_LINES));
+                let mut seen = BTreeSet::new();
+                let kept = all.into_iter().enumerate().filter(|(index, ((key, _), it))| {
+                    seen.insert((*key, it.switch)) || *index < MOST_LINES
+                });
+                self.lines.extend(kept.map(|it| it.1).take(2 * MOST_LINES));
             }
             blobs::write(BLOB, &self.lines)
         })

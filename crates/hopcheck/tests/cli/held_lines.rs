@@ -33,19 +33,37 @@ async fn it_does_so_through_a_failover() {
     assert_eq!(seqs_if_a_held_line_is_left_out(Cluster::change_leader).await, [1, 2]);
 }
 
-/// The log keeps 4,096 such lines.
+/// Has as many lines held as the log keeps whole, and changes the leader.
+fn crowd_out(cluster: &mut Cluster) {
+    let held = change("tor2", 0, &[]).replacen('{', r#"{"after": {"spine2": 1}, "#, 1);
+    // The last line is refused, so the command doesn't wait for those that are held.
+    cluster
+        .run("submit", &["--if-safe", "--key", "k", "-"], &(held.repeat(4096) + "{}\n"))
+        .exits(2);
+    cluster.change_leader();
+}
+
+#[tokio::test]
+async fn and_however_many_others_of_one_switch_are_held() {
+    assert_eq!(seqs_if_a_held_line_is_left_out(crowd_out).await, [1, 2]);
+}
+
 #[tokio::test]
 #[should_panic = "it was overtaken"]
-async fn known_issue_and_however_many_others_are_held() {
-    let crowd_out = |cluster: &mut Cluster| {
-        let held = change("tor2", 0, &[]).replacen('{', r#"{"after": {"spine2": 1}, "#, 1);
-        // The last line is refused, so the command doesn't wait for those that are held.
-        cluster
-            .run("submit", &["--if-safe", "--key", "k", "-"], &(held.repeat(4096) + "{}\n"))
-            .exits(2);
-        cluster.change_leader();
+async fn known_issue_and_if_it_is_the_second_of_three_that_is_left_out() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut client = stock_client(&cluster).await;
+    let line = via(0, "up1").replacen('{', r#"{"after": {"spine1": 1}, "#, 1);
+    let mut gate = async |id| {
+        let options = SubmitOptions { if_safe: true, attempt: 7, ..Default::default() };
+        call(&mut client, options, (id, &line)).await.unwrap()
     };
-    assert_eq!(seqs_if_a_held_line_is_left_out(crowd_out).await, [1, 2], "it was overtaken");
+    assert!(gate(1).await.json.contains("held") && gate(2).await.json.contains("held"));
+    crowd_out(&mut cluster);
+    cluster.submit(&change("spine1", 1, &[])).exits(0);
+    assert_eq!(gate(1).await.seq, 1);
+    gate(3).await;
+    assert_eq!(gate(2).await.seq, 2, "it was overtaken");
 }
 
 #[tokio::test]
