@@ -43,6 +43,7 @@ mod sketch;
 mod stats;
 mod store;
 mod together;
+mod unsure_ends;
 mod walk;
 
 pub use audit::{Audit, Excuses};

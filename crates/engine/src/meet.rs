@@ -197,7 +197,7 @@ pub(crate) fn meetings(
 }
 
 /// The action's ports that are down only because a blind peer last said so of its end, each with that peer.
-fn unsure_links(
+pub(crate) fn unsure_links(
     view: View,
     switch: SwitchId,
     action: &Action,

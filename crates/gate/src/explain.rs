@@ -43,8 +43,14 @@ impl<T: Clone> Gate<T> {
         steps.push((entry.packed, Role::Judged(0)));
         let pace = if is_slow || entry.is_wide { Pace::Slow } else { Pace::Quick };
         let switches = (0..view.network.switch_slots() as u32).map(SwitchId);
+        let (mut trial, candidate) = (Trial { steps, ..Trial::default() }, &entry.candidate);
+        if entry.judgement.unexpected {
+            trial.blind =
+                view.spots_with(candidate.network(view)).known_us(candidate.asked.time_us);
+            trial.reveals = candidate.revealed(view).into_iter().map(|it| (it, 0, 0)).collect();
+        }
         self.explanations.push(Explanation {
-            trial: self.out.ask(Trial { steps, ..Trial::default() }, pace),
+            trial: self.out.ask(trial, pace),
             pauses_line: !is_slow && (entry.may_be_cleared || entry.candidate.turn.is_some()),
             candidate: entry.candidate,
             is_slow,
@@ -69,13 +75,14 @@ impl<T: Clone> Gate<T> {
                 continue;
             };
             let Explanation { candidate, position, seqs, .. } = explanation;
-            let judgement = Outcomes::on(committed, answered)
-                .map(|mut it| it.judgements.remove(&0).unwrap_or_default());
+            let outcomes = Outcomes::on(committed, answered);
+            let met = outcomes.as_ref().and_then(|it| it.unsure_ends.get(&0).copied());
+            let judgement = outcomes.map(|mut it| it.judgements.remove(&0).unwrap_or_default());
             let overtaken = is_slow.then(|| self.end_overtaking());
             match (judgement, overtaken) {
                 (Some(found), _) if !passes(&found) && candidate.has_current_waivers(view) => {
                     let seq_of = |it: SwitchId| seqs.get(it.index()).copied().unwrap_or_default();
-                    self.conclude(candidate, found, None, (position, seq_of), view);
+                    self.conclude(candidate, found, met, (position, seq_of), view);
                 }
                 (judgement, Some(overtaken)) => {
                     self.bring_back(candidate, judgement.filter(passes), overtaken, view);

@@ -138,7 +138,7 @@ impl Trial {
 pub struct Tried {
     /// Every other step is safe.
     pub exceptions: Vec<(usize, Judgement)>,
-    /// Steps that alter a path on which this blind switch lies.
+    /// Steps that alter a path on which this blind switch lies, or whose alarm rests on its port.
     pub blinded: Vec<(usize, SwitchId)>,
     /// What the judged steps bear on, for those whose footprint is everything.
     pub reaches: Vec<(usize, KeyRange)>,
@@ -152,6 +152,8 @@ pub struct Tried {
 pub(crate) struct Outcomes {
     pub judgements: BTreeMap<usize, Judgement>,
     pub blinded: BTreeMap<usize, SwitchId>,
+    /// Those of them whose alarms rest on a port.
+    pub unsure_ends: BTreeMap<usize, SwitchId>,
     pub reaches: BTreeMap<usize, Vec<KeyRange>>,
     pub wide: BTreeSet<usize>,
     pub left: BTreeSet<usize>,
@@ -159,18 +161,28 @@ pub(crate) struct Outcomes {
 
 impl Outcomes {
     pub fn join(parts: Vec<Tried>) -> Self {
-        let mut outcomes = Self::default();
+        let (mut outcomes, mut sure) = (Self::default(), BTreeSet::new());
         for tried in parts {
+            let mut blinded = BTreeMap::from_iter(tried.blinded);
             for (index, judgement) in tried.exceptions {
+                if judgement.unexpected {
+                    match blinded.remove(&index) {
+                        Some(switch) => _ = outcomes.unsure_ends.insert(index, switch),
+                        None => _ = sure.insert(index),
+                    }
+                }
                 outcomes.judgements.entry(index).or_default().merge(judgement);
             }
-            outcomes.blinded.extend(tried.blinded);
+            outcomes.blinded.extend(blinded);
             for (index, range) in tried.reaches {
                 outcomes.reaches.entry(index).or_default().push(range);
             }
             outcomes.wide.extend(tried.wide);
             outcomes.left.extend(tried.left);
         }
+        // One shard's alarm stands, whatever another's rests on.
+        outcomes.unsure_ends.retain(|index, _| !sure.contains(index));
+        outcomes.blinded.extend(&outcomes.unsure_ends);
         outcomes
     }
 

@@ -394,6 +394,31 @@ fn a_blind_switchs_port_may_have_come_up() {
 }
 
 #[test]
+fn so_a_loss_at_that_port_is_only_suspected() {
+    let down = line("leaf1", json!({}), &[set_port("mid", false)]);
+    let via = |switch, dst, port| proposal(switch, dst, json!({"ports": [port]}));
+    let to_far = |dst| {
+        via("leaf2", dst, "mid") + &via("mid", dst, "far") + &proposal("far", dst, json!("deliver"))
+    };
+    let (near, distant) = ("10.1.3.0/24", "200.1.0.0/24");
+    let base = down + &to_far(near) + &to_far(distant) + &to_far("10.1.4.0/24");
+    let cluster = chain(&base);
+    both_exit(&cluster, &via("mid", near, "leaf1"), 3);
+    let steers = json!({
+        "op": "set_filter", "id": "f", "priority": 1, "match": {"dst": near}, "action": {"ports": ["leaf1"]},
+    });
+    both_exit(&cluster, &line("mid", json!({}), &[steers]), 3);
+    for looping in [distant, "10.1.4.0/24"] {
+        let both = [route(near, &["leaf1"]), route(looping, &["leaf2"])];
+        both_exit(&cluster, &line("mid", json!({}), &both), 1);
+    }
+    // These losses rest on mid's own word.
+    both_exit(&cluster, &line("mid", json!({}), &[set_port("far", false)]), 1);
+    let cluster = chain(&(base + &line("mid", json!({}), &[set_port("leaf1", false)])));
+    both_exit(&cluster, &via("mid", near, "leaf1"), 1);
+}
+
+#[test]
 fn so_it_may_for_a_trace() {
     let down = line("leaf1", json!({}), &[set_port("mid", false)]);
     let cluster =
