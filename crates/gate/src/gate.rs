@@ -170,14 +170,20 @@ impl<T: Clone> Gate<T> {
 
     /// Nobody waits for these askers' candidates. They are still decided, unless they are or come to be held.
     pub fn handle_withdrawn(&mut self, is_withdrawn: impl Fn(&T) -> bool) {
+        let mark =
+            |it: &mut Candidate<T>| it.is_withdrawn |= it.asker.tags().iter().any(&is_withdrawn);
+        self.unheld().for_each(mark);
+        self.queue.parked_mut().for_each(mark);
+        self.queue.drop_withdrawn();
+    }
+
+    /// The undecided candidates that wait for no `seq` or `after`.
+    pub(crate) fn unheld(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
         let in_line = self.line.entries.iter_mut().map(|it| &mut it.candidate);
         let explained = self.explanations.iter_mut().map(|it| &mut it.candidate);
         let yielding = self.overtaking.iter_mut().flat_map(|it| &mut it.yielding);
         let judged = in_line.chain(explained).chain(yielding);
-        for candidate in judged.chain(self.port_checks.candidates()).chain(self.queue.all()) {
-            candidate.is_withdrawn |= candidate.asker.tags().iter().any(&is_withdrawn);
-        }
-        self.queue.drop_withdrawn();
+        judged.chain(self.port_checks.candidates()).chain(self.queue.unparked())
     }
 
     pub fn handle_answered(&mut self, id: TrialId, answered: Answered) {

@@ -42,6 +42,7 @@ mod numbering;
 mod owners;
 mod queue;
 mod refused;
+mod releases;
 mod reservation;
 mod retries;
 mod ring;

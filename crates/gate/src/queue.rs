@@ -65,6 +65,10 @@ impl<T> Queue<T> {
         }
     }
 
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
+    }
+
     pub fn count_arrival(&mut self) -> u64 {
         self.arrivals += 1;
         self.arrivals
@@ -78,10 +82,13 @@ impl<T> Queue<T> {
         self.ready.push_back(candidate);
     }
 
-    pub fn all(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
-        let parked = self.parked.values_mut().flat_map(BTreeMap::values_mut).flatten();
+    pub fn parked_mut(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
+        self.parked.values_mut().flat_map(BTreeMap::values_mut).flatten()
+    }
+
+    pub fn unparked(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
         let rivals = self.rivals.values_mut().flatten();
-        let waiting = parked.chain(rivals).chain(self.blinded.values_mut().flatten());
+        let waiting = rivals.chain(self.blinded.values_mut().flatten());
         waiting.chain(self.turns.waiting_mut()).chain(&mut self.ready)
     }
 

@@ -128,6 +128,7 @@ impl Leader {
     /// Comes before the fleet's turn, so that a new round's questions go out at once.
     pub(super) fn advance_gate(&mut self) {
         self.hand_in_trials();
+        self.check_put_off();
         loop {
             self.take_sequenced();
             if !self.has_unplaced() {

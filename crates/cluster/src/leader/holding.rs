@@ -9,12 +9,17 @@ use crate::message::{Named, ToGateway};
 
 /// A gated change costs as much as this many reports to hold.
 const GATED_WEIGHT: usize = 10;
+/// How often the barriers that are put off are looked at, which goes through all that is held.
+const PUT_OFF_CHECK_US: u64 = 100_000;
 
 pub struct Holding {
     most: usize,
     pub is_crowded: bool,
     /// A report has been held, or the roster has changed, since a barrier last waited for the log.
     pub has_unlogged: bool,
+    /// Barriers whose lines a verdict may release, each with the gate's arrivals before it.
+    put_off: Vec<(Barrier, u64)>,
+    next_check_us: u64,
 }
 
 /// A gateway's barrier, and the lines that it asks about.
@@ -22,7 +27,7 @@ pub struct Barrier(pub Tag, pub Vec<Named>);
 
 impl Holding {
     pub fn new(most: usize) -> Self {
-        Self { most, is_crowded: false, has_unlogged: false }
+        Self { most, is_crowded: false, has_unlogged: false, put_off: Vec::new(), next_check_us: 0 }
     }
 }
 
@@ -46,6 +51,35 @@ impl Leader {
     /// Whether changes may seem held that only wait for the leader.
     pub(super) fn has_unplaced(&self) -> bool {
         self.sequencer.is_reserving() || self.sequencer.has_released()
+    }
+
+    /// The gateway gives up the lines that are held, so the answer waits for the verdicts that may
+    /// release them. Only candidates that came earlier count, so it can't be put off for ever.
+    pub(super) fn take_which_are_held(&mut self, barrier: Barrier) {
+        if self.gating.gate.has_unheld(&self.sequencer) {
+            self.holding.put_off.push((barrier, self.gating.gate.arrivals()));
+        } else {
+            self.take_barrier(barrier);
+        }
+    }
+
+    pub(super) fn check_put_off(&mut self) {
+        if self.holding.put_off.is_empty() || self.now_us < self.holding.next_check_us {
+            return;
+        }
+        self.holding.next_check_us = self.now_us + PUT_OFF_CHECK_US;
+        let releasers = self.gating.gate.releasers(&self.sequencer);
+        for (barrier, arrivals) in std::mem::take(&mut self.holding.put_off) {
+            if barrier
+                .1
+                .iter()
+                .any(|it| releasers.get(&it.1).is_some_and(|&first| first <= arrivals))
+            {
+                self.holding.put_off.push((barrier, arrivals));
+            } else {
+                self.take_barrier(barrier);
+            }
+        }
     }
 
     /// A sender may give up on a held report, so its blind spot is committed first. So is a switch's

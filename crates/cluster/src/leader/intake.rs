@@ -62,7 +62,7 @@ impl Leader {
                 self.take_barrier(Barrier(Tag { link, ticket }, Vec::new()))
             }
             ToLeader::WhichAreHeld(ticket, lines) => {
-                self.take_barrier(Barrier(Tag { link, ticket }, lines));
+                self.take_which_are_held(Barrier(Tag { link, ticket }, lines));
             }
             // Another leader may have recorded an edit, unless this one can still commit an entry.
             ToLeader::ConfirmNetwork(ticket) => {

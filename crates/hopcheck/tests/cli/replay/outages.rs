@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -27,33 +27,67 @@ fn a_command_goes_on_when_nobody_reads_its_standard_error() {
     assert_eq!(run(&["submit", "--server", &server, "--deadline-ms", "3000", "change"]), Some(3));
 }
 
+fn signal_verifiers(cluster: &Cluster, signal: Signal) {
+    let verifiers = cluster.nodes().into_iter().filter(|it| it["role"] == "verifier");
+    verifiers.for_each(|it| cluster.signal(it["name"].as_str().unwrap(), signal));
+}
+
+/// With no operation, a line would need no verifier.
+fn harmless() -> [Value; 1] {
+    [json!({"op": "set_route", "dst": "10.9.0.0/24", "action": "discard"})]
+}
+
+fn after(switch: &str, awaited: &str, seq: u64, at_s: u64) -> String {
+    let (at_us, after, ops) = (at_s * 1_000_000, json!({awaited: seq}), harmless());
+    format!("{}\n", json!({"switch": switch, "seq": 1, "at_us": at_us, "after": after, "ops": ops}))
+}
+
 /// A gated line has no acknowledgement, so one that is being judged still looks held.
 #[test]
-#[should_panic = "it was given up"]
-fn known_issue_a_gated_replay_waits_for_a_chain_while_the_verifiers_stall() {
+fn a_gated_replay_waits_for_a_chain_while_the_verifiers_stall() {
     let cluster = Cluster::fabric(&[]);
-    let signal_verifiers = |signal| {
-        let verifiers = cluster.nodes().into_iter().filter(|it| it["role"] == "verifier");
-        verifiers.for_each(|it| cluster.signal(it["name"].as_str().unwrap(), signal));
-    };
-    let trace = [("tor1", "spine1"), ("tor2", "tor1")].map(|(switch, awaited)| {
-        let line =
-            json!({"switch": switch, "seq": 1, "at_us": 0, "after": {awaited: 1}, "ops": []});
-        format!("{line}\n")
-    });
+    // The last line leaves this test time to release the first.
+    let trace = [
+        after("tor1", "spine1", 1, 0),
+        after("tor2", "tor1", 1, 0),
+        after("spine2", "tor2", 1, 10),
+    ];
     fs::write(cluster.dir.path().join("trace"), trace.concat()).unwrap();
-    signal_verifiers(Signal::SIGSTOP);
+    signal_verifiers(&cluster, Signal::SIGSTOP);
     let (_replay, verdicts) = super::follow(&cluster, &["replay", "--if-safe", "trace"]);
     let (tell, answers) = std::sync::mpsc::channel();
     std::thread::spawn(move || verdicts.for_each(|it| _ = tell.send(it)));
     let mut early = None;
-    eventually("both are held", || {
+    eventually("two are held", || {
         early = answers.try_recv().ok();
-        (early.is_some() || cluster.status()["held_count"] == 2).then_some(())
+        (early.is_some() || cluster.status()["held_count"].as_u64() >= Some(2)).then_some(())
     });
     cluster.run("submit", &["--deadline-ms", "1000", "-"], &change("spine1", 1, &[]));
-    let early = early.or_else(|| answers.recv_timeout(Duration::from_secs(60)).ok());
-    signal_verifiers(Signal::SIGCONT);
+    let early = early.or_else(|| answers.recv_timeout(Duration::from_secs(15)).ok());
+    signal_verifiers(&cluster, Signal::SIGCONT);
     assert_eq!(early, None, "it was given up");
-    assert_eq!(answers.iter().filter(|it| it["recorded"] == true).count(), 2);
+    assert_eq!(answers.iter().filter(|it| it["recorded"] == true).count(), 3);
+}
+
+#[test]
+fn but_it_gives_up_what_no_verdict_releases() {
+    let cluster = Cluster::fabric(&[]);
+    let trace = after("tor2", "tor1", 2, 0) + &after("spine2", "spine1", 1, 0);
+    fs::write(cluster.dir.path().join("trace"), trace).unwrap();
+    signal_verifiers(&cluster, Signal::SIGSTOP);
+    cluster
+        .run(
+            "submit",
+            &["--if-safe", "--deadline-ms", "1000", "-"],
+            &change("tor1", 1, &harmless()),
+        )
+        .exits(3);
+    cluster
+        .run("submit", &["--if-safe", "--deadline-ms", "100", "-"], &change("tor1", 3, &[]))
+        .exits(3);
+    let (_replay, mut verdicts) = super::follow(&cluster, &["replay", "--if-safe", "trace"]);
+    let unrelated = verdicts.next().unwrap();
+    signal_verifiers(&cluster, Signal::SIGCONT);
+    let reasons = [unrelated].into_iter().chain(verdicts).map(|it| it["reason"].clone());
+    assert_eq!(Vec::from_iter(reasons), ["held", "held"]);
 }
