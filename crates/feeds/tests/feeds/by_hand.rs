@@ -270,14 +270,31 @@ fn such_a_rule_casts_no_doubt_while_it_is_hidden() {
 }
 
 #[test]
+fn so_does_one_under_a_rule_for_all_packets() {
+    for (table, chain) in [("raw", "PREROUTING"), ("filter", "FORWARD")] {
+        let rules = format!(
+            "*{table}\n:{chain} ACCEPT [0:0]\n-A {chain} -j DROP
+-A {chain} -d 192.0.2.7/32 -j DROP\nCOMMIT"
+        );
+        router("", &[(TWO_PORTS.0, &rules)]).expect(&[("r:lan 192.0.2.8", "denied r")]);
+        without_first_deny(&rules)
+            .expect(&[("r:lan 192.0.2.7", "denied r"), ("r:lan 192.0.2.8", "delivered r:wan")]);
+    }
+}
+
+#[test]
+fn those_rules_cast_no_doubt_either() {
+    let rules = "*filter\n:FORWARD ACCEPT [0:0]\n:U - [0:0]\n-A FORWARD -s 10.1.0.7/32 -j U
+-A FORWARD -j DROP\n-A FORWARD -d 192.0.2.7/32 -j DROP
+-A U -m set --match-set good src -j RETURN\n-A U -j DROP\nCOMMIT";
+    assert_eq!(router("", &[(TWO_PORTS.0, rules)]).oracle.unmodelled_switches(), 0);
+}
+
+#[test]
 #[should_panic(expected = "left: \"delivered r:wan\"")]
-fn known_issue_so_does_one_under_a_rule_for_all_packets() {
-    let rules = "*raw\n:PREROUTING ACCEPT [0:0]\n-A PREROUTING -j DROP
--A PREROUTING -d 192.0.2.7/32 -j DROP\nCOMMIT";
-    let model = router("", &[(TWO_PORTS.0, rules)]);
-    let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
-    let id = denials.max_by_key(|it| it.priority).unwrap().id.clone();
-    model.after(&[Op::DeleteFilter { id }]).expect(&[("r:lan 192.0.2.7", "denied r")]);
+fn known_issue_so_does_a_policy_under_a_last_rule_for_all_packets() {
+    without_first_deny("*filter\n:FORWARD DROP [0:0]\n-A FORWARD -j DROP\nCOMMIT")
+        .expect(&[("r:lan 192.0.2.7", "denied r")]);
 }
 
 #[test]
