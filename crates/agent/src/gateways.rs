@@ -88,7 +88,7 @@ impl Poll {
             let key = (entry.index, entry.address);
             let had_failed = gone.remove(&key) | self.collected.remove(&key);
             if entry.is_fixed() {
-                let (mac, is_by_hand) = (entry.mac, entry.state == PERMANENT);
+                let (mac, is_by_hand) = (entry.mac, entry.state == PERMANENT || !entry.is_learned);
                 all.insert(key, Resolution::Fixed { mac, is_by_hand });
             } else if matches!(entry.state, INCOMPLETE | FAILED) {
                 self.unanswered.insert(key);
@@ -164,9 +164,10 @@ struct Entry {
 }
 
 impl Entry {
-    /// The kernel's own entries for multicast, and on a port without ARP, are `NOARP` too.
+    /// The kernel's own entries for multicast, on `lo` and in tunnels are `NOARP` too.
     fn is_fixed(&self) -> bool {
-        self.state == PERMANENT || self.state == NOARP && self.is_learned
+        let is_unicast = self.mac.len() == 6 && self.mac[0] & 1 == 0 && self.mac != [0; 6];
+        self.state == PERMANENT || self.state == NOARP && (self.is_learned || is_unicast)
     }
 }
 

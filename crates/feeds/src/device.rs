@@ -79,6 +79,8 @@ pub struct Interface {
     pub does_not_forward: BTreeSet<Family>,
     /// For each neighbour whose link-layer address doesn't come from its own answers.
     pub resolutions: BTreeMap<IpAddr, Resolution>,
+    /// It has the flag `NOARP`, so the kernel gives each neighbour an entry with the interface's own address.
+    pub asks_nobody: bool,
     pub takes_no_ipv6: bool,
     /// The families in which routes pass over it while it has no carrier.
     pub ignores_linkdown: BTreeSet<Family>,

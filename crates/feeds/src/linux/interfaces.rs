@@ -129,6 +129,7 @@ impl Links {
                 _ => (has("LOWER_UP") || has("RUNNING")) && !has("NO-CARRIER"),
             };
             interface.is_down = link.flags.is_some() && !(has("UP") && has_carrier);
+            interface.asks_nobody = has("NOARP");
             interface.vrf = match link.is_vrf() {
                 true => Some(link.ifname.clone()),
                 false => link.master.clone().filter(|_| is_in_vrf),

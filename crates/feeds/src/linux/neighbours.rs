@@ -1,10 +1,12 @@
-//! The neighbour entries that may send a route's packets astray, from `ip -j neigh` and `bridge -j fdb`.
+//! The neighbour entries that may send a route's packets astray, from `ip -j neigh show nud all` and `bridge -j fdb`.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use hopcheck_model::Name;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::device::{Device, Resolution, octets};
 use crate::files::{self, Dumps};
@@ -18,6 +20,9 @@ struct Entry {
     lladdr: String,
     #[serde(default)]
     state: Vec<String>,
+    /// A flag is a key with no value.
+    #[serde(flatten)]
+    flags: BTreeMap<String, IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -58,7 +63,7 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 }
 
 fn add(device: &mut Device, text: &str) -> anyhow::Result<()> {
-    for Entry { dst, dev, lladdr, state } in files::json::<Vec<Entry>>(text)? {
+    for Entry { dst, dev, lladdr, state, flags } in files::json::<Vec<Entry>>(text)? {
         if !lladdr.is_empty() && !state.iter().any(|it| it == "NOARP") {
             device.answers.entry(dev.clone()).or_default().insert(dst, octets(&lladdr));
         }
@@ -66,7 +71,8 @@ fn add(device: &mut Device, text: &str) -> anyhow::Result<()> {
             // Under traffic an entry is `FAILED` only until the next packet. An answer takes no time.
             Some("FAILED" | "INCOMPLETE") => Resolution::Failed,
             Some(state @ ("PERMANENT" | "NOARP")) if state == "PERMANENT" || !lladdr.is_empty() => {
-                Resolution::Fixed { mac: octets(&lladdr), is_by_hand: state == "PERMANENT" }
+                let is_by_hand = state == "PERMANENT" || !flags.contains_key("extern_learn");
+                Resolution::Fixed { mac: octets(&lladdr), is_by_hand }
             }
             _ => continue,
         };

@@ -295,6 +295,8 @@ impl<'a> NextHops<'a> {
             Some(Resolution::Failed) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
+            Some(Resolution::Fixed { mac, .. })
+                if live.is_some_and(|it| it.asks_nobody && it.mac().as_ref() == Some(mac)) => {}
             Some(Resolution::Fixed { mac, is_by_hand })
                 if gateway != UNNUMBERED
                     && match link.map(|it| &it.1.macs).filter(|it| !it.is_empty()) {

@@ -62,6 +62,29 @@ fn a_failed_entry_counts_wherever_the_gateway_is() {
 }
 
 #[test]
+fn a_noarp_entry_is_static_unless_a_daemon_or_the_kernel_has_made_it() {
+    let (own, other) = ("02:00:00:00:00:01", "02:00:00:00:00:02");
+    for (flags, mac, more, wanted) in [
+        ("UP", other, "", "unknown"),
+        ("UP", own, "", "unknown"),
+        ("UP", other, r#""extern_learn": null,"#, "delivered r:wan"),
+        ("NOARP,UP", own, "", "delivered r:wan"),
+    ] {
+        let interfaces =
+            format!("2: wan: <{flags},LOWER_UP>\n link/ether {own}\n inet 10.2.0.1/24");
+        let entry = format!(
+            r#"[{{"dst": "{LINK}", "dev": "wan", "lladdr": "{mac}", {more} "state": ["NOARP"]}}]"#
+        );
+        let files = [
+            ("r/interfaces.txt", &*interfaces),
+            ("r/routes.txt", "default via 10.2.0.2 dev wan"),
+            ("r/neigh.json", &entry),
+        ];
+        Model::new(Format::Linux, &files).expect(&[("r 192.0.2.1", wanted)]);
+    }
+}
+
+#[test]
 fn a_gateway_that_turns_up_loses_nothing_that_its_route_seemed_to_deliver() {
     let [without, with] = ["10.4.0.2", LINK].map(|it| crate::folder(&files(it, &[])));
     let import = hopcheck_feeds::import(Format::Linux, &[without.path(), with.path()]).unwrap();

@@ -173,6 +173,31 @@ fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn so_is_one_in_the_state_noarp() {
+    let pair = started("");
+    let fix =
+        |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1 nud noarp"));
+    fix("02:00:00:00:00:01");
+    pair.until_traced(H2, "unmodelled");
+    fix(pair.sh("r2", "ip -br link show up1").split_whitespace().nth(2).unwrap());
+    pair.until_traced(H2, "delivered");
+}
+
+/// A new rack that nobody has announced gives the same events.
+#[needs("root", "nft", "ping")]
+#[test]
+#[should_panic(expected = "its subnet is a fault")]
+fn known_issue_a_new_bridge_for_containers_is_no_fault() {
+    let pair = started("");
+    pair.batch("link add docker0 up type bridge\naddr add 172.17.0.1/16 dev docker0");
+    pair.until_shown("172.17.0.1/32", true);
+    pair.until_all_is_reported();
+    let faults = pair.cluster.run("audit", &[], "").stdout;
+    assert!(!faults.contains("172.17.0.1/32"), "its subnet is a fault");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn ipv6_is_denied_on_a_port_that_has_it_turned_off() {
     let pair = started("");
     pair.until_traced(H2_V6, "delivered");
