@@ -15,4 +15,4 @@
 - **Fix.** An alert carries the operations that take its change back, by name. The outbox keeps every lost alert's witnesses apart from what fires, until the alarms have had them.
   Each becomes an alarm like one whose change has passed out of retention.
 - **Cost.** Alarms and the outbox have all the operations that alarms keep, by name. The annotation `witnesses` grows by up to 16 KiB for each witness, and loops have that annotation too. The alert from a late copy is resolved, and pages again after `--after`.
-- **Left.** If no log node has the lost outbox, only what an Alertmanager holds is carried over: the first 16 KiB, and nothing that was waived. An alarm of an earlier release has none until it is next examined.
+- **Left.** If no log node has the lost outbox, only what an Alertmanager holds is carried over: the first 16 KiB, and nothing that was waived. Each has a `known_issue_…` there. [More was wrong under waivers](waived-loss-after-restore.md).

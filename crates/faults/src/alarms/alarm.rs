@@ -12,10 +12,10 @@ use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
 
 use super::due::Due;
-use super::retirements::Withdrawal;
 use super::retrial::{Kept, Retrial, is_undone, link_excuses};
 use super::routes::Search;
 use super::sequel::{Reach, Sequel};
+use super::withdrawals::Withdrawal;
 use crate::alerts::Alert;
 use crate::cuts::{Cut, Cuts};
 use crate::probes::listed_prefixes;
@@ -53,9 +53,10 @@ pub(crate) struct Alarm {
     /// More than waivers cover its witness.
     #[serde(default)]
     pub(super) is_meant: bool,
-    /// Only waivers cover its witness, which its step took from the switch that delivered it.
-    #[serde(default)]
-    pub(super) is_homeless: bool,
+    /// It has had an excused witness that its step took from the switch that delivered it. `None` until
+    /// a build that has this field examines it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) is_homeless: Option<bool>,
     /// Since it last stood or was waived: how many retrials it has had in vain, the witnesses that
     /// weren't its own, how much of its sequel they take back, and where the last was asked for.
     #[serde(default)]
@@ -81,7 +82,7 @@ pub(crate) struct Alarm {
     pub(super) began_as_a_loss: bool,
     /// Its witness meets a dead end that a later step expected, and it is silent while that lasts.
     #[serde(default)]
-    waits_out_a_dead_end: bool,
+    pub(super) waits_out_a_dead_end: bool,
     #[serde(default)]
     pub(super) has_a_waiting_copy: bool,
     /// It has been standing or waived since it last changed its kind.
@@ -111,7 +112,7 @@ pub(crate) struct Alarm {
     /// What was waived after it had paged, or a later change has retired. It is excused for good.
     #[serde(default)]
     pub(super) retired: Vec<Expect>,
-    /// For a loop: those of them that only other switches' routes have retired.
+    /// For a loop: those of them that only routes have retired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) withdrawals: Vec<(Withdrawal, Match)>,
     /// The waivers by which it was last asked what they retire.
@@ -202,7 +203,7 @@ impl Alarm {
             is_waived: false,
             is_deferred: false,
             is_meant: false,
-            is_homeless: false,
+            is_homeless: None,
             retrials: 0,
             misled: Vec::new(),
             reach: Reach::default(),
@@ -244,6 +245,10 @@ impl Alarm {
 
     pub fn header(&self) -> &NamedHeader {
         &self.witness.header
+    }
+
+    pub(super) fn may_cut_off(&self) -> bool {
+        matches!(self.witness.kind, Kind::Loop | Kind::BlackHole)
     }
 
     pub fn before(&self) -> Position {
@@ -303,6 +308,9 @@ impl Alarm {
         match &self.phase {
             _ if sequel.is_some_and(|it| it.is_behind(evidence.oldest, evidence.at)) => {
                 self.phase = Phase::Due;
+            }
+            _ if stands && self.kept.is_some() && self.is_homeless.is_none() => {
+                self.phase = Phase::Due
             }
             Phase::Waived(ids)
                 if *ids == evidence.waiver_ids() && (stands || self.findings.is_empty()) => {}
@@ -393,11 +401,9 @@ impl Alarm {
                 && !is_dropped
                 && still_hold(&given.waived, evidence.waivers);
         self.findings = if lasts { findings } else { Vec::new() };
-        self.is_homeless = lasts
-            && is_excused
-            && !self.is_meant
-            && self.witness.kind == Kind::BlackHole
-            && self.has_a_home(before, after) == Some(false);
+        let is_homeless = self.is_homeless == Some(true)
+            || is_excused && self.may_cut_off() && self.has_a_home(before, after) == Some(false);
+        self.is_homeless = Some(is_homeless);
         let may_weigh =
             is_left && !self.is_guess && self.alert.is_none() && self.retrials < MOST_RETRIALS;
         let weighs = lasts && !is_excused && self.gravity == Gravity::Unweighed && may_weigh;

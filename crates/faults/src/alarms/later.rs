@@ -14,6 +14,7 @@ use hopcheck_oracle::Site;
 
 use super::alarm::{Alarm, Evidence};
 use super::retirements::{holds_one_of, may_lose_more};
+use super::withdrawals::Withdrawal;
 use crate::cuts::{Cut, Cuts, MOST_REPLAYED};
 use crate::probes::meets;
 use crate::waivers::{Given, covers};
@@ -57,15 +58,24 @@ impl Alarm {
         let lost = self.lost_routes(after.oracle.network());
         let first = self.before().max(Position(evidence.at.0.saturating_sub(MOST_REPLAYED)));
         let (first, mut is_told) = (first.max(evidence.oldest), false);
-        let mut suspects = VecDeque::new();
+        let (mut suspects, mut withdrawn) = (VecDeque::new(), BTreeSet::new());
         for verdict in ledger.verdicts(first).take((evidence.at.0 - first.0) as usize) {
             let (placed, judgement) = verdict?;
+            for change in &placed.step.changes {
+                if !withdrawn.is_empty() {
+                    withdrawn = &withdrawn - &Withdrawal::put_back_by(change, &withdrawn);
+                }
+            }
             if !is_near(&placed.step) {
                 continue;
             }
             let is_own = !self.is_late && placed.position == self.opened.position;
             for entry in Given::to(ledger, &placed)?.own {
                 if !covers([&entry].into_iter(), &loss, Some(header)) {
+                    continue;
+                }
+                if let Some(own) = self.withdrawals_by(&placed.step, &header).filter(|_| !is_own) {
+                    withdrawn.extend(own);
                     continue;
                 }
                 if is_own || is_for(&placed.step, &header) || holds_one_of(&lost, &entry.matching) {
@@ -82,6 +92,9 @@ impl Alarm {
             is_told =
                 placed.position > self.opened.position && judgement.violations.iter().any(shows_it);
         }
+        if !withdrawn.is_empty() {
+            return Ok(Heard::Expected);
+        }
         if suspects.is_empty() {
             return Ok(Heard::Unexpected { is_told });
         }
@@ -95,6 +108,15 @@ impl Alarm {
             Some(Heard::Brought { matching, is_a_dead_end: is_dead(own.1) })
         });
         Ok(brought.unwrap_or(Heard::Unexpected { is_told }))
+    }
+
+    /// The step's routes for the header, if it has any, and nothing else that may lose it.
+    fn withdrawals_by(&self, step: &Step, header: &Header) -> Option<Vec<Withdrawal>> {
+        let is_home = |at| self.kept.as_ref().is_none_or(|it| it.ops_of(at).next().is_some());
+        let all = step.ops().filter_map(|(switch, op)| Withdrawal::by(switch, op));
+        let own = all.filter(|it| it.matching().holds(header));
+        let own = Vec::from_iter(own.map(|it| if is_home(it.switch) { it.at_home() } else { it }));
+        (!own.is_empty() && has_only_routes(step)).then_some(own)
     }
 
     pub(super) fn meets_a_dead_end(&self, cut: &Cut) -> bool {
@@ -122,6 +144,9 @@ fn is_for(step: &Step, header: &Header) -> bool {
         Op::SetFilter(it) => it.matching.holds(header),
         _ => op.route().is_some_and(|it| Match::route(it.0, it.1).holds(header)),
     };
-    step.ops().any(|it| holds_it(it.1))
-        || step.edits.is_empty() && !step.ops().any(|it| may_lose_more(it.1))
+    step.ops().any(|it| holds_it(it.1)) || has_only_routes(step)
+}
+
+fn has_only_routes(step: &Step) -> bool {
+    step.edits.is_empty() && !step.ops().any(|it| may_lose_more(it.1))
 }

@@ -23,6 +23,8 @@ mod retirements;
 mod retrial;
 mod routes;
 mod sequel;
+mod stops;
+mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -220,12 +222,16 @@ impl Alarms {
         self.take_deferred(ledger, waivers, old_ms.max(self.early_ms))?;
         self.take_verdicts(ledger, old_ms)?;
         let (now, network, oldest) = (ledger.head().stored, network_of(ledger)?, ledger.oldest());
+        let retired = BTreeSet::from_iter(self.retirements());
         if self.unseen.is_empty() && (self.looked.0 != now || self.looked.1 != waivers) {
             self.note_retirements(ledger, (self.looked.0, now))?;
             self.unseen = self.alarms.keys().copied().collect();
             self.looked = (now, waivers.to_vec());
         }
         self.note_retirements_of_loops(ledger, now)?;
+        for (number, _) in &retired ^ &self.retirements().collect() {
+            self.alarm(number).write_undo(&network);
+        }
         let mut standing = self.unseen.split_off(self.unseen.len().saturating_sub(ROUND_ALARMS));
         let stands = |it: &Alarm| matches!(it.phase, Phase::Standing | Phase::Waived(_));
         standing.retain(|number| self.alarms.get(number).is_some_and(stands));
@@ -261,7 +267,10 @@ impl Alarms {
                         self.add(next);
                     }
                 }
-                if let Some(copy) = self.alarm(due.number).heed_later_steps(ledger, &evidence)? {
+                if let Some(mut copy) =
+                    self.alarm(due.number).heed_later_steps(ledger, &evidence)?
+                {
+                    copy.write_undo(&network);
                     kept += copy.size();
                     self.add(copy);
                     self.unseen.push(self.count);

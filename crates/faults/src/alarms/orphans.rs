@@ -25,9 +25,9 @@ const LINE_OPS: usize = 64;
 impl Alarm {
     /// Puts what it has kept into names, which a restored log may have other ids for.
     pub(super) fn write_undo(&mut self, network: &Network) {
-        let may_lose = matches!(self.witness.kind, Kind::Loop | Kind::BlackHole) && !self.is_guess;
-        let stands = self.phase == Phase::Standing || self.is_an_unheard_loss();
-        let kept = self.kept.as_ref().filter(|_| may_lose && stands);
+        let may_lose = self.may_cut_off() && !self.is_guess;
+        let matters = self.phase == Phase::Standing || self.may_be_unlisted();
+        let kept = self.kept.as_ref().filter(|_| may_lose && matters);
         let Some(kept) = kept else { return };
         let later = self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default();
         let mut expect = [&kept.expect[..], &self.retired].concat();
@@ -41,16 +41,22 @@ impl Alarm {
         }
     }
 
-    /// Whether only waivers have kept it from paging, and no audit would find its loss.
-    fn is_an_unheard_loss(&self) -> bool {
-        matches!(self.phase, Phase::Waived(_))
-            && self.alert.is_none()
-            && self.is_homeless
-            && !self.findings.is_empty()
+    /// Whether its step may have left a loss that no audit would find.
+    fn may_be_unlisted(&self) -> bool {
+        self.is_homeless == Some(true) || self.is_heir || self.is_adopted
     }
 
+    /// Whether only waivers, or an expected dead end, have kept such a loss from paging.
+    fn is_an_unheard_loss(&self) -> bool {
+        matches!(self.phase, Phase::Waived(_)) && self.alert.is_none() && self.may_be_unlisted()
+    }
+
+    /// A witness that is mended or retired has no starts, so that only the rest of its step is followed.
     fn loss(&self) -> Loss {
-        let (from, destinations) = (self.starts.clone(), self.witness.addresses.clone());
+        let is_over =
+            matches!(self.phase, Phase::Waived(_)) && (self.is_meant || self.findings.is_empty());
+        let from = if is_over { Vec::new() } else { self.starts.clone() };
+        let destinations = self.witness.addresses.clone();
         Loss { header: self.header().clone(), from, destinations, undo: self.undo.clone() }
     }
 

@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Action, Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Row, Step,
-    SwitchId, VrfId, Waiver,
+    Change, Expect, Header, Kind, Match, Network, Op, Position, Prefix, Row, Step, SwitchId, VrfId,
+    Waiver,
 };
-use serde::{Deserialize, Serialize};
 
 use super::Alarms;
 use super::alarm::{Alarm, Phase};
 use super::naming::is_unlisted;
+use super::stops::Stops;
+use super::withdrawals::Withdrawal;
 use crate::cuts::MOST_REPLAYED;
 use crate::growth::may_deliver;
 use crate::network_of;
@@ -22,7 +23,7 @@ use crate::probes::listed_prefixes;
 use crate::waivers::{is_about, within};
 
 /// A loop keeps so many routes that later changes have retired, and one look reads as many.
-const MOST_RETIRED: usize = 1024;
+pub(super) const MOST_RETIRED: usize = 1024;
 
 impl Alarms {
     /// How much each alarm has retired, if anything.
@@ -54,12 +55,14 @@ impl Alarms {
             for (matching, loops) in all {
                 meant.push((placed.position, (matching, loops)));
                 if let Loops::All(withdrawal) = loops {
-                    known.insert(withdrawal);
-                    put_back.remove(&withdrawal);
+                    for withdrawal in [withdrawal, withdrawal.at_home()] {
+                        known.insert(withdrawal);
+                        put_back.remove(&withdrawal);
+                    }
                 }
             }
             for change in placed.step.changes.iter().filter(|_| !known.is_empty()) {
-                let own = Withdrawal::put_back_by(change).filter(|it| known.contains(it));
+                let own = Withdrawal::put_back_by(change, &known).into_iter();
                 put_back.extend(own.map(|it| (it, placed.position)));
             }
         }
@@ -82,11 +85,11 @@ impl Alarms {
                         Loops::Named(at) => has(at) && holds_one_of(&lost, &matching),
                     }
                 {
-                    let elsewhere = match loops {
-                        Loops::All(it) if !has(it.switch) => Some(it),
+                    let withdrawal = match loops {
+                        Loops::All(it) => Some(if has(it.switch) { it.at_home() } else { it }),
                         _ => None,
                     };
-                    alarm.keep_retired_by(elsewhere, matching);
+                    alarm.keep_retired_by(withdrawal, matching);
                 }
             }
             alarm.take_back_retired(|it| put_back.get(it).is_some_and(|&at| at > after));
@@ -101,23 +104,30 @@ impl Alarms {
         (after, now): (Position, Position),
     ) -> Result<(), Error> {
         let network = network_of(ledger)?;
-        let standing = self.alarms.values_mut().filter(|it| it.phase == Phase::Standing);
+        let standing = self.alarms.values_mut().filter(|it| {
+            matches!(it.phase, Phase::Standing | Phase::Waived(_)) && !it.waits_out_a_dead_end
+        });
         let standing = standing
             .filter_map(|it| Some((it.sequel.clone()?, it.header().resolve(&network)?, it)));
         let mut standing = Vec::from_iter(standing);
         let Some(read) = standing.iter().map(|it| it.0.through).min() else { return Ok(()) };
         let after = after.max(read).max(Position(now.0.saturating_sub(MOST_REPLAYED)));
-        let after = after.max(ledger.oldest());
+        let (after, mut stops) = (after.max(ledger.oldest()), Stops::default());
         for placed in ledger.steps(after).take(now.0.saturating_sub(after.0) as usize) {
             let placed = placed?;
             for change in placed.step.changes.iter().filter(|it| !it.expect.is_empty()) {
                 let own = standing.iter_mut();
-                let mut own = own
-                    .filter(|it| it.0.has(change.switch) && it.0.through < placed.position)
-                    .peekable();
-                if own.peek().is_none() {
+                let own =
+                    own.filter(|it| it.0.has(change.switch) && it.0.through < placed.position);
+                let mut own = Vec::from_iter(own);
+                if own.is_empty() {
                     continue;
                 }
+                stops.note(
+                    ledger,
+                    (placed.position, change),
+                    own.iter_mut().map(|it| &mut *it.2),
+                )?;
                 let meant = || change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
                 let anew = lost_anew(ledger, placed.position, change, &network)?;
                 for (_, header, alarm) in own {
@@ -199,12 +209,12 @@ impl Alarm {
         })
     }
 
-    /// What only other switches' routes have retired stays so until those are put back.
-    fn keep_retired_by(&mut self, elsewhere: Option<Withdrawal>, matching: Match) {
+    /// What only routes have retired stays so until those are put back.
+    fn keep_retired_by(&mut self, withdrawal: Option<Withdrawal>, matching: Match) {
         let entry = Expect { kind: Kind::BlackHole, matching, intent: None };
         let is_for_good =
             self.retired.contains(&entry) && self.withdrawals.iter().all(|it| it.1 != matching);
-        match elsewhere.filter(|_| !is_for_good) {
+        match withdrawal.filter(|_| !is_for_good) {
             Some(own) if self.withdrawals.contains(&(own, matching)) => {}
             Some(own) if self.withdrawals.len() < MOST_RETIRED => {
                 self.withdrawals.push((own, matching))
@@ -263,39 +273,6 @@ pub(super) fn holds_one_of(routes: &[(VrfId, Prefix)], matching: &Match) -> bool
     })
 }
 
-/// A route that a change wrote, expecting its loss.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Withdrawal {
-    switch: SwitchId,
-    vrf: VrfId,
-    dst: Prefix,
-    is_a_deletion: bool,
-}
-
-impl Withdrawal {
-    fn by(switch: SwitchId, op: &Op) -> Option<Self> {
-        let is_a_deletion = matches!(op, Op::DeleteRoute { .. });
-        op.route().map(|(vrf, dst)| Self { switch, vrf, dst, is_a_deletion })
-    }
-
-    /// Those that the change would take back: by a route that leads on, or by deleting a null route.
-    fn put_back_by(change: &Change) -> impl Iterator<Item = Self> {
-        change.ops.iter().flat_map(move |op| {
-            let kinds: &[bool] = match op {
-                Op::SetRoute { action: Action::Discard | Action::Deny, .. } => &[],
-                Op::SetRoute { action: Action::Ports(ports), .. } if ports.is_empty() => &[],
-                Op::SetRoute { .. } => &[false, true],
-                _ => &[false],
-            };
-            let own = Self::by(change.switch, op).filter(|own| {
-                let mut meant = change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
-                !meant.any(|it| it.matching.overlaps(&Match::route(own.vrf, own.dst)))
-            });
-            kinds.iter().filter_map(move |&is_a_deletion| Some(Self { is_a_deletion, ..own? }))
-        })
-    }
-}
-
 /// The loops that a change's `expect` speaks for.
 #[derive(Clone, Copy)]
 enum Loops {
@@ -316,7 +293,7 @@ fn meant_by(change: &Change) -> impl Iterator<Item = (Match, Loops)> {
             Op::Clear => Some((matching, Loops::Of(change.switch))),
             _ => {
                 let own = Withdrawal::by(change.switch, op)?;
-                Some((within(matching, &Match::route(own.vrf, own.dst))?, Loops::All(own)))
+                Some((within(matching, &own.matching())?, Loops::All(own)))
             }
         });
         let is_unshown = matching.dst.is_some() && change.ops.iter().any(may_lose_more);

@@ -78,6 +78,10 @@ impl Kept {
             + self.expect.len()
     }
 
+    pub fn ops_of(&self, switch: SwitchId) -> impl Iterator<Item = &Op> {
+        self.changes.iter().filter(move |it| it.0 == switch).flat_map(|it| &it.1)
+    }
+
     /// It writes the same keys as the step.
     pub fn undo(&self) -> Step {
         let changes =

@@ -101,8 +101,13 @@ impl Leader {
 
     /// The same for its alarms, which keep nothing of their steps.
     pub fn upgrade_alarms(&mut self) {
+        self.upgrade_alarms_without("kept");
+    }
+
+    pub fn upgrade_alarms_without(&mut self, field: &str) {
         let json = serde_json::to_string(&self.stored_alarms).unwrap();
-        self.stored_alarms = serde_json::from_str(&json.replace(r#""kept":"#, r#""_":"#)).unwrap();
+        let json = json.replace(&format!(r#""{field}":"#), r#""_":"#);
+        self.stored_alarms = serde_json::from_str(&json).unwrap();
         self.fail_over();
     }
 

@@ -254,8 +254,7 @@ fn a_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
 }
 
 #[test]
-#[should_panic = "only an expected loss is left"]
-fn known_issue_an_alert_of_two_prefixes_goes_on_for_one_whose_loop_an_expected_change_stopped() {
+fn an_alert_of_two_prefixes_does_not_go_on_for_one_whose_loop_an_expected_change_stopped() {
     for [looped, other] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
         let mut scene = Scene::new(Default::default());
         scene.lose_both("tor2", "discard".into());
@@ -267,5 +266,23 @@ fn known_issue_an_alert_of_two_prefixes_goes_on_for_one_whose_loop_an_expected_c
         scene.settle();
         scene.lead("tor2", other, &["h"]);
         assert_eq!(scene.settle(), 0, "only an expected loss is left");
+    }
+}
+
+#[test]
+fn it_goes_on_if_that_change_expected_another_loss_or_only_repeated_this_one() {
+    for [looped, other] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
+        for (loops, meant) in [(true, other), (false, looped)] {
+            let mut scene = Scene::new(Default::default());
+            scene.lose_both("tor2", "discard".into());
+            assert_eq!(scene.settle(), 1);
+            scene.lead("tor2", looped, if loops { &["up1"] } else { &[] });
+            scene.settle();
+            let null = each(&[looped], "discard".into());
+            scene.world.submit_with_expect("tor2", null, json!({"dst": meant}));
+            scene.settle();
+            scene.lead("tor2", other, &["h"]);
+            assert_ne!(scene.settle(), 0, "{looped} {loops}");
+        }
     }
 }

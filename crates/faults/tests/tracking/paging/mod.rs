@@ -13,6 +13,7 @@ mod restores;
 mod retirements;
 mod stops;
 mod truth;
+mod unheard;
 mod world;
 
 use std::collections::BTreeSet;

@@ -130,3 +130,71 @@ fn an_expected_withdrawal_at_an_ingress_excuses_a_stopped_loop_until_it_is_put_b
         }
     }
 }
+
+/// tor2 loops both, and tor1 withdraws them on purpose.
+fn withdrawn_from_a_loop() -> Scene {
+    let mut scene = Scene::new(Default::default());
+    scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit_with_expect("tor1", both("discard".into()), json!({"dst": "10.0.0.6/31"}));
+    scene.settle();
+    scene
+}
+
+fn play(scene: &mut Scene, changes: impl IntoIterator<Item = (&'static str, Vec<Value>)>) {
+    for (switch, ops) in changes {
+        scene.world.submit(switch, ops);
+        scene.settle();
+    }
+}
+
+#[test]
+fn a_resync_without_it_puts_it_back_too() {
+    for keeps_it in [false, true] {
+        let mut scene = withdrawn_from_a_loop();
+        let mut tables = vec![
+            json!({"op": "clear"}),
+            route("10.0.0.0/30", json!({"ports": ["h"]})),
+            route("10.0.0.4/30", json!({"ports": ["up1", "up2"]})),
+        ];
+        tables.extend(both("discard".into()).into_iter().filter(|_| keeps_it));
+        play(&mut scene, [("tor1", tables), ("tor2", both("discard".into()))]);
+        match keeps_it {
+            false => assert_pages_until_both_are_back(&mut scene, "after a resync"),
+            true => assert_eq!(scene.settle(), 0),
+        }
+    }
+}
+
+#[test]
+fn once_it_is_put_back_it_excuses_no_dead_end_either() {
+    let mut scene = withdrawn_from_a_loop();
+    play(&mut scene, [("tor1", HOSTS.map(unroute).into())]);
+    let stop = [port("up1", false), both("discard".into()), port("up1", true)];
+    play(&mut scene, stop.map(|it| ("tor2", it)));
+    assert_pages_until_both_are_back(&mut scene, "after a shut");
+}
+
+#[test]
+fn the_looping_switch_puts_its_own_back_by_a_route_that_leads_on() {
+    for (back, paged) in [(route(HOSTS[1], json!({"ports": ["up1"]})), 1), (unroute(HOSTS[1]), 0)] {
+        let mut scene = Scene::new(Default::default());
+        let null = route(HOSTS[1], "discard".into());
+        play(&mut scene, [("tor2", both(json!({"ports": ["h"]})))]);
+        let covering = vec![route("10.0.0.6/31", "discard".into())];
+        play(&mut scene, [("tor2", covering), ("tor2", both(json!({"ports": ["up1"]})))]);
+        scene.world.submit_with_expect("tor2", vec![null.clone()], json!({"dst": HOSTS[1]}));
+        scene.settle();
+        let stop = vec![route(HOSTS[0], json!({"ports": ["h"]})), null];
+        play(&mut scene, [("tor2", vec![back]), ("tor2", stop)]);
+        assert_eq!(scene.settle(), paged);
+    }
+}
+
+#[test]
+#[should_panic = "is still lost"]
+fn known_issue_a_withdrawal_is_put_back_after_the_loop_was_stopped() {
+    let mut scene = withdrawn_from_a_loop();
+    play(&mut scene, [("tor2", both("discard".into())), ("tor1", HOSTS.map(unroute).into())]);
+    assert_pages_until_both_are_back(&mut scene, "it was put back late");
+}
