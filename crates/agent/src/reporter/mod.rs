@@ -192,8 +192,11 @@ impl Reporter {
         self.is_level() && self.waiting.front().is_some_and(|it| it.1.is_empty())
     }
 
-    fn follow_links(&mut self) {
+    fn update_names(&mut self) {
         self.names.follow_links(&self.actual, &self.awaited.unfinished_routes(&self.actual));
+        let id = |op: &Op| if let Op::SetFilter(it) = op { Some(it.id.clone()) } else { None };
+        let awaited = self.awaited.ops().filter_map(id).collect();
+        self.names.forget_replaced_values((&self.actual, &self.ports), &awaited);
     }
 
     fn take_waiting(&mut self) {
@@ -233,7 +236,7 @@ impl Reporter {
         let ops = if had_tables { self.awaited.handle_written(ops) } else { Vec::new() };
         if self.has_tables && !had_tables {
             self.names.handle_first_reading(&self.actual, &self.ports);
-            self.follow_links();
+            self.update_names();
             let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
             self.awaited.handle_first_reading(switch, self.earlier.take().as_ref());
         }

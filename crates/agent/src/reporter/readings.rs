@@ -137,7 +137,7 @@ impl Reporter {
                 .extend(altered.into_iter().filter(|op| names_premises || !op.is_of_a_premise()));
         }
         self.handle_foreign(foreign, now);
-        self.follow_links();
+        self.update_names();
         let (actual, names) = (&self.actual, &mut self.names);
         let named = names.applied_to(actual, &self.ports);
         let unlike = self.recorded.as_ref().map(|it| it.ops_to_reach(&named)).unwrap_or_default();

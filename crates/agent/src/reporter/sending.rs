@@ -30,7 +30,7 @@ impl Reporter {
             self.send_gap(since_us);
         }
         self.awaited.handle_caught_up();
-        self.follow_links();
+        self.update_names();
         let named = self.names.follow((&self.actual, &self.ports), self.awaited.ops());
         let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
         let rules = match self.has_tables {

@@ -121,6 +121,81 @@ fn a_restart_does_not_bring_back_a_permit_that_was_flushed() {
     assert_eq!(scene.ranking(), "allow 100");
 }
 
+/// Two equal bans, with a permit between them. The lower was installed first.
+fn with_equal_bans(upper: &str, lower: &str) -> Scene {
+    let mut scene = Scene::new();
+    scene.gate([rule("allow", 50, true, Permit), rule(lower, 10, false, Deny)].concat());
+    scene.write([rule("nft 1", -1, true, Permit), rule("nft 2", -2, false, Deny)].concat());
+    scene.gate(rule(upper, 90, false, Deny));
+    scene.write(ban("nft 3"));
+    scene
+}
+
+#[test]
+fn equal_filters_take_their_rules_in_the_order_of_their_priorities() {
+    for [upper, lower] in [["b", "a"], ["a", "b"]] {
+        for restarts in [true, false] {
+            let mut scene = with_equal_bans(upper, lower);
+            assert_eq!(scene.ranking(), format!("{upper} 90, allow 50, {lower} 10"));
+            scene.gate(lift(upper));
+            if restarts {
+                scene.restart(1, Vec::new());
+            }
+            assert_eq!(scene.ranking(), format!("allow 50, {lower} 10"));
+            assert!(scene.write(lift("nft 3")).is_empty());
+            scene.wait(PATIENCE);
+            assert!(scene.log.iter().all(|it| it.meta.is_none()));
+        }
+    }
+}
+
+#[test]
+fn a_ban_stays_when_an_equal_one_is_lifted() {
+    let mut scene = with_equal_bans("b", "a");
+    scene.gate(lift("a"));
+    assert!(scene.write(lift("nft 2")).is_empty());
+    assert_eq!(scene.ranking(), "b 90, allow 50");
+}
+
+#[test]
+#[should_panic = "it is still in the cut"]
+fn known_issue_an_idle_permit_goes_with_its_rule_before_the_wait_is_over() {
+    let mut scene = Scene::new();
+    scene.gate(rule("allow", 100, false, Permit));
+    scene.list(rule("nft 1", 0, false, Permit), Vec::new());
+    scene.list(Vec::new(), Vec::new());
+    assert_eq!(scene.ranking(), "", "it is still in the cut");
+}
+
+#[test]
+#[should_panic = "it is still in the cut"]
+fn known_issue_an_idle_permit_goes_with_its_rule_although_an_equal_one_stays() {
+    let (mut scene, permit) = (Scene::new(), |id| rule(id, 0, false, Permit));
+    scene.gate([permit("a"), permit("b")].concat());
+    scene.list([permit("nft 1"), permit("nft 2")].concat(), Vec::new());
+    scene.wait(PATIENCE);
+    scene.list(permit("nft 1"), Vec::new());
+    assert_eq!(scene.ids(), ["a"], "it is still in the cut");
+}
+
+fn gate_above_an_equal_ban(new: &str, old: &str) {
+    let mut scene = with_equal_bans("gone", old);
+    scene.write(lift("nft 3"));
+    scene.gate(rule(new, 90, false, Deny));
+    assert_eq!(scene.ranking(), format!("{new} 90, allow 50, {old} 10"), "it has taken the rule");
+}
+
+#[test]
+fn an_equal_filter_that_is_yet_to_be_installed_takes_no_rule_from_another() {
+    gate_above_an_equal_ban("b", "a");
+}
+
+#[test]
+#[should_panic = "it has taken the rule"]
+fn known_issue_nor_does_one_whose_id_sorts_first() {
+    gate_above_an_equal_ban("a", "b");
+}
+
 #[test]
 #[should_panic = "a router that is up to date is doubted"]
 fn known_issue_idle_permits_that_were_each_installed_leave_no_doubt() {

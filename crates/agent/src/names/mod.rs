@@ -4,6 +4,8 @@
 //! record keeps the controller's names, or its next change under one would alter nothing, and pass.
 //! Likewise it keeps their priorities, and the filters that are idle on the switch.
 
+mod equal_filters;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -265,24 +267,13 @@ impl Names {
                 self.filters.entry(id).or_default().insert(0, whole.or(Some(filter)));
             }
         }
-        self.forget_replaced_values(&standing, ports);
-        // An earlier agent has seen these go.
+        // An earlier agent has seen these go. They are back only if they are listed, and not as another's.
+        self.missed = self.filters.keys().filter(|id| !standing.contains(*id)).cloned().collect();
+        self.forget_replaced_values((actual, ports), &BTreeSet::new());
+        self.missed.clear();
         let last = self.filters.values().filter_map(|it| it.last()?.as_ref());
         let gone = last.filter(|it| !standing.contains(&it.id) && !self.listing.has(it, ports));
         self.unlisted.extend(gone.map(|it| it.id.clone()));
-    }
-
-    /// The record doesn't tell a new agent which steps were installed. A rule that says what a recorded
-    /// filter does is that one, and no sign that another still has an earlier value.
-    fn forget_replaced_values(&mut self, standing: &BTreeSet<Name>, ports: &[Name]) {
-        let last = standing.iter().filter_map(|id| self.filters.get(id)?.last()?.clone());
-        let last = Vec::from_iter(last);
-        let says = |a: &Filter, b: &Filter| stands_for(a, b, ports) || stands_for(b, a, ports);
-        for (id, values) in &mut self.filters {
-            for value in values.iter_mut().rev().skip(standing.contains(id).into()) {
-                value.take_if(|old| last.iter().any(|new| new.id != *id && says(new, old)));
-            }
-        }
     }
 
     /// A router takes a next hop out with its link, and may or may not put it back. A group that no route
@@ -348,19 +339,17 @@ impl Names {
             }
         }
         let mut priorities = BTreeMap::new();
-        // One that the switch has lost takes only a rule that no other does.
-        let mut filters = Vec::from_iter(&self.filters);
-        filters.sort_by_key(|it| {
-            self.missed.contains(it.0) && it.1.last().is_some_and(Option::is_some)
-        });
+        let filters = self.in_claiming_order(actual, ports);
         for &(id, values) in filters.iter().filter(|it| !actual.filters.contains_key(it.0)) {
             let given = |own: &Arc<Filter>| {
                 let value = values.iter().flatten().rfind(|it| stands_for(own, it, ports))?;
-                actual.filters.contains_key(&own.id).then(|| (own.clone(), value.priority))
+                actual.filters.contains_key(&own.id).then_some(value)
             };
-            if let Some((own, priority)) = named.filters.values().find_map(given) {
+            let Some(value) = named.filters.values().find_map(given) else { continue };
+            let equal = named.filters.values().filter(|own| given(own) == Some(value));
+            if let Some(own) = equal.max_by_key(|it| it.priority).cloned() {
                 rename(named.to_mut(), &own, id);
-                priorities.insert(id.clone(), priority);
+                priorities.insert(id.clone(), value.priority);
             }
         }
         if !priorities.is_empty() {
