@@ -16,6 +16,9 @@ A filter that forwards to such a port is held against the same premise. Those th
 **Still open.** A route on a switch that has no premise: after a `clear` by hand, or in a base that was written by hand. The gate refuses both. There, only `set_interfaces` tells the port from any other edge port, and
 the promise that it changes no verdict forbids reading it. A premise that outlasted a `clear` was weighed on paper: an agent's resync could then never end one that it no longer knows, and stored logs would replay to other tables than their checkpoints hold.
 
+**Tried, for that.** A port's state outlasts a `clear`, so `import` marked management ports as down, and delivered their subnets at the switch. The route then ended in `no_live_port`. But so did sound ones: a route or filter by hand
+to a host of that subnet, and a dump's own policy routing there. Those false black holes need no `clear`, so it was undone.
+
 **Tests.** `by_hand.rs` in the tests of `feeds`, which has the open case too, and of the command.
 
 **Cost.** That of premises.
