@@ -115,11 +115,31 @@ impl Marks {
         }
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.moved.is_empty()
+    }
+
     /// The reports that the leader has yet to be sent.
     pub fn take(&mut self) -> Vec<Progress> {
+        self.take_unless_overtaking(|_| false)
+    }
+
+    /// The same, but a sign-off that has replaced other reports stays while lines from before it are
+    /// unsent. One may be a resync, and the leader ignores progress that comes behind a sign-off.
+    pub fn take_unless_overtaking(
+        &mut self,
+        has_unsent: impl Fn(SwitchId) -> bool,
+    ) -> Vec<Progress> {
         let mut reports = Vec::with_capacity(self.moved.len());
-        for switch in self.moved.drain(..) {
+        for switch in std::mem::take(&mut self.moved) {
             let slot = &mut self.latest[switch.index()];
+            if slot.is_some_and(|mark| mark.progress.sign_off)
+                && has_unsent(switch)
+                && self.passed.range((switch, Seq(0))..=(switch, Seq(u64::MAX))).next().is_some()
+            {
+                self.moved.push(switch);
+                continue;
+            }
             reports.extend(slot.map(|mark| mark.progress));
             *slot = slot.filter(|mark| mark.connected).map(|mark| Mark { sent: true, ..mark });
         }

@@ -125,10 +125,21 @@ impl Core {
         }
         self.send_records(&mut records);
         if self.has_new_marks && (self.marks_due_us <= now_us || !barriers.is_empty()) {
-            (self.has_new_marks, self.marks_due_us) = (false, now_us + MARKS_EVERY_US);
-            self.to_leader.push_back(ToLeader::Progress(self.marks.take()));
+            self.send_marks(now_us);
         }
         self.to_leader.extend(barriers);
+    }
+
+    fn send_marks(&mut self, now_us: u64) {
+        let reports = self.marks.take_unless_overtaking(|switch| {
+            self.signed_off_behind.get(&switch).is_some_and(|(id, last)| {
+                let call = self.calls.get(id).filter(|it| it.failure.is_none());
+                call.and_then(|it| it.unsent.front()).is_some_and(|first| first <= last)
+            })
+        });
+        (self.has_new_marks, self.marks_due_us) =
+            (self.marks.has_unsent(), now_us + MARKS_EVERY_US);
+        self.to_leader.push_back(ToLeader::Progress(reports));
     }
 
     fn send_records(&mut self, records: &mut Lines) {

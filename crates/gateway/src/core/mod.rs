@@ -26,7 +26,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hopcheck_api::{Numbered, Progress};
 use hopcheck_messages::{Named, Ticket, ToLeader};
-use hopcheck_model::Network;
+use hopcheck_model::{Network, SwitchId};
 use hopcheck_order::Marks;
 use hopcheck_uplink::Lineage;
 
@@ -73,6 +73,8 @@ pub struct Core {
     deadlines: BTreeSet<(u64, Ticket)>,
     inlet: Option<Inlet>,
     marks: Marks,
+    /// For a sign-off that was read behind unsent lines, their call and the last of them.
+    signed_off_behind: HashMap<SwitchId, (CallId, Ticket)>,
     has_new_marks: bool,
     marks_due_us: u64,
     /// How long the leader wants changes to be gathered for, and until when they now are.
@@ -104,6 +106,7 @@ impl Core {
             deadlines,
             inlet: None,
             marks: Marks::default(),
+            signed_off_behind: HashMap::default(),
             has_new_marks: false,
             marks_due_us: 0,
             spacing_us: 0,
@@ -183,6 +186,11 @@ impl Core {
             }
             call.beacon.take_if(|_| progress.sign_off);
             call.sources.insert(progress.switch);
+            if progress.sign_off
+                && let Some(&last) = call.unsent.back()
+            {
+                self.signed_off_behind.insert(progress.switch, (id, last));
+            }
             self.marks.insert(progress);
             self.has_new_marks = true;
             self.stats.progress_reports += 1;
