@@ -10,3 +10,6 @@
 - **A copy that a paused gateway read only after it had heard of the new log** still got through (`quartermaster`: `paused-gateway-copy-crosses-restore`). A call now belongs to the log under which its connection
   was opened, even one that waited to be accepted (`gateway/src/bound_log.rs`; `nor_is_one_that_the_gateway_reads_only_afterwards`). Such connections are closed once their calls have ended, so each client reconnects once after a restore.
 - **A waking gateway** could send a copy to the last leader's address before it saw that its link had ended. It now asks that node for its log first, which costs each such call one more link (`uplink/tests/requests.rs`).
+- **A client that was still retrying when the restore ended,** as after its gateway had died, sent a copy that no gateway could tell from a new call. Responses now name their log in the header `hopcheck-lineage`,
+  and both clients repeat it in every try, for one more round trip (`nor_is_one_that_its_client_sends_again_afterwards`, `test_an_edit_is_not_sent_again_to_a_restored_log`).
+- **What stays the client's task.** A copy on a new connection and with no such header is a new call. So is one whose first try went to a gateway that had never had a leader.

@@ -1,5 +1,6 @@
 """Searches of the history, and times for positions: in Python, over HTTP and in the command."""
 
+import contextlib
 import itertools
 import json
 import shutil
@@ -7,9 +8,10 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+import pytest
 from conftest import Cluster, call, route
 
-from hopcheck import Change, Client, Notice, Op
+from hopcheck import Change, Client, Notice, Op, Rejected, _gateways
 
 
 def names(client: Client, **query: Any) -> list[str]:
@@ -147,3 +149,26 @@ def test_a_watch_says_what_a_restore_has_voided_and_goes_on(tmp_path: Path) -> N
         with cluster.running():
             record("tor1", 2)
             assert brief(1) == [(5, "tor1")]
+
+
+def test_an_edit_is_not_sent_again_to_a_restored_log(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+
+    def lose_the_answer_and_restore(_: object) -> None:
+        monkeypatch.undo()
+        running.close()
+        shutil.rmtree(tmp_path / "cluster/log1")
+        cluster.run("log", "restore", *config, "--name", "log1", "saved")
+        running.enter_context(cluster.running())
+        raise ConnectionResetError
+
+    with Client(cluster.server) as client, contextlib.ExitStack() as running:
+        running.enter_context(cluster.running())
+        cluster.load()
+        cluster.run("log", "backup", *config, "saved")
+        client.status()
+        monkeypatch.setattr(_gateways, "lines_of", lose_the_answer_and_restore)
+        with pytest.raises(Rejected, match="restored"):
+            client.edit([{"op": "add_vrf", "vrf": "red"}])

@@ -26,6 +26,8 @@ mod generated {
 
 /// The `detail` of the entry of a watch at whose position the intents were replaced.
 pub const NEW_INTENTS: &str = "new intents";
+/// In a response, the log that the gateway follows. A request that repeats it alters no other.
+pub const LINEAGE_HEADER: &str = "hopcheck-lineage";
 /// The time of a sign-off that waits for the end of the input, for an earlier call's timed changes.
 pub const AT_END_OF_INPUT: i64 = i64::MIN;
 /// The most lines that a page of `History` can be asked to have.

@@ -6,6 +6,7 @@ use hopcheck_api::{
 };
 use hopcheck_model::{Seq, Verdict};
 
+use crate::alter::Alteration;
 use crate::error::Failure;
 use crate::gateways::Route;
 use crate::{Client, Error};
@@ -18,18 +19,25 @@ impl Client {
         dry_run: bool,
         if_safe: bool,
     ) -> Result<Verdict, Error> {
-        let request = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
+        let edit =
+            Alteration::new(EditRequest { lines, dry_run, if_safe, attempt: rand::random() });
         let attempt = async |mut route: Route| {
-            read_verdict(route.stub.edit(request.clone()).await?.into_inner()).await
+            let request = edit.request(&mut route.stub).await?;
+            read_verdict(route.stub.edit(request).await?.into_inner()).await
         };
         self.gateways.persist(None, attempt).await
     }
 
     /// Records the inverse of the switch's change `seq`, once, and waits through any outage.
     pub async fn undo(&self, switch: &str, seq: Seq) -> Result<Verdict, Error> {
-        let request = UndoRequest { switch: switch.into(), seq: seq.0, attempt: rand::random() };
+        let undo = Alteration::new(UndoRequest {
+            switch: switch.into(),
+            seq: seq.0,
+            attempt: rand::random(),
+        });
         let attempt = async |mut route: Route| {
-            read_verdict(route.stub.undo(request.clone()).await?.into_inner()).await
+            let request = undo.request(&mut route.stub).await?;
+            read_verdict(route.stub.undo(request).await?.into_inner()).await
         };
         self.gateways.persist(None, attempt).await
     }

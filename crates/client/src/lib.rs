@@ -4,6 +4,7 @@
 //! helps, so a failure shows only as a longer wait. A [`Client`] is meant to be shared by a whole
 //! process: it alone listens to the gateways' pulses, for any number of [`Session`]s.
 
+mod alter;
 mod amend;
 mod bare;
 mod error;

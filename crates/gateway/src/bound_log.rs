@@ -6,6 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use hopcheck_uplink::{Directory, Lineage};
+use hyper::header::HeaderValue;
 
 #[derive(Clone)]
 pub(crate) struct BoundLog(Arc<(Directory, OnceLock<Lineage>)>);
@@ -15,6 +16,14 @@ impl BoundLog {
     pub fn current(directory: &Directory) -> Self {
         let lineage = directory.followed().map(OnceLock::from).unwrap_or_default();
         Self(Arc::new((directory.clone(), lineage)))
+    }
+
+    /// `None` until the gateway has followed a log.
+    pub fn name(&self) -> Option<HeaderValue> {
+        let (directory, lineage) = &*self.0;
+        let followed = directory.followed()?;
+        let Lineage { founded_us, generation, began_us } = lineage.get_or_init(|| followed);
+        format!("{founded_us}-{generation}-{began_us}").try_into().ok()
     }
 
     pub async fn lineage(&self) -> Lineage {

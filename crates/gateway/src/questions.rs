@@ -10,6 +10,7 @@ use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
 use hopcheck_net::{Caller, LinkError};
 use hopcheck_uplink::{BEAT, Directory, Exchange, Lineage};
+use hyper::header::HeaderValue;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -67,6 +68,7 @@ pub(crate) struct Questions {
     runtime: Handle,
     caller: Option<Arc<Caller>>,
     log: Option<BoundLog>,
+    meant_log: Option<HeaderValue>,
 }
 
 pub(crate) fn json(value: &impl Serialize) -> String {
@@ -75,12 +77,17 @@ pub(crate) fn json(value: &impl Serialize) -> String {
 
 impl Questions {
     pub fn new(directory: Directory) -> Self {
-        Self { directory, runtime: Handle::current(), caller: None, log: None }
+        Self { directory, runtime: Handle::current(), caller: None, log: None, meant_log: None }
     }
 
     /// For requests that alter something, which are logged with their sender.
     pub fn of(&self, peer: &Peer) -> Self {
-        Self { caller: Some(peer.caller.clone()), log: Some(peer.log.clone()), ..self.clone() }
+        Self {
+            caller: Some(peer.caller.clone()),
+            log: Some(peer.log.clone()),
+            meant_log: peer.meant_log.clone(),
+            ..self.clone()
+        }
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {
@@ -110,8 +117,13 @@ impl Questions {
     ) -> Result<T, Status> {
         let questions = self.clone();
         let asking = self.runtime.spawn(async move {
-            let log = questions.log.as_ref().filter(|_| request.may_alter());
-            let log = OptionFuture::from(log.map(BoundLog::lineage)).await;
+            let bound = questions.log.as_ref().filter(|_| request.may_alter());
+            let log = OptionFuture::from(bound.map(BoundLog::lineage)).await;
+            if questions.meant_log.is_some()
+                && bound.is_some_and(|it| it.name() != questions.meant_log)
+            {
+                return Err(Status::failed_precondition(REPLACED));
+            }
             loop {
                 let replies = questions.open_in(log, &request).await;
                 let (mut replies, mut all) =

@@ -9,13 +9,16 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
+use futures::TryFutureExt;
 use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
-use hopcheck_api::{CONNECTION_WINDOW_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES};
+use hopcheck_api::{
+    CONNECTION_WINDOW_BYTES, LINEAGE_HEADER, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES,
+};
 use hopcheck_monitor::{Door, HostNames, authenticate};
 use hopcheck_net::{Caller, FIRST_BYTE_OF_TLS, Node, Transport};
 use hyper::body::Incoming;
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -53,11 +56,13 @@ pub(crate) struct Peer {
     /// Set by the first message of a `Submit` call.
     pub is_gated: Arc<OnceLock<bool>>,
     pub log: BoundLog,
+    /// The log under which the client first made this call, if it says.
+    pub meant_log: Option<HeaderValue>,
 }
 
 impl Peer {
     fn new(caller: Arc<Caller>, worker: Arc<Worker>, upload: Upload, log: BoundLog) -> Self {
-        Self { caller, worker, upload, is_gated: Arc::default(), log }
+        Self { caller, worker, upload, is_gated: Arc::default(), log, meant_log: None }
     }
 }
 
@@ -220,7 +225,16 @@ impl Server {
             let (body, upload) = inflow.meter(body);
             let peer =
                 caller.clone().map(|caller| Peer::new(caller, worker.clone(), upload, log.clone()));
-            self.clone().route(Request::from_parts(parts, body), peer)
+            let meant_log = parts.headers.get(LINEAGE_HEADER).cloned();
+            let (peer, log) = (peer.map(|it| Peer { meant_log, ..it }), log.clone());
+            self.clone().route(Request::from_parts(parts, body), peer).map_ok(
+                move |mut response| {
+                    if let Some(name) = log.name() {
+                        response.headers_mut().insert(LINEAGE_HEADER, name);
+                    }
+                    response
+                },
+            )
         };
         let service = hyper::service::service_fn(route);
         let mut connection = pin!(self.protocols.serve_connection(TokioIo::new(stream), service));

@@ -31,6 +31,9 @@ _GRACE_A_BYTE_S = 1e-7
 # A machine that loses power closes no connection, so TCP must ask whether an idle one still stands.
 # macOS has the first option under the name of the second.
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
+# These calls stay with the log of their first try, which they name in this header.
+_ALTERING = ("/v1/edits", "/v1/intents", "/v1/trust", "/v1/waivers")
+_LINEAGE = "hopcheck-lineage"
 
 _T = TypeVar("_T")
 
@@ -104,18 +107,34 @@ class Gateways:
         `until` is a time by `time.monotonic`, and may be infinite.
         """
         grace_s = len(body or b"") * _GRACE_A_BYTE_S
+        log = None
         while True:
             try:
-                with self.open(method, path, body, until, grace_s) as response:
+                if not log and method != "GET" and path.startswith(_ALTERING):
+                    log = self._followed_log(until)
+                with self.open(method, path, body, until, grace_s, log) as response:
                     return read(lines_of(response))
             except Interrupted as error:
                 grace_s *= 2 if isinstance(error, _Outdone) else 1
                 if time.monotonic() >= until:
                     raise Unreachable(str(error)) from error
 
+    def _followed_log(self, until: float) -> str | None:
+        # The call itself gets the better reason for a rejection.
+        with contextlib.suppress(Rejected), self.open("GET", "/healthz", None, until) as response:
+            response.read()
+            return response.getheader(_LINEAGE)
+        return None
+
     @contextlib.contextmanager
     def open(
-        self, method: str, path: str, body: bytes | None, until: float, grace_s: float = 0
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        until: float,
+        grace_s: float = 0,
+        log: str | None = None,
     ) -> Iterator[HTTPResponse]:
         """One attempt. It ends at `until`, or once its gateway has been outdone for `grace_s`."""
         address, done, outdone = self._current, threading.Event(), threading.Event()
@@ -130,7 +149,7 @@ class Gateways:
             # A gateway that turns a credential down may close before a long body is sent. Its
             # reason can still be read, and must be, or the call would be sent again without end.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
-                connection.request(method, path, body)
+                connection.request(method, path, body, {_LINEAGE: log} if log else {})
             response = connection.getresponse()
             # Headers that are cut off pass for whole ones, of an answer that is empty.
             if response.length is None and not response.chunked:

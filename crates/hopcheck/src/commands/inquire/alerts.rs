@@ -55,7 +55,7 @@ impl Args {
         let lines = self
             .server
             .connect()?
-            .lines(async |mut stub| stub.alerts(request.clone()).await)
+            .alter(request, async |mut stub, it| stub.alerts(it).await)
             .await?;
         let answer: Value = lines.concat().parse()?;
         let Settings { after_ms, webhooks } = Settings::deserialize(&answer)?;

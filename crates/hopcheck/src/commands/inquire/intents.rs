@@ -79,7 +79,7 @@ async fn replace(
     );
     let request = IntentsRequest { file: Some(text.into()), attempt: rand::random(), allow_empty };
     let spinner = progress::spinner("checking the intents");
-    let lines = client.lines(async |mut stub| stub.intents(request.clone()).await).await?;
+    let lines = client.alter(request, async |mut stub, it| stub.intents(it).await).await?;
     drop(spinner);
     let broken: Vec<Fault> = super::parse_faults(lines, printer)?;
     broken.iter().try_for_each(|fault| printer.either(fault, Plain(fault)))?;

@@ -62,7 +62,7 @@ impl Command {
         };
         let request = TrustRequest { switches, reason, term: Some(term), attempt: rand::random() };
         for line in
-            server.connect()?.lines(async |mut stub| stub.trust(request.clone()).await).await?
+            server.connect()?.alter(request, async |mut stub, it| stub.trust(it).await).await?
         {
             let trusted: TrustedSwitch = serde_json::from_str(&line)?;
             match is_agentless {

@@ -64,7 +64,7 @@ async fn call(
     printer: &mut Printer,
 ) -> anyhow::Result<()> {
     let lines =
-        server.connect()?.lines(async |mut stub| stub.waivers(request.clone()).await).await?;
+        server.connect()?.alter(request, async |mut stub, it| stub.waivers(it).await).await?;
     for line in &lines {
         let waiver: Value = line.parse()?;
         let text = |field| Escaped(waiver[field].as_str().unwrap_or_default());

@@ -90,6 +90,27 @@ fn nor_is_one_that_the_gateway_reads_only_afterwards() {
     assert!(blind_spots.contains("spine1"), "{answer:?}");
 }
 
+fn vouch() -> TrustRequest {
+    let (switches, term) = (vec!["spine1".into()], Some(Term::Seconds(3600)));
+    TrustRequest { switches, term, reason: "upgrade".into(), attempt: 1 }
+}
+
+#[test]
+fn nor_is_one_that_its_client_sends_again_afterwards() {
+    let mut cluster = Cluster::fabric(&["--gateways", "1"]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let target = Target::new(&cluster.server).unwrap();
+    let unrestored = std::cell::Cell::new(Some(&mut cluster));
+    let call = async |mut stub: hopcheck_client::Stub, request| match unrestored.take().map(restore)
+    {
+        Some(()) => Err(tonic::Status::unavailable("the gateway has died")),
+        None => stub.trust(request).await,
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let answer = runtime.block_on(async { Client::new(&target).alter(vouch(), call).await });
+    assert!(answer.unwrap_err().to_string().contains("restored"));
+}
+
 #[test]
 fn a_client_that_has_run_through_a_restore_can_vouch() {
     let mut cluster = Cluster::fabric(&["--gateways", "1"]);
@@ -99,8 +120,6 @@ fn a_client_that_has_run_through_a_restore_can_vouch() {
     runtime.block_on(client.status()).unwrap();
     restore(&mut cluster);
     runtime.block_on(client.status()).unwrap();
-    let (switches, term) = (vec!["spine1".into()], Some(Term::Seconds(3600)));
-    let vouch = TrustRequest { switches, term, reason: "upgrade".into(), attempt: 1 };
-    runtime.block_on(client.lines(async |mut stub| stub.trust(vouch.clone()).await)).unwrap();
+    runtime.block_on(client.alter(vouch(), async |mut stub, it| stub.trust(it).await)).unwrap();
     assert!(!cluster.status()["blind_spots"].to_string().contains("spine1"));
 }
