@@ -162,7 +162,9 @@ impl Sources {
         let index = switch.index();
         self.roster.handle_timed_change(switch, seq);
         self.add(switch);
-        let promised_us = self.reported_us[index].max(self.sources[index].stepped_back_us);
+        // A resync has overtaken it, and stood for all before it. That is no sign of a wrong clock.
+        let reported_us = if seq <= received { 0 } else { self.reported_us[index] };
+        let promised_us = reported_us.max(self.sources[index].stepped_back_us);
         let mut moment = self.read_clock(index, time_us);
         if moment.time_us + self.settings.near_us() < promised_us {
             self.note_fault(index, ClockFault::SteppedBack { by_us: promised_us - moment.time_us });

@@ -278,3 +278,22 @@ fn once_all_clocks_are_put_right_nothing_waits_for_their_old_time() {
     // A leader can't tell when an earlier one took the time back.
     assert_eq!(run(vec![5_300_000]), "safe safe safe safe unchecked:b2");
 }
+
+/// `a`'s reports come in the order 1, 3, 2. `b` turns between the second and the third.
+#[test]
+fn a_report_that_a_resync_has_overtaken_keeps_its_time() {
+    for ([a0, b0], [a1, b1]) in [(["out", "a"], ["b", "out"]), (["b", "out"], ["out", "a"])] {
+        let changes = [
+            ("a", a0, 1001.0, 1026.0),
+            ("a", a1, 1004.0, 1026.0),
+            ("a", a1, 1025.0, 1026.0),
+            ("b", b1, 1016.0, 1026.0),
+        ];
+        let mut trace = trace(&[("a", a0), ("b", b0)], &changes);
+        trace.changes[2].0.resync = true;
+        trace.changes[2].0.ops.insert(0, Op::Clear);
+        trace.changes.swap(1, 2);
+        let told = run(&trace, 60);
+        assert_eq!(told.contains("loop"), a1 == "b", "{told}");
+    }
+}
