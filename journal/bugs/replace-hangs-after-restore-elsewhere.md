@@ -7,3 +7,4 @@
 - **Not chosen.** Going by the peers' latest members. After a whole cluster has moved, those have the old address too.
 - **Test.** `a_node_can_be_replaced_after_a_restore_at_other_addresses`.
 - **Cost.** None is known.
+- **The same mistake** kept an old member with an empty disk from catching up after that replacement, as the model tester `bailiff` showed. Raft's messages now name only the sender's members. The same test goes on to this.

@@ -117,7 +117,7 @@ impl Peer {
     pub fn in_history(&self, request: RaftRequest, is_first: bool) -> Request {
         let history = self.replica.history().expect("Raft starts once there is one");
         let addresses = match is_first {
-            true => self.replica.addresses(self.replica.logged_members().as_ref()),
+            true => self.replica.members_addresses(),
             false => Addresses::default(),
         };
         Request::Raft(history, addresses, request)

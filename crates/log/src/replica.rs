@@ -107,6 +107,14 @@ impl Replica {
         Addresses::of(self.id, dialled, &self.answered.lock())
     }
 
+    /// Its file may list a former member, which a peer that is far behind has at an older address.
+    pub fn members_addresses(&self) -> Addresses {
+        let logged = self.logged_members();
+        let mut addresses = self.addresses(logged.as_ref());
+        addresses.0.retain(|id, _| logged.as_ref().is_none_or(|it| it.nodes.contains_key(id)));
+        addresses
+    }
+
     /// Why this node can't work with a peer that has these addresses.
     pub fn dispute(&self, peer: &str, theirs: &Addresses) -> Option<Dispute> {
         if theirs.0.is_empty() {

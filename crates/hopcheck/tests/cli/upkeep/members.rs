@@ -306,7 +306,7 @@ fn a_node_can_be_replaced_after_a_restore_at_other_addresses() {
     let mut logs = [("log1", Some(port)), ("log2", Some(port + 1)), ("log3", Some(port + 2))];
     write_file(&cluster, "moved.toml", &logs);
     run(&cluster, "log restore saved --name log1", "moved.toml").exits(0);
-    let _nodes = logs.map(|(name, _)| start(&cluster, name, "moved.toml"));
+    let mut nodes = logs.map(|(name, _)| Some(start(&cluster, name, "moved.toml")));
     let await_whole = |file| {
         eventually("the log is whole", || {
             (run(&cluster, "log status", file).code == 0).then_some(())
@@ -325,5 +325,11 @@ fn a_node_can_be_replaced_after_a_restore_at_other_addresses() {
         let members = lines.last()?["status"]["members"].as_array()?.iter();
         members.map(|it| &it["name"]).eq(logs.map(|it| it.0).iter()).then_some(())
     });
+    await_whole("next.toml");
+
+    // The backup's snapshot, which log2 then copies, has log3 at its first address.
+    nodes[1..].fill_with(|| None);
+    fs::remove_dir_all(cluster.folder().join(format!("log2-{}", port + 1))).unwrap();
+    let _emptied = start(&cluster, "log2", "next.toml");
     await_whole("next.toml");
 }
