@@ -10,3 +10,5 @@
   The cluster has seen exactly what it sees when the switch has no such rule, and that holds for every new route within its reach. Those packets fare better for the change, so it passes, and the late report is `unsafe`
   (`known_issue_a_blind_switch_could_have_begun_to_deny_what_a_change_delivers`).
   Up to the gate's answer, that test sends the same lines as the last case of `so_is_differing_from_what_it_was_last_known_to_do_by_itself`, which must pass.
+- **Open, for the same reason.** The model tester `bailiff` showed that a blind entry of an `agree` may have stopped delivering what a change newly delivers for the others. To allow for it would stop every new route in the intent's range
+  (`known_issue_a_blind_entry_of_an_agree_could_have_stopped_delivering`).

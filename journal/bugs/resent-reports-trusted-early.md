@@ -7,5 +7,7 @@
 - **Test.** `a_switch_is_blind_until_the_last_of_its_refused_reports_has_been_resent`.
 - **Cost.** A report that was refused before such a resync must be sent again too, or a second resync must.
 - **Tried first:** every clash in its turn. The model tester `marshal` showed that unrelated reports, resent in another order, then left the switch blind (`different_reports_that_clashed_may_be_resent_in_any_order`).
+- **The model tester `bailiff` found in the second try** that the marks counted towards the limit of 64, that a twin which was refused in another way had none, and that a retry which clashed too waited for all earlier ones.
+  The mark now holds the first `seq`, and only reports between the two are awaited (`but_none_is_mended_by_its_earlier_twin`).
 - **Left,** both found by `marshal`. No digest is kept of a malformed report. So a malformed resync that is resent counts as a fresh one, and mends later clashes (`known_issue_a_malformed_resync_that_is_resent…`).
   And since this fix, one that was malformed and then clashed leaves its switch blind until the next report (`known_issue_a_resync_that_was_malformed_and_then_clashed…`). The old bug was worse. A digest would need a new stored format, and wasn't tried.

@@ -81,8 +81,8 @@ pub enum Report {
 /// switch show nothing about them.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Clashes {
-    /// Each one's `seq`, by the digest of its operations. If those have come under two `seq`s, the
-    /// digest's complement has the later one too.
+    /// Each one's `seq`, by the digest of its operations. If those may have been refused
+    /// before too, the digest's complement has the earliest `seq` that they could have had.
     reports: BTreeMap<u64, Seq>,
     /// There are others, whose operations aren't known.
     has_more: bool,
@@ -92,20 +92,37 @@ impl Clashes {
     /// A resync that is one of them leaves those with higher `seq`s, and any that aren't known.
     fn mend_through(&mut self, resync: u64) {
         if let Some(own) = self.remove(resync) {
-            self.reports.retain(|_, seq| *seq >= own);
+            let all = self.reports.clone();
+            self.reports.retain(|ops, seq| *seq >= own || all.get(&!*ops) >= Some(&own));
         }
     }
 
     /// Ahead of its turn, a report whose operations came twice may be the earlier. Says whether it is mended.
     fn mend(&mut self, ops: u64) -> bool {
-        let is_early = self.reports.get(&!ops) > self.reports.values().min();
+        let span = self.reports.get(&!ops).zip(self.reports.get(&ops));
+        let is_early =
+            span.is_some_and(|(&first, &last)| self.seqs().any(|it| first < it && it < last));
         !is_early && self.remove(ops).is_some()
     }
 
-    fn insert(&mut self, ops: u64, seq: Seq) {
-        if let Some(other) = self.reports.insert(ops, seq).filter(|it| *it != seq) {
-            self.reports.extend([ops, !ops].map(|it| (it, seq.max(other))));
+    /// The latest of each report.
+    fn seqs(&self) -> impl Iterator<Item = Seq> {
+        let latest =
+            self.reports.iter().filter(|(ops, seq)| self.reports.get(&!**ops) <= Some(seq));
+        latest.map(|it| *it.1)
+    }
+
+    /// A report that was refused in another way `may_be_twin`.
+    fn insert(&mut self, ops: u64, seq: Seq, may_be_twin: bool) {
+        if !self.reports.contains_key(&ops) && self.seqs().count() >= MOST_CLASHES {
+            self.has_more = true;
+            return;
         }
+        let known = [ops, !ops].map(|it| self.reports.get(&it).copied());
+        let all = known.into_iter().flatten().chain(may_be_twin.then_some(Seq(0)));
+        let (first, last) = all.fold((seq, seq), |(first, last), it| (first.min(it), last.max(it)));
+        self.reports.insert(ops, last);
+        self.reports.extend((first < last).then_some((!ops, first)));
     }
 
     fn remove(&mut self, ops: u64) -> Option<Seq> {
@@ -164,11 +181,7 @@ impl Missing {
     }
 
     pub fn note_clash(&mut self, seq: Seq, digest: u64, received: Seq) {
-        if self.clashes.reports.len() < MOST_CLASHES {
-            self.clashes.insert(digest, seq);
-        } else {
-            self.clashes.has_more |= !self.clashes.reports.contains_key(&digest);
-        }
+        self.clashes.insert(digest, seq, self.refused.is_some() || !self.garbled.is_empty());
         self.refused_after = self.refused_after.max(received);
     }
 
@@ -233,9 +246,7 @@ impl Missing {
             _ if self.clashes.has_more => (BlindCause::Clash, None),
             _ if !self.garbled.is_empty() => (BlindCause::Refused, None),
             Some(seq) => (BlindCause::Refused, Some(seq)),
-            None if self.has_clashes() => {
-                (BlindCause::Clash, self.clashes.reports.values().min().copied())
-            }
+            None if self.has_clashes() => (BlindCause::Clash, self.clashes.seqs().min()),
             None => (BlindCause::Held, self.held),
         }
     }

@@ -319,17 +319,35 @@ fn a_switch_is_blind_until_the_last_of_its_refused_reports_has_been_resent() {
 
 /// Whether spine1 is blind once these have been refused for its used `seq`s, and those recorded.
 fn is_blind_after(refused: &[String], recorded: &str) -> bool {
+    let used = refused.len() as u64;
     let cluster = Cluster::fabric(&[]);
-    cluster.submit(&[1, 2].map(|seq| change("spine1", seq, &[])).concat()).exits(0);
+    cluster.submit(&String::from_iter((1..=used).map(|seq| change("spine1", seq, &[])))).exits(0);
     refused.iter().for_each(|line| _ = cluster.submit(line).exits(2));
     cluster.submit(recorded).exits(0);
     !blind(&cluster).is_empty()
 }
 
+/// A route for each of the hosts, from this `seq` on.
+fn reports(hosts: &[u64], first: u64) -> Vec<String> {
+    let report = |(host, seq)| change("spine1", seq, &[route(&format!("10.1.2.{host}"), &["t2"])]);
+    hosts.iter().zip(first..).map(report).collect()
+}
+
 #[test]
 fn different_reports_that_clashed_may_be_resent_in_any_order() {
-    let again = |old, new| numbered(old).replace(&format!(":{old},"), &format!(":{new},"));
-    assert!(!is_blind_after(&[1, 2].map(numbered), &(again(2, 3) + &again(1, 4))));
+    assert!(!is_blind_after(&reports(&[1, 2], 1), &reports(&[2, 1], 3).concat()));
+    assert!(!is_blind_after(&reports(&[1, 2, 2], 1), &reports(&[2, 1], 4).concat()));
+}
+
+#[test]
+fn but_none_is_mended_by_its_earlier_twin() {
+    let mut refused = reports(&[1, 2, 1], 1);
+    refused[0] = quoted(1);
+    assert!(is_blind_after(&refused, &reports(&[1, 2], 4).concat()));
+    assert!(!is_blind_after(&refused, &reports(&[1, 2, 1], 4).concat()));
+    let flaps = Vec::from_iter((1..=30).flat_map(|it| [it, it + 100, it]));
+    assert!(is_blind_after(&reports(&flaps, 1), &reports(&flaps[..89], 91).concat()));
+    assert!(!is_blind_after(&reports(&flaps, 1), &reports(&flaps, 91).concat()));
 }
 
 #[test]

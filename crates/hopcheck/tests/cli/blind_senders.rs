@@ -511,3 +511,28 @@ fn known_issue_a_blind_switchs_port_may_have_gone_down_behind_an_acl() {
     let base = via("leaf1", "h") + &via("leaf2", "far") + &acl;
     assert_not_passed_in_vain(&base, &via("leaf2", "leaf1"), set_port("leaf2", false));
 }
+
+/// leaf1 has stopped delivering the prefix, and passes on only what leaf2 sends it.
+#[test]
+#[should_panic = "the gate has passed a broken intent"]
+fn known_issue_a_blind_entry_of_an_agree_could_have_stopped_delivering() {
+    let dst = "10.1.9.0/24";
+    let base = [
+        ("leaf2", json!({"ports": ["leaf1"]})),
+        ("leaf1", json!("deliver")),
+        ("mid", json!("discard")),
+    ];
+    let cluster = chain(&base.map(|(switch, action)| proposal(switch, dst, action)).concat());
+    let intent = json!({"id": "same", "must": "agree", "from": [{"switch": "leaf*"}]});
+    cluster.run("intents", &["-"], &intent.to_string());
+    let code =
+        || cluster.run("submit", &["--dry-run", "-"], &proposal("mid", dst, json!("deliver"))).code;
+    let while_blind = code();
+    let steers = json!({
+        "op": "set_filter", "id": "f", "priority": 1, "ports": ["leaf2"], "match": {"dst": dst},
+        "action": {"ports": ["mid"]},
+    });
+    let discards = json!({"op": "set_route", "dst": dst, "action": "discard"});
+    cluster.submit(&change("leaf1", 1, &[discards, steers]));
+    assert!(while_blind != 0 || code() == 0, "the gate has passed a broken intent");
+}
