@@ -309,7 +309,8 @@ fn a_node_can_be_replaced_after_a_restore_at_other_addresses() {
     let mut nodes = logs.map(|(name, _)| Some(start(&cluster, name, "moved.toml")));
     let await_whole = |file| {
         eventually("the log is whole", || {
-            (run(&cluster, "log status", file).code == 0).then_some(())
+            let lines = run(&cluster, "log status --json", file).json();
+            (lines.iter().filter(|it| it["status"]["caught_up"] == true).count() == 3).then_some(())
         });
     };
     await_whole("moved.toml");
