@@ -13,3 +13,4 @@
 - **Left.** A new loss passes for a header that nothing known delivers, although a blind switch may have begun to. To count that would hold up every null route for unused addresses, and those must pass
   (`known_issue_a_blind_switch_could_have_begun_to_deliver_what_a_change_discards`).
 - **The model tester `marshal` found in the second fix** that 600 new local routes got `blind_spot`, since that walk used up the limit on work. It is now made only for headers whose fate a blind switch's tables could hide (`many_new_local_routes_pass_beside_a_blind_leaf`).
+  The model tester `bailiff` got the same where the fabric delivers those addresses elsewhere, so that walk no longer counts towards the limit on visits.

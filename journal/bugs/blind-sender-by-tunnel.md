@@ -10,3 +10,4 @@
 - **A moved end.** A change that leads a delivered address to another `decap`, from a blind switch's links, is harm too, since no shard has both the tunnel and what it may carry
   (`the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move`). So while a switch is blind, moving a tunnel's end or adding an anycast one needs an `expect`.
 - **Followed by** [blind-first-tunnel](blind-first-tunnel.md).
+- **A new end** passed and looped, as the model tester `bailiff` showed. It is harm too now (`a_blind_switch_could_use_a_new_tunnel_end`), so one that a blind switch can reach needs an `expect`.

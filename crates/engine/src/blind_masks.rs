@@ -34,12 +34,12 @@ pub(crate) fn last_fates(walker: &mut Walker, class: &Class, blind: &Blind) -> S
 }
 
 /// A blind switch without which the step would have a new and unexpected finding for one of the `suspects`.
+/// It walks the whole network, so only the limit on symbolic work bounds it, and not that on visits.
 pub(crate) fn masking(
     walker: &mut Walker,
     class: &Class,
     suspects: Set,
     (blind, expectations): (&Blind, &Expectations),
-    visits: &mut usize,
 ) -> Option<SwitchId> {
     let views = Sided::from_fn(|side| class.plane.view(side));
     let network = class.plane.network();
@@ -52,7 +52,6 @@ pub(crate) fn masking(
     let roots = |side: Side| entries.iter().filter_map(move |it| it.1[side].map(Vertex::Door));
     let known = Sided::from_fn(|side| {
         let graph = Graph::explore(walker, views[side], class, roots(side));
-        *visits += graph.len();
         Analysis::of(walker, views[side], class, graph.stopping_at(|it| blind.has(it)))
     });
     let bdd = &mut walker.bdd;

@@ -92,12 +92,16 @@ fn a_broken_agree() {
 
 #[test]
 fn many_new_local_routes_pass_beside_a_blind_leaf() {
+    [out(&["leaf0"]), json!("deliver")].into_iter().for_each(gate_many_local_routes);
+}
+
+fn gate_many_local_routes(at_spine: Value) {
     let leaves = Vec::from_iter((0..64).map(|it| format!("leaf{it}")));
     let switches = leaves.iter().map(|it| json!({"name": it, "edge_ports": ["h"]}));
     let switches = Vec::from_iter(switches.chain([json!({"name": "spine", "transit": true})]));
     let links = Vec::from_iter(leaves.iter().map(|it| json!([it, "up", "spine", it])));
     let up = leaves[1..].iter().map(|it| (it.as_str(), out(&["up"])));
-    let base = up.chain([("spine", out(&["leaf0"])), ("leaf0", json!("discard"))]);
+    let base = up.chain([("spine", at_spine), ("leaf0", json!("discard"))]);
     let base = String::from_iter(base.map(|(at, action)| proposal(at, "10.1.0.0/16", action)));
     let cluster = loaded(&json!({"switches": switches, "links": links}), &base);
     cluster.submit(&bad("leaf1", 1)).exits(2);

@@ -76,6 +76,17 @@ fn a_blind_switch_could_send_through_a_tunnel_if_the_network_has_any() {
 }
 
 #[test]
+fn a_blind_switch_could_use_a_new_tunnel_end() {
+    let end = "10.255.0.2/32";
+    let cluster = chain(&proposal("mid", end, json!("discard")));
+    both_exit(&cluster, &proposal("mid", end, json!("decap")), 3);
+    both_exit(&cluster, &proposal("far", end, json!("decap")), 0);
+    let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": end}}]});
+    let ends = [json!({"op": "set_route", "dst": end, "action": "decap"})];
+    both_exit(&cluster, &line("mid", meant, &ends), 0);
+}
+
+#[test]
 fn no_intent_is_broken_for_what_a_blind_switch_could_have_of_its_traffic() {
     let cluster = chain(&proposal("leaf2", "10.1.9.0/24", json!({"ports": ["h"]})));
     let opens = proposal("mid", "10.1.9.0/24", json!({"ports": ["leaf2"]}));
@@ -192,10 +203,9 @@ fn the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move() {
     });
     both_exit(&cluster, &line("mid", json!({}), std::slice::from_ref(&filter)), 3);
     both_exit(&cluster, &line("leaf2", json!({}), &[filter]), 0);
-    // Another way to the same end is no harm, and nor is a new end.
+    // Another way to the same end is no harm.
     both_exit(&cluster, &via("mid", "far"), 0);
     both_exit(&cluster, &to("far", json!("decap")), 3);
-    both_exit(&cluster, &proposal("mid", "10.255.0.3/32", json!("decap")), 0);
 }
 
 /// Nothing here leads to `far` without a tunnel, and only one shard has the `decap` route.
