@@ -9,3 +9,5 @@
 - **Cost.** A shut or an unshut by hand of either end is `unknown`, and one that is recorded leaves the whole router unmodelled until its agent or a new import has followed.
   An agent makes one more report, and a pass over its routes, when a port gains its first such route or loses its last. In a dump, FRR's static routes look like anyone's if they use no next-hop objects.
 - **Left.** The premise outlasts a drain by hand until the agent sees that installed, unless the drain deletes it (`known_issue_a_shut_is_firm_once_the_link_has_been_drained_by_hand`). A claim about both a port and the routes would be a new stored format.
+- **Open,** found by the model tester `glazier`, with no fix tried. A multipath route that was gated or written by hand has no premise until an agent sees it installed, so a shut under it still passes.
+  And if each dump is imported against the last, a drained link's return to use is `unknown`, which this fix made. Each has an expected failure in `multipath.rs`.

@@ -1,6 +1,6 @@
 //! A router's routes, interfaces and policy as they are now, and their lowering to the model.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use hopcheck_feeds::linux::{Configuration, IpRoute};
@@ -29,6 +29,7 @@ pub struct Router {
     configuration: Configuration,
     /// Whether, when all was last lowered, one route could alter the filters or another prefix's route.
     is_interdependent: Cell<bool>,
+    ports_without_session: RefCell<BTreeSet<Name>>,
 }
 
 impl Router {
@@ -127,7 +128,10 @@ impl Router {
         // The router declares whether an unnumbered port sends ARP requests.
         let asks = |dst, route: &Route| {
             let route = route.describe(dst, &self.names);
-            route.arp_ports().any(|it| self.interfaces().routes_decide_arp(it))
+            route.arp_ports().any(|it| {
+                self.interfaces().routes_decide_arp(it)
+                    || self.ports_without_session.borrow().contains(it)
+            })
         };
         let is_plain = |it: &RouteEvent| {
             self.configuration.is_plain(&it.route.describe(it.dst, &self.names))
@@ -167,6 +171,7 @@ impl Router {
         let device = self.placed(device, around);
         let lowered = device.tables(around);
         self.is_interdependent.set(lowered.is_interdependent);
+        self.ports_without_session.replace(lowered.ports_without_session);
         (lowered.tables, device.local_prefixes(&around.network, around.switch))
     }
 

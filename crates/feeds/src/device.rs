@@ -33,7 +33,7 @@ pub struct Device {
     pub watched_ports: BTreeSet<Name>,
     /// The ports of its static multipath routes, each with their family.
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
-    /// For each port with a gateway, whether a routing daemon has one there, and so talks to it.
+    /// For each port with an IPv4 gateway, whether a routing daemon has one there, and so talks to it.
     pub(crate) has_sessions: BTreeMap<Name, bool>,
     pub neighbours: Vec<Neighbour>,
     /// By interface, the addresses that have answered there, each with its link-layer address.

@@ -84,8 +84,8 @@ impl IpRoute {
 
 pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
-    for port in route.hops.iter().filter(|it| it.gateway.is_some()).filter_map(|it| it.dev.clone())
-    {
+    let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
+    for port in asked.filter_map(|it| it.dev.clone()) {
         *device.has_sessions.entry(port).or_default() |= !route.is_static();
     }
     let Some(mut target) = target(device, route) else { return };

@@ -50,10 +50,14 @@ pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec
 }
 
 /// A router asks for the next hop of a tunnel's packet from the tunnel's address, which a neighbour with
-/// `arp_ignore` at 2 doesn't answer. Says whether that turns on the routes.
-pub(super) fn doubt_tunnels(device: &Device, around: &Surroundings, tables: &mut Tables) -> bool {
+/// `arp_ignore` at 2 doesn't answer. Returns the ports on which a route may begin or end that doubt.
+pub(super) fn doubt_tunnels(
+    device: &Device,
+    around: &Surroundings,
+    tables: &mut Tables,
+) -> BTreeSet<Name> {
     let sources = BTreeSet::from_iter(device.tunnels.iter().filter_map(|it| it.address));
-    let mut follows_routes = false;
+    let mut open = BTreeSet::new();
     for (port, peer) in around.peers.iter().filter(|it| it.1.arp == Arp::InItsSubnets) {
         let name = device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
         let Some(own) = device.interfaces.get(name) else { continue };
@@ -62,8 +66,9 @@ pub(super) fn doubt_tunnels(device: &Device, around: &Surroundings, tables: &mut
             continue;
         }
         for src in sources.iter().filter(|it| it.is_ipv4() && !is_near(own, host(**it))) {
-            follows_routes = true;
-            if device.has_sessions.get(name) == Some(&false) {
+            let has_session = device.has_sessions.get(name);
+            open.extend((has_session != Some(&true)).then(|| name.clone()));
+            if has_session == Some(&false) {
                 let ports = Some([port].into_iter().collect());
                 let rule = Unmodelled {
                     id: format!("ARP from {src} on {port}").into(),
@@ -76,7 +81,7 @@ pub(super) fn doubt_tunnels(device: &Device, around: &Surroundings, tables: &mut
             }
         }
     }
-    follows_routes
+    open
 }
 
 fn is_near(port: &Interface, dst: Prefix) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! So each tunnel's end declares what it uses, and a switch whose rules tell those apart doubts the one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use hopcheck_model::{Action, Hook, Interval, Match, Tables, Unmodelled};
@@ -86,12 +86,12 @@ impl OuterHeaders {
     }
 
     /// For each other header that the list may treat differently, what it does then. Each doubt comes
-    /// after the index of the entry that takes the modelled header.
-    fn doubts(&self, list: &Outcomes) -> Result<Vec<(usize, Outcomes)>, TooMany> {
+    /// after the index of the first entry that takes either header.
+    fn doubts(&self, list: &Outcomes) -> Result<BTreeMap<usize, Outcomes>, TooMany> {
         let rules = list.iter().map(|it| &it.condition.matching);
         let splitting = Vec::from_iter(rules.filter(|it| self.is_split_by(it)));
         if splitting.is_empty() {
-            return Ok(Vec::new());
+            return Ok(BTreeMap::new());
         }
         let values = |all: Interval, field: fn(&Match) -> Interval| {
             let edges = splitting.iter().map(|it| field(it));
@@ -114,7 +114,7 @@ impl OuterHeaders {
             let own = own.filter(|own| !nearest().any(|it| it.1.condition.covers(own)));
             taking.extend(own.map(|condition| (index, Entry { condition, ..entry.clone() })));
         }
-        let mut all = Vec::from_iter(taking.iter().map(|it| (it.0, Outcomes::new())));
+        let mut all = BTreeMap::<usize, Outcomes>::new();
         let modelled = seen_by(self.sport.first, self.dscp.first);
         for sport in values(self.sport, |it| it.sport) {
             for dscp in values(self.dscp, |it| it.dscp) {
@@ -122,8 +122,14 @@ impl OuterHeaders {
                 if list::are_alike(&modelled, &other) {
                     continue;
                 }
-                for ((_, entry), (_, own)) in taking.iter().zip(&mut all) {
+                let splits = |it: &Entry<_>| {
+                    let rule = &it.condition.matching;
+                    self.is_split_by(rule) && rule.sport.holds(sport) && rule.dscp.holds(dscp)
+                };
+                let first = list.iter().position(splits).unwrap_or(list.len());
+                for (index, entry) in &taking {
                     let mut doubts = list::differences(&vec![entry.clone()], &other, WHY)?;
+                    let own = all.entry(first.min(*index)).or_default();
                     doubts.retain(|it| !own.contains(it));
                     own.extend(doubts);
                 }
@@ -133,7 +139,7 @@ impl OuterHeaders {
     }
 }
 
-/// Puts each doubt just above the filter that it is about, so that those before that shield it.
+/// Puts each doubt just above the filters that it is about, so that earlier ones shield it.
 pub(super) fn doubt_filters(around: &Surroundings, list: Outcomes) -> Result<Outcomes, TooMany> {
     let mut all = Vec::new();
     for headers in &around.directory.outer_headers {

@@ -25,7 +25,7 @@ mod vendors;
 use std::path::Path;
 
 use hopcheck_feeds::linux::{Configuration, IpNextHop, IpRoute};
-use hopcheck_feeds::{Directory, Format, Import, Surroundings, import};
+use hopcheck_feeds::{Directory, Format, Import, Lowered, Surroundings, import};
 use hopcheck_model::{NamedHeader, Trace};
 use hopcheck_oracle::Oracle;
 use serde_json::{Value, json};
@@ -115,18 +115,28 @@ impl Model {
         dumps: &[(&str, &str)],
         routes: impl Iterator<Item = IpRoute>,
     ) -> Model {
+        let tables = self.lowered_by_agent(switch, dumps, routes).tables;
+        self.import.base.insert(self.import.network.switch_id(switch).unwrap(), tables);
+        Model::of(self.import)
+    }
+
+    fn lowered_by_agent(
+        &self,
+        switch: &str,
+        dumps: &[(&str, &str)],
+        routes: impl Iterator<Item = IpRoute>,
+    ) -> Lowered {
         let texts = dumps.iter().map(|it| (it.0, it.1.to_owned())).collect();
         let configuration = Configuration::read(texts, &[]).unwrap();
         let mut device = configuration.device(routes).unwrap();
-        let Import { network, base, .. } = &mut self.import;
+        let Import { network, base, .. } = &self.import;
         let all =
             base.iter().map(|it| (network.switch_name(*it.0).clone(), it.1.interfaces.clone()));
         let (id, directory) =
             (network.switch_id(switch).unwrap(), Directory::new(network, all.collect()));
         let around = Surroundings::new(network.clone().into(), id, directory.into());
         around.place(&mut device);
-        base.insert(id, device.tables(&around).tables);
-        Model::of(self.import)
+        device.tables(&around)
     }
 
     fn links(&self) -> Vec<String> {

@@ -89,3 +89,28 @@ fn known_issue_a_shut_is_firm_once_the_link_has_been_drained_by_hand() {
         .after_on("b", &shut("up"))
         .expect(&[(ACROSS, "delivered a:wan")]);
 }
+
+/// The premise comes only with the installed route.
+#[test]
+#[should_panic(expected = "left: \"delivered a:wan\"")]
+fn known_issue_a_shut_is_in_doubt_under_a_multipath_route_that_was_written_by_hand() {
+    edited(&[WAN], &[])
+        .after_on("a", &[crate::by_hand::via("10.9.0.0/16", &["up", "wan"])])
+        .after_on("b", &shut("up"))
+        .expect(&[(ACROSS, "unknown")]);
+}
+
+/// The far end's premise is in the base of the second import, which nobody loads.
+#[test]
+#[should_panic(expected = "a premise is broken")]
+fn known_issue_a_drained_link_comes_back_into_use_on_the_base_of_an_earlier_import() {
+    let down = [
+        WAN,
+        ["a/interfaces.txt", "up: <UP,LOWER_UP>", "up: <NO-CARRIER,UP>"],
+        ["b/interfaces.txt", "up: <UP,LOWER_UP>", "up: <BROADCAST>"],
+    ];
+    let days = [&down[..], &[WAN, SPREAD]].map(|it| edited_dumps(it, &[]));
+    let changes = import(Format::Linux, &days.each_ref().map(|it| it.path())).unwrap().changes;
+    let model = edited(&down, &[]).after_on("a", &changes[0].ops);
+    assert_eq!(model.oracle.unmodelled_switches(), 0, "a premise is broken");
+}

@@ -1,7 +1,8 @@
 //! What a VXLAN tunnel between two Linux routers needs of its ends.
 
 use hopcheck_feeds::Format;
-use hopcheck_model::Edit;
+use hopcheck_feeds::linux::{IpNextHop, IpRoute};
+use hopcheck_model::{Action, Edit, Filter, Interval, Op};
 use serde_json::json;
 
 use crate::Model;
@@ -147,6 +148,65 @@ fn such_a_filter_casts_no_doubt_on_what_an_earlier_one_takes() {
         overlay(edit, &[("b/iptables-legacy.txt", &drops(chain, &rule))])
             .expect(&[(ACROSS, wanted)]);
     }
+}
+
+/// b drops the tunnel's upper source ports, after these rules. Also gives its first filter with this action.
+fn split_by_source_port(first: &str, action: Action) -> (Model, Filter) {
+    let edit = ["a/interfaces.txt", "srcport 0 0", "srcport 100 200"];
+    let rule = "-p udp -m udp --sport 150:200 -j DROP\n-A PREROUTING -p tcp -j DROP\n-A PREROUTING -p icmp";
+    let rules = drops("PREROUTING", &format!("{first}{rule}"));
+    let model = overlay(edit, &[("b/iptables-legacy.txt", &rules)]);
+    let filters = model.import.base.values().flat_map(|it| it.filters.values());
+    let filter = filters.filter(|it| it.action == action).max_by_key(|it| it.priority);
+    let filter = Filter::clone(filter.unwrap());
+    (model, filter)
+}
+
+#[test]
+fn a_permit_by_hand_below_such_a_filter_leaves_the_doubt() {
+    let (model, mut filter) = split_by_source_port("", Action::Deny);
+    (filter.id, filter.action) = ("by hand".into(), Action::Permit);
+    (filter.priority, filter.matching.sport) = (filter.priority - 1, Interval::ANY_PORT);
+    model.after_on("b", &[Op::SetFilter(filter.into())]).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+#[should_panic(expected = "left: \"delivered b:lan\"")]
+fn known_issue_such_a_filter_is_in_doubt_once_the_accept_above_it_is_lifted() {
+    let first = "-p udp -m udp --dport 4789 -j ACCEPT\n-A PREROUTING ";
+    let (model, Filter { id, .. }) = split_by_source_port(first, Action::Permit);
+    model.after_on("b", &[Op::DeleteFilter { id }]).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+fn a_leaf_beside_a_neighbour_that_answers_only_its_subnet_is_still_lowered_route_by_route() {
+    let model = overlay([""; 3], &[("b/sysctl4.txt", "net.ipv4.conf.all.arp_ignore = 2")]);
+    let interfaces = "3: up: <UP,LOWER_UP>\n inet 10.2.0.1/30
+5: vx: <UP,LOWER_UP>\n vxlan id 7 local 10.0.0.1 dstport 4789";
+    for (protocol, is_doubted) in [("bgp", false), ("static", true)] {
+        let hop = IpNextHop {
+            dev: Some("up".into()),
+            gateway: "10.2.0.2".parse().ok(),
+            ..IpNextHop::default()
+        };
+        let dst = "10.0.0.2".parse().unwrap();
+        let route = IpRoute { protocol: protocol.into(), hops: vec![hop], ..IpRoute::to(dst) };
+        let lowered =
+            model.lowered_by_agent("a", &[("interfaces.txt", interfaces)], [route].into_iter());
+        assert!(!lowered.is_interdependent);
+        assert_eq!(lowered.ports_without_session.contains("up"), is_doubted);
+    }
+}
+
+#[test]
+fn a_tunnel_by_an_ipv6_next_hop_needs_no_arp() {
+    let edits = [
+        ["a/routes.txt", "via 10.2.0.2", "via inet6 fe80::2"],
+        ["a/interfaces.txt", "/30", "/30\n inet6 fe80::1/64"],
+        ["b/interfaces.txt", "/30", "/30\n inet6 fe80::2/64"],
+    ];
+    edited(&edits, &[("b/sysctl4.txt", "net.ipv4.conf.all.arp_ignore = 2")])
+        .expect(&[(ACROSS, "delivered b:lan")]);
 }
 
 #[test]
