@@ -22,6 +22,7 @@
   Each of the six is a page that the model forbids, for an address that an unexpected change had cut off and that had not come back. None is a silence. The model has the translated address in the wrong rack, which
   accounts for two of them (22410, 22716) and six older ones. Putting that right shows [another bug](second-break-hides-the-first.md), so the model is as it was.
 - **Three of the 25 are gaps**: 7202, 8110 and 8263, of the first row below. The other 22 are pages that the model forbids. The fixes for [wide `expect`s](blanket-expect-hides-stopped-loop.md) and [filters](search-misses-other-ports.md) changed none of the 4,500.
+- **24 fail now.** The last session's fixes mended 21663, and made no seed fail in a new way.
 - **Still open.** These causes were read from the histories, and no fix was tried. The first seed of each row has a `known_issue_…`.
 
 | seeds | what happens |

@@ -274,7 +274,7 @@ impl Alarm {
     /// Whether it fires or is waived, as these waivers would have it.
     pub fn is_settled(&self, waivers: &[Waiver]) -> bool {
         match &self.phase {
-            _ if self.is_silent || self.waits_out_a_dead_end => true,
+            _ if self.is_silent || self.waits_out_a_dead_end || self.is_looking_behind() => true,
             Phase::Unsettled => true,
             Phase::Waived(ids) => ids.iter().eq(waivers.iter().map(|it| &it.id)),
             _ => self.alert.is_some() && !self.is_waived,
@@ -343,6 +343,9 @@ impl Alarm {
         let is_undone = |cut: &Cut| self.is_late || is_undone(step, before, cut);
         let left_of = |reach| self.sequel.as_ref().map(|it| it.left(now, reach));
         let mut sequel = left_of(self.reach).unwrap_or_default();
+        if self.retrials >= MOST_RETRIALS && self.is_looking_behind() {
+            return self.end(Phase::Over);
+        }
         if self.retrials >= MOST_RETRIALS && !sequel[0].is_empty() {
             (self.reach, self.retrials) = (Reach::short_of(&sequel[0]), 1);
             sequel = left_of(self.reach).unwrap_or_default();
@@ -365,6 +368,9 @@ impl Alarm {
         let is_known = is_dropped && have_one_of(&standing, &self.findings);
         let findings = match self.is_heir {
             _ if is_known => self.findings.clone(),
+            true if self.is_looking_behind() && self.has_a_home(before, now) == Some(true) => {
+                Vec::new()
+            }
             true => self.inherited([before, after], is_dropped),
             false => self.brought(before, after),
         };
@@ -411,6 +417,7 @@ impl Alarm {
         let is_mended = standing.is_empty() && self.retried_at < evidence.at;
         let is_ruled_out = is_foreign
             && self.is_whole()
+            && !self.is_looking_behind()
             && !sequel[0].is_empty()
             && Reach::short_of(&sequel[0]) == Reach::Nothing
             && self.misled.len() < MOST_MISLED;

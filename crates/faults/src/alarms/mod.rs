@@ -22,6 +22,7 @@ mod repeats;
 mod retirements;
 mod retrial;
 mod routes;
+mod second_breaks;
 mod sequel;
 mod stops;
 mod withdrawals;
@@ -294,6 +295,7 @@ impl Alarms {
         let ended = self.alarms.values().filter(|it| it.has_ended() && !it.is_late);
         let unsettled = ended.filter(|it| it.phase == Phase::Unsettled);
         self.unsettled.extend(unsettled.map(|it| it.opened.position));
+        self.look_behind_second_breaks(ledger, now)?;
         self.alarms.values_mut().for_each(|it| it.turn_to_the_other_kind(&network, now));
         self.young_ms = None;
         if !self.is_off {

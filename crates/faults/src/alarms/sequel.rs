@@ -29,6 +29,9 @@ pub(super) struct Sequel {
     pub through: Position,
     /// What takes them back.
     undo: BTreeMap<SwitchId, Vec<Op>>,
+    /// It has other switches too, and the ports of links.
+    #[serde(default)]
+    pub is_wide: bool,
 }
 
 /// How much of a sequel a retrial takes back. A port or a group may have lost any number of other
@@ -57,6 +60,7 @@ impl Reach {
 pub(super) struct Unread {
     pub after: Position,
     footprint: Footprint,
+    is_wide: bool,
     ops: BTreeMap<SwitchId, HashSet<Op>>,
     /// The routes that were lost on purpose, which a resync would otherwise bring into it.
     meant: HashSet<(SwitchId, Match)>,
@@ -78,7 +82,23 @@ impl Sequel {
             _ => None,
         });
         let switches = step.changes.iter().map(|it| it.switch).chain(edited).chain(peers);
-        Self { through: position, undo: switches.map(|it| (it, Vec::new())).collect() }
+        Self {
+            through: position,
+            undo: switches.map(|it| (it, Vec::new())).collect(),
+            is_wide: false,
+        }
+    }
+
+    /// One that begins again at the step, if there are any later switches.
+    pub fn widened(
+        &self,
+        position: Position,
+        later: impl Iterator<Item = SwitchId>,
+    ) -> Option<Self> {
+        let mut later = later.peekable();
+        later.peek()?;
+        let undo = later.chain(self.undo.keys().copied()).map(|it| (it, Vec::new())).collect();
+        Some(Self { through: position, undo, is_wide: true })
     }
 
     pub fn has(&self, switch: SwitchId) -> bool {
@@ -97,7 +117,7 @@ impl Sequel {
     pub fn unread(&self, step: &Step, oldest: Position) -> Unread {
         let ops = self.undo.keys().map(|&switch| (switch, HashSet::default())).collect();
         let (after, (meant, unmeant)) = (self.through.max(oldest), Default::default());
-        Unread { after, footprint: step.footprint(), ops, meant, unmeant }
+        Unread { after, footprint: step.footprint(), is_wide: self.is_wide, ops, meant, unmeant }
     }
 
     /// It writes the same keys as the later steps.
@@ -117,7 +137,7 @@ impl Sequel {
             let ops = ops.into_iter().filter(|op| is_new(op) && !unread.is_meant(switch, op));
             undo.entry(switch).or_default().extend(ops);
         }
-        Self { through, undo }
+        Self { through, undo, ..*self }
     }
 
     /// The changes that take back what is left of it, and those that make that again.
@@ -197,7 +217,8 @@ impl Unread {
             }
             _ if meant().any(|it| it.matching == Match::ANY) => false,
             (Op::SetPort { port, up }, ..) => {
-                !up && network.switch(change.switch).edge_ports().any(|it| it == port)
+                !up && (self.is_wide
+                    || network.switch(change.switch).edge_ports().any(|it| it == port))
             }
             (Op::SetFilter(filter), ..) => !matches!(filter.action, Action::Permit | Action::Deny),
             _ => matches!(

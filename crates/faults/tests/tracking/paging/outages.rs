@@ -307,12 +307,29 @@ fn an_alert_names_what_is_still_lost_once_the_prefix_that_it_showed_is_back() {
 
 /// Only tor1 sends to the address that it translates, and only through spine1.
 #[test]
+fn a_second_break_on_the_only_way_to_an_address_does_not_hide_the_first() {
+    let mut scene = break_twice(0);
+    assert_eq!(scene.settle(), 1, "it is cut off");
+    scene.leader.fail_over();
+    scene.world.submit("spine1", port("t2", true));
+    scene.settle();
+    assert!(scene.leader.paged("destinations").contains("10.0.0.8/32"));
+    scene.world.submit("tor1", port("up1", true));
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
 #[should_panic = "it is cut off"]
-fn known_issue_a_second_break_on_the_only_way_to_an_address_hides_the_first() {
+fn known_issue_nor_does_it_in_a_busy_log() {
+    assert_ne!(break_twice(5000).settle(), 0, "it is cut off");
+}
+
+fn break_twice(later_changes: usize) -> Scene {
     let mut scene = Scene { world: World::new(3), ..Scene::new(Settings::default()) };
     assert!(!scene.world.submit("spine1", port("t2", false)).is_safe());
     assert!(scene.world.submit("tor1", port("up1", false)).is_safe());
-    assert_ne!(scene.settle(), 0, "it is cut off");
+    (0..later_changes).for_each(|_| scene.lead("tor1", "10.0.0.0/30", &["h"]));
+    scene
 }
 
 #[test]
