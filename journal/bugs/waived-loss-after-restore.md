@@ -12,3 +12,5 @@
 
 - **Tests.** `tests/tracking/paging/unheard.rs`.
 - **Cost.** More alarms have their operations by name, in the stored alarms and the outbox.
+- **Left.** An alarm hands over only what its switch had done when it was last examined. So a prefix that isn't its witness, and that a second rule has lost again since, is forgotten (`known_issue_a_filter_has_lost_it_again_…`).
+  One of three runs of the tester's random script with waivers showed that, too late for a fix. It would need such alarms examined after each change of their switches.

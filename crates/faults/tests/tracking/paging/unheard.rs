@@ -4,7 +4,7 @@ use hopcheck_model::{Expect, Kind, Match, VrfId};
 use serde_json::{Value, json};
 
 use super::cases::Scene;
-use super::world::{port, route};
+use super::world::{null_filter, port, route};
 
 const BOTH: [&str; 2] = ["10.9.0.0/24", "10.9.2.0/24"];
 
@@ -140,4 +140,11 @@ fn known_issue_an_expected_withdrawal_is_put_back_after_a_restore() {
     scene.lead("tor1", BOTH[1], &["up1"]);
     scene.world.submit("tor2", both("discard".into()));
     assert_pages_for_the_second(scene);
+}
+
+#[test]
+#[should_panic = "the second is still lost"]
+fn known_issue_a_filter_has_lost_it_again_just_before_the_restore() {
+    let changes = [both("discard".into()), vec![null_filter(BOTH[1])]];
+    assert_pages_for_the_second(restored(after(&changes), &changes));
 }
