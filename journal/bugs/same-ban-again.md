@@ -8,4 +8,5 @@
 - **Tests.** `a_filters_earlier_value_takes_no_rule_from_a_later_filter_at_a_restart`, and the two after it.
 - **Cost.** If the lifting and the second ban are both still to be installed at a restart, the gap between them is reported as the router's own.
 - **Left.** Without a restart, the same steps with idle permits put their packets in doubt once the permit acts, until the wait is over (`known_issue_idle_permits_that_were_each_installed_leave_no_doubt`).
+  If the lifted permit's priority gives another order, all filters have the agent's priorities meanwhile, so a verdict can be wrong (`known_issue_nor_do_they_cost_other_filters_their_priorities`).
   The tables look just like those of a router that has only now begun the steps. No fix was tried: to prefer the later id would turn that router's `unknown` into a wrong cut.

@@ -320,6 +320,11 @@ impl Names {
             && last.is_some_and(|it| !it.contains(port))
     }
 
+    /// Whether a filter has a priority that no agent or import gives.
+    pub fn shows_a_controller(&self) -> bool {
+        self.filters.values().flatten().flatten().any(|it| it.priority > 0)
+    }
+
     /// Whether some of these may have to be reported under other ids.
     pub fn bears_on(&self, ops: &[Op]) -> bool {
         !self.filters.is_empty()

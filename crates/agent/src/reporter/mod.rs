@@ -236,6 +236,7 @@ impl Reporter {
         let ops = if had_tables { self.awaited.handle_written(ops) } else { Vec::new() };
         if self.has_tables && !had_tables {
             self.names.handle_first_reading(&self.actual, &self.ports);
+            self.is_shared |= self.names.shows_a_controller();
             self.update_names();
             let switch = View { actual: &self.actual, names: &self.names, ports: &self.ports };
             self.awaited.handle_first_reading(switch, self.earlier.take().as_ref());

@@ -121,6 +121,17 @@ fn a_restart_does_not_bring_back_a_permit_that_was_flushed() {
     assert_eq!(scene.ranking(), "allow 100");
 }
 
+#[test]
+#[should_panic = "the deny has lost its priority"]
+fn known_issue_nor_do_they_cost_other_filters_their_priorities() {
+    let mut scene = Scene::new();
+    scene.gate(rule("allow-1", 5, false, Permit));
+    scene.gate(lift("allow-1"));
+    scene.gate([rule("allow-2", 50, false, Permit), rule("block", 10, true, Deny)].concat());
+    scene.write([rule("nft 2", 0, false, Permit), rule("nft 3", -1, true, Deny)].concat());
+    assert_eq!(scene.cut().filters["block"].priority, 10, "the deny has lost its priority");
+}
+
 /// Two equal bans, with a permit between them. The lower was installed first.
 fn with_equal_bans(upper: &str, lower: &str) -> Scene {
     let mut scene = Scene::new();
@@ -263,6 +274,18 @@ fn an_idle_filter_outlasts_a_restart_if_the_switch_lists_it() {
         scene.restart(scene.log.len(), Vec::new());
         assert_eq!(scene.ranking(), ranking);
     }
+}
+
+#[test]
+fn an_agent_that_inherits_a_gated_filter_reads_the_record_before_it_reports() {
+    let (mut scene, permit) = (Scene::new(), || rule("nft 1", 0, false, Permit));
+    scene.gate(rule("allow", 50, false, Permit));
+    scene.list(permit(), Vec::new());
+    scene.restart(scene.log.len(), Vec::new());
+    scene.record(rule("block", 100, true, Deny));
+    let deny = || rule("nft 2", 0, true, Deny);
+    scene.list([deny(), permit()].concat(), deny());
+    assert_eq!(scene.ranking(), "block 100, allow 50");
 }
 
 #[test]
