@@ -212,7 +212,9 @@ impl Names {
                 [true, false] => {
                     let successors = old
                         .rules_for(listed, ports)
-                        .filter_map(|it| self.listing.successor_of(it, filter));
+                        .filter_map(|it| self.listing.successor_of(it, filter))
+                        // A reload may give its handle to a wider rule that was there all along.
+                        .filter(|it| !old.has(it, ports));
                     let mut holders = successors.chain(self.listing.rules_for(listed, ports));
                     if let Some(rule) = holders.next() {
                         self.merged.insert(filter.id.clone(), rule.clone());
@@ -291,9 +293,10 @@ impl Names {
             let Some(values) = self.groups.get_mut(id) else { continue };
             let dropped = self.dropped.entry(id.clone()).or_default();
             for &(own, is_joining, is_inherited) in &shown {
-                // Any other port may be one that it has dropped. If that goes again, it wasn't.
+                // A port beside all of those may be one that it has dropped. If that goes again, it wasn't.
                 let inherited = self.inherited_groups.get(id).filter(|_| is_inherited);
-                let may_come = |port: &str| dropped.contains(port) || inherited.is_some();
+                let has_all = inherited.is_some_and(|all| all.iter().all(|it| own.contains(it)));
+                let may_come = |port: &str| dropped.contains(port) || has_all;
                 let may_go = |port: &str| {
                     is_down(port) && !is_joining || inherited.is_some_and(|it| !it.contains(port))
                 };

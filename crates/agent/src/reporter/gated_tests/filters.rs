@@ -350,6 +350,19 @@ fn an_idle_permit_goes_when_a_wider_rule_takes_its_place_in_a_legacy_table() {
     }
 }
 
+#[test]
+fn so_it_does_when_a_reload_gives_its_handle_to_the_next_rule() {
+    let mut scene = Scene::new();
+    scene.gate(rule("host", 100, false, Permit));
+    scene.list(
+        [rule("nft 1", 0, false, Permit), rule("nft 2", 0, true, Permit)].concat(),
+        Vec::new(),
+    );
+    scene.wait(PATIENCE);
+    scene.list(rule("nft 1", 0, true, Permit), Vec::new());
+    assert_eq!(scene.ranking(), "");
+}
+
 /// It denies all that leaves by a port.
 fn guard(id: &str) -> Vec<Op> {
     let Op::SetFilter(it) = &rule(id, 0, true, Deny)[0] else { unreachable!() };

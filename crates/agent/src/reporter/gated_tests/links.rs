@@ -162,6 +162,18 @@ fn routes_that_return_to_an_inherited_groups_ports_go_by_it() {
     assert_eq!(scene.by_group(1), None, "the link is up, so the route has left its group");
 }
 
+#[test]
+fn a_failover_to_another_port_leaves_an_inherited_group_as_it_is() {
+    let mut scene = Scene::new();
+    scene.gate([group("p"), set(1, Action::Group("g".into()))].concat());
+    scene.write(by(1, "p"));
+    scene.restart(scene.log.len(), Vec::new());
+    let failover = [by(1, "q"), port(false)].concat();
+    assert_eq!(scene.write(failover.clone()), [failover]);
+    scene.write([port(true), by(1, "p")].concat());
+    assert_eq!(scene.by_group(1), Some(ports("p")));
+}
+
 /// The switch may never have meant to shut the port.
 fn after_a_shut_and_an_unshut(later: Vec<Op>) -> Scene {
     let mut scene = Scene::new();
