@@ -99,4 +99,14 @@ Testers who hadn't written them read every changed test. Those that aren't named
 ## Session 3
 
 Model testers read the changed tests of each batch of fixes. Four asked less. The old scene of slow nodes is an expected failure again (db3f324e), and `stands_as_shown` compares sites (785f7024); neither restoration had a reader.
-Two of the agent's are [still to be restored](last-round.md#what-comes-next).
+Two of the agent's were restored in session 4.
+
+## Session 4
+
+Model testers who hadn't written them read the changed tests. Those that aren't named here were as strict or stricter.
+
+- The tests of a tunnel's inherited TOS and of a port's check of sources (3a4701f4, 96ce2a80): slightly looser, and accepted. The second pings first. A failed entry on a linked port now demands the opposite, which is the fix.
+- `a_network_with_no_link_for_decap…` lacked a healthy case with `rp_filter`. **Added.**
+- `so_it_could_what_a_new_acl_denies…` (c7895a2f): **asked less**, since a gate that refused all such routes would have passed. **Restored.**
+- Two tests of filters in pieces (426cf076): **asked less.** One stays an expected failure. Firm route verdicts and the way round it are **restored**.
+- `a_vouch_that_waits_in_a_gateway…` (f3d9f654): as strict, with 409 for 503.
