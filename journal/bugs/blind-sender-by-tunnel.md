@@ -11,3 +11,4 @@
   (`the_end_of_a_tunnel_that_a_blind_switch_could_use_does_not_move`). So while a switch is blind, moving a tunnel's end or adding an anycast one needs an `expect`.
 - **Followed by** [blind-first-tunnel](blind-first-tunnel.md).
 - **A new end** passed and looped, as the model tester `bailiff` showed. It is harm too now (`a_blind_switch_could_use_a_new_tunnel_end`), so one that a blind switch can reach needs an `expect`.
+  The first fix counted only the step that adds the end, and the model tester `proctor` did it in two. So the first route to a standing end counts too, and needs an `expect` even if it is a repair.

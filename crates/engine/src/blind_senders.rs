@@ -49,7 +49,7 @@ struct Harm {
     newly_delivered: Set,
     /// They are no longer delivered from some root, expectedly or not.
     undelivered: Set,
-    /// They were delivered, and now also reach another end of a tunnel.
+    /// They newly reach an end of a tunnel.
     diverted: Set,
 }
 
@@ -222,8 +222,6 @@ pub(crate) struct BlindSenders<'a> {
     arrivals: Arrivals<'a>,
     /// Of the filters that the step alters, and the `deny` routes that it writes.
     policy: Vec<Match>,
-    /// The switches that it gives a rule that decapsulates.
-    new_ends: Vec<SwitchId>,
 }
 
 impl<'a> BlindSenders<'a> {
@@ -235,8 +233,7 @@ impl<'a> BlindSenders<'a> {
         let policy =
             denies.chain(plane.delta.filters.iter().map(|it| it.filter.matching)).collect();
         let (expectations, arrivals) = (Expectations::of(step), Arrivals::new(plane, blind));
-        let ends = step.ops().filter(|(_, op)| op.rewrite().is_some_and(|it| it.decap));
-        Self { expectations, arrivals, policy, new_ends: ends.map(|it| it.0).collect() }
+        Self { expectations, arrivals, policy }
     }
 
     /// A blind switch whose packets of the class would be harmed. `graphs` are those of the `changed` states.
@@ -418,7 +415,7 @@ impl<'a> BlindSenders<'a> {
             (closed, Kind::Inconsistent),
             (denied, Kind::Inconsistent),
             (newly_delivered, Kind::Inconsistent),
-            (diverted(bdd, roots, graphs, (before, after), &self.new_ends), Kind::BlackHole),
+            (diverted(bdd, roots, graphs, (before, after)), Kind::BlackHole),
         ];
         let [lost, looping, closed, denied, newly_delivered, diverted] =
             kinds.map(|(set, kind)| {
@@ -438,14 +435,13 @@ impl<'a> BlindSenders<'a> {
     }
 }
 
-/// The headers that newly reach a rule that decapsulates from some root, if it is new or they were delivered.
+/// The headers that newly reach a rule that decapsulates from some root.
 /// Other shards have the packets that may be inside, so none can tell how those would fare.
 fn diverted(
     bdd: &mut Bdd,
     roots: &[Sided<Vertex>],
     graphs: &Sided<Graph>,
     (before, after): (&Fates, &Fates),
-    new_ends: &[SwitchId],
 ) -> Set {
     let mut diverted = Set::NONE;
     for end in &after.tunnel_ends {
@@ -457,8 +453,6 @@ fn diverted(
         for root in roots {
             let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));
             let gained = bdd.minus(leading.after[new], leading.before[old]);
-            let is_new = new_ends.contains(&end.rule.0);
-            let gained = if is_new { gained } else { bdd.and(gained, before.delivered[old]) };
             bdd.grow_by(&mut diverted, gained);
         }
     }

@@ -81,6 +81,7 @@ fn a_blind_switch_could_use_a_new_tunnel_end() {
     let cluster = chain(&proposal("mid", end, json!("discard")));
     both_exit(&cluster, &proposal("mid", end, json!("decap")), 3);
     both_exit(&cluster, &proposal("far", end, json!("decap")), 0);
+    both_exit(&cluster, &proposal("mid", end, json!({"ports": ["far"]})), 3);
     let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": end}}]});
     let ends = [json!({"op": "set_route", "dst": end, "action": "decap"})];
     both_exit(&cluster, &line("mid", meant, &ends), 0);
