@@ -13,3 +13,8 @@
 - **A client that was still retrying when the restore ended,** as after its gateway had died, sent a copy that no gateway could tell from a new call. Responses now name their log in the header `hopcheck-lineage`,
   and both clients repeat it in every try, for one more round trip (`nor_is_one_that_its_client_sends_again_afterwards`, `test_an_edit_is_not_sent_again_to_a_restored_log`).
 - **What stays the client's task.** A copy on a new connection and with no such header is a new call. So is one whose first try went to a gateway that had never had a leader.
+
+## A gateway that had missed the restore
+
+The model tester `proctor` found that the header got new calls refused, if the clients took it from such a gateway. They now take it from the best one, which can cost a second if one is silent
+(`a_gateway_that_has_missed_a_restore_gets_no_new_call_refused`, and its twin in Python). `known_issue_nor_is_a_copy_that_names_no_log` shows what is left.

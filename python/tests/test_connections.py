@@ -184,3 +184,20 @@ def test_a_forked_process_takes_no_verdict_from_its_parents_watch() -> None:
         finally:
             has_forked.set()
         assert [it.position for it in lines] == [2]
+
+
+def test_a_gateway_that_has_missed_a_restore_gets_no_new_call_refused() -> None:
+    def following(log: str) -> Callable[[BaseHTTPRequestHandler], bytes]:
+        def respond(request: BaseHTTPRequestHandler) -> bytes:
+            if request.path == "/healthz":
+                return answer().replace(b"\r\n", f"\r\nhopcheck-lineage: {log}\r\n".encode(), 1)
+            if log == "old":
+                return b""
+            is_meant = request.headers.get("hopcheck-lineage", log) == log
+            return SAFE if is_meant else answer({"error": "restored"}).replace(b"200", b"409")
+
+        return respond
+
+    with gateway(following("old")) as first, gateway(following("new")) as second:
+        client = Client(f"{first},{second}")
+        assert in_time(lambda: client.edit([{"op": "add_vrf", "vrf": "red"}])).result == "safe"

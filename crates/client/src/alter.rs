@@ -14,7 +14,9 @@ pub(crate) struct Alteration<T> {
 }
 
 impl<T: Clone> Alteration<T> {
-    pub fn new(message: T) -> Self {
+    /// The first gateway to answer may have missed a restore, so this waits to hear which is best.
+    pub async fn new(client: &Client, message: T) -> Self {
+        client.gateways.surveyed().await;
         Self { message, log: OnceLock::new() }
     }
 
@@ -40,7 +42,7 @@ impl Client {
         message: T,
         call: impl AsyncFn(Stub, Request<T>) -> Result<Response<Streaming<JsonLines>>, Status>,
     ) -> Result<Vec<String>, Error> {
-        let alteration = Alteration::new(message);
+        let alteration = Alteration::new(self, message).await;
         self.lines(async |mut stub| {
             let request = alteration.request(&mut stub).await?;
             call(stub, request).await

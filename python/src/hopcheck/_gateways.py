@@ -120,6 +120,8 @@ class Gateways:
                     raise Unreachable(str(error)) from error
 
     def _followed_log(self, until: float) -> str | None:
+        # One that isn't ready may have missed a restore.
+        self._current = self._better_than(self._current) or self._current
         # The call itself gets the better reason for a rejection.
         with contextlib.suppress(Rejected), self.open("GET", "/healthz", None, until) as response:
             response.read()

@@ -91,3 +91,16 @@ fn but_it_gives_up_what_no_verdict_releases() {
     let reasons = [unrelated].into_iter().chain(verdicts).map(|it| it["reason"].clone());
     assert_eq!(Vec::from_iter(reasons), ["held", "held"]);
 }
+
+#[test]
+#[should_panic = "the replay hangs"]
+fn known_issue_a_gated_replay_gives_up_a_held_line_that_has_a_rival() {
+    let cluster = Cluster::fabric(&[]);
+    let rival = json!({"switch": "tor1", "seq": 1, "at_us": 0, "ops": [route("10.1.1.7", &["h"])]});
+    let trace = format!("{}{rival}\n", after("tor1", "spine1", 2, 0));
+    fs::write(cluster.dir.path().join("trace"), trace).unwrap();
+    let (_replay, verdicts) = super::follow(&cluster, &["replay", "--if-safe", "trace"]);
+    let (tell, ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(verdicts.count()));
+    assert_eq!(ended.recv_timeout(Duration::from_secs(20)).expect("the replay hangs"), 2);
+}

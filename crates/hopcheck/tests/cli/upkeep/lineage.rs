@@ -7,8 +7,9 @@ use hopcheck_api::trust_request::Term;
 use hopcheck_api::{HistoryRequest, TrustRequest};
 use hopcheck_client::{Client, Error, Target};
 
+use super::members::{run, start, write_file};
 use super::{changes, replace_log, upkeep, wipe};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, free_ports};
 
 fn page(cluster: &Cluster, cursor: &str) -> Result<Vec<String>, Error> {
     let request = HistoryRequest { limit: 2, cursor: cursor.into(), ..Default::default() };
@@ -122,4 +123,40 @@ fn a_client_that_has_run_through_a_restore_can_vouch() {
     runtime.block_on(client.status()).unwrap();
     runtime.block_on(client.alter(vouch(), async |mut stub, it| stub.trust(it).await)).unwrap();
     assert!(!cluster.status()["blind_spots"].to_string().contains("spine1"));
+    runtime.block_on(client.lines(async |mut stub| stub.trust(vouch()).await)).unwrap();
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_restore_gets_no_new_call_refused() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    upkeep(&cluster, "log backup saved").exits(0);
+    let moved = ["gateway2", "verifier1", "verifier2", "verifier3"];
+    ["log1", "log2", "log3"].iter().chain(&moved).for_each(|name| cluster.kill(name));
+    write_file(&cluster, "next.toml", &[("log4", Some(port))]);
+    run(&cluster, "log restore saved --name log4", "next.toml").exits(0);
+    let _log = start(&cluster, "log4", "next.toml");
+    let _others = moved.map(|name| start(&cluster, name, "next.toml"));
+    eventually("only gateway2 is ready", || {
+        let is_ready = |name| cluster.readiness(name).starts_with("HTTP/1.1 200");
+        TcpStream::connect(cluster.node("gateway2")["address"].as_str()?).ok()?;
+        (is_ready("gateway2") && !is_ready("gateway1")).then_some(())
+    });
+    // Each command hears the gateways in another order.
+    for _ in 0..12 {
+        cluster.run("switch vouch", &["--for", "1h", "--reason", "a test", "spine1"], "").exits(0);
+    }
+}
+
+/// The gateway can't tell this copy from a new call.
+#[test]
+#[should_panic = "the restored log has taken it"]
+fn known_issue_nor_is_a_copy_that_names_no_log() {
+    let mut cluster = Cluster::fabric(&["--gateways", "1"]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let target = Target::new(&cluster.server).unwrap();
+    let send = async || Client::new(&target).lines(async |mut it| it.trust(vouch()).await).await;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(send()).unwrap();
+    restore(&mut cluster);
+    assert!(runtime.block_on(send()).is_err(), "the restored log has taken it");
 }
