@@ -124,9 +124,8 @@ impl Filters<'_> {
         expand(walked, |entry| {
             let (Exit::Accept, chosen) = &entry.then else { return Ok(vec![ended(entry)]) };
             let Choice { effect, classes } = &lookup.choices[chosen.variable(&CHOICE) as usize];
-            let within = if self.reads_hidden { list::with_hidden } else { list::within };
             let mut lists =
-                classes.iter().map(|&it| within(&departures.outcomes[it], &entry.condition));
+                classes.iter().map(|&it| list::within(&departures.outcomes[it], &entry.condition));
             let first = lists.next().unwrap_or_else(|| self.sent(entry, packet, packet));
             let why = "it treats the next hops of one route differently";
             let outcomes = lists.try_fold(first, |all, other| list::either(all, &other, why))?;

@@ -35,7 +35,7 @@ pub(super) fn install(
 ) -> bool {
     let has_policy_routing = !device.route_rules.values().flatten().all(RouteRule::is_for_all);
     let (follows_routes, read) = (&Cell::new(has_policy_routing), &variables_read(device));
-    let lists = |ignores_routes, reads_hidden| {
+    let lists = |ignores_routes| {
         let (cases_tried, lookups, leaving) = Default::default();
         let filters = Filters {
             device,
@@ -43,7 +43,6 @@ pub(super) fn install(
             fibs,
             read,
             ignores_routes,
-            reads_hidden,
             cases_tried,
             follows_routes,
             lookups,
@@ -58,15 +57,8 @@ pub(super) fn install(
         let [arriving, leaving] = [arriving, leaving].map(|it| doubt_filters(around, it));
         Ok(([arriving?, leaving?], filters.leaving.into_inner()))
     };
-    let coarse = |TooMany| if follows_routes.get() { lists(true, false) } else { Err(TooMany) };
-    // Hidden rules act once a change lifts their deny. Until then they must alter no other filter.
-    let with_hidden = |plain: ([Outcomes; 2], _)| {
-        let full = device.policy.hides_rules().then(|| lists(false, true).ok()).flatten();
-        full.filter(|it| plain.0.iter().zip(&it.0).all(|(a, b)| list::adds_only_hidden(a, b)))
-            .unwrap_or(plain)
-    };
-    let lists = lists(false, false).map(with_hidden).or_else(coarse);
-    let ([arriving, leaving], by_port) = lists.unwrap_or_else(|TooMany| {
+    let coarse = |TooMany| if follows_routes.get() { lists(true) } else { Err(TooMany) };
+    let ([arriving, leaving], by_port) = lists(false).or_else(coarse).unwrap_or_else(|TooMany| {
         let why = "its rules are too many, or jump too deep, to put in one list";
         ([unknown(&"policy".into(), &Condition::default(), why), Vec::new()], BTreeMap::new())
     });
@@ -99,7 +91,6 @@ pub(super) struct Filters<'a> {
     read: &'a BTreeSet<Name>,
     /// Takes any packet to leave by any port, since telling them apart by their routes made too many filters.
     ignores_routes: bool,
-    pub reads_hidden: bool,
     cases_tried: Cell<usize>,
     pub follows_routes: &'a Cell<bool>,
     /// One for each way of putting the interfaces in classes.
@@ -116,13 +107,7 @@ pub(super) struct Flow {
 
 impl Filters<'_> {
     pub(super) fn walk<'s>(&'s self, chains: &'s [Vec<Rule>]) -> Walk<'s> {
-        Walk {
-            chains,
-            read: self.read,
-            departure: None,
-            cases_tried: &self.cases_tried,
-            reads_hidden: self.reads_hidden,
-        }
+        Walk { chains, read: self.read, departure: None, cases_tried: &self.cases_tried }
     }
 
     /// Those that routed packets come and go by, tunnels included.

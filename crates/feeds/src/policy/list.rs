@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 
-use hopcheck_model::{Action, Family, Name};
+use hopcheck_model::{Action, Name};
 
 use super::walk::MOST_ENTRIES;
-use super::{Case, Condition, TooMany};
+use super::{Condition, TooMany};
 
 /// How many entries are looked at, to show that another is needless.
 pub const FURTHEST: usize = 512;
@@ -69,34 +69,6 @@ pub fn within(list: &Outcomes, packets: &Condition) -> Outcomes {
         }
     }
     own
-}
-
-/// Likewise, with what lies under a deny for all of them.
-pub fn with_hidden(list: &Outcomes, packets: &Condition) -> Outcomes {
-    let mut own = within(list, packets);
-    let mut rest = list.iter().skip_while(|it| it.doubt.is_some() || !it.condition.covers(packets));
-    let denies_all = |it: &&Entry<_>| {
-        let mut all = Family::ALL.into_iter().map(|it| Case::from(it).condition.matching);
-        it.then == Some(Action::Deny) && all.any(|all| it.condition.matching.covers(&all))
-    };
-    if let Some(last) = rest.next().filter(denies_all) {
-        for entry in rest.filter(|it| last.condition.covers(&it.condition)) {
-            let condition = entry.condition.and(packets);
-            own.extend(condition.map(|condition| Entry { condition, ..entry.clone() }));
-        }
-    }
-    own
-}
-
-/// Whether the second list is the first with further entries, which no packet comes to.
-pub fn adds_only_hidden(plain: &Outcomes, full: &Outcomes) -> bool {
-    let mut plain = plain.iter().peekable();
-    let fits = |(index, entry): (usize, &Entry<_>)| {
-        let mut earlier = full[..index].iter().rev().take(FURTHEST).filter(|it| it.doubt.is_none());
-        plain.next_if_eq(&entry).is_some()
-            || entry.doubt.is_none() && earlier.any(|it| it.condition.covers(&entry.condition))
-    };
-    full.iter().enumerate().all(fits) && plain.next().is_none()
 }
 
 pub fn are_alike(a: &Outcomes, b: &Outcomes) -> bool {

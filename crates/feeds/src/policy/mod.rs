@@ -116,13 +116,6 @@ impl Rule {
         Rule::new(id, Case::default(), steps)
     }
 
-    fn denies_all(&self) -> bool {
-        let is_all = |case: &Case| {
-            *case == Case::default() || Family::ALL.into_iter().any(|it| *case == it.into())
-        };
-        self.steps == [Step::End(Action::Deny)] && self.cases.iter().all(is_all)
-    }
-
     /// Shows `visit` this rule and those inside it.
     pub fn visit<'a>(&'a self, visit: &mut impl FnMut(&'a Rule)) {
         visit(self);
@@ -135,11 +128,6 @@ impl Rule {
 }
 
 impl Policy {
-    /// Whether some chain has rules under a deny for all packets.
-    pub fn hides_rules(&self) -> bool {
-        self.chains.iter().flat_map(|it| it.iter().rev().skip(1)).any(Rule::denies_all)
-    }
-
     pub fn visit<'a>(&'a self, mut visit: impl FnMut(&'a Rule)) {
         let hooks = self
             .orders

@@ -50,8 +50,6 @@ pub struct Walk<'a> {
     /// The port that the packets leave by, and its addresses.
     pub departure: Option<(&'a Name, &'a [IpAddr])>,
     pub cases_tried: &'a Cell<usize>,
-    /// Goes on past a deny for all packets, to the rules that would act without it.
-    pub reads_hidden: bool,
 }
 
 impl Packet {
@@ -187,7 +185,7 @@ impl Walk<'_> {
                         self.rules(&rules[index + 1..], condition, &packet, depth + 1)
                     },
                 )?);
-                if is_last && !(self.reads_hidden && rule.denies_all() && index + 1 < rules.len()) {
+                if is_last {
                     return Ok(all);
                 }
             }

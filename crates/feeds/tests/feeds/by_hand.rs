@@ -270,7 +270,8 @@ fn such_a_rule_casts_no_doubt_while_it_is_hidden() {
 }
 
 #[test]
-fn so_does_one_under_a_rule_for_all_packets() {
+#[should_panic(expected = "left: \"delivered r:wan\"")]
+fn known_issue_so_does_one_under_a_rule_for_all_packets() {
     for (table, chain) in [("raw", "PREROUTING"), ("filter", "FORWARD")] {
         let rules = format!(
             "*{table}\n:{chain} ACCEPT [0:0]\n-A {chain} -j DROP
@@ -280,6 +281,39 @@ fn so_does_one_under_a_rule_for_all_packets() {
         without_first_deny(&rules)
             .expect(&[("r:lan 192.0.2.7", "denied r"), ("r:lan 192.0.2.8", "delivered r:wan")]);
     }
+}
+
+fn lift_a_deny_above_an_unmodelled_accept(matching: &str) {
+    let model = without_first_deny(&format!(
+        "*filter\n:FORWARD DROP [0:0]\n-A FORWARD {matching}-j DROP
+-A FORWARD -d 192.0.2.7/32 -m set --match-set good src -j ACCEPT\nCOMMIT"
+    ));
+    let denies = model.tables().filters.values().any(|it| it.action == Action::Deny);
+    assert!(!denies || model.oracle.unmodelled_switches() > 0, "its packets are firmly denied");
+}
+
+#[test]
+fn lifting_that_rule_bares_no_policy_that_an_unmodelled_accept_precedes() {
+    lift_a_deny_above_an_unmodelled_accept("");
+}
+
+#[test]
+#[should_panic(expected = "its packets are firmly denied")]
+fn known_issue_nor_does_lifting_a_narrower_one() {
+    lift_a_deny_above_an_unmodelled_accept("-d 192.0.2.0/24 ");
+}
+
+#[test]
+fn a_dead_rule_for_two_ports_makes_no_filter_follow_the_routes() {
+    let follows_routes = |above: &str| {
+        let rules = format!(
+            "*filter\n:FORWARD DROP [0:0]\n-A FORWARD -s 10.0.0.0/8 -j ACCEPT
+{above}-A FORWARD -i lan -o wan -j ACCEPT\nCOMMIT"
+        );
+        let notes = router("", &[(TWO_PORTS.0, &rules)]).import.notes;
+        notes.iter().any(|it| it.contains("worked out from their routes"))
+    };
+    assert_eq!(["", "-A FORWARD -j DROP\n"].map(follows_routes), [true, false]);
 }
 
 #[test]

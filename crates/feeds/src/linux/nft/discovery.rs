@@ -174,7 +174,7 @@ fn dropping(
         let cases_tried = &Default::default();
         ways.iter().find_map(|(arrives, rules)| {
             let departure = (!arrives).then_some((name, &[][..]));
-            let walk = Walk { chains: &chains, read, departure, cases_tried, reads_hidden: false };
+            let walk = Walk { chains: &chains, read, departure, cases_tried };
             let from = Case::arriving([if *arrives { name.clone() } else { OWN }]).condition;
             message.headers(port, *arrives).into_iter().find_map(|matching| {
                 let packets = Condition { matching, ..from.clone() };
