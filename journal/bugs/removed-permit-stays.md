@@ -7,4 +7,4 @@
 - **Tests.** `an_idle_permit_goes_when_a_wider_rule_takes_its_place_in_a_legacy_table`, `it_goes_when_that_rule_is_removed`, and on a real kernel `a_permit_goes_with_its_legacy_rule_although_a_wider_one_moves_up`.
 - **Second fix.** The model tester `glazier` found that a reload numbers nftables' handles afresh too. A wider rule that was already listed is no successor (`so_it_does_when_a_reload_gives_its_handle_to_the_next_rule`).
 - **Cost.** A permit leaves the cut if its set grows to just what another rule says.
-- **Left.** One step that replaces the rule by a new, wider one under the same handle looks like a set that has grown.
+- **Left.** One step that replaces the rule by a new, wider one under the same handle [looks like a set that has grown](replaced-permit-stays.md).

@@ -70,6 +70,16 @@ fn the_filters_for_the_switchs_own_addresses_rise_above_them() {
 }
 
 #[test]
+#[should_panic = "the raised permit hides it"]
+fn known_issue_they_hide_no_deny_that_is_then_gated_for_such_an_address() {
+    let mut scene = Scene::new();
+    scene.gate(rule("block", 50, true, Deny));
+    scene.write([inbound("route own", 0, Permit), rule("nft 1", -1, true, Deny)].concat());
+    scene.gate(inbound("lockout", 50, Deny));
+    assert!(!scene.ranking().starts_with("route own"), "the raised permit hides it");
+}
+
+#[test]
 fn a_filters_earlier_value_takes_no_rule_from_a_later_filter_at_a_restart() {
     let moved = [inbound("ban-1", 50, Deny), inbound("nft 1", -1, Deny)];
     for ([gated, written], ranking) in

@@ -174,6 +174,17 @@ fn a_failover_to_another_port_leaves_an_inherited_group_as_it_is() {
     assert_eq!(scene.by_group(1), Some(ports("p")));
 }
 
+#[test]
+#[should_panic = "the route has left its group"]
+fn known_issue_a_failover_to_a_next_hop_that_an_inherited_group_has_dropped_goes_by_it() {
+    let mut scene = without_p();
+    scene.write(port(true));
+    scene.restart(scene.log.len(), Vec::new());
+    let fails = vec![Op::SetPort { port: "q".into(), up: false }];
+    scene.write([fails, by(1, "p"), by(2, "p")].concat());
+    assert_eq!(scene.by_group(1), Some(ports("p")), "the route has left its group");
+}
+
 /// The switch may never have meant to shut the port.
 fn after_a_shut_and_an_unshut(later: Vec<Op>) -> Scene {
     let mut scene = Scene::new();

@@ -169,3 +169,20 @@ fn a_permit_goes_with_its_legacy_rule_although_a_wider_one_moves_up() {
     pair.sh("r1", "iptables-legacy -D FORWARD 1");
     eventually("it leaves the cut", || (!has(&pair, "allow")).then_some(()));
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+#[should_panic = "it is still in the cut"]
+fn known_issue_a_permit_goes_when_a_new_wider_rule_takes_its_handle() {
+    let mut pair = Pair::imported(&format!("{CHAIN}; nft add rule inet t c ip daddr {H2} accept"));
+    pair.start_agent(HASTY);
+    gate(&pair, permit("allow", 100, H2));
+    pair.until_all_is_reported();
+    assert!(has(&pair, "allow"), "it has left the cut");
+    pair.sh("r1", "nft replace rule inet t c handle 2 ip daddr 10.1.2.0/25 accept");
+    // Once this is reported, the agent has read the replacement.
+    pair.sh("r1", "nft add rule inet t c ip daddr 192.0.2.7 drop");
+    eventually("the deny is reported", || pair.shown().contains("192.0.2.7").then_some(()));
+    pair.until_all_is_reported();
+    assert!(!has(&pair, "allow"), "it is still in the cut");
+}
