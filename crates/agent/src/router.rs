@@ -1,7 +1,7 @@
 //! A router's routes, interfaces and policy as they are now, and their lowering to the model.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_feeds::linux::{Configuration, IpRoute};
 use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_forwarded};
@@ -29,7 +29,8 @@ pub struct Router {
     configuration: Configuration,
     /// Whether, when all was last lowered, one route could alter the filters or another prefix's route.
     is_interdependent: Cell<bool>,
-    ports_without_session: RefCell<BTreeSet<Name>>,
+    /// For the ports on which a tunnel needs a routing daemon, how many next hops that has at least.
+    daemon_hops: RefCell<BTreeMap<Name, usize>>,
 }
 
 impl Router {
@@ -123,6 +124,17 @@ impl Router {
         self.names.interfaces.get(&index).filter(is_port)
     }
 
+    /// The routes for these prefixes are about to change, so their next hops may go.
+    pub fn discount_hops(&mut self, prefixes: &BTreeSet<Prefix>) {
+        for (port, left) in self.daemon_hops.get_mut() {
+            for &dst in prefixes {
+                for route in self.routes.get(dst).iter().map(|it| it.describe(dst, &self.names)) {
+                    *left = left.saturating_sub(route.arp_ports().filter(|it| *it == port).count());
+                }
+            }
+        }
+    }
+
     /// Whether [`Self::route_tables`] shows all that comes of these events.
     pub fn can_lower_apart(&self, events: &[RouteEvent], around: &Surroundings) -> bool {
         // The router declares whether an unnumbered port sends ARP requests.
@@ -130,7 +142,7 @@ impl Router {
             let route = route.describe(dst, &self.names);
             route.arp_ports().any(|it| {
                 self.interfaces().routes_decide_arp(it)
-                    || self.ports_without_session.borrow().contains(it)
+                    || self.daemon_hops.borrow().get(it) == Some(&0)
             })
         };
         let is_plain = |it: &RouteEvent| {
@@ -171,7 +183,7 @@ impl Router {
         let device = self.placed(device, around);
         let lowered = device.tables(around);
         self.is_interdependent.set(lowered.is_interdependent);
-        self.ports_without_session.replace(lowered.ports_without_session);
+        self.daemon_hops.replace(lowered.daemon_hops);
         (lowered.tables, device.local_prefixes(&around.network, around.switch))
     }
 

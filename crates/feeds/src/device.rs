@@ -33,8 +33,8 @@ pub struct Device {
     pub watched_ports: BTreeSet<Name>,
     /// The ports of its static multipath routes, each with their family.
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
-    /// For each port with an IPv4 gateway, whether a routing daemon has one there, and so talks to it.
-    pub(crate) has_sessions: BTreeMap<Name, bool>,
+    /// For each port with an IPv4 gateway, how many such next hops a routing daemon has there. With any, it talks to that.
+    pub(crate) daemon_hops: BTreeMap<Name, usize>,
     pub neighbours: Vec<Neighbour>,
     /// By interface, the addresses that have answered there, each with its link-layer address.
     pub answers: BTreeMap<Name, BTreeMap<IpAddr, Vec<u8>>>,

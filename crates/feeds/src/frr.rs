@@ -210,7 +210,8 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
         let hops = if let Target::Forward(hops) = &target { &hops[..] } else { &[] };
         for hop in hops.iter().filter(|it| crate::lower::needs_arp(it.gateway)) {
             let is_static = is_the_kernels || entry.protocol == "static";
-            *device.has_sessions.entry(hop.interface.clone()).or_default() |= !is_static;
+            *device.daemon_hops.entry(hop.interface.clone()).or_default() +=
+                usize::from(!is_static);
         }
         if entry.protocol == "kernel" && ports.len() > 1 {
             device.static_choices.extend(ports.into_iter().map(|it| (it.clone(), dst.family())));

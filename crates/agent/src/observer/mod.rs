@@ -271,6 +271,7 @@ impl Observer {
     fn change_routes(&mut self, at: Instant, events: Vec<RouteEvent>) -> anyhow::Result<()> {
         let is_told = self.is_telling() && !events.is_empty();
         let prefixes: BTreeSet<Prefix> = events.iter().map(|it| it.dst).collect();
+        self.router.discount_hops(&prefixes);
         let around = self.listener.as_ref().and_then(|it| it.0.surroundings());
         let around = around.filter(|it| is_told && self.router.can_lower_apart(&events, it));
         let before =

@@ -86,7 +86,7 @@ pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
     for port in asked.filter_map(|it| it.dev.clone()) {
-        *device.has_sessions.entry(port).or_default() |= !route.is_static();
+        *device.daemon_hops.entry(port).or_default() += usize::from(!route.is_static());
     }
     let Some(mut target) = target(device, route) else { return };
     // The kernel's route for an address shows the address, if nothing else does.

@@ -2,7 +2,7 @@
 //!
 //! It must not be one of the router's own. With `arp_filter` or `rp_filter`, the route back to it counts too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use hopcheck_model::{Family, Header, Hook, Match, Name, Prefix, Stage, Tables, Unmodelled, VrfId};
@@ -55,9 +55,9 @@ pub(super) fn doubt_tunnels(
     device: &Device,
     around: &Surroundings,
     tables: &mut Tables,
-) -> BTreeSet<Name> {
+) -> BTreeMap<Name, usize> {
     let sources = BTreeSet::from_iter(device.tunnels.iter().filter_map(|it| it.address));
-    let mut open = BTreeSet::new();
+    let mut open = BTreeMap::new();
     for (port, peer) in around.peers.iter().filter(|it| it.1.arp == Arp::InItsSubnets) {
         let name = device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
         let Some(own) = device.interfaces.get(name) else { continue };
@@ -66,9 +66,9 @@ pub(super) fn doubt_tunnels(
             continue;
         }
         for src in sources.iter().filter(|it| it.is_ipv4() && !is_near(own, host(**it))) {
-            let has_session = device.has_sessions.get(name);
-            open.extend((has_session != Some(&true)).then(|| name.clone()));
-            if has_session == Some(&false) {
+            let daemon_hops = device.daemon_hops.get(name).copied();
+            open.insert(name.clone(), daemon_hops.unwrap_or_default());
+            if daemon_hops == Some(0) {
                 let ports = Some([port].into_iter().collect());
                 let rule = Unmodelled {
                     id: format!("ARP from {src} on {port}").into(),

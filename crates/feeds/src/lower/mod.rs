@@ -20,7 +20,7 @@ mod ports;
 mod premises;
 mod tunnel_exits;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Tables};
@@ -44,8 +44,8 @@ pub struct Lowered {
     pub is_interdependent: bool,
     /// Whether the filters hold only while the routes lead out of the same ports.
     pub filters_follow_routes: bool,
-    /// An IPv4 route by one of these may alter whether a tunnel gets answers to its ARP requests.
-    pub ports_without_session: BTreeSet<Name>,
+    /// The ports on which a tunnel gets answers to ARP only while a routing daemon has next hops there, and how many it has.
+    pub daemon_hops: BTreeMap<Name, usize>,
 }
 
 impl Surroundings {
@@ -70,7 +70,7 @@ impl Device {
         for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
-        let ports_without_session = arp::doubt_tunnels(self, around, &mut tables);
+        let daemon_hops = arp::doubt_tunnels(self, around, &mut tables);
         let checks_exits = tunnel_exits::doubt(self, &fibs, around, &mut tables);
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
@@ -84,7 +84,7 @@ impl Device {
             || tables.premises.bear_on_sources()
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();
-        Lowered { tables, is_interdependent, filters_follow_routes, ports_without_session }
+        Lowered { tables, is_interdependent, filters_follow_routes, daemon_hops }
     }
 
     /// Just the routes, with the unmodelled rules that stand for some.

@@ -194,7 +194,7 @@ fn a_leaf_beside_a_neighbour_that_answers_only_its_subnet_is_still_lowered_route
         let lowered =
             model.lowered_by_agent("a", &[("interfaces.txt", interfaces)], [route].into_iter());
         assert!(!lowered.is_interdependent);
-        assert_eq!(lowered.ports_without_session.contains("up"), is_doubted);
+        assert_eq!(lowered.daemon_hops["up"], usize::from(!is_doubted));
     }
 }
 

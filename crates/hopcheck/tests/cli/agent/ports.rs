@@ -405,6 +405,31 @@ fn a_route_into_a_tunnel_is_unmodelled_while_its_end_has_no_forwarding_entry() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_tunnel_that_needs_a_session_for_arp_is_doubted_once_the_last_daemons_route_goes() {
+    let nodes = Pair::wire();
+    nodes.sh("r2", "echo 2 > /proc/sys/net/ipv4/conf/up1/arp_ignore");
+    nodes.sh(
+        "r1",
+        "ip addr add 10.0.0.1 dev lo; ip link add vx up type vxlan id 7 local 10.0.0.1 dstport 4789 nolearning
+        for n in 1 2 3; do ip route add 10.1.2.$n via 10.2.1.2 proto bgp; done",
+    );
+    nodes.until_settled("r1");
+    let mut pair = Pair::of(nodes);
+    let agent = pair.agent("r2", &pair.cluster);
+    pair.spawn("r2", "agent", agent);
+    eventually("r2 has declared its setting", || {
+        pair.cluster.run("show", &["r2"], "").stdout.contains("up1 (ARP").then_some(())
+    });
+    pair.start_agent(SELDOM);
+    for n in 1..=3 {
+        pair.batch(&format!("route del 10.1.2.{n}"));
+        pair.until_all_is_reported();
+        assert_eq!(pair.shown().contains("ARP from 10.0.0.1 on up1"), n == 3);
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn a_subnet_is_a_links_no_more_once_an_edit_has_made_its_port_an_edge_port() {
     let pair = started("");
     let is_local = |subnet: &str| pair.shown().contains(&format!(r#""id":"default {subnet}""#));
