@@ -5,14 +5,17 @@
 //! Likewise it keeps their priorities, and the filters that are idle on the switch.
 
 mod equal_filters;
+mod renaming;
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Filter, Hook, Match, Name, Op, PortSet, Prefix, Tables, VrfId};
 
-use crate::filter_order::{as_idle, set_priorities};
+use self::renaming::Renaming;
+use crate::filter_order::as_idle;
 use crate::listing::Listing;
 
 /// For each name, what the switch may have under it: the recorded value, last, and those before it
@@ -45,6 +48,7 @@ pub struct Names {
     inherited: Vec<Arc<Filter>>,
     /// The ids of those that still are.
     standing: BTreeSet<Name>,
+    last_renaming: Cell<Option<Renaming>>,
 }
 
 /// The switch's tables, to be held against a controller's operations.
@@ -204,6 +208,7 @@ impl Names {
 
     /// Says whether one of the controller's filters has come or gone.
     pub fn handle_listing(&mut self, listing: Listing, ports: &[Name]) -> bool {
+        self.last_renaming.set(None);
         let (old, mut bears) = (std::mem::replace(&mut self.listing, listing), false);
         for filter in self.filters.values().filter_map(|it| it.last()?.as_ref()) {
             let merged = self.merged.remove(&filter.id);
@@ -346,34 +351,8 @@ impl Names {
                 named.to_mut().routes.insert(*key, Action::Group(id.clone()));
             }
         }
-        let mut priorities = BTreeMap::new();
-        let filters = self.in_claiming_order(actual, ports);
-        for &(id, values) in filters.iter().filter(|it| !actual.filters.contains_key(it.0)) {
-            let given = |own: &Arc<Filter>| {
-                let value = values.iter().flatten().rfind(|it| stands_for(own, it, ports))?;
-                actual.filters.contains_key(&own.id).then_some(value)
-            };
-            let Some(value) = named.filters.values().find_map(given) else { continue };
-            let equal = named.filters.values().filter(|own| given(own) == Some(value));
-            if let Some(own) = equal.max_by_key(|it| it.priority).cloned() {
-                rename(named.to_mut(), &own, id);
-                priorities.insert(id.clone(), value.priority);
-            }
-        }
-        if !priorities.is_empty() {
-            set_priorities(named.to_mut(), priorities);
-        }
-        // Of a rule in another shape, the piece that acts first takes the id.
-        for (id, values) in filters {
-            let first_piece = |it: &Arc<Filter>| {
-                let all = self.listing.pieces_of(it, &named, ports).into_iter();
-                all.filter(|it| actual.filters.contains_key(&it.id)).max_by_key(|it| it.priority)
-            };
-            if !named.filters.contains_key(id)
-                && let Some(own) = values.iter().rev().flatten().find_map(first_piece)
-            {
-                rename(named.to_mut(), &own, id);
-            }
+        if !self.filters.is_empty() {
+            named.to_mut().filters = self.renamed_filters(actual, ports);
         }
         named
     }
@@ -454,11 +433,6 @@ impl Names {
         self.merged.retain(|id, _| self.filters.contains_key(id));
         self.dropped.retain(|id, _| self.groups.contains_key(id));
     }
-}
-
-fn rename(tables: &mut Tables, own: &Filter, id: &Name) {
-    tables.filters.remove(&own.id);
-    tables.filters.insert(id.clone(), Filter { id: id.clone(), ..own.clone() }.into());
 }
 
 fn ports_of<'a>(actual: &'a Tables, key: &(VrfId, Prefix)) -> Option<&'a PortSet> {

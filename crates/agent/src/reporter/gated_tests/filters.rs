@@ -47,6 +47,17 @@ fn filters_keep_their_gated_priorities_while_the_switch_has_them_in_that_order()
     assert_eq!(scene.ranking(), "allow 100, block 50");
 }
 
+#[test]
+fn they_are_not_renamed_afresh_for_a_routes_report() {
+    let block = |Scene { reporter, .. }: &Scene| {
+        reporter.names.applied_to(&reporter.actual, &reporter.ports).filters["block"].clone()
+    };
+    let mut scene = with_an_exception();
+    let before = block(&scene);
+    scene.write(set(7, Action::Discard));
+    assert!(std::sync::Arc::ptr_eq(&before, &block(&scene)));
+}
+
 /// For route 0's address, which is the switch's own.
 fn inbound(id: &str, priority: i64, action: Action) -> Vec<Op> {
     let Op::SetFilter(it) = &rule(id, priority, false, action)[0] else { unreachable!() };
