@@ -310,6 +310,26 @@ fn an_agent_that_inherits_a_gated_filter_reads_the_record_before_it_reports() {
 }
 
 #[test]
+#[should_panic = "it sends one at a time"]
+fn known_issue_it_still_has_several_reports_of_routes_under_way() {
+    let mut scene = with_an_exception();
+    scene.restart(scene.log.len(), Vec::new());
+    let Scene { mut reporter, now, .. } = scene;
+    (1..5).for_each(|it| reporter.handle_observed(10, route(it, true)));
+    let mut batches = Vec::new();
+    for _ in 0..20 {
+        let ids = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
+        ids.iter().for_each(|&id| reporter.handle_recorded(id));
+        batches.push(ids.len());
+        if let Some(Reading { after, .. }) = reporter.poll_fetch() {
+            reporter.handle_recorded_changes(after, Some(Vec::new()), now);
+        }
+    }
+    assert_eq!(batches.iter().sum::<usize>(), 4);
+    assert!(batches.iter().any(|&it| it > 1), "it sends one at a time");
+}
+
+#[test]
 fn a_permit_leaves_the_cut_if_it_is_flushed_and_not_if_only_its_deny_goes() {
     let permit = || rule("nft 1", 0, false, Permit);
     for (left, ranking) in [(Vec::new(), ""), (permit(), "allow 100")] {
