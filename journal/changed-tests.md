@@ -110,3 +110,7 @@ Model testers who hadn't written them read the changed tests. Those that aren't 
 - `so_it_could_what_a_new_acl_denies…` (c7895a2f): **asked less**, since a gate that refused all such routes would have passed. **Restored.**
 - Two tests of filters in pieces (426cf076): **asked less.** One stays an expected failure. Firm route verdicts and the way round it are **restored**.
 - `a_vouch_that_waits_in_a_gateway…` (f3d9f654): as strict, with 409 for 503.
+- The expected failure of a gated replay failed for the wrong reason, and was replaced (d0fa3fb6). As strict, but its stall fell from 60 s to 15 s, so a slow machine could miss a regression.
+- The assertion that a new tunnel end passes beside a blind switch is gone (a7c18005). Accepted: it demanded an unsafe pass.
+- `a_client_that_has_run_through_a_restore_can_vouch` (1a8591aa) no longer covered a call with no header. **Restored.**
+- **No second reader saw** the restorations, or the test changes of 601f4ddb, b4c8d502 and the last fixes to paging.

@@ -87,17 +87,53 @@ The records of `scribe` and `registrar`, on three log nodes and five, showed no 
 | `gate.unreported`; `gate.held-lines`; the manifest's `has_tunnel_end` | ac4ce73b; dc3c9126; cc0b153a |
 | Optional fields of the alarms and the outbox | 8afa6abc to 22bd5e5f |
 
-## What comes next
+## Session 4 of 4 (2027-01-08)
 
-1. **Run the full CI at once.**
-2. **Two losses are open, with no test on main** ([given-up-nodes-come-back](bugs/given-up-nodes-come-back.md)). The branch `untested-succession` has a fix and a test that have never run.
-3. **Other work that didn't land.** The branch `agents2` (c31e34b3) mends two bugs that 4a7a9289 and 89e4454f made: a group keeps a next hop that the router dropped (compare with a premise that the port is down), and a link's failure waits for gated changes. It has expected failures for two lost permits.
-   The branch `pager2-untested-retrial` is for a retrial whose 10 s count its wait for a turn. None of these five bugs has a test on main.
-4. **No tester has tried** 785f7024, f2e1e7f1, 8f720cb8 or bd1bdfe8.
-5. **Two of the agent's tests ask less** since d7c4c075, by `rigger`'s reading: none shows paging while a doubt stands or after a restart, and `no_gated_change_comes_between…` assumes adjacent placement. Restore them.
-6. **The random paging test** fails 25 of 4,500 seeds, where 01cb2caa failed 22 ([random-paging-histories](bugs/random-paging-histories.md)).
-7. **The ruling on row 2.36 isn't applied.** The contract demands a late finding for that loop, and the same reports fit an order without it.
-8. **Other open bugs with no expected failure:** slowness; a node credential's rights; a waiver's overrun; BPF that the agent can't see; an earlier report that mends a garbled one; over 4,096 held lines; most of what no dump shows; a blanket `expect` that silences a stopped loop; some "Left" lines in `bugs/`.
-9. **Unexplained:** [a starved promise run that never settled](bugs/settling-never-ended.md); `bench family --if-safe --incident bad-default` answering `held` on busy cores; 4 of 900 timed verdicts that were `unmodelled` where `check` said `unsafe`;
-   late pages and resolves under load; one run with a short retention and a flood that broke F5, F6, F13 and G14; a plan's first step, taken while no agent ran, that hid a loop.
-10. **After the last fix:** the record against every promise, all scripts and controls, five runs on busy cores, a version with its folder, and the wave's timing again.
+Its first try was cut off before it handed in, and so doesn't count. The second went on from that work. No session follows.
+
+| testers | tried | finds | made by the fixes that they tried |
+|---|---|---|---|
+| `archivist` (the record), `assayer`, `steward` | 45ad0c0e | 15 | |
+| `tabulator` (the record), `quartermaster`, `envoy`, `referee`, `joiner`, `herald` | c7895a2f | 30 | 9 |
+| `marshal` | f5f367f1 | 7 | 5 |
+| `glazier`, `bailiff` | bf4df189 | 14 | 7 |
+| `proctor`, `bugler` | a7c18005 | 9 | 5 |
+| `cooper` | f2343458 | 6 | 6 |
+
+**Every batch of fixes brought new bugs,** most in the gate beside blind switches, gated filters under an agent, and retired prefixes in paging. One fix was undone (609624e4).
+
+**Stored formats,** all added to what 45ad0c0e wrote. The release is 0.6.0, and its folder is in the tests.
+
+| format | commit |
+|---|---|
+| Optional fields of the alarms; the outbox has all of a change's kept operations | ab07e8eb, 204e587a, 2f760abe, b3b6d405 |
+| A second key for a report that clashed twice, in `gate.unreported` | d7348600 |
+| Up to 8,192 lines in `gate.held-lines` | c09796c6 |
+
+The protocol stays 9. The nodes have a new service, `lineage` (a58c7f5b), and the API an optional header, `hopcheck-lineage` (1a8591aa).
+
+**What the round cost the wave,** by the method of session 1. No answer was wrong. The gate, timed waves and blind spots weren't measured.
+
+| | 09f60b3 | aa08ad1d |
+|---|---|---|
+| p50, ms | 2.61, 2.67, 2.68 | 2.79, 2.80, 2.76 |
+| p99, ms | 6.39, 6.33, 6.23 | 6.65, 6.42, 6.29 |
+| Longest wait, ms | 27, 30, 32 | 44, 31, 42 |
+| Load, s | 26.7, 17.7, 17.1 | 17.2, 17.8, 17.7 |
+| The leader's cores | 1.63, 1.74, 1.72 | 1.96, 1.85, 1.82 |
+
+## What is left
+
+The README lists the open bugs, and [known-rows.md](known-rows.md) has the state of each that was known before the round.
+
+**Open, with no expected failure**
+- Slowness, and the rows that known-rows.md has as not tried.
+- BPF that the agent can't see, parts of what no dump shows, and a node credential's false verdicts.
+- In paging: the slow end of an alert of 20,000 prefixes, what an earlier build excused for good, and a rollback that repeats its `expect`.
+- Some "Left" lines in [bugs/](bugs).
+
+**Not explained**
+- [A starved run that never settled](bugs/settling-never-ended.md). Late pages and resolves under load. One run with a short retention and a flood that broke F5, F6, F13 and G14.
+- `faults` twice gave no answer for 90 s on a busy machine, and connection resets once gave 12 s with no answers.
+- Four of 12 seeds of a tester's random gated filters fail, and weren't reduced. Nor were the early trusts that another's random resends flag.
+- After a failed `log members` and then a start with no disks, gateways once refused the real log.

@@ -12,4 +12,4 @@
 
 **Cost.** Direct traffic to the range through that switch is `unknown` too.
 
-**Still open.** The targets of IPVS, and of NAT by a map with a random key, aren't followed.
+**Still open.** The targets of NAT by a map with a random key aren't followed.
