@@ -1,7 +1,6 @@
-# An alert went on for a loss that was expected when its loop was stopped
+# An alert goes on for a loss that was expected when its loop was stopped
 
-- **Found by** the model tester `klaxon`. One change loses two prefixes. One of them then loops, and a change that expects its loss stops that. The other is put back, and the alert stayed.
-- **Cause.** `note_retirements` kept an `expect` for another prefix than the witness's only through `lost_anew`, which needs an unsafe verdict, and stopping a loop is safe.
-- **Fix.** `alarms/stops.rs` reads the tables around a change that writes one of an alarm's routes and expects its loss. If the route looped until then, it is retired.
-- **Tests.** `loops::an_alert_of_two_prefixes_does_not_go_on_…` and the one after it, in `tests/tracking/paging`. The tester's scripts weren't at hand, and its variant under a waiver has no test.
-- **Cost.** Up to 16 reads of the tables a round, for 128 routes in all. Past those the alert goes on as before.
+- **Found by** the model tester `klaxon`. One change loses two prefixes. One of them then loops, and a change that expects its loss stops that. The other is put back, and the alert stays.
+- **Cause.** `note_retirements` keeps an `expect` for another prefix than the witness's only through `lost_anew`, which needs an unsafe verdict, and stopping a loop is safe.
+- **Open.** 2f760abe read the tables around such a change, and retired each route that had looped until then. That [ended other alerts early](expected-stop-ends-alerts-early.md), and was undone.
+- **Test.** `loops::known_issue_an_alert_of_two_prefixes_goes_on_for_one_whose_loop_an_expected_change_stopped` in `tests/tracking/paging`. The tester saw the same under a waiver, which has no test.

@@ -24,7 +24,6 @@ mod retrial;
 mod routes;
 mod second_breaks;
 mod sequel;
-mod stops;
 mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

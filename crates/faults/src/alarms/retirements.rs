@@ -14,7 +14,6 @@ use hopcheck_model::{
 use super::Alarms;
 use super::alarm::{Alarm, Phase};
 use super::naming::is_unlisted;
-use super::stops::Stops;
 use super::withdrawals::Withdrawal;
 use crate::cuts::MOST_REPLAYED;
 use crate::growth::may_deliver;
@@ -23,7 +22,7 @@ use crate::probes::listed_prefixes;
 use crate::waivers::{is_about, within};
 
 /// A loop keeps so many routes that later changes have retired, and one look reads as many.
-pub(super) const MOST_RETIRED: usize = 1024;
+const MOST_RETIRED: usize = 1024;
 
 impl Alarms {
     /// How much each alarm has retired, if anything.
@@ -112,22 +111,17 @@ impl Alarms {
         let mut standing = Vec::from_iter(standing);
         let Some(read) = standing.iter().map(|it| it.0.through).min() else { return Ok(()) };
         let after = after.max(read).max(Position(now.0.saturating_sub(MOST_REPLAYED)));
-        let (after, mut stops) = (after.max(ledger.oldest()), Stops::default());
+        let after = after.max(ledger.oldest());
         for placed in ledger.steps(after).take(now.0.saturating_sub(after.0) as usize) {
             let placed = placed?;
             for change in placed.step.changes.iter().filter(|it| !it.expect.is_empty()) {
                 let own = standing.iter_mut();
-                let own =
-                    own.filter(|it| it.0.has(change.switch) && it.0.through < placed.position);
-                let mut own = Vec::from_iter(own);
-                if own.is_empty() {
+                let mut own = own
+                    .filter(|it| it.0.has(change.switch) && it.0.through < placed.position)
+                    .peekable();
+                if own.peek().is_none() {
                     continue;
                 }
-                stops.note(
-                    ledger,
-                    (placed.position, change),
-                    own.iter_mut().map(|it| &mut *it.2),
-                )?;
                 let meant = || change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
                 let anew = lost_anew(ledger, placed.position, change, &network)?;
                 for (_, header, alarm) in own {
