@@ -302,16 +302,14 @@ impl Alarm {
             self.is_excused_by(evidence.waivers.iter().map(|it| &it.expect), evidence.now);
         let stands = self.stands(evidence.now);
         // A waiver may outlast the history, and the step may have been too large to keep.
-        let is_all_it_has =
-            stands && !self.is_meant && self.is_dropped(evidence.oldest) && self.kept.is_none();
+        let has_its_step = self.kept.is_some() || !self.is_dropped(evidence.oldest);
+        let is_all_it_has = stands && !self.is_meant && !has_its_step;
         let sequel = self.sequel.as_ref().filter(|_| self.kept.is_some() && stands);
         match &self.phase {
             _ if sequel.is_some_and(|it| it.is_behind(evidence.oldest, evidence.at)) => {
                 self.phase = Phase::Due;
             }
-            _ if stands && self.kept.is_some() && self.is_homeless.is_none() => {
-                self.phase = Phase::Due
-            }
+            _ if stands && has_its_step && self.is_homeless.is_none() => self.phase = Phase::Due,
             Phase::Waived(ids)
                 if *ids == evidence.waiver_ids() && (stands || self.findings.is_empty()) => {}
             _ if is_all_it_has && is_waived => _ = self.excuse(evidence.waivers),

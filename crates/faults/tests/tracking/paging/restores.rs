@@ -299,3 +299,22 @@ fn known_issue_all_of_a_large_change_is_followed_if_only_an_alertmanager_has_its
     let left = mend_all_after(by_an_alertmanager, 319, 320);
     assert_eq!(left, 1, "it is past what the annotation holds");
 }
+
+#[test]
+fn an_earlier_releases_alarm_keeps_its_step_before_that_is_dropped() {
+    for hosts in [HOSTS, [HOSTS[1], HOSTS[0]]] {
+        let mut scene = Scene::forgetful();
+        scene.lose_both("tor2", "discard".into());
+        assert_eq!(scene.settle(), 1);
+        for field in ["kept", "sequel", "is_homeless"] {
+            scene.leader.upgrade_alarms_without(field);
+        }
+        assert_eq!(scene.settle(), 1);
+        scene.age();
+        for host in hosts {
+            assert_eq!(scene.settle(), 1, "{host} is still lost");
+            scene.lead("tor2", host, &["h"]);
+        }
+        assert_eq!(scene.settle(), 0);
+    }
+}
