@@ -198,3 +198,60 @@ fn known_issue_a_withdrawal_is_put_back_after_the_loop_was_stopped() {
     play(&mut scene, [("tor2", both("discard".into())), ("tor1", HOSTS.map(unroute).into())]);
     assert_pages_until_both_are_back(&mut scene, "it was put back late");
 }
+
+/// tor2 loops both, retires the second by this action, and mends the first after the later changes.
+fn pages_after_a_retirement(action: Value, later: Vec<(&'static str, Vec<Value>)>) -> usize {
+    let mut scene = Scene::new(Default::default());
+    play(&mut scene, [("tor2", vec![group(&[])]), ("tor2", both(json!({"ports": ["up1"]})))]);
+    scene.world.submit_with_expect("tor2", vec![route(HOSTS[1], action)], json!({"dst": HOSTS[1]}));
+    scene.settle();
+    play(&mut scene, later);
+    scene.lead("tor2", HOSTS[0], &["h"]);
+    scene.settle()
+}
+
+#[test]
+fn a_resync_puts_back_no_route_to_a_group_that_stays_empty() {
+    for (ports, paged) in [(&[][..], 0), (&["up1"], 1)] {
+        let tables = vec![
+            json!({"op": "clear"}),
+            group(ports),
+            route("10.0.0.0/30", json!({"ports": ["up1", "up2"]})),
+            route("10.0.0.4/30", json!({"ports": ["h"]})),
+            route(HOSTS[0], json!({"ports": ["up1"]})),
+            route(HOSTS[1], json!({"group": "g"})),
+        ];
+        let later = vec![("tor2", tables), ("tor2", vec![route(HOSTS[1], "discard".into())])];
+        assert_eq!(pages_after_a_retirement(json!({"group": "g"}), later), paged);
+    }
+}
+
+#[test]
+#[should_panic = "it is retired"]
+fn known_issue_a_retired_prefix_pages_once_its_null_route_moves_to_another_switch() {
+    let null = ("spine1", vec![route(HOSTS[1], "discard".into())]);
+    let up = ("tor2", vec![route(HOSTS[1], json!({"ports": ["up1"]}))]);
+    assert_eq!(pages_after_a_retirement("discard".into(), vec![null.clone()]), 0);
+    assert_eq!(pages_after_a_retirement("discard".into(), vec![null, up]), 0, "it is retired");
+}
+
+#[test]
+#[should_panic = "it is retired"]
+fn known_issue_a_retired_prefix_pages_once_the_spines_resync_without_its_null_route() {
+    for keeps_it in [true, false] {
+        let mut scene = Scene::new(Default::default());
+        play(&mut scene, [("tor2", both(json!({"ports": ["up1"]})))]);
+        let null = route(HOSTS[1], "discard".into());
+        for spine in ["spine1", "spine2"] {
+            scene.world.submit_with_expect(spine, vec![null.clone()], json!({"dst": HOSTS[1]}));
+        }
+        scene.settle();
+        let mut tables =
+            vec![json!({"op": "clear"}), route("10.0.0.0/30", json!({"ports": ["t1"]}))];
+        tables.extend(["10.0.0.4/31", HOSTS[0]].map(|it| route(it, json!({"ports": ["t2"]}))));
+        tables.extend(keeps_it.then_some(null));
+        play(&mut scene, [("spine1", tables.clone()), ("spine2", tables)]);
+        scene.lead("tor2", HOSTS[0], &["h"]);
+        assert_eq!(scene.settle(), 0, "{}", if keeps_it { "the control" } else { "it is retired" });
+    }
+}
