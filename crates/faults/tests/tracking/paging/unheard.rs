@@ -148,3 +148,40 @@ fn known_issue_a_filter_has_lost_it_again_just_before_the_restore() {
     let changes = [both("discard".into()), vec![null_filter(BOTH[1])]];
     assert_pages_for_the_second(restored(after(&changes), &changes));
 }
+
+/// Three are lost, and come back in two parts. One of those is retired as soon as it is back.
+fn pages_after_retiring(index: usize, meant: &str) -> usize {
+    let all = [BOTH[0], "10.9.4.0/24", "10.9.6.0/24"];
+    let parts = [&all[..1], &all[1..]];
+    let (retired, live) = (parts[index], parts[1 - index]);
+    let (up, null) = (json!({"ports": ["h2"]}), json!("discard"));
+    let each =
+        |own: &[&str], to: &Value| Vec::from_iter(own.iter().map(|it| route(it, to.clone())));
+    let mut lost = after(&[each(&all, &up), each(&all, &null)]);
+    for part in parts {
+        lost.world.submit("tor2", each(part, &up));
+        lost.settle();
+        if part == retired {
+            lost.world.submit_with_expect("tor2", each(part, &null), json!({"dst": meant}));
+            lost.settle();
+        }
+    }
+    let mut scene = restored(lost, &[each(retired, &null), each(live, &up)]);
+    for dst in live {
+        scene.lead("spine1", dst, &["t2"]);
+        scene.lead("tor1", dst, &["up1"]);
+    }
+    scene.world.waivers.clear();
+    scene.settle()
+}
+
+#[test]
+fn it_does_not_if_it_came_back_and_was_then_retired() {
+    assert_eq!(pages_after_retiring(0, BOTH[0]), 0);
+}
+
+#[test]
+#[should_panic = "both are retired"]
+fn known_issue_two_that_came_back_page_although_one_change_retired_them() {
+    assert_eq!(pages_after_retiring(1, "10.9.4.0/22"), 0, "both are retired");
+}
