@@ -18,3 +18,4 @@
 
 The model tester `proctor` found that the header got new calls refused, if the clients took it from such a gateway. They now take it from the best one, which can cost a second if one is silent
 (`a_gateway_that_has_missed_a_restore_gets_no_new_call_refused`, and its twin in Python). `known_issue_nor_is_a_copy_that_names_no_log` shows what is left.
+The model tester `assessor` showed that such a call is still refused if it begins while no gateway is ready. No fix was tried, and no test shows it.

@@ -1,6 +1,6 @@
 //! A route that a change wrote, expecting its loss, excuses that only until it is put back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hopcheck_model::{Action, Change, Kind, Match, Op, Prefix, SwitchId, VrfId};
 use serde::{Deserialize, Serialize};
@@ -30,15 +30,6 @@ impl Withdrawal {
 
     /// Those that the change takes back: by a route that leads on, or by removing a null route.
     pub fn put_back_by(change: &Change, known: &BTreeSet<Self>) -> BTreeSet<Self> {
-        let groups = BTreeMap::from_iter(change.ops.iter().filter_map(|op| match op {
-            Op::SetGroup { id, ports } => Some((id, ports)),
-            _ => None,
-        }));
-        let leads_nowhere = |action: &Action| match action {
-            Action::Ports(ports) => ports.is_empty(),
-            Action::Group(id) => groups.get(id).is_some_and(|it| it.is_empty()),
-            _ => matches!(action, Action::Discard | Action::Deny),
-        };
         let mut all = BTreeSet::new();
         for op in &change.ops {
             if *op == Op::Clear {
@@ -49,7 +40,12 @@ impl Withdrawal {
             let Some(own) = Self::by(change.switch, op) else { continue };
             let null = Self { is_a_deletion: false, ..own };
             match op {
-                Op::SetRoute { action, .. } if leads_nowhere(action) => _ = all.remove(&null),
+                Op::SetRoute { action: Action::Discard | Action::Deny, .. } => {
+                    _ = all.remove(&null)
+                }
+                Op::SetRoute { action: Action::Ports(ports), .. } if ports.is_empty() => {
+                    all.remove(&null);
+                }
                 Op::SetRoute { .. } => all.extend([null, own.at_home()]),
                 _ => _ = all.insert(null),
             }
