@@ -76,11 +76,12 @@ impl Scene {
         self.leader.paged.len()
     }
 
-    /// Records harmless steps until the ledger has dropped all that are there now.
+    /// Records harmless steps until the ledger has dropped all, those too. It drops them on another
+    /// thread, so some would otherwise be left by chance.
     pub fn age(&mut self) {
         let ledger = self.world.ledger();
         let last = ledger.head().position;
-        while ledger.oldest() <= last {
+        while ledger.oldest() <= last || ledger.oldest() < ledger.head().position {
             self.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
             while ledger.usage().backlog > 0 {
                 std::thread::sleep(Duration::from_millis(1));

@@ -96,8 +96,7 @@ fn a_deleted_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
     }
 }
 
-#[test]
-fn nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
+fn with_a_part_of_a_loop_stopped() -> Scene {
     let mut scene = Scene::forgetful();
     let permit = json!({"op": "set_filter", "id": "p", "priority": 2, "action": "permit",
         "match": {"dst": HOSTS[0]}});
@@ -105,6 +104,23 @@ fn nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
     scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
     assert_eq!(scene.settle(), 1);
     scene.world.submit_with_expect("tor2", vec![delete_filter("p")], json!({}));
+    scene
+}
+
+#[test]
+#[should_panic = "the expected loss pages"]
+fn known_issue_its_own_loss_stays_quiet_although_retention_has_passed_the_tracker() {
+    let mut scene = with_a_part_of_a_loop_stopped();
+    assert_eq!(scene.settle(), 1);
+    scene.age();
+    scene.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
+    scene.leader.fail_over();
+    assert_eq!(scene.settle(), 1, "the expected loss pages");
+}
+
+#[test]
+fn nor_does_one_that_stopped_a_part_of_a_loop_long_ago() {
+    let mut scene = with_a_part_of_a_loop_stopped();
     assert_eq!(settle(&mut scene, true), 1);
     scene.lead("tor2", HOSTS[1], &["h"]);
     assert_eq!(scene.settle(), 0, "only an expected loss is left");
