@@ -99,8 +99,12 @@ Its first try was cut off before it handed in, and so doesn't count. The second 
 | `glazier`, `bailiff` | bf4df189 | 14 | 7 |
 | `proctor`, `bugler` | a7c18005 | 9 | 5 |
 | `cooper` | f2343458 | 6 | 6 |
+| `assessor` (the record), `sexton` | aa08ad1d, b153d959 | 5 | 3 |
 
-**Every batch of fixes brought new bugs,** most in the gate beside blind switches, gated filters under an agent, and retired prefixes in paging. One fix was undone (609624e4).
+**Every batch of fixes brought new bugs,** most in the gate beside blind switches, gated filters under an agent, and retired prefixes in paging. Three fixes were undone (609624e4, 8506b09a, b153d959), and a part of 2f760abe.
+
+**Five runs of the Rust suite at once,** on f2343458 at a load average of up to 930, had [one failure](bugs/expected-stop-pages-past-retention.md), which is an open bug.
+A run on 45ad0c0e at up to 1,100 had four: [one with a likely cause](bugs/long-request-finds-no-leader.md), and three of the agent's whose switch stayed blind, which aren't explained.
 
 **Stored formats,** all added to what 45ad0c0e wrote. The release is 0.6.0, and its folder is in the tests.
 
@@ -129,6 +133,7 @@ The README lists the open bugs, and [known-rows.md](known-rows.md) has the state
 **Open, with no expected failure**
 - Slowness, and the rows that known-rows.md has as not tried.
 - BPF that the agent can't see, parts of what no dump shows, and a node credential's false verdicts.
+- [An agent's lag under one flapping route](bugs/flap-on-small-session.md), and a new call's refusal beside a gateway that has missed a restore.
 - In paging: the slow end of an alert of 20,000 prefixes, what an earlier build excused for good, and a rollback that repeats its `expect`.
 - Some "Left" lines in [bugs/](bugs).
 

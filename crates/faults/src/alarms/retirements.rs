@@ -125,16 +125,11 @@ impl Alarms {
                 let meant = || change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
                 let anew = lost_anew(ledger, placed.position, change, &network)?;
                 for (_, header, alarm) in own {
-                    let anew = anew.clone().filter(|_| alarm.retired.len() < MOST_RETIRED);
                     if meant().any(|it| it.matching.holds(header)) {
                         alarm.phase = Phase::Due;
-                        // A restored log wouldn't show that a waived witness had come back.
-                        let was_back = alarm.findings.is_empty();
-                        if let Some(anew) = anew.filter(|it| was_back && it.matching.holds(header))
-                        {
-                            alarm.keep_retired(anew);
-                        }
-                    } else if let Some(anew) = anew {
+                    } else if let Some(anew) =
+                        anew.clone().filter(|_| alarm.retired.len() < MOST_RETIRED)
+                    {
                         let undo = alarm.kept.as_ref().map(|it| it.undo()).unwrap_or_default();
                         let mut routes = undo.ops().filter_map(|it| it.1.route());
                         if routes.any(|it| Match::route(it.0, it.1) == anew.matching) {

@@ -176,12 +176,36 @@ fn pages_after_retiring(index: usize, meant: &str) -> usize {
 }
 
 #[test]
-fn it_does_not_if_it_came_back_and_was_then_retired() {
-    assert_eq!(pages_after_retiring(0, BOTH[0]), 0);
+#[should_panic = "it is retired"]
+fn known_issue_it_does_not_if_it_came_back_and_was_then_retired() {
+    assert_eq!(pages_after_retiring(0, BOTH[0]), 0, "it is retired");
 }
 
 #[test]
 #[should_panic = "both are retired"]
 fn known_issue_two_that_came_back_page_although_one_change_retired_them() {
     assert_eq!(pages_after_retiring(1, "10.9.4.0/22"), 0, "both are retired");
+}
+
+#[test]
+#[should_panic = "after a drain: true"]
+fn known_issue_an_expected_drain_that_is_put_back_retires_no_waived_loss_inside_it() {
+    let (whole, parts) = ("10.0.0.4/30", ["10.0.0.5", "10.0.0.7"]);
+    let up = || vec![route(whole, json!({"ports": ["h2"]}))];
+    for drains in [false, true] {
+        let mut scene = after(&[up(), parts.map(|it| route(it, "discard".into())).into()]);
+        scene.world.submit("tor2", vec![super::world::unroute(parts[0])]);
+        scene.settle();
+        if drains {
+            let null = vec![route(whole, "discard".into())];
+            scene.world.submit_with_expect("tor2", null, json!({"dst": whole}));
+            scene.settle();
+            scene.world.submit("tor2", up());
+            scene.settle();
+        }
+        scene.world.waivers.clear();
+        scene.settle();
+        let pages = scene.leader.paged("summary").iter().any(|it| it.starts_with("tor2"));
+        assert!(pages, "after a drain: {drains}");
+    }
 }
