@@ -113,4 +113,6 @@ Model testers who hadn't written them read the changed tests. Those that aren't 
 - The expected failure of a gated replay failed for the wrong reason, and was replaced (d0fa3fb6). As strict, but its stall fell from 60 s to 15 s, so a slow machine could miss a regression.
 - The assertion that a new tunnel end passes beside a blind switch is gone (a7c18005). Accepted: it demanded an unsafe pass.
 - `a_client_that_has_run_through_a_restore_can_vouch` (1a8591aa) no longer covered a call with no header. **Restored.**
-- **No second reader saw** the restorations, or the test changes of 601f4ddb, b4c8d502 and the last fixes to paging.
+- Four tests became expected failures when their fixes were undone. Two of them now stop at their first failing case.
+- `Scene::age` (8f58a018): a stricter end, but it no longer leaves a step by chance. All paging tests were run once with a step left, and only the one with [the open bug](bugs/expected-stop-pages-past-retention.md) failed.
+- **No second reader saw** the restorations, but for the last.
