@@ -115,4 +115,5 @@ Model testers who hadn't written them read the changed tests. Those that aren't 
 - `a_client_that_has_run_through_a_restore_can_vouch` (1a8591aa) no longer covered a call with no header. **Restored.**
 - Four tests became expected failures when their fixes were undone. Two of them now stop at their first failing case.
 - `Scene::age` (8f58a018): a stricter end, but it no longer leaves a step by chance. All paging tests were run once with a step left, and only the one with [the open bug](bugs/expected-stop-pages-past-retention.md) failed.
+- The promise check's lie of a wrong turn sent a witness out of `l9`. In one run the true witness went there already, so nothing was caught, and the test failed. It now takes `l8` then.
 - **No second reader saw** the restorations, but for the last.

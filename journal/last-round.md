@@ -99,7 +99,7 @@ Its first try was cut off before it handed in, and so doesn't count. The second 
 | `glazier`, `bailiff` | bf4df189 | 14 | 7 |
 | `proctor`, `bugler` | a7c18005 | 9 | 5 |
 | `cooper` | f2343458 | 6 | 6 |
-| `assessor` (the record), `sexton` | aa08ad1d, b153d959 | 6 | 3 |
+| `assessor` (the record), `sexton` | aa08ad1d, b153d959 | 7 | 3 |
 
 **Every batch of fixes brought new bugs,** most in the gate beside blind switches, gated filters under an agent, and retired prefixes in paging. Three fixes were undone (609624e4, 8506b09a, b153d959), and a part of 2f760abe.
 
@@ -133,7 +133,7 @@ The README lists the open bugs, and [known-rows.md](known-rows.md) has the state
 **Open, with no expected failure**
 - Slowness, and the rows that known-rows.md has as not tried.
 - BPF that the agent can't see, parts of what no dump shows, and a node credential's false verdicts.
-- [A brief fault that is missed after a change of leader](bugs/missed-after-failover.md).
+- [A brief fault that is missed after a change of leader](bugs/missed-after-failover.md), and [a suspicion that is withdrawn too soon](bugs/withdrawn-before-catch-up.md).
 - [An agent's lag under one flapping route](bugs/flap-on-small-session.md), and a new call's refusal beside a gateway that has missed a restore.
 - In paging: the slow end of an alert of 20,000 prefixes, what an earlier build excused for good, and a rollback that repeats its `expect`.
 - Some "Left" lines in [bugs/](bugs).

@@ -65,7 +65,9 @@ const LIES: &[(&str, Promise, Lie)] = &[
     }),
     ("a witness takes a wrong turn", Promise::Witness, |record| {
         let turn = |it: &mut Verdict| {
-            it.violations.first_mut().map(|it| it.paths[0].hops[0].out = Some("l9".into()))
+            let out = &mut it.violations.first_mut()?.paths[0].hops[0].out;
+            *out = Some(if out.as_deref() == Some("l9") { "l8" } else { "l9" }.into());
+            Some(())
         };
         alter(record, is_orderly, turn)
     }),
