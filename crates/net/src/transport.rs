@@ -29,7 +29,7 @@ pub const LINEAGE_SERVICE: &str = "lineage";
 /// A node serves these before it knows all revocations, which it learns only from a running log.
 const EARLY_SERVICES: [&str; 2] = [LOG_SERVICE, LINEAGE_SERVICE];
 /// Changes only if nodes of two releases can no longer work together.
-const PROTOCOL: u32 = 9;
+const PROTOCOL: u32 = 10;
 const GREETING_BYTES: usize = 4096;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 32 << 10;
