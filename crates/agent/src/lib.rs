@@ -179,10 +179,8 @@ async fn report(
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
     comparisons.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mark = |(time_us, seq): (i64, Seq), sign_off| Mark {
-        switch: settings.switch.clone(),
-        time_us,
-        seq,
         sign_off,
+        ..Mark::new(settings.switch.clone(), time_us, seq)
     };
     // From here on it is a source, and so a blind spot until its tables have been read.
     unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));

@@ -67,7 +67,7 @@ mod tests {
         let owners = Owners::new(&stored.collect());
         let is_outdated = |last_seq, placed| {
             let sequencer = Sequencer::<()>::without_clock([Seq(placed); 201], Position(0));
-            let report = Progress { switch, time_us: 1, last_seq: Seq(last_seq), sign_off: false };
+            let report = Progress::new(switch, 1, Seq(last_seq));
             owners.has_outdated(&report, &sequencer)
         };
         assert_eq!([is_outdated(4, 5), is_outdated(5, 7), is_outdated(4, 4)], [true, false, false]);

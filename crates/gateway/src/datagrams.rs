@@ -55,7 +55,7 @@ async fn read(socket: UdpSocket, queues: Vec<mpsc::Sender<Vec<Datagram>>>) {
             && let Ok(length) = socket.try_recv(&mut buffer)
         {
             count += 1;
-            if let Ok(datagram) = buffer[..length].try_into().map(Datagram)
+            if let Some(datagram) = Datagram::from_bytes(&buffer[..length])
                 && let Some(batch) =
                     batches.get_mut((datagram.beacon() % (1 << CORE_BITS)) as usize)
             {

@@ -36,12 +36,7 @@ fn time(what: &str, changes: Vec<Change>) {
             seqs[change.switch.index()] = change.seq;
             sequencer.handle_change(change, (), now_us);
         }
-        let report = |index: usize| Progress {
-            switch: SwitchId(index as u32),
-            time_us: now_us - 1,
-            last_seq: seqs[index],
-            sign_off: false,
-        };
+        let report = |index: usize| Progress::new(SwitchId(index as u32), now_us - 1, seqs[index]);
         let due = (round % 10..SWITCHES).step_by(10).filter(|_| timed);
         sequencer.handle_progress(&due.map(report).collect::<Vec<_>>(), now_us);
         placed += std::iter::from_fn(|| sequencer.poll(now_us)).count();

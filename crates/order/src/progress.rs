@@ -17,13 +17,25 @@ pub struct Progress {
     pub last_seq: Seq,
     /// The switch reports nothing after `last_seq`, and is no longer to be waited for.
     pub sign_off: bool,
+    /// From an agent: it has read the switch's changes up to this `seq`, and none of them is pending.
+    pub installed: Option<Seq>,
+    /// From an agent: its first report above `last_seq` goes alone.
+    pub is_quiet: bool,
+    /// The source measures its clock's offset from the cluster's.
+    pub is_measured: bool,
 }
 
 impl Progress {
+    /// A report that says nothing else.
+    pub fn new(switch: SwitchId, time_us: u64, last_seq: Seq) -> Self {
+        let (sign_off, installed, is_quiet, is_measured) = Default::default();
+        Self { switch, time_us, last_seq, sign_off, installed, is_quiet, is_measured }
+    }
+
     /// The sign-off that stands for the end of a stream of timed changes with no progress reports.
     /// It has no time, and doesn't end a source that reports its progress by another way.
     pub fn end_of_input(switch: SwitchId, last_seq: Seq) -> Self {
-        Self { switch, time_us: 0, last_seq, sign_off: true }
+        Self { sign_off: true, ..Self::new(switch, 0, last_seq) }
     }
 
     pub(crate) fn is_end_of_input(&self) -> bool {

@@ -31,7 +31,7 @@ fn run(asleep: Range<u64>, is_read: impl Fn(usize, u64) -> bool) -> Outcome {
         outcome.waits_ms.push(None);
         for index in (0..SWITCHES).filter(|&it| it == changing || it % 10 == ms as usize % 10) {
             let (switch, last_seq) = (SwitchId(index as u32), seqs[index]);
-            let progress = Progress { switch, time_us: now_us, last_seq, sign_off: false };
+            let progress = Progress::new(switch, now_us, last_seq);
             queues[index].push_back((progress, (index == changing).then_some(ms)));
         }
         if asleep.contains(&ms) {

@@ -53,7 +53,7 @@ impl Scene {
                 let time_us = (self.true_us - delay_us).saturating_add_signed(it.skew_us);
                 (it.claimed_us, it.last_delay_us) = (time_us.max(it.claimed_us + 1), delay_us);
                 let last_seq = self.sequencer.received_seq(switch);
-                let report = Progress { switch, time_us: it.claimed_us, last_seq, sign_off: false };
+                let report = Progress::new(switch, it.claimed_us, last_seq);
                 self.sequencer.handle_progress(&[report], wall_us);
             }
             while let Some(event) = self.sequencer.poll(wall_us) {

@@ -9,7 +9,7 @@ const NOW_US: u64 = 1_800_000_000_000_000;
 fn the_end_of_a_rule_does_not_say_that_the_tables_are_known() {
     let (switch, mut sequencer) =
         (SwitchId(0), Sequencer::new(Settings::default(), [], Position(0)));
-    let report = Progress { switch, time_us: NOW_US, last_seq: Seq(0), sign_off: false };
+    let report = Progress::new(switch, NOW_US, Seq(0));
     sequencer.handle_progress(&[report], NOW_US);
     let later_us = NOW_US + 5_000_000;
     let mut known_after = |seq, ops| {
@@ -27,7 +27,7 @@ fn the_end_of_a_rule_does_not_say_that_the_tables_are_known() {
 fn it_is_placed_although_nothing_follows() {
     let (switch, mut sequencer) =
         (SwitchId(0), Sequencer::new(Settings::default(), [], Position(0)));
-    let report = Progress { switch, time_us: NOW_US, last_seq: Seq(0), sign_off: false };
+    let report = Progress::new(switch, NOW_US, Seq(0));
     sequencer.handle_progress(&[report], NOW_US);
     assert!(sequencer.poll(NOW_US).is_none());
     let (time_us, ops) =

@@ -8,7 +8,7 @@ const SWITCH: SwitchId = SwitchId(0);
 
 /// Whether the switch is a source after this report.
 fn report(sequencer: &mut Sequencer<()>, time_us: u64, last_seq: u64, sign_off: bool) -> bool {
-    let progress = Progress { switch: SWITCH, time_us, last_seq: Seq(last_seq), sign_off };
+    let progress = Progress { sign_off, ..Progress::new(SWITCH, time_us, Seq(last_seq)) };
     sequencer.handle_progress(&[progress], NOW_US);
     sequencer.sources() == [SWITCH]
 }
@@ -134,12 +134,7 @@ fn the_end_of_a_file_signs_off_only_a_switch_that_reports_no_progress() {
 fn a_sign_off_that_a_leader_died_with_reaches_the_next_but_never_ends_a_later_session() {
     let (mut sequencer, mut stored, mut marks) = (sequencer(), Roster::default(), Marks::default());
     report(&mut sequencer, NOW_US - 900, 3, false);
-    marks.insert(Progress {
-        switch: SWITCH,
-        time_us: NOW_US - 500,
-        last_seq: Seq(3),
-        sign_off: true,
-    });
+    marks.insert(Progress { sign_off: true, ..Progress::new(SWITCH, NOW_US - 500, Seq(3)) });
     marks.take();
     marks.forget(SWITCH);
     for sources in [vec![], vec![SWITCH]] {
@@ -163,8 +158,7 @@ fn a_switch_stays_stale_until_its_late_report_has_a_position() {
         report(&mut sequencer, NOW_US, 4, sign_off);
         assert!(is_stale_at(&mut sequencer, NOW_US + 20_000));
         assert_eq!(sequencer.placed_seq(SWITCH), Seq(3));
-        let progress =
-            Progress { switch: SWITCH, time_us: NOW_US + 500_000, last_seq: Seq(4), sign_off };
+        let progress = Progress { sign_off, ..Progress::new(SWITCH, NOW_US + 500_000, Seq(4)) };
         sequencer.handle_progress(&[progress], NOW_US + 500_000);
         assert!(!is_stale_at(&mut sequencer, NOW_US + 500_000));
     }

@@ -9,7 +9,7 @@ const NOW_US: u64 = 1_800_000_000_000_000;
 fn it_is_placed_although_no_later_time_is_ever_reported() {
     let (switch, mut sequencer) =
         (SwitchId(0), Sequencer::new(Settings::default(), [], Position(0)));
-    let report = Progress { switch, time_us: NOW_US, last_seq: Seq(0), sign_off: false };
+    let report = Progress::new(switch, NOW_US, Seq(0));
     sequencer.handle_progress(&[report], NOW_US);
     assert!(sequencer.poll(NOW_US).is_none());
     let time_us = Some(NOW_US as i64 - 10_000);

@@ -70,7 +70,7 @@ impl Switch {
         let time_us = start_us.saturating_add(now_us.min(self.unsent_us.saturating_sub(1)));
         let switch = self.name.clone().filter(|_| time_us > self.reported_us)?;
         self.reported_us = time_us;
-        Some(Mark { switch, time_us, seq: self.seq, sign_off: false })
+        Some(Mark::new(switch, time_us, self.seq))
     }
 }
 
@@ -130,7 +130,9 @@ impl Pacer {
         let time_us = start_us + self.clock.now_us();
         for Switch { session, reporter, name, seq, .. } in self.switches {
             if let Some(switch) = name {
-                reporter.unwrap_or(session).mark(Mark { switch, time_us, seq, sign_off: true });
+                reporter
+                    .unwrap_or(session)
+                    .mark(Mark { sign_off: true, ..Mark::new(switch, time_us, seq) });
             }
         }
     }

@@ -49,8 +49,8 @@ impl Beacon {
         if mark.sign_off || *mark.switch != *self.told.switch {
             return false;
         }
-        let datagram = Datagram::new(self.told.id, mark.time_us, mark.seq.0, &self.key);
-        let is_enough = self.socket.send(&datagram.0).is_ok()
+        let datagram = Datagram::new(self.told.id, &mark.into(), &self.key);
+        let is_enough = self.socket.send(&datagram.to_bytes()).is_ok()
             && self.told.is_heard
             && mark.time_us >= self.streamed_us
             && mark.time_us.abs_diff(self.streamed_us) < STREAM_EVERY_US;

@@ -29,11 +29,27 @@ pub struct Mark {
     pub seq: Seq,
     /// The switch stops being a source.
     pub sign_off: bool,
+    /// From an agent: it has read the switch's changes up to this `seq`, and none of them is pending.
+    pub installed: Option<Seq>,
+    /// From an agent: its first report above `seq` goes alone.
+    pub is_quiet: bool,
+    /// The source measures its clock's offset from the cluster's, and corrects its times by that.
+    pub is_measured: bool,
+}
+
+impl Mark {
+    /// A report that says nothing else.
+    pub fn new(switch: Name, time_us: i64, seq: Seq) -> Self {
+        let (sign_off, installed, is_quiet, is_measured) = Default::default();
+        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured }
+    }
 }
 
 impl From<&Mark> for Progress {
-    fn from(&Mark { ref switch, time_us, seq, sign_off }: &Mark) -> Self {
-        Self { switch: switch.to_string(), time_us, seq: seq.0, sign_off }
+    fn from(mark: &Mark) -> Self {
+        let &Mark { ref switch, time_us, seq, sign_off, installed, is_quiet, is_measured } = mark;
+        let (switch, seq, installed) = (switch.to_string(), seq.0, installed.map(|it| it.0));
+        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured }
     }
 }
 
@@ -272,6 +288,7 @@ impl Outbox {
                 time_us: AT_END_OF_INPUT,
                 seq: seq.0,
                 sign_off: true,
+                ..Progress::default()
             }));
         }
         if self.sync == Some(false) {

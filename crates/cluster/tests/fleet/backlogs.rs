@@ -174,7 +174,7 @@ fn wait_for_resync(seq: u64, signs_off: bool) {
     world.submit(resync);
     world.tick();
     if signs_off {
-        let last = Progress { switch: SwitchId(0), time_us, last_seq: Seq(seq), sign_off: true };
+        let last = Progress { sign_off: true, ..Progress::new(SwitchId(0), time_us, Seq(seq)) };
         world.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![last]));
     }
     world.ticks(30);

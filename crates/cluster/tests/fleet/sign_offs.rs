@@ -9,7 +9,7 @@ use crate::world::{GATEWAY, World};
 
 /// How many sources there are once this report has been acted on.
 fn report(world: &mut World, time_us: u64, sign_off: bool) -> u64 {
-    let progress = Progress { switch: SwitchId(0), time_us, last_seq: Seq(0), sign_off };
+    let progress = Progress { sign_off, ..Progress::new(SwitchId(0), time_us, Seq(0)) };
     world.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![progress]));
     (0..20).for_each(|_| world.tick());
     world.leader.status().sources

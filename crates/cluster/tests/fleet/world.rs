@@ -293,7 +293,7 @@ impl World {
         let timed = reports.map(|it| &it.0.0).filter(|it| it.switch == switch);
         let timed = timed.filter(|it| it.time_us.is_some_and(|it| it <= time_us as i64));
         let last_seq = timed.map(|it| it.seq).max().unwrap_or_default();
-        let progress = hopcheck_order::Progress { switch, time_us, last_seq, sign_off: false };
+        let progress = hopcheck_order::Progress::new(switch, time_us, last_seq);
         self.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![progress]));
     }
 

@@ -66,9 +66,9 @@ impl Core {
             return;
         };
         // A copy of an old one mustn't keep a silent switch a source.
-        if let Some((time_us, seq)) = datagram.open(&lit.key).filter(|it| it.0 > lit.latest_us) {
-            lit.latest_us = time_us;
-            self.marks.insert(super::forward::progress(lit.switch, time_us, seq, false));
+        if let Some(report) = datagram.open(&lit.key).filter(|it| it.time_us > lit.latest_us) {
+            lit.latest_us = report.time_us;
+            self.marks.insert(super::forward::progress(lit.switch, &report));
             self.has_new_marks = true;
             self.stats.progress_reports += 1;
             self.stats.progress_datagrams += 1;

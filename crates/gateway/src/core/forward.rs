@@ -21,13 +21,16 @@ const MARKS_EVERY_US: u64 = 1000;
 type Lines = Vec<((Ticket, Sending), Change)>;
 
 pub(super) fn resolve(report: &hopcheck_api::Progress, network: &Network) -> Option<Progress> {
-    Some(progress(network.switch_id(&report.switch)?, report.time_us, report.seq, report.sign_off))
+    Some(progress(network.switch_id(&report.switch)?, report))
 }
 
-pub(super) fn progress(switch: SwitchId, time_us: i64, seq: u64, sign_off: bool) -> Progress {
+pub(super) fn progress(switch: SwitchId, report: &hopcheck_api::Progress) -> Progress {
+    let &hopcheck_api::Progress { sign_off, is_quiet, is_measured, .. } = report;
     // A sign-off with no time is the gateway's own, for the end of an input.
-    let time_us = time_us.clamp(sign_off.into(), limits::COUNTER as i64) as _;
-    Progress { switch, time_us, last_seq: Seq(seq.min(limits::COUNTER)), sign_off }
+    let time_us = report.time_us.clamp(sign_off.into(), limits::COUNTER as i64) as _;
+    let seq = |seq: u64| Seq(seq.min(limits::COUNTER));
+    let (last_seq, installed) = (seq(report.seq), report.installed.map(seq));
+    Progress { switch, time_us, last_seq, sign_off, installed, is_quiet, is_measured }
 }
 
 impl Core {

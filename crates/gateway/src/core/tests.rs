@@ -293,7 +293,7 @@ fn a_beacon_takes_only_new_genuine_datagrams_and_ends_with_the_sign_off() {
     script.core.take_datagrams(Inlet { port: 7, core: 0 });
     let call = script.open(|_| ());
     let report = |script: &mut Script, time_us, sign_off| {
-        let report = Progress { switch: "a".into(), time_us, seq: 0, sign_off };
+        let report = Progress { switch: "a".into(), time_us, sign_off, ..Progress::default() };
         script.core.handle_progress(call, vec![report.clone()]).unwrap();
         script.core.handle_beacon_wish(call, &report);
         script.core.poll_response(call).and_then(|response| response.rest.beacon)
@@ -302,7 +302,9 @@ fn a_beacon_takes_only_new_genuine_datagrams_and_ends_with_the_sign_off() {
     assert!(!beacon.is_heard);
     let is_taken = |script: &mut Script, time_us, key: &[u8]| {
         let before = script.core.stats().progress_datagrams;
-        script.core.handle_datagram(&Datagram::new(beacon.id, time_us, 0, &BeaconKey::new(key)));
+        let report =
+            Progress { time_us, installed: Some(4), is_quiet: true, ..Progress::default() };
+        script.core.handle_datagram(&Datagram::new(beacon.id, &report, &BeaconKey::new(key)));
         script.core.stats().progress_datagrams > before
     };
     assert!(!is_taken(&mut script, 1_020_000, b"another key"));
@@ -310,6 +312,7 @@ fn a_beacon_takes_only_new_genuine_datagrams_and_ends_with_the_sign_off() {
     assert!(!is_taken(&mut script, 1_020_000, &beacon.key));
     let [ToLeader::Progress(told)] = &script.messages()[..] else { panic!("no progress") };
     assert_eq!(told[0].time_us, 1_020_000);
+    assert_eq!((told[0].installed.map(|it| it.0), told[0].is_quiet), (Some(4), true));
 
     assert!(report(&mut script, 1_040_000, false).unwrap().is_heard);
     assert_eq!(report(&mut script, 1_060_000, false), None);

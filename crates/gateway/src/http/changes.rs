@@ -112,6 +112,11 @@ struct Report {
     seq: u64,
     #[serde(default)]
     sign_off: bool,
+    installed: Option<u64>,
+    #[serde(default)]
+    is_quiet: bool,
+    #[serde(default)]
+    is_measured: bool,
 }
 
 /// Answers once the leader has the reports, so that changes sent after that come after them.
@@ -123,13 +128,22 @@ pub(super) async fn progress(
 ) -> Answer {
     let mut progress = Vec::new();
     for Change { id, json } in read(body, &peer).await? {
-        let Report { switch, time_us, seq, sign_off } = serde_json::from_slice(&json)
-            .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
+        let Report { switch, time_us, seq, sign_off, installed, is_quiet, is_measured } =
+            serde_json::from_slice(&json)
+                .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
         if time_us <= 0 {
             let problem = format!("line {id}: `time_us` must be microseconds since 1970");
             return Err(Status::invalid_argument(problem).into());
         }
-        progress.push(Progress { switch, time_us, seq, sign_off });
+        progress.push(Progress {
+            switch,
+            time_us,
+            seq,
+            sign_off,
+            installed,
+            is_quiet,
+            is_measured,
+        });
     }
     let names: Vec<String> = progress.iter().map(|it| it.switch.clone()).collect();
     let request = SubmitRequest { progress, sync: true, ..SubmitRequest::default() };

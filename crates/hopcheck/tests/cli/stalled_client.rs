@@ -17,7 +17,7 @@ fn a_stall_that_lost_nothing_hides_no_loop_before_a_resync() {
     let (session, driver) = client.session(SessionOptions::default(), drop);
     let driver = runtime.spawn(driver);
     let mark = |time_us, seq, sign_off| {
-        session.mark(Mark { switch: "tor1".into(), time_us, seq: Seq(seq), sign_off });
+        session.mark(Mark { sign_off, ..Mark::new("tor1".into(), time_us, Seq(seq)) });
     };
     let stalled_us = now_us();
     mark(stalled_us, 0, false);

@@ -182,7 +182,7 @@ impl Sources {
             return moment;
         }
         let time_us = moment.time_us.saturating_sub(1);
-        let implied = Progress { switch, time_us, last_seq: Seq(seq.0 - 1), sign_off: false };
+        let implied = Progress::new(switch, time_us, Seq(seq.0 - 1));
         // It says less than a report that is already waiting for this very change.
         if implied.last_seq <= received || self.sources[index].early[0].is_none() {
             self.take_or_keep(implied, received);
@@ -227,7 +227,8 @@ impl Sources {
     pub fn dismiss(&mut self, switch: SwitchId, received: Seq) {
         let early = self.sources.get(switch.index()).into_iter().flat_map(|it| it.early).flatten();
         let last_seq = early.map(|it| it.last_seq).fold(received, Seq::max);
-        let sign_off = Progress { switch, time_us: self.now_us(), last_seq, sign_off: true };
+        let sign_off =
+            Progress { sign_off: true, ..Progress::new(switch, self.now_us(), last_seq) };
         self.roster.dismiss(sign_off);
         self.remove(switch);
     }

@@ -119,7 +119,7 @@ mod tests {
             sources.handle_wall_time(wall_us);
             for switch in (0..5).map(SwitchId) {
                 let time_us = wall_us - behind_us;
-                let report = Progress { switch, time_us, last_seq: Seq(0), sign_off: false };
+                let report = Progress::new(switch, time_us, Seq(0));
                 sources.handle_progress(report, Seq(0));
             }
             sources.advance();
@@ -144,7 +144,7 @@ mod tests {
             sources.handle_wall_time(wall_us);
             for switch in (1..20).map(SwitchId) {
                 let time_us = wall_us - 3600 * SECOND_US;
-                let report = Progress { switch, time_us, last_seq: Seq(0), sign_off: false };
+                let report = Progress::new(switch, time_us, Seq(0));
                 sources.handle_progress(report, Seq(0));
             }
             sources.advance();

@@ -37,7 +37,7 @@ fn timed(mut change: Value, time_us: i64) -> Value {
 }
 
 fn progress(seq: u64, time_us: i64, sign_off: bool) -> Mark {
-    Mark { switch: Switch::Far.name().as_str().into(), time_us, seq: Seq(seq), sign_off }
+    Mark { sign_off, ..Mark::new(Switch::Far.name().as_str().into(), time_us, Seq(seq)) }
 }
 
 /// Moves the traffic of `near` to its other link with `far`, which is always safe.

@@ -31,7 +31,7 @@ enum Report {
 impl Source {
     fn progress(&self, now_us: i64, sign_off: bool) -> Mark {
         let (switch, seq) = (self.name.as_str().into(), Seq(self.seq));
-        Mark { switch, time_us: now_us + self.skew_us, seq, sign_off }
+        Mark { sign_off, ..Mark::new(switch, now_us + self.skew_us, seq) }
     }
 }
 

@@ -173,6 +173,7 @@ impl Client {
             time_us: self.environment.network.unix_us() as i64,
             seq: *seq,
             sign_off: false,
+            ..Progress::default()
         });
         let (changes, progress) = (ids.into_iter().map(line).collect(), reports.collect());
         SubmitRequest { changes, progress, ..SubmitRequest::default() }

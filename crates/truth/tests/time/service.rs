@@ -432,10 +432,8 @@ impl Trace {
                 });
                 let has_lost_one = self.lost_us.get(&switch).is_some_and(|&it| it <= trace_us);
                 Progress {
-                    switch,
-                    time_us,
-                    last_seq: last_seqs[index].max(Seq(has_lost_one.into())),
                     sign_off: now_us >= sign_off_us,
+                    ..Progress::new(switch, time_us, last_seqs[index].max(Seq(has_lost_one.into())))
                 }
             };
             service.sequencer.handle_progress(&due.map(mark).collect::<Vec<_>>(), now_us);

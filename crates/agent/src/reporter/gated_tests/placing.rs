@@ -21,7 +21,7 @@ fn rests(reports: &[Change], crowd: u64, is_late: bool) -> Vec<usize> {
         all.push(sequencer.placed_seq(OWN).0 as usize);
     };
     let report = |sequencer: &mut Sequencer<()>, switch, time_us, seq| {
-        let progress = Progress { switch, time_us, last_seq: Seq(seq), sign_off: false };
+        let progress = Progress::new(switch, time_us, Seq(seq));
         sequencer.handle_progress(&[progress], EPOCH_US + 1000);
     };
     report(&mut sequencer, OWN, EPOCH_US - 10_000, first - 1);

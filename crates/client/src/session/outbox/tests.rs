@@ -150,7 +150,7 @@ fn a_call_that_breaks_before_it_hears_of_a_hold_does_not_undo_giving_up() {
 
 /// What each call says, of a source that couldn't send from before its second line until after it.
 fn said_after_a_stall(second: &str) -> [String; 2] {
-    let mark = |time_us, seq| Mark { switch: "a".into(), time_us, seq: Seq(seq), sign_off: false };
+    let mark = |time_us, seq| Mark::new("a".into(), time_us, Seq(seq));
     let mut outbox = outbox(&[("a", 1)], None);
     (1..=100).for_each(|time_us| outbox.lone_mark(mark(time_us, 1)));
     outbox.push(2, format!(r#"{{"switch": "a", {second}, "ops": []}}"#).into(), None);

@@ -105,10 +105,7 @@ mod tests {
             let mut sequencer = Sequencer::<()>::new(Settings::default(), [], Position(0));
             sequencer.resume(roster, None, 1000);
             let (switch, last_seq) = (SwitchId(0), Seq(3));
-            sequencer.handle_progress(
-                &[Progress { switch, time_us: 99, last_seq, sign_off: false }],
-                1000,
-            );
+            sequencer.handle_progress(&[Progress::new(switch, 99, last_seq)], 1000);
             assert_eq!(sequencer.sources(), [SwitchId(1), SwitchId(2)]);
             while let Some((page, switches)) = sequencer.poll_roster() {
                 apply(&mut head, roster_entry(page, switches));

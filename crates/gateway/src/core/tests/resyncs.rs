@@ -7,7 +7,7 @@ fn heard_before_a_resync(later_seqs: &[u64]) -> Vec<String> {
     let mut script = Script::new();
     let call = script.open(|_| {});
     let report = |script: &mut Script, time_us, seq| {
-        let report = Progress { switch: "a".into(), time_us, seq, sign_off: false };
+        let report = Progress { switch: "a".into(), time_us, seq, ..Progress::default() };
         script.core.handle_progress(call, vec![report]).unwrap();
     };
     script.send(call, "a1");
@@ -44,7 +44,7 @@ fn nor_does_a_sign_off_overtake_that_progress() {
     let mut script = Script::new();
     let call = script.open(|_| {});
     let report = |script: &mut Script, time_us, seq, sign_off| {
-        let report = Progress { switch: "a".into(), time_us, seq, sign_off };
+        let report = Progress { switch: "a".into(), time_us, seq, sign_off, ..Progress::default() };
         script.core.handle_progress(call, vec![report]).unwrap();
     };
     // These take the call several turns.
