@@ -198,7 +198,8 @@ impl Folder {
     pub fn set_aside(&self) -> io::Result<()> {
         self.begin_epoch();
         let aside = self.fresh_aside()?;
-        self.move_parts(|part| aside.join(part))
+        self.move_parts(|part| aside.join(part))?;
+        self.host.sync_path(&aside)
     }
 
     /// Empties the folder, and frees its room. If that is cut short, the next opening frees it.
@@ -226,12 +227,16 @@ impl Folder {
         parts.filter(|it| it.exists()).try_for_each(fs::remove_dir_all)
     }
 
-    /// Sets aside copies of files that are about to be cut or deleted.
-    pub fn keep_copies<'a>(&self, mut paths: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
+    /// Sets aside copies of files that are about to be cut or deleted, and makes them durable.
+    pub fn keep_copies<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
         let aside = self.fresh_aside()?;
-        paths.try_for_each(|path| {
-            fs::copy(path, aside.join(path.file_name().unwrap_or_default())).map(drop)
-        })
+        for path in paths {
+            let copy = aside.join(path.file_name().unwrap_or_default());
+            fs::copy(path, &copy)?;
+            self.host.sync_path(&copy)?;
+        }
+        self.host.sync_path(&aside)?;
+        self.host.sync_path(&self.root)
     }
 
     fn fresh_aside(&self) -> io::Result<PathBuf> {

@@ -212,12 +212,10 @@ fn the_format_is_as_it_was_first_written() {
     assert_eq!(crate::raft::node_id("log1"), 17816358416709211780);
 }
 
-/// A host that dies at one of its syncs.
-struct Dying {
-    syncs_left: Mutex<usize>,
-}
+/// A host that calls this in place of each sync.
+struct OnSync<F>(F);
 
-impl crate::host::Host for Dying {
+impl<F: Fn(&Path) -> io::Result<()> + Send + Sync + 'static> crate::host::Host for OnSync<F> {
     fn connect(
         &self,
         _: Node,
@@ -230,14 +228,12 @@ impl crate::host::Host for Dying {
         unreachable!()
     }
 
-    fn write(&self, _: &Path, _: &fs::File, _: u64, _: &[u8]) -> io::Result<()> {
-        unreachable!()
+    fn write(&self, _: &Path, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        std::os::unix::fs::FileExt::write_all_at(file, bytes, offset)
     }
 
-    fn sync(&self, _: &Path, _: &fs::File) -> io::Result<()> {
-        let mut left = self.syncs_left.lock();
-        *left = left.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
-        Ok(())
+    fn sync(&self, path: &Path, _: &fs::File) -> io::Result<()> {
+        self.0(path)
     }
 
     fn has_room(&self, _: &Path) -> bool {
@@ -261,9 +257,37 @@ async fn data_that_was_being_discarded_takes_no_room_after_a_restart() {
         drop(folder.open(|_| Ok(())).unwrap());
         fs::write(folder.snapshots().join("old-data"), "a history").unwrap();
         let mut dying = folder.clone();
-        dying.host = Arc::new(Dying { syncs_left: syncs_left.into() });
+        let left = Mutex::<usize>::new(syncs_left);
+        dying.host = Arc::new(OnSync(move |_: &Path| {
+            let mut left = left.lock();
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+            Ok(())
+        }));
         dying.discard().unwrap_err();
         folder.open(|_| Ok(())).unwrap();
         assert!(!has_old_data(data_dir.path()), "{syncs_left}");
     }
+}
+
+#[test]
+fn copies_of_damaged_segments_are_durable_before_the_originals_go() {
+    in_new_folder(|folder, segments| {
+        let mut bytes = fs::read(&segments[1]).unwrap();
+        let length = bytes.len();
+        bytes[length - 3 * ENTRY_BYTES] ^= 1;
+        fs::write(&segments[1], bytes).unwrap();
+
+        let synced = Arc::new(Mutex::new(Vec::new()));
+        let (noted, mut watched) = (synced.clone(), folder.clone());
+        watched.host = Arc::new(OnSync(move |path: &Path| {
+            let is_uncut = fs::read(&segments[1])?.len() == length;
+            noted.lock().extend((is_uncut && segments[2].exists()).then(|| path.to_owned()));
+            Ok(())
+        }));
+        Segments::open(&watched, 0).unwrap();
+
+        let (root, aside) = (folder.root().to_owned(), folder.root().join("set-aside"));
+        let wanted = [aside.join("000000000002"), aside.join("000000000001"), aside, root];
+        assert!(synced.lock().ends_with(&wanted), "{:?}", synced.lock());
+    });
 }
