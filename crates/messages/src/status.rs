@@ -1,7 +1,7 @@
 //! The state of a cluster as its leader sees it. As JSON, this is what `hopcheck status` prints.
 
 use hopcheck_model::{Name, Position, Seq};
-use hopcheck_order::{StaleSwitch, TrustedSwitch, WrongClock};
+use hopcheck_order::{OpenCase, StaleSwitch, TrustedSwitch, WrongClock};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +61,9 @@ pub struct Status {
     pub crowded_changes: u64,
     /// Changes with a suspected fault that has yet to be confirmed or withdrawn.
     pub suspicions: u64,
+    /// The first of the changes that are under review.
+    #[serde(default)]
+    pub oldest_case: Option<OpenCase>,
     /// The switches whose tables aren't known, past which the gate lets nothing.
     pub blind_spots: Vec<BlindSpot>,
     /// How many faults the tracker has open. It may be some seconds behind. `None` until the base has

@@ -23,4 +23,6 @@ pub use roster::{Enrolment, Roster, Trust};
 pub use sequencer::{Event, Sequencer};
 pub use settings::Settings;
 pub use stamp::{Stamp, Timing};
-pub use status::{ClockFault, HeldChange, StaleSwitch, Status, TrustedSwitch, Wait, WrongClock};
+pub use status::{
+    ClockFault, HeldChange, OpenCase, StaleSwitch, Status, TrustedSwitch, Wait, WrongClock,
+};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hopcheck_model::{Name, Network, Seq, SwitchId};
+use hopcheck_model::{Name, Network, Position, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::Trust;
@@ -41,6 +41,14 @@ pub struct StaleSwitch {
     pub switch: Name,
     /// How long ago its tables were last known. `None` if it hasn't reported to a new leader.
     pub behind_us: Option<u64>,
+}
+
+/// A step whose past has yet to be judged again, or whose suspicion is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenCase {
+    pub position: Position,
+    /// How long ago it took that position.
+    pub age_us: u64,
 }
 
 /// A switch that an administrator has retired, or vouches for.

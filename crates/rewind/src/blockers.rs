@@ -1,10 +1,12 @@
 //! Names the stale switches that a suspicion waits for, so that the others don't bring it back.
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Kind, Row, SwitchId, Violation};
+use hopcheck_model::{Judgement, Key, KeyRange, Kind, Prefix, Row, Scope, SwitchId, Violation};
 use hopcheck_order::review::{Found, Review, Task};
 
+use crate::gather::gather;
 use crate::history::History;
+use crate::rewrites::Rewritten;
 
 /// No longer prefix spans many shards.
 const WIDE_BITS: u8 = 8;
@@ -29,6 +31,43 @@ impl History {
                 });
             }
         }
+    }
+
+    /// Finds the switches that keep shown witnesses from being withdrawn. By their last known tables
+    /// a fault may have passed, or never been, but they may have had others.
+    pub(crate) fn name_unheard(
+        &self,
+        review: &Review,
+        engine: &Engine,
+        rewritten: &Rewritten,
+    ) -> Vec<Found> {
+        let network = engine.network();
+        let doubted = Vec::from_iter(review.trails.iter().filter_map(|(position, trail)| {
+            let (own, header) = (self.get(*position)?, trail.header.resolve(network)?);
+            engine.scope().holds(Key::of(&header)).then_some(())?;
+            let mut unknown = review.stale_for(own.stamp.at_us);
+            unknown.extend(review.gaps_for(own.stamp.at_us));
+            (!unknown.is_empty()).then_some((own, header, &trail.switches, unknown))
+        }));
+        let Some(earliest_us) = doubted.iter().map(|it| it.0.stamp.at_us).min() else {
+            return Vec::new();
+        };
+        let keys = doubted.iter().map(|it| Key::of(&it.1));
+        let scope: Scope = keys.map(|key| KeyRange { first: key, last: key }).collect();
+        let steps = gather(self.since(earliest_us, review), &scope, rewritten);
+        let mut flow = engine.flow(steps.iter().flat_map(|it| [&it.step, &it.undo]));
+        let found = doubted.into_iter().filter_map(|(own, header, passed, mut unheard)| {
+            let region = flow.region(header.vrf, Prefix::host(header.family, header.dst));
+            let changes = &own.unpack().step.changes;
+            unheard.retain(|&switch| {
+                passed.contains(network.switch_name(switch))
+                    || network.has_switch(switch)
+                        && changes.iter().any(|it| flow.leads(region, it.switch, switch))
+            });
+            let nothing = Found::new(own.position, Judgement::default());
+            (!unheard.is_empty()).then_some(Found { unheard, ..nothing })
+        });
+        found.collect()
     }
 }
 

@@ -118,7 +118,8 @@ impl Rewind {
             history.stirred.extend(std::mem::take(&mut self.stirred));
             self.note_leads(history, engine);
         }
-        let Shared { review, found, .. } = &mut self.shared;
+        let Shared { review, rewritten, found, .. } = &mut self.shared;
+        found.extend(history.name_unheard(review, engine, rewritten));
         history.name_blockers(found, review, engine);
         Some(std::mem::take(found))
     }

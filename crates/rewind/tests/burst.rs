@@ -32,8 +32,16 @@ fn peak_bytes(timing: Timing) -> u64 {
         fresh,
     };
     let (unsure, told) = Default::default();
-    let review =
-        Review { through, unsure, gaps: Vec::new(), near_us: 2000, blur_us: 50_000, told, task };
+    let review = Review {
+        through,
+        unsure,
+        gaps: Vec::new(),
+        near_us: 2000,
+        blur_us: 50_000,
+        told,
+        trails: Vec::new(),
+        task,
+    };
     allocation_counter::measure(|| assert_eq!(history.review(&mut engine, &review), [])).bytes_max
 }
 

@@ -36,8 +36,16 @@ fn rewind(engine: &mut Engine, steps: &[Step]) -> Vec<Found> {
         fresh,
     };
     let (through, (unsure, told)) = (Position(3), Default::default());
-    let review =
-        Review { through, unsure, gaps: Vec::new(), near_us: 2000, blur_us: 50_000, told, task };
+    let review = Review {
+        through,
+        unsure,
+        gaps: Vec::new(),
+        near_us: 2000,
+        blur_us: 50_000,
+        told,
+        trails: Vec::new(),
+        task,
+    };
     history.review(engine, &review)
 }
 

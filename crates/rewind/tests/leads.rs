@@ -59,6 +59,7 @@ impl Shard {
 
     fn look(&mut self, is_stale: bool, is_told: bool) -> Judgement {
         let review = Review {
+            trails: Vec::new(),
             through: self.through,
             unsure: is_stale.then_some((SwitchId(0), 0)).into_iter().collect(),
             gaps: Vec::new(),

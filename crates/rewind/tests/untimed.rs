@@ -39,7 +39,16 @@ fn is_blamed(timing: Timing) -> bool {
     let ((late, again, searched), fresh) = (Default::default(), Position(1)..Position(4));
     let task = Task::Rewind { late, again, searched, fresh, is_quick: false };
     let (through, (unsure, gaps, told)) = (Position(3), Default::default());
-    let review = Review { through, unsure, gaps, near_us: 2000, blur_us: 50_000, told, task };
+    let review = Review {
+        through,
+        unsure,
+        gaps,
+        near_us: 2000,
+        blur_us: 50_000,
+        told,
+        trails: Vec::new(),
+        task,
+    };
     let found = history.review(&mut engine, &review);
     found.iter().any(|it| it.position == Position(2) && !it.judgement.violations.is_empty())
 }

@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hopcheck_model::{Footprint, Kind, Name, NamedHeader, Network, Position, Violation};
+use hopcheck_model::{Footprint, Kind, Name, Network, Position, Violation};
+
+use super::Trail;
 
 /// What a verdict needs one witness of: a kind, and for an intent its id.
 pub type Topic = (Kind, Option<Name>);
@@ -16,7 +18,7 @@ pub(super) fn topic(witness: &Violation) -> Topic {
 #[derive(Debug)]
 struct Alarm {
     /// `None` if its step can't be judged again.
-    header: Option<NamedHeader>,
+    trail: Option<Trail>,
     is_rewritten: bool,
     is_questioned: bool,
     is_expected: bool,
@@ -36,7 +38,7 @@ impl Alarms {
     ) -> Vec<Violation> {
         let is_news = |witness: &&Violation| {
             let alarm = Alarm {
-                header: can_rewind.then(|| witness.header.clone()),
+                trail: can_rewind.then(|| Trail::of(witness)),
                 is_rewritten: witness.hops().any(|hop| !hop.headers.is_empty()),
                 is_questioned: false,
                 is_expected,
@@ -77,9 +79,9 @@ impl Alarms {
         steps: Range<Position>,
         footprint: &Footprint,
         network: &Network,
-    ) -> Vec<(Position, Vec<Topic>)> {
+    ) -> Vec<(Position, Vec<(Topic, Trail)>)> {
         let is_touched = |alarm: &Alarm| {
-            let header = alarm.header.as_ref().and_then(|it| it.resolve(network));
+            let header = alarm.trail.as_ref().and_then(|it| it.header.resolve(network));
             header.is_some_and(|it| match footprint {
                 Footprint::Routes(routes) if !alarm.is_rewritten => {
                     routes.iter().any(|&(vrf, dst)| vrf == it.vrf && dst.holds(it.family, it.dst))
@@ -92,7 +94,7 @@ impl Alarms {
             let mut topics = Vec::new();
             for (topic, alarm) in all.iter_mut().filter(|it| is_touched(it.1)) {
                 alarm.is_questioned = true;
-                topics.push(topic.clone());
+                topics.extend(alarm.trail.clone().map(|trail| (topic.clone(), trail)));
             }
             questioned.extend((!topics.is_empty()).then_some((step, topics)));
         }

@@ -1,12 +1,12 @@
 //! The steps whose story isn't over: late ones, and those with a suspected fault.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use hopcheck_model::{Footprint, Kind, Position, Reason, Step, SwitchId, Violation};
 
-use super::Found;
 use super::alarms::{Alarms, Topic, topic};
 use super::timeline::Entry;
+use super::{Found, Trail};
 use crate::Stamp;
 
 /// A late finding is due within a second, so a narrow suspicion is searched this often.
@@ -14,6 +14,20 @@ const NARROW_SEARCH_US: u64 = 500_000;
 /// A wide one takes whole shards back. Most stale switches have caught up by this time, and settled
 /// their suspicions with no search.
 const FIRST_WIDE_SEARCH_US: u64 = 6_000_000;
+
+/// Witnesses that users have seen, and that must be confirmed or withdrawn.
+pub(super) type Shown = BTreeMap<Topic, Trail>;
+
+/// How a suspicion ends. Only a proof may end one in silence.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum End {
+    /// An alarm stands for all that was shown.
+    Confirmed,
+    /// These kinds were shown, and the step didn't cause them.
+    Refuted(Vec<Kind>),
+    /// Something is unknown for good. These kinds, if any, were shown and never confirmed.
+    Unproved(Vec<Kind>),
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Suspicion {
@@ -24,7 +38,7 @@ pub(super) struct Suspicion {
     pub blockers: Vec<SwitchId>,
     /// What its verdict called suspected, and its alarms that are in question.
     /// Suspicions that arise in a rewind were never shown.
-    pub shown: BTreeSet<Topic>,
+    pub shown: Shown,
     /// A new leader that reviews from here on will come upon it again.
     pub origin: Position,
     /// Whether the last look at it tried more witnesses than the first.
@@ -45,7 +59,7 @@ impl Suspicion {
             at_us,
             awaited: Vec::new(),
             blockers: found.blockers.clone(),
-            shown: BTreeSet::new(),
+            shown: Shown::new(),
             origin,
             is_searched: false,
             is_under_review: false,
@@ -120,7 +134,7 @@ pub(super) struct Cases {
     pub fresh: VecDeque<(Position, Stamp)>,
     pub unchecked: BTreeMap<Position, Unaudited>,
     /// What the verdicts of steps too old for a rewind called suspected. Their audits end that.
-    pub unprovable: BTreeMap<Position, BTreeSet<Topic>>,
+    pub unprovable: BTreeMap<Position, Shown>,
     pub suspicions: BTreeMap<Position, Suspicion>,
     /// Reports that earlier alarms took no account of, since their switches weren't doubted.
     pub unforeseen: VecDeque<(Position, u64, Footprint)>,
@@ -170,11 +184,17 @@ impl Cases {
     }
 
     /// Has a step judged again, and these alarms of it withdrawn unless they are found again.
-    pub fn question(&mut self, position: Position, at_us: u64, topics: Vec<Topic>, by: Position) {
+    pub fn question(
+        &mut self,
+        position: Position,
+        at_us: u64,
+        shown: Vec<(Topic, Trail)>,
+        by: Position,
+    ) {
         let found = Found { is_wide: true, ..Found::new(position, Default::default()) };
         let own = self.suspicions.entry(position).or_insert(Suspicion::new(at_us, by, &found));
         (own.blockers, own.is_searched, own.origin) = (Vec::new(), false, own.origin.min(by));
-        own.shown.extend(topics);
+        own.shown.extend(shown);
         own.has_new_question = own.is_under_review;
     }
 
@@ -193,7 +213,8 @@ impl Cases {
         if !judgement.suspected.is_empty() {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
             let can_withdraw = matches!(judgement.doubt, Some(Reason::Stale | Reason::Clock));
-            let shown = judgement.suspected.iter().filter(|_| can_withdraw).map(topic).collect();
+            let shown = judgement.suspected.iter().filter(|_| can_withdraw);
+            let shown = shown.map(|it| (topic(it), Trail::of(it))).collect();
             if stamp.unchecked {
                 self.unprovable.insert(position, shown);
             } else {
@@ -232,35 +253,39 @@ impl Cases {
         })
     }
 
-    /// Ends a suspicion, and returns the withdrawal of whatever was shown and never confirmed.
-    pub fn close(&mut self, position: Position, expired: bool) -> Option<Content> {
-        let shown = self.suspicions.remove(&position)?.shown;
-        if expired && shown.is_empty() {
-            // No verdict told of it, so it would otherwise end in silence.
-            return Some(Content::Unchecked { others: 0 });
-        } else if expired {
+    /// The trails of what has been shown of a suspected step, and has no alarm that stands.
+    pub fn unconfirmed(&self, position: Position) -> impl Iterator<Item = &Trail> {
+        let shown = self.suspicions.get(&position).into_iter().flat_map(|it| &it.shown);
+        shown.filter(move |it| !self.alarms.stands(position, it.0)).map(|it| it.1)
+    }
+
+    /// Ends a suspicion. `is_known` if the last look at it lacked nothing that could matter.
+    pub fn close(&mut self, position: Position, is_known: bool) -> End {
+        let shown = self.suspicions.remove(&position).map(|it| it.shown).unwrap_or_default();
+        if !is_known {
             self.alarms.uphold(position);
         }
         self.alarms.drop_questioned(position);
-        self.withdrawal(position, shown, expired)
+        match self.unconfirmed_kinds(position, shown) {
+            kinds if !is_known => End::Unproved(kinds),
+            kinds if kinds.is_empty() => End::Confirmed,
+            kinds => End::Refuted(kinds),
+        }
     }
 
-    /// Ends the suspicion of a step that is too old for a rewind, once it has been audited.
+    /// Ends the suspicion of a step that is too old for a rewind, once it has been audited. Its
+    /// verdict has said that it is unchecked.
     pub fn close_unprovable(&mut self, position: Position) -> Option<Content> {
         let shown = self.unprovable.remove(&position)?;
-        self.withdrawal(position, shown, true)
+        let kinds = self.unconfirmed_kinds(position, shown);
+        (!kinds.is_empty()).then_some(Content::Withdrawn { kinds, expired: true })
     }
 
-    fn withdrawal(
-        &self,
-        position: Position,
-        shown: BTreeSet<Topic>,
-        expired: bool,
-    ) -> Option<Content> {
-        let unproven = shown.into_iter().filter(|topic| !self.alarms.stands(position, topic));
-        let mut kinds: Vec<Kind> = unproven.map(|(kind, _)| kind).collect();
+    fn unconfirmed_kinds(&self, position: Position, shown: Shown) -> Vec<Kind> {
+        let unconfirmed = shown.into_keys().filter(|topic| !self.alarms.stands(position, topic));
+        let mut kinds: Vec<Kind> = unconfirmed.map(|(kind, _)| kind).collect();
         kinds.dedup();
-        (!kinds.is_empty()).then_some(Content::Withdrawn { kinds, expired })
+        kinds
     }
 
     /// Adds the cases of earlier leaders.

@@ -5,6 +5,8 @@
 //! that no stale switch and no nearby change bears on. When a late report comes, or a stale switch
 //! catches up, they **rewind** and judge in time order, which yields late findings and withdrawals.
 //!
+//! Every doubt ends in a proof, or in a line that says there is none: see `cases::End`.
+//!
 //! What weighing gives depends on when it is done, so a ruling must be durable before anyone is
 //! told of it. Nothing else here has to be repeatable: notices may repeat.
 
@@ -18,6 +20,6 @@ mod timeline;
 mod weighing;
 
 pub use alarms::Topic;
-pub use question::{Found, Gap, Review, Swap, Task};
+pub use question::{Found, Gap, Review, Swap, Task, Trail};
 pub use recall::{Memory, Recall};
 pub use reviewer::{Action, Reviewer};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hopcheck_model::{Judgement, Kind, Name, Position, SwitchId, Violation};
+use hopcheck_model::{Judgement, Kind, Name, NamedHeader, Position, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
 
 use crate::settings;
@@ -22,7 +22,25 @@ pub struct Review {
     pub blur_us: u64,
     /// The kinds and intents that have been reported of the steps in question, sorted.
     pub told: Vec<(Position, Kind, Option<Name>)>,
+    /// The witnesses that a rewind may have withdrawn, with their steps.
+    pub trails: Vec<(Position, Trail)>,
     pub task: Task,
+}
+
+/// The packet of a witness that has been shown, and the switches that it passed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    pub header: NamedHeader,
+    pub switches: Vec<Name>,
+}
+
+impl Trail {
+    pub fn of(witness: &Violation) -> Self {
+        let mut switches = Vec::from_iter(witness.hops().map(|it| it.switch.clone()));
+        switches.sort_unstable();
+        switches.dedup();
+        Self { header: witness.header.clone(), switches }
+    }
 }
 
 /// A resync skipped some of a source's reports, so its tables between these times will never be known.
@@ -42,10 +60,11 @@ impl Review {
         all.filter(move |it| it.1 < times_us.end)
     }
 
-    /// Whether a gap casts doubt on the findings of a step of this time.
-    pub fn has_gap_for(&self, at_us: u64) -> bool {
+    /// The switches whose gaps cast doubt on the findings of a step of this time.
+    pub fn gaps_for(&self, at_us: u64) -> impl Iterator<Item = SwitchId> {
         let until_us = at_us + settings::settled_us(self.near_us);
-        self.gaps.iter().any(|it| it.known_us < until_us && it.until_us > at_us)
+        let gaps = self.gaps.iter().filter(move |it| it.known_us < until_us && it.until_us > at_us);
+        gaps.map(|it| it.switch)
     }
 
     /// How far past a step the others may bear on how long its findings stood.
@@ -57,6 +76,12 @@ impl Review {
     pub fn stale_for(&self, at_us: u64) -> Vec<SwitchId> {
         let until_us = at_us + settings::settled_us(self.near_us);
         self.unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect()
+    }
+
+    /// Whether the switch is one of those.
+    pub fn is_stale_for(&self, switch: SwitchId, at_us: u64) -> bool {
+        let index = self.unsure.binary_search_by_key(&switch, |it| it.0);
+        index.is_ok_and(|it| self.unsure[it].1 < at_us + settings::settled_us(self.near_us))
     }
 
     /// How long before a late step the cuts that it bears on may differ.
@@ -133,6 +158,9 @@ pub struct Found {
     pub is_crowded: bool,
     /// The switches of which one must catch up for a suspected witness to be firm.
     pub blockers: Vec<SwitchId>,
+    /// The switches on the step's [trails](Review::trails), or where those packets may have gone
+    /// next, whose tables aren't known for its time. While there are any, nothing disproves it.
+    pub unheard: Vec<SwitchId>,
     /// It is suspected, and touches so many addresses that judging it again takes whole shards back.
     pub is_wide: bool,
 }
@@ -148,8 +176,8 @@ pub struct Swap {
 
 impl Found {
     pub fn new(position: Position, judgement: Judgement) -> Self {
-        let (swap, is_crowded, blockers, is_wide) = Default::default();
-        Self { position, judgement, swap, is_crowded, blockers, is_wide }
+        let (swap, is_crowded, blockers, unheard, is_wide) = Default::default();
+        Self { position, judgement, swap, is_crowded, blockers, unheard, is_wide }
     }
 
     /// Joins the shards' replies into one entry for each position and cut.
@@ -160,6 +188,7 @@ impl Found {
             let same = later.position == kept.position && later.swap == kept.swap;
             if same {
                 kept.blockers.append(&mut later.blockers);
+                kept.unheard.append(&mut later.unheard);
                 kept.is_wide |= later.is_wide;
                 kept.is_crowded |= later.is_crowded;
                 kept.judgement.merge(std::mem::take(&mut later.judgement));

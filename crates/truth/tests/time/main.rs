@@ -3,6 +3,7 @@
 mod crowds;
 mod detour;
 mod edits;
+mod endings;
 mod harmful_edits;
 mod hidden;
 mod idle;

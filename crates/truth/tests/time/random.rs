@@ -328,14 +328,6 @@ fn the_same_reports_fit_a_truth_that_needs_such_a_finding_and_one_that_lacks_its
     assert_eq!((is_needed, is_phantom), (true, true));
 }
 
-/// The same reports fit an order in which the loop lasted, and then it must be a late finding.
-#[test]
-#[should_panic = "never existed"]
-fn known_issue_no_late_finding_shows_a_cycle_that_never_existed() {
-    let phantoms = run(UNSURE_CYCLES, 700, 1000).phantoms;
-    assert!(phantoms.is_empty(), "these seeds show a cycle that never existed: {phantoms:?}");
-}
-
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.
 fn swapped(base: [&str; 2], actions: [&str; 2]) -> Trace {
     let network = json::parse_network(br#"{"switches": [{"name": "a"}, {"name": "b"}]}"#).unwrap();

@@ -11,8 +11,8 @@ use hopcheck_model::{
     SwitchId,
 };
 use hopcheck_oracle::Oracle;
-use hopcheck_order::review::{Action, Found, Memory, Recall, Reviewer, Task};
-use hopcheck_order::{Event, Progress, Roster, Sequencer, Settings, Stamp, Status};
+use hopcheck_order::review::{Action, Found, Memory, Recall, Review, Reviewer, Task};
+use hopcheck_order::{Event, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status};
 use hopcheck_rewind::{History, Rewind};
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
 
@@ -44,6 +44,8 @@ pub struct Trace {
     pub short_handed_us: Range<u64>,
     /// In this time the shards judge and answer nothing.
     pub away_us: Range<u64>,
+    /// A rewind that begins in this time never ends.
+    pub stuck_us: Range<u64>,
     /// In this time no more verdicts are stored, as behind a step that takes long to judge.
     pub unstored_us: Range<u64>,
     /// These switches report no progress, and send each change as a request of its own.
@@ -89,6 +91,7 @@ pub struct Log {
     edits: usize,
     /// Taken every 100 ms.
     pub statuses: Vec<Status>,
+    pub oldest_cases: Vec<Option<OpenCase>>,
     /// In the shards: on judging, on weighing alarms, and on rewinds.
     pub spent: [Duration; 3],
     pub longest_review: Duration,
@@ -259,12 +262,18 @@ impl<'a> Service<'a> {
         if !self.trace.unstored_us.contains(&now_us.wrapping_sub(START_US)) {
             self.stored = Position(self.fed as u64);
         }
+        self.reviewer.note_outage(|| !is_away, &self.sequencer);
+        let is_stuck = |review: &Review| {
+            matches!(review.task, Task::Rewind { .. })
+                && self.trace.stuck_us.contains(&now_us.wrapping_sub(START_US))
+        };
         while let Some(action) = self
             .unanswered
             .pop_front_if(|_| !is_away)
             .or_else(|| self.reviewer.poll(&mut self.sequencer, &self.trace.network, self.stored))
         {
             match action {
+                Action::Ask { review, .. } if is_stuck(&review) => {}
                 Action::Ask { .. } if is_away => self.unanswered.push_back(action),
                 Action::Ask { id, review, .. }
                     if self.trace.piece_steps.is_some()
@@ -292,6 +301,7 @@ impl<'a> Service<'a> {
                     log.spent[if matches!(review.task, Task::Weigh(_)) { 1 } else { 2 }] +=
                         start.elapsed();
                 }
+                Action::Abandon(_) => {}
                 Action::Rule { position, judgement } => {
                     log.steps[position.0 as usize - 1].answer =
                         Some((judgement, now_us - START_US));
@@ -439,6 +449,7 @@ impl Trace {
             service.sequencer.handle_progress(&due.map(mark).collect::<Vec<_>>(), now_us);
             service.advance(&mut log, now_us);
             if now_us.is_multiple_of(100_000) {
+                log.oldest_cases.push(service.reviewer.oldest_case(&service.sequencer));
                 log.statuses.push(service.sequencer.status(&self.network));
             }
         }

@@ -140,6 +140,7 @@ fn nor_does_one_that_takes_the_seq_of_a_lost_report_settle_any() {
     }
 }
 
+/// A sender that lost nothing, but dropped its progress from before the resync, sounds just the same.
 #[test]
 fn even_if_no_progress_report_has_told_of_that() {
     for at_ms in (1400..1800).step_by(13).chain([10_000]) {
@@ -174,16 +175,6 @@ fn nor_does_the_next_leader_take_such_a_one_to_settle_any() {
 #[test]
 fn a_stall_hides_no_loop_if_the_progress_from_before_the_resync_comes_first() {
     let mut trace = Trace { silences_us: silent(1..2, 100..1450), ..resynced("out") };
-    trace.changes[1].0.seq = Seq(1);
-    assert_eq!(run(&trace, 60), "stale safe late:b1:loop");
-}
-
-/// Its sender has merged its progress reports, so the service hears just what it does after a lost
-/// report: the trace is that of `even_if_no_progress_report_has_told_of_that`.
-#[test]
-#[should_panic = "expired:b1"]
-fn known_issue_a_stall_that_lost_nothing_hides_no_loop_before_a_resync() {
-    let mut trace = resynced("out");
     trace.changes[1].0.seq = Seq(1);
     assert_eq!(run(&trace, 60), "stale safe late:b1:loop");
 }

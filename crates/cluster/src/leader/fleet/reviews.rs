@@ -71,6 +71,10 @@ impl Fleet {
         );
     }
 
+    pub fn forget_review(&mut self, id: u64) {
+        self.reviews.0.remove(&id);
+    }
+
     /// A review that every shard has answered.
     pub fn take_review(&mut self) -> Option<(u64, Vec<Found>)> {
         let is_done =

@@ -89,6 +89,7 @@ impl Leader {
         }
         let depth = self.fleet.is_short_handed.then_some(SHALLOW_STEPS);
         self.reviewer.limit_depth(depth, &self.sequencer);
+        self.reviewer.note_outage(|| self.fleet.is_ready(), &self.sequencer);
         // Notices wait for stored verdicts, so that none is about a verdict that could yet change.
         while let Some(action) =
             self.reviewer.poll(&mut self.sequencer, &self.network, self.window.stored())
@@ -97,6 +98,7 @@ impl Leader {
                 Action::Ask { id, review, footprint } => {
                     self.fleet.ask_review(id, review, footprint)
                 }
+                Action::Abandon(id) => self.fleet.forget_review(id),
                 Action::Rule { position, judgement } => {
                     verdicts::note_answer(
                         &mut self.window,
@@ -132,6 +134,7 @@ impl Leader {
         status.wrong_clocks = std::mem::take(&mut order.wrong_clocks);
         status.rewind_us = order.rewind_us;
         status.crowded_changes = self.reviewer.crowded();
+        status.oldest_case = self.reviewer.oldest_case(&self.sequencer);
         let (late_reports, suspicions) = self.reviewer.backlog();
         (status.late_reports, status.suspicions) = (late_reports as u64, suspicions as u64);
     }

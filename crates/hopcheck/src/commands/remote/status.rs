@@ -134,6 +134,10 @@ impl Overview<'_> {
         )?;
         if *late_reports > 0 || *suspicions > 0 {
             write!(f, "\nUnder review: {late_reports} late reports, {suspicions} suspicions.")?;
+            if let Some(oldest) = self.0.oldest_case {
+                let (position, age_s) = (oldest.position, oldest.age_us as f64 / 1e6);
+                write!(f, " The oldest is at position {position}, from {age_s:.1} s ago.")?;
+            }
         }
         if let crowded @ 1.. = self.0.crowded_changes {
             write!(f, "\nChanges whose past couldn't be judged in full: {crowded}.")?;

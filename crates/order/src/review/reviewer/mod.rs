@@ -15,7 +15,7 @@ use super::timeline::Timeline;
 use super::weighing::Weighing;
 use super::{Found, Memory, Recall, Review, Task};
 use crate::settings::look_back_us;
-use crate::{Sequencer, Settings, Stamp, Timing};
+use crate::{OpenCase, Sequencer, Settings, Stamp, Timing};
 
 const REMEMBER_EVERY_US: u64 = 500_000;
 /// The past is kept this much longer than the rewind window, for the last reports that count.
@@ -31,6 +31,8 @@ pub enum Action {
     /// [`Reviewer::handle_reply`]. A weighing holds up a verdict. A task that isn't
     /// [brief](Task::is_brief) may take long, and one replica can hide it from the other's clients.
     Ask { id: u64, review: Review, footprint: Footprint },
+    /// No reply to this question is wanted any more.
+    Abandon(u64),
     /// The final judgement of a step, to be logged before it is answered. Its hops lack their `seq`.
     Rule { position: Position, judgement: Judgement },
     /// To be logged after the step at its position.
@@ -202,6 +204,14 @@ impl Reviewer {
         self.depth_limit = steps.map(|steps| (steps, since_us));
     }
 
+    /// Time in which a shard has no replica doesn't count against a rewind. `is_served` is asked
+    /// only while one is under way.
+    pub fn note_outage<T>(&mut self, is_served: impl FnOnce() -> bool, sequencer: &Sequencer<T>) {
+        if !self.passes.is_empty() && !is_served() {
+            self.passes.iter_mut().for_each(|it| it.served_since_us = sequencer.steady_us());
+        }
+    }
+
     /// The next thing to do. Poll the sequencer until `None` first. Every step up to `judged` is
     /// final or has been given to [`Reviewer::handle_judgement`].
     pub fn poll<T>(
@@ -228,6 +238,7 @@ impl Reviewer {
                 let positions = (sequencer.position(), judged);
                 self.pace.sample(sequencer.steady_us(), positions, self.cases.late.len());
                 self.finish_pass(sequencer, unruled);
+                self.expire_pass(sequencer);
                 self.question_alarms(network, unruled);
                 self.begin_pass(Lane::Quick, sequencer);
                 self.begin_pass(Lane::Main, sequencer);
@@ -260,6 +271,14 @@ impl Reviewer {
             self.cases.late.len() + self.cases.unchecked.len() + in_pass + put_off,
             self.cases.suspicions.len() + self.cases.unforeseen.len() + self.drafts.len(),
         )
+    }
+
+    /// The first step that is still under review.
+    pub fn oldest_case<T>(&self, sequencer: &Sequencer<T>) -> Option<OpenCase> {
+        let needs = self.cases.needs().chain(self.passes.iter().map(|pass| pass.needs));
+        let position = needs.map(|it| it.0).min()?;
+        let age_us = sequencer.now_us().saturating_sub(self.timeline.get(position)?.frontier_us);
+        Some(OpenCase { position, age_us })
     }
 
     /// How often, under this leader, a step's past couldn't be judged in full.
@@ -309,7 +328,8 @@ impl Reviewer {
         let (near_us, blur_us) = (self.settings.near_us(), self.settings.max_wait_us);
         let unsure = sequencer.unsure(latest_us + near_us).collect();
         let (through, gaps) = (sequencer.position(), sequencer.gaps().collect());
-        Review { through, unsure, gaps, near_us, blur_us, told: Vec::new(), task }
+        let (told, trails) = Default::default();
+        Review { through, unsure, gaps, near_us, blur_us, told, trails, task }
     }
 
     fn ask(&mut self, review: Review, footprint: Footprint) -> u64 {

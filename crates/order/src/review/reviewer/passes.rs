@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Footprint, Network, Position, Reason};
+use hopcheck_model::{Footprint, Network, Position, Reason, SwitchId};
 
-use super::Reviewer;
-use crate::review::cases::{Cases, Content, Draft, Suspicion};
+use super::{Action, Reviewer};
+use crate::review::cases::{Cases, Content, Draft, End, Suspicion};
 use crate::review::pace::REWIND_EVERY_US;
 use crate::review::{Found, Review, Task};
 use crate::settings::{look_ahead_us, settled_us};
@@ -18,6 +18,7 @@ use crate::{Sequencer, Stamp};
 const LONGEST_LIMIT_US: u64 = 60_000_000;
 /// A step that has waited for its rewind this much longer than the rewind window is given up as unchecked,
 /// if the log has gone far on. Otherwise rewinds that can't keep up would keep more and more of the past.
+/// So are the steps of a pass that shards have been at for as long, since it may never end.
 const LONGEST_WAIT_US: u64 = 30_000_000;
 /// No rewind starts while this many notices wait to be published.
 const MOST_DRAFTS: usize = 10_000;
@@ -41,6 +42,8 @@ pub(super) struct Pass {
     /// The first position and the earliest time that it is about.
     pub needs: (Position, u64),
     began_us: u64,
+    /// Since when every shard has been able to work on it.
+    pub served_since_us: u64,
     /// When its reply was first seen.
     replied_us: Option<u64>,
     pub reply: Option<Vec<Found>>,
@@ -83,6 +86,10 @@ impl Reviewer {
             let mut review = self.review(sequencer, task, latest_us);
             let since_us = needs.1.saturating_sub(review.look_ahead_us());
             review.told = self.cases.alarms.since(self.timeline.first_at(since_us));
+            if let Task::Rewind { again, .. } = &review.task {
+                let trails = |&step| self.cases.unconfirmed(step).map(move |it| (step, it.clone()));
+                review.trails = again.iter().flat_map(trails).collect();
+            }
             let id = self.ask(review.clone(), Footprint::Everything);
             self.passes.push(Pass {
                 lane,
@@ -90,6 +97,7 @@ impl Reviewer {
                 review,
                 needs,
                 began_us,
+                served_since_us: began_us,
                 replied_us: None,
                 reply: None,
             });
@@ -104,11 +112,11 @@ impl Reviewer {
         while let Some((by, at_us, footprint)) = self.cases.unforeseen.pop_front_if(|it| it.0 < end)
         {
             let first = self.timeline.first_at(at_us.saturating_sub(self.settings.near_us()));
-            for (position, topics) in
+            for (position, shown) in
                 self.cases.alarms.question(first.min(by)..by, &footprint, network)
             {
                 let at_us = self.timeline.get(position).expect("it is past the first").at_us;
-                self.cases.question(position, at_us, topics, by);
+                self.cases.question(position, at_us, shown, by);
             }
         }
     }
@@ -125,6 +133,57 @@ impl Reviewer {
         }
         if let Some(&first) = shed.iter().min() {
             self.give_up(&shed, first, sequencer);
+        }
+    }
+
+    /// Gives up a pass that has had no reply for too long.
+    pub(super) fn expire_pass<T>(&mut self, sequencer: &Sequencer<T>) {
+        let longest_us = self.settings.rewind_us + LONGEST_WAIT_US;
+        let is_stuck = |it: &mut Pass| {
+            it.reply.is_none() && it.served_since_us + longest_us < sequencer.steady_us()
+        };
+        let Some(Pass { id, review, needs: (origin, _), .. }) =
+            self.passes.extract_if(.., is_stuck).next()
+        else {
+            return;
+        };
+        self.actions.push_back(Action::Abandon(id));
+        match review.task {
+            Task::Rewind { late, again, fresh, .. } => {
+                let fresh = (fresh.start.0..fresh.end.0).map(Position);
+                let mut unchecked = BTreeSet::from_iter(late.into_iter().chain(fresh));
+                for position in again {
+                    self.close(position, false, origin, &mut unchecked, sequencer);
+                }
+                self.give_up(&Vec::from_iter(unchecked), origin, sequencer);
+            }
+            Task::Audit { touched, at, .. } => self.finish_audit(&touched, at, origin, Vec::new()),
+            Task::Weigh(_) => unreachable!("a weighing is no pass"),
+        }
+    }
+
+    /// Ends a suspicion, and says how. If that takes an `unchecked` line, the step joins those.
+    fn close<T>(
+        &mut self,
+        position: Position,
+        is_known: bool,
+        origin: Position,
+        unchecked: &mut BTreeSet<Position>,
+        sequencer: &Sequencer<T>,
+    ) {
+        let (kinds, expired) = match self.cases.close(position, is_known) {
+            End::Confirmed => return,
+            End::Refuted(kinds) => (kinds, false),
+            End::Unproved(kinds) if kinds.is_empty() => {
+                unchecked.insert(position);
+                return;
+            }
+            End::Unproved(kinds) => (kinds, true),
+        };
+        let withdrawal = Content::Withdrawn { kinds, expired };
+        self.drafts.push_back(Draft::at(sequencer.position(), position, origin, withdrawal));
+        if expired {
+            self.audit(position, origin, sequencer);
         }
     }
 
@@ -261,6 +320,10 @@ impl Reviewer {
                 let crowded = found.iter().filter(|it| it.is_crowded).map(|it| it.position);
                 let mut unchecked = BTreeSet::from_iter(crowded);
                 for &position in again {
+                    let own = &found[found.partition_point(|it| it.position < position)..];
+                    let own = own.iter().take_while(|it| it.position == position);
+                    let may_withdraw = self.cases.unconfirmed(position).next().is_some();
+                    let unheard = own.clone().filter(|_| may_withdraw).flat_map(|it| &it.unheard);
                     let suspicion = self.cases.suspicions.get_mut(&position);
                     let suspicion = suspicion.expect("only its own pass closes it");
                     suspicion.is_under_review = false;
@@ -268,25 +331,20 @@ impl Reviewer {
                         (suspicion.blockers, suspicion.is_searched) = (Vec::new(), false);
                         continue;
                     }
+                    let is_stale = |it: &&SwitchId| review.is_stale_for(**it, suspicion.at_us);
+                    let stale = Vec::from_iter(unheard.clone().filter(is_stale).copied());
+                    suspicion.awaited.extend(&stale);
+                    suspicion.blockers.extend(&stale);
                     let is_open = !suspicion.awaited.is_empty();
                     if is_open && !suspicion.is_last_look {
                         continue;
                     }
                     // No report will ever settle what rests on a gap.
-                    let is_stale = |it: &Found| it.judgement.doubt == Some(Reason::Stale);
-                    let rests_on_gap = review.has_gap_for(suspicion.at_us)
-                        && found.iter().any(|it| it.position == position && is_stale(it));
-                    let expired = is_open || rests_on_gap || unchecked.contains(&position);
-                    match self.cases.close(position, expired) {
-                        Some(Content::Unchecked { .. }) => _ = unchecked.insert(position),
-                        Some(withdrawal) => {
-                            self.drafts.push_back(Draft::at(through, position, origin, withdrawal));
-                            if expired {
-                                self.audit(position, origin, sequencer);
-                            }
-                        }
-                        None => {}
-                    }
+                    let is_doubted = |it: &Found| it.judgement.doubt == Some(Reason::Stale);
+                    let rests_on_gap = review.gaps_for(suspicion.at_us).next().is_some()
+                        && (own.clone().any(is_doubted) || unheard.count() > 0);
+                    let is_known = !is_open && !rests_on_gap && !unchecked.contains(&position);
+                    self.close(position, is_known, origin, &mut unchecked, sequencer);
                 }
                 self.give_up(&Vec::from_iter(unchecked), origin, sequencer);
             }
