@@ -1,7 +1,7 @@
 //! Engines that share out the destinations, joined as a cluster joins them.
 
 use crate::{Case, Tally};
-use hopcheck_engine::{Depth, Engine, Settings};
+use hopcheck_engine::{Blind, Depth, Engine, Settings};
 use hopcheck_model::{
     Change, Fault, Judgement, Key, KeyRange, Scope, Seq, Step, SwitchId, Tables, Targets,
 };
@@ -55,6 +55,17 @@ impl Shards {
         let judge = if hurries { judge_in_a_hurry } else { Engine::judge };
         self.send(step, take_back, |engine| judgement.merge(judge(engine, step)));
         judgement
+    }
+
+    /// Whether the gate would pass the step beside these blind switches. It is taken back.
+    pub fn passes_beside(&mut self, step: &Step, blind: &[SwitchId]) -> bool {
+        let may_tunnel = self.targets.may_tunnel() || self.targets.is_first_to_tunnel(step);
+        let (blind, mut passes) = (Blind { switches: blind.to_vec(), may_tunnel }, true);
+        self.send(step, true, |engine| {
+            let (judgement, met) = engine.judge_and_meet(step, Depth::Alarm, &blind);
+            passes &= met.is_none() && !judgement.unexpected && judgement.doubt.is_none();
+        });
+        passes
     }
 
     /// Routes the step as the leader does, and has each engine mirror what the step needs first.

@@ -19,11 +19,10 @@
 //! | `decision` | how a step was decided, for operators |
 //! | `budget` | the limit on all the work of a step or an audit |
 //! | `hurry` | judging a step only if that is quick |
-//! | `meet`, `blind_senders`, `together`, `diff` | what the gate, plans and `diff` ask |
+//! | `meet`, `blind`, `together`, `diff` | what the gate, plans and `diff` ask |
 
 mod audit;
-mod blind_masks;
-mod blind_senders;
+mod blind;
 mod budget;
 mod chart;
 mod decision;
@@ -43,11 +42,10 @@ mod sketch;
 mod stats;
 mod store;
 mod together;
-mod unsure_ends;
 mod walk;
 
 pub use audit::{Audit, Excuses};
-pub use blind_senders::Blind;
+pub use blind::Blind;
 pub use decision::{Decision, Method, Odometer};
 pub use diff::Diff;
 pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};

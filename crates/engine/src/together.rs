@@ -20,7 +20,7 @@
 use foldhash::HashSet;
 use hopcheck_model::{Step, SwitchId};
 
-use crate::blind_senders::Arrivals;
+use crate::blind::Arrivals;
 use crate::judge::{areas, changed_pairs, changed_switches};
 use crate::store::{Door, Plane, Sided};
 use crate::walk::{Class, Graph, Vertex, Walker, entry_doors};
@@ -73,8 +73,9 @@ impl Starts {
         let mut entries = Vec::new();
         switches.clone().for_each(|switch| entry_doors(plane, switch, &mut entries));
         let doors = entries.into_iter().filter_map(|(_, doors)| doors.after).map(Vertex::Door);
-        let mut all =
-            Vec::from_iter(doors.chain(Arrivals::new(plane, blind).all().map(|it| it.after)));
+        let mut all = Vec::from_iter(doors.chain(Arrivals::new(plane, blind).by_link()));
+        let may_tunnel = blind.may_tunnel && blind.any().is_some();
+        all.extend(switches.clone().filter(|_| may_tunnel).map(Vertex::Routes));
         let entries = all.len();
         all.extend(switches.map(|switch| Vertex::Door(Door { switch, index: 0 })));
         Self { all, entries }

@@ -82,5 +82,5 @@ fn an_edit_meets_the_switches_that_it_names_and_those_on_the_paths_that_it_alter
         met(edit(Edit::RemoveLink([(HUB, "b".into()), (NEAR, "back-b".into())]))),
         [HUB, NEAR, FAR]
     );
-    assert_eq!(met(edit(Edit::AddEdgePort(NEAR, "host".into()))), [NEAR, FAR]);
+    assert_eq!(met(edit(Edit::AddEdgePort(NEAR, "host".into()))), [HUB, NEAR, FAR, OTHER]);
 }

@@ -14,7 +14,7 @@
 //! | `sift` | which of those two spares an intent how much |
 //! | `search` | which intents and classes a step has to look at |
 //! | `standing` | the same for an audit |
-//! | `blind` | what a step breaks for packets that a blind switch could send on |
+//! | `blind` | what a step could break if a blind switch had other tables |
 
 mod blind;
 mod findings;

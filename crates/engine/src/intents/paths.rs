@@ -4,12 +4,12 @@
 //! path *strays*. A hit is an arrival; for `pass`, one that kept off `via`; for `avoid`, a visit.
 
 use foldhash::HashMap;
-use hopcheck_model::{End, Must, Name, Path, SwitchId};
+use hopcheck_model::{End, Must, Name, Path};
 
 use super::findings::Case;
 use super::places::Share;
 use super::set::Watched;
-use crate::sets::{Bdd, Set};
+use crate::sets::Set;
 use crate::store::{Side, View};
 use crate::walk::{Analysis, Ending, Graph, State, Target, Tracer, Vertex, VertexId, Walker};
 
@@ -68,18 +68,6 @@ impl<'a> Paths<'a> {
         self.analysis.graph.id(root)
     }
 
-    /// Leaves only the paths that end, and keep off the switches that aren't `allowed`.
-    pub fn keep_to(&mut self, bdd: &mut Bdd, allowed: impl Fn(SwitchId) -> bool) {
-        let graph = &self.analysis.graph;
-        let is_kept = |id| graph.vertex(id).switch().is_none_or(&allowed);
-        let seeds = |goals: &[Goal]| {
-            Vec::from_iter(goals.iter().map(|it| (it.vertex, it.set)).filter(|it| is_kept(it.0)))
-        };
-        let is_passable = |id| is_kept(id) && may_pass(self.watched, graph.vertex(id));
-        self.hits = graph.backward(bdd, seeds(&self.hit_goals), is_passable);
-        self.strays = graph.backward(bdd, seeds(&self.stray_goals), is_kept);
-    }
-
     /// A path of the tracer's header that hits.
     pub fn hitting(&self, tracer: Tracer, start: &State) -> Option<Path> {
         let allowed = |vertex| may_pass(self.watched, vertex);
@@ -112,7 +100,7 @@ impl<'a> Paths<'a> {
     }
 }
 
-pub(super) fn may_pass(watched: &Watched, vertex: Vertex) -> bool {
+fn may_pass(watched: &Watched, vertex: Vertex) -> bool {
     watched.intent.must != Must::Pass || vertex.switch().is_none_or(|it| !watched.via.has_whole(it))
 }
 

@@ -1,6 +1,6 @@
 //! What acts on which headers at one vertex of a switch, and the ports that they leave by.
 
-use hopcheck_model::{Action, Name, Port, Stage, SwitchId};
+use hopcheck_model::{Action, Name, Stage};
 use smallvec::SmallVec;
 
 use super::rewrite::{Effect, Packet};
@@ -37,25 +37,6 @@ impl Walker {
         let Some(door) = spoke.departure else { return Set::ALL };
         let guard = self.guard_for(view, class, packet, Stage::Out, door);
         !self.guards.split(&mut self.bdd, guard, view.plane.settings.work_limit).acted_on
-    }
-
-    /// The headers that a switch's `out` filters let onto any of its links, up or down, and onto all.
-    pub fn permitted_on_links(
-        &mut self,
-        view: View,
-        class: &Class,
-        switch: SwitchId,
-    ) -> (Set, Set) {
-        let ports = view.network.switch(switch).ports.iter();
-        let permitted =
-            ports.filter(|it| matches!(it.1, Port::Link { .. })).map(|(port, faces)| {
-                self.permitted(view, class, None, Spoke::of(view, switch, port, Some(faces)))
-            });
-        let permitted = Vec::from_iter(permitted);
-        (
-            self.bdd.union(&permitted),
-            permitted.iter().fold(Set::ALL, |all, &it| self.bdd.and(all, it)),
-        )
     }
 
     /// The actions that act at a vertex of a switch, and the headers left over. A door hands those

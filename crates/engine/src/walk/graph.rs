@@ -239,13 +239,6 @@ impl Graph {
         self.with_arcs(|from, to| is_deep(from) && is_deep(to))
     }
 
-    /// The same graph, but a path that comes to one of these switches neither ends nor goes on.
-    pub fn stopping_at(mut self, stops: impl Fn(SwitchId) -> bool) -> Graph {
-        let part = self.with_arcs(|from, _| !self.vertex(from).switch().is_some_and(&stops));
-        self.endings.retain(|it| !stops(it.switch));
-        Graph { ids: self.ids, endings: self.endings, ..part }
-    }
-
     fn with_arcs(&self, is_kept: impl Fn(VertexId, VertexId) -> bool) -> Graph {
         let mut part = Graph { vertices: self.vertices.clone(), ..Graph::default() };
         for id in 0..self.len() {

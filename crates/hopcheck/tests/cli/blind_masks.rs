@@ -42,9 +42,8 @@ fn assert_rests_on_blind(cluster: &Cluster, gated: &str, mended: &str) {
 #[test]
 fn an_inconsistency() {
     let denies = proposal("b", DST, json!("deny"));
-    let with = |a| star(&[("a", a), ("b", json!("discard")), ("blind", json!("deny"))]);
-    both_exit(&with(json!("deny")), &denies, 0);
-    let cluster = with(json!("deliver"));
+    let cluster =
+        star(&[("a", json!("deliver")), ("b", json!("discard")), ("blind", json!("deny"))]);
     let meant = json!({"expect": [{"kind": "inconsistent", "match": {"dst": "10.1.9.0/25"}}]});
     let half = json!({"op": "set_route", "dst": "10.1.9.0/25", "action": "deny"});
     both_exit(&cluster, &line("b", meant, &[half]), 0);
@@ -55,7 +54,8 @@ fn an_inconsistency() {
 fn a_dead_end() {
     let deletes = line("b", json!({}), &[json!({"op": "delete_route", "dst": DST})]);
     let actions = [("a", json!("discard")), ("b", json!("discard")), ("blind", out(&["last"]))];
-    both_exit(&star(&actions[1..]), &deletes, 0);
+    // No entry leads this one to `b`.
+    both_exit(&star(&actions), &proposal("b", "10.1.8.0/24", out(&["a"])), 0);
     assert_rests_on_blind(&star(&actions), &deletes, "discard");
 }
 
@@ -73,7 +73,7 @@ fn an_intent_may_come_to_it_by_a_port_that_it_last_said_was_down() {
     let intent = json!({"id": "closed", "must": "not_reach", "from": [{"switch": "hub"}]});
     cluster.run("intents", &["-"], &intent.to_string());
     both_exit(&cluster, &proposal("last", DST, json!("deliver")), 3);
-    both_exit(&cluster, &proposal("last", "10.1.8.0/24", json!("deliver")), 0);
+    both_exit(&cluster, &proposal("a", "10.1.8.0/24", json!("deliver")), 0);
 }
 
 #[test]
@@ -81,30 +81,32 @@ fn a_broken_agree() {
     let delivers = proposal("b", DST, json!("deliver"));
     let from = [json!({"switch": "hub"}), json!({"switch": "lone"})];
     let intent = json!({"id": "same", "must": "agree", "from": from}).to_string();
-    let with = |a| {
-        let cluster = star(&[("a", a), ("b", json!("discard")), ("blind", json!("deliver"))]);
-        cluster.run("intents", &["-"], &intent);
-        cluster
-    };
-    both_exit(&with(json!("deliver")), &delivers, 0);
-    assert_rests_on_blind(&with(json!("discard")), &delivers, "discard");
+    let cluster =
+        star(&[("a", json!("discard")), ("b", json!("discard")), ("blind", json!("deliver"))]);
+    cluster.run("intents", &["-"], &intent);
+    both_exit(&cluster, &proposal("b", "10.1.8.0/24", json!("deliver")), 0);
+    assert_rests_on_blind(&cluster, &delivers, "discard");
 }
 
 #[test]
 fn many_new_local_routes_pass_beside_a_blind_leaf() {
-    [out(&["leaf0"]), json!("deliver")].into_iter().for_each(gate_many_local_routes);
+    // Its packets were delivered there already, or don't come there.
+    gate_many_local_routes(out(&["leaf0"]), "deliver", 0);
+    gate_many_local_routes(json!("deliver"), "discard", 0);
+    // It may deny them on a path of its own.
+    gate_many_local_routes(out(&["leaf0"]), "discard", 3);
 }
 
-fn gate_many_local_routes(at_spine: Value) {
+fn gate_many_local_routes(at_spine: Value, at_leaf: &str, code: i32) {
     let leaves = Vec::from_iter((0..64).map(|it| format!("leaf{it}")));
     let switches = leaves.iter().map(|it| json!({"name": it, "edge_ports": ["h"]}));
     let switches = Vec::from_iter(switches.chain([json!({"name": "spine", "transit": true})]));
     let links = Vec::from_iter(leaves.iter().map(|it| json!([it, "up", "spine", it])));
     let up = leaves[1..].iter().map(|it| (it.as_str(), out(&["up"])));
-    let base = up.chain([("spine", at_spine), ("leaf0", json!("discard"))]);
+    let base = up.chain([("spine", at_spine), ("leaf0", json!(at_leaf))]);
     let base = String::from_iter(base.map(|(at, action)| proposal(at, "10.1.0.0/16", action)));
     let cluster = loaded(&json!({"switches": switches, "links": links}), &base);
     cluster.submit(&bad("leaf1", 1)).exits(2);
     let routes = (0..600).map(|it| route(&format!("10.1.{}.{}", it / 256, it % 256), &["h"]));
-    both_exit(&cluster, &line("leaf0", json!({}), &Vec::from_iter(routes)), 0);
+    both_exit(&cluster, &line("leaf0", json!({}), &Vec::from_iter(routes)), code);
 }

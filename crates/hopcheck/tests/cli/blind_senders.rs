@@ -1,4 +1,4 @@
-//! The gate and plans mind what a blind switch could send.
+//! The gate and plans pass only what is safe whatever a blind switch sends. `compare/tests/blind.rs` has the random test.
 
 use serde_json::{Value, json};
 
@@ -48,7 +48,7 @@ fn the_gate_passes_no_harm_to_packets_that_a_blind_switch_could_send() {
     }
     both_exit(&cluster, &line("spine2", json!({}), &[route("10.1.2.0/25", &["t2"])]), 0);
     both_exit(&cluster, &line("spine2", json!({}), &act("10.9.0.0/24", "discard")), 0);
-    both_exit(&cluster, &line("spine2", json!({}), &act("10.8.0.0/24", "deliver")), 0);
+    both_exit(&cluster, &line("spine2", json!({}), &act("10.8.0.0/24", "deliver")), 3);
     let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": "10.1.2.0/25"}}]});
     both_exit(&cluster, &line("spine2", meant.clone(), &act("10.1.2.0/25", "discard")), 0);
     // Its witness starts at the blind switch.
@@ -80,7 +80,6 @@ fn a_blind_switch_could_use_a_new_tunnel_end() {
     let end = "10.255.0.2/32";
     let cluster = chain(&proposal("mid", end, json!("discard")));
     both_exit(&cluster, &proposal("mid", end, json!("decap")), 3);
-    both_exit(&cluster, &proposal("far", end, json!("decap")), 0);
     both_exit(&cluster, &proposal("mid", end, json!({"ports": ["far"]})), 3);
     let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": end}}]});
     let ends = [json!({"op": "set_route", "dst": end, "action": "decap"})];
@@ -89,22 +88,29 @@ fn a_blind_switch_could_use_a_new_tunnel_end() {
 
 #[test]
 fn no_intent_is_broken_for_what_a_blind_switch_could_have_of_its_traffic() {
-    let cluster = chain(&proposal("leaf2", "10.1.9.0/24", json!({"ports": ["h"]})));
-    let opens = proposal("mid", "10.1.9.0/24", json!({"ports": ["leaf2"]}));
+    // Both steps leave every packet from `mid` delivered, so only an intent can mind them.
+    let to = |switch, dst, port| proposal(switch, dst, json!({"ports": [port]}));
+    let (own, by_far) = ("10.1.9.0/24", to("far", "10.1.2.0/24", "leaf2"));
+    let cluster =
+        chain(&(to("leaf2", own, "h") + &proposal("mid", own, json!("deliver")) + &by_far));
+    let (opens, detours) = (to("mid", own, "leaf2"), to("mid", "10.1.2.0/24", "far"));
     let hijacks = proposal("mid", "10.1.2.0/25", json!("deliver"));
-    let (leaf1, leaf2) = (json!([{"switch": "leaf1"}]), json!([{"switch": "leaf2"}]));
+    let [leaf1, leaf2, mid, far] =
+        ["leaf1", "leaf2", "mid", "far"].map(|it| json!([{"switch": it}]));
     for (mut intent, step, code) in [
-        (json!({"must": "not_reach", "from": leaf1}), &opens, 3),
-        (json!({"must": "pass", "from": leaf1, "via": [{"switch": "far"}]}), &opens, 3),
+        (json!({"must": "not_reach", "from": leaf1, "to": leaf2}), &opens, 3),
+        (json!({"must": "pass", "from": leaf1, "to": leaf2, "via": far}), &opens, 3),
         (json!({"must": "avoid", "from": leaf1, "via": leaf2}), &opens, 3),
+        (json!({"must": "avoid", "from": leaf1, "via": far}), &detours, 3),
         (json!({"must": "reach", "from": leaf1, "to": leaf2}), &hijacks, 3),
         (json!({"must": "agree", "to": leaf2}), &hijacks, 3),
+        (json!({"must": "agree", "to": leaf2}), &opens, 3),
         // Nothing of this traffic comes to leaf1, or it has done what the intent asks.
-        (json!({"must": "not_reach", "from": leaf2}), &opens, 0),
+        (json!({"must": "not_reach", "from": leaf2, "to": leaf2}), &opens, 0),
         (json!({"must": "reach", "from": leaf2, "to": leaf2}), &hijacks, 0),
-        (json!({"must": "pass", "from": leaf1, "via": [{"switch": "mid"}]}), &opens, 0),
-        (json!({"must": "pass", "from": leaf1, "via": leaf1}), &opens, 0),
-        (json!({"must": "agree", "to": leaf2}), &opens, 0),
+        (json!({"must": "pass", "from": leaf1, "to": leaf2, "via": mid}), &opens, 0),
+        (json!({"must": "reach", "from": leaf1, "to": leaf2}), &detours, 0),
+        (json!({"must": "agree", "to": leaf2}), &detours, 0),
     ] {
         intent["id"] = json!("policy");
         cluster.run("intents", &["-"], &intent.to_string()).exits(0);
@@ -152,22 +158,16 @@ fn so_is_differing_from_what_it_was_last_known_to_do_by_itself() {
     let own_port = to("leaf1", json!({"ports": ["h"]}));
     both_exit(&chain(&(own_port + &delivers)), &closes, 3);
     both_exit(&chain(&to("leaf1", json!("deny"))), &delivers, 3);
-    both_exit(&chain(""), &delivers, 0);
 }
 
 #[test]
-fn a_blind_switchs_acl_holds_up_a_new_route_only_if_it_could_deny_just_some_paths() {
-    let delivers = proposal("mid", "10.1.9.0/24", json!("deliver"));
-    for (stage, ports, code) in
-        [("in", json!(["h"]), 0), ("out", json!(["leaf2", "mid"]), 0), ("out", json!(["leaf2"]), 3)]
-    {
-        let acl = json!({
-            "op": "set_filter", "id": "no-telnet", "priority": 1, "stage": stage, "ports": ports,
-            "match": {"proto": 6, "dport": 23}, "action": "deny",
-        });
-        let cluster = chain(&line("leaf1", json!({}), &[acl, route("10.1.9.0/24", &["leaf2"])]));
-        both_exit(&cluster, &delivers, code);
-    }
+fn a_new_prefix_passes_only_out_of_a_blind_switchs_reach() {
+    let cluster = chain("");
+    both_exit(&cluster, &proposal("mid", "10.1.9.0/24", json!("deliver")), 3);
+    both_exit(&cluster, &proposal("far", "10.1.9.0/24", json!("deliver")), 0);
+    let meant = json!({"expect": [{"kind": "inconsistent", "match": {"dst": "10.1.9.0/24"}}]});
+    let delivers = [json!({"op": "set_route", "dst": "10.1.9.0/24", "action": "deliver"})];
+    both_exit(&cluster, &line("mid", meant, &delivers), 0);
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn a_blind_switchs_entries_must_agree_with_each_other() {
     let cluster = chain("");
     cluster.run("intents", &["-"], &intent.to_string()).exits(0);
     both_exit(&cluster, &proposal("mid", "10.1.9.0/24", json!("deliver")), 3);
-    both_exit(&cluster, &proposal("mid", "10.1.8.0/24", json!("deliver")), 0);
+    both_exit(&cluster, &proposal("far", "10.1.9.0/24", json!("deliver")), 0);
 }
 
 #[test]
@@ -263,7 +263,7 @@ fn a_known_acl_counts_although_no_known_route_of_a_blind_switch_leads_to_it() {
         let cluster = chain(&acl);
         cluster.submit(&bad("mid", 1)).exits(2);
         both_exit(&cluster, &delivers, 3);
-        both_exit(&cluster, &proposal("leaf2", "10.1.8.0/24", json!("deliver")), 0);
+        both_exit(&cluster, &proposal("leaf2", "10.1.2.0/25", json!("deliver")), 0);
     }
 }
 
@@ -277,7 +277,8 @@ fn a_null_route_that_a_blind_switch_could_use_does_not_become_a_dead_end() {
     both_exit(&cluster, &line("mid", json!({}), &delete), 3);
     both_exit(&cluster, &onward, 3);
     both_exit(&cluster, &discards("far"), 0);
-    both_exit(&cluster, &onward, 0);
+    // They would be lost at another switch.
+    both_exit(&cluster, &onward, 3);
     let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": dst}}]});
     both_exit(&cluster, &line("mid", meant, &delete), 0);
 }
@@ -324,18 +325,16 @@ fn a_filter_for_other_addresses_has_no_say_in_a_new_routes_verdict() {
 }
 
 #[test]
-fn so_it_could_what_a_new_acl_denies_but_a_new_route_may_lead_to_an_old_one() {
+fn so_it_could_what_a_new_acl_denies() {
     let cluster = chain(&ban("far", "set_filter"));
     let closes = ban("mid", "set_filter").replace("10.1.9.", "10.1.8.");
     both_exit(&cluster, &closes, 3);
     let meant = r#"{"expect": [{"kind": "inconsistent", "match": {"dst": "10.1.8.0/24"}}], "#;
     both_exit(&cluster, &closes.replacen('{', meant, 1), 0);
-    both_exit(&cluster, &proposal("mid", "10.1.9.0/24", json!({"ports": ["far"]})), 0);
 }
 
 #[test]
-#[should_panic = "the two are inconsistent"]
-fn known_issue_and_what_a_new_route_leads_to_an_old_acl() {
+fn and_what_a_new_route_leads_to_an_old_acl() {
     let dst = "10.1.9.0/24";
     let cluster = chain(&ban("far", "set_filter"));
     let onward = proposal("mid", dst, json!({"ports": ["far"]}));
@@ -344,10 +343,8 @@ fn known_issue_and_what_a_new_route_leads_to_an_old_acl() {
     assert!(gated.code != 0 || !report.stdout.contains("inconsistent"), "the two are inconsistent");
 }
 
-/// The gate can't tell this from any other new route, and the packets only fare better for it.
 #[test]
-#[should_panic = "the two are inconsistent"]
-fn known_issue_a_blind_switch_could_have_begun_to_deny_what_a_change_delivers() {
+fn a_blind_switch_could_have_begun_to_deny_what_a_change_delivers() {
     let dst = "10.1.9.0/24";
     let cluster = chain("");
     let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("mid", dst, json!("deliver")));
@@ -373,15 +370,6 @@ fn a_second_blind_switchs_acl_counts_although_a_known_switch_lies_between() {
     let report = cluster.submit(&change("leaf1", 1, &[route(dst, &["leaf2", "mid"])]));
     let is_inconsistent = report.stdout.contains("inconsistent");
     assert!(gated.code != 0 || !is_inconsistent, "the gate has passed an inconsistency");
-}
-
-#[test]
-fn but_not_if_the_known_switch_sends_it_nothing() {
-    let on_all_links =
-        ban("far", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
-    let cluster = chain(&on_all_links);
-    cluster.submit(&bad("far", 1)).exits(2);
-    both_exit(&cluster, &proposal("leaf2", "10.1.9.0/24", json!("deliver")), 0);
 }
 
 fn set_port(port: &str, up: bool) -> Value {
@@ -474,10 +462,8 @@ fn an_intent_that_is_broken_only_by_a_blind_switchs_last_tables_is_not_broken_ag
     both_exit(&cluster, &proposal("far", "10.1.8.0/24", json!("deliver")), 0);
 }
 
-/// The cluster sees the same if `mid` still denies it, and then the null route harms nothing.
 #[test]
-#[should_panic = "the gate has passed a black hole"]
-fn known_issue_a_blind_switch_could_have_begun_to_deliver_what_a_change_discards() {
+fn a_blind_switch_could_have_begun_to_deliver_what_a_change_discards() {
     let (cluster, dst) = (beside_a_blind_path("deny"), "10.1.9.0/24");
     let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("far", dst, json!("discard")));
     assert!(gated.code != 0, "the gate has passed a black hole");
@@ -485,8 +471,7 @@ fn known_issue_a_blind_switch_could_have_begun_to_deliver_what_a_change_discards
 
 /// It stands by `mid`'s last tables, and so isn't new. But `mid` has begun to deny the prefix.
 #[test]
-#[should_panic = "the two are inconsistent"]
-fn known_issue_an_inconsistency_that_a_blind_switch_has_ended_hides_no_new_one() {
+fn an_inconsistency_that_a_blind_switch_has_ended_hides_no_new_one() {
     let (cluster, dst) = (beside_a_blind_path("deliver"), "10.1.9.0/24");
     let gated = cluster.run("submit", &["--if-safe", "-"], &proposal("far", dst, json!("deliver")));
     let denies = json!({"op": "set_route", "dst": dst, "action": "deny"});
@@ -504,8 +489,7 @@ fn assert_not_passed_in_vain(base: &str, gated: &str, missing: Value) {
 }
 
 #[test]
-#[should_panic = "the gate has passed a black hole"]
-fn known_issue_a_blind_switchs_lost_packets_are_not_lost_elsewhere() {
+fn a_blind_switchs_lost_packets_are_not_lost_elsewhere() {
     let dst = "10.1.9.0/24";
     let base = [("leaf2", "deliver"), ("mid", "discard"), ("far", "discard")];
     let base = base.map(|(switch, action)| proposal(switch, dst, json!(action))).concat();
@@ -514,8 +498,7 @@ fn known_issue_a_blind_switchs_lost_packets_are_not_lost_elsewhere() {
 }
 
 #[test]
-#[should_panic = "the gate has passed a black hole"]
-fn known_issue_a_blind_switchs_port_may_have_gone_down_behind_an_acl() {
+fn a_blind_switchs_port_may_have_gone_down_behind_an_acl() {
     let dst = "10.1.9.0/24";
     let via = |switch, port| proposal(switch, dst, json!({"ports": [port]}));
     let acl = ban("leaf2", "set_filter").replace(r#""priority""#, r#""stage":"out","priority""#);
@@ -525,8 +508,7 @@ fn known_issue_a_blind_switchs_port_may_have_gone_down_behind_an_acl() {
 
 /// leaf1 has stopped delivering the prefix, and passes on only what leaf2 sends it.
 #[test]
-#[should_panic = "the gate has passed a broken intent"]
-fn known_issue_a_blind_entry_of_an_agree_could_have_stopped_delivering() {
+fn a_blind_entry_of_an_agree_could_have_stopped_delivering() {
     let dst = "10.1.9.0/24";
     let base = [
         ("leaf2", json!({"ports": ["leaf1"]})),

@@ -2,7 +2,7 @@
 
 use hopcheck_model::{End, Judgement, Key, Path, Reason, SwitchId, Violation};
 
-use crate::meet::unsure_links;
+use super::links::linked_ports;
 use crate::store::{Dest, Side};
 use crate::walk::Class;
 use crate::{Blind, Engine};
@@ -35,6 +35,7 @@ impl Engine {
             let class = Class::over(view.plane, Dest::host(Key::of(&header)));
             view.plane.actions.get(class.action(Side::After, switch)?)
         };
-        unsure_links(view, switch, action, &blind.switches).pop().map(|(_, peer)| peer)
+        let mut ends = linked_ports(view, switch, action, blind);
+        ends.find(|end| view.config(end.switch).down.contains(end.port)).map(|end| end.switch)
     }
 }

@@ -1,0 +1,47 @@
+# What passes beside a blind switch
+
+**Problem.** 0.6.0's gate partly trusted a blind switch's last tables. It listed the ways in which packets from such a switch could fare worse, and each tester found one more: six were open (rows R39 to R44), after three rounds of special cases.
+The missing invariant: a change passes only if it is safe whatever tables the blind switches have.
+
+**The test came first.** `compare/tests/blind.rs` makes one or two switches of a random network blind. Each step that passes is judged from scratch against 12 sets of true tables, which are aimed at the step's addresses.
+The networks are tiny, so a blind switch is near everything, and the shares that pass are far below a real fabric's. Seeds 0 to 1,999:
+
+| networks | safe steps | 0.6.0 passed | wrongly | now passed | wrongly |
+|---|---|---|---|---|---|
+| Routes, filters, intents and edits | 48,879 | 23,045 | 345 | 21,789 | 0 |
+| Fabrics that work | 46,380 | 29,491 | 628 | 28,147 | 0 |
+| Tunnels and other rewrites | 45,861 | 12,822 | 83 | 11,489 | 0 |
+
+So the rule costs 5 to 10% of the passes, and a quarter of those that it took away were shown to be unsafe.
+
+## Options
+
+| option | result |
+|---|---|
+| One more special case for each find | What three rounds did. Each closed its case, and a tester found the next |
+| `unknown` for every change while any switch is blind | Sound, and passes nothing. With stalls, some switch is always blind |
+| Compare the ends from the changed states, and walk upstream only for what differs | **Chosen.** `engine/src/blind` has the argument. On a wave, its prototype passed 968 of 1,000 beside a blind rack of `larkspur`, where 0.6.0 passed 991 |
+
+## What the prototype lacked
+
+These came from working through the argument, before the test ran. The test then found nothing more.
+
+- **Another cycle for a header that looped already** is a new `on` finding. The steps of cycles are compared, like the switches that lose.
+- **A loop counts from a transit switch's start too,** so a new one is `unknown` with no walk.
+- **A `decap` is an end of its own.** Taken as a delivery, a tunnel that moved to another switch looked unchanged.
+- **A new entry has no ends before,** so nothing differed at its state. Edits that add one depend on any blind switch, which may deliver an address that the entry loses.
+- **Intents under rewrites.** The intent is about the packet as it enters, and the changed state sees another header, perhaps in another shard. Such steps are `unknown` beside a blind switch. That is coarse: it holds all changes on the way to a tunnel's end.
+
+## What failed
+
+Walking upstream through the changed states made a whole make-before-break plan `unknown`: the new way gains a delivery, and the step itself leads packets onto it. Only the first changed state of a path matters, so the walk stops at a changed route lookup.
+It can't stop at a changed door, which may stand for unchanged states too.
+
+A guess at the floor for the test with rewrites, 30%, was above what even 0.6.0 passed. It is 20%.
+
+## What is assumed
+
+- **An `expect` of a black hole covers the loss of a delivery.** Strictly, a blind switch could also have a loop of its own, and the withdrawal would leave an entry with only that: a new `loop` finding. To demand a `loop` expectation for every withdrawal would teach users to hide real loops.
+- **An `expect` speaks of a packet as it comes to the change, and a blind switch doesn't translate an intent's addresses.** Otherwise no narrow `expect` would ever count, and any change would bear on any intent.
+
+The walk from all entries wasn't timed at full size. It runs only for a class whose ends differ and that no blind link leads to.
