@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Action, Op, Position, Prefix, Premises, Scope, SwitchId, Tables};
-use hopcheck_model::{Target, Unmodelled};
+use hopcheck_model::{Match, Target, Unmodelled};
 
 /// By switch, those for its ports and for these destinations. Each has an id of its own. Unless no
 /// premise is about routes, it reads all the routes in the scope.
@@ -17,16 +17,15 @@ pub fn outdated(
     let named = ledger.tables(&Scope::default(), position)?;
     let network = named.setup.network.clone();
     let is_within = |(vrf, dst)| within.touches(vrf, dst);
+    let is_held = |matching: &Match| {
+        Target::around(matching).any(|it| it.vrf.is_none_or(|vrf| is_within((vrf, it.dst))))
+    };
+    let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
     for rules in named {
         rules?.for_each(|switch, op| match op {
             Op::SetPremise(it) if !it.claim.key().is_none_or(is_within) => {}
-            Op::SetFilter(it)
-                if matches!(it.action.forwarding(), Action::Ports(_) | Action::Group(_)) =>
-            {
-                let mut own = Target::around(&it.matching);
-                if own.any(|it| it.vrf.is_none_or(|vrf| is_within((vrf, it.dst)))) {
-                    all.entry(switch).or_default().apply(op);
-                }
+            Op::SetFilter(it) if forwards(&it.action) && is_held(&it.matching) => {
+                all.entry(switch).or_default().apply(op);
             }
             Op::SetPremise(_) | Op::SetGroup { .. } | Op::SetPort { .. } => {
                 all.entry(switch).or_default().apply(op);
@@ -34,7 +33,10 @@ pub fn outdated(
             _ => {}
         });
     }
-    if all.values().any(|it| it.premises.keys().next().is_some()) {
+    if all.values().any(|it| it.premises.is_lowered()) {
+        add_filters(ledger.tables(&Scope::default(), position)?, &mut all)?;
+    }
+    if all.values().any(|it| it.premises.bear_on_routes()) {
         add_routes(ledger.tables(within, position)?, &mut all)?;
     }
     let none = Tables::default();
@@ -43,12 +45,30 @@ pub fn outdated(
     };
     let broken = all.iter().map(|(&switch, tables)| {
         let mut rules = Premises::broken_by_ports((&network, switch), of);
-        let filters = tables.filters.values().map(|it| &**it);
-        rules.extend(tables.premises.broken_by_filters(filters, &tables.groups));
+        let filters = || tables.filters.values().map(|it| &**it).filter(|it| is_held(&it.matching));
+        rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
+        rules.extend(tables.premises.broken_by_edits(filters(), is_held));
         rules.extend(broken_by_routes(tables));
         (switch, rules)
     });
     Ok(broken.filter(|it| !it.1.is_empty()).collect())
+}
+
+/// Only those of lowered switches, since all might not fit in memory.
+fn add_filters(
+    parts: impl Iterator<Item = Result<hopcheck_model::rules::Rules, Error>>,
+    all: &mut BTreeMap<SwitchId, Tables>,
+) -> Result<(), Error> {
+    for rules in parts {
+        rules?.for_each(|switch, op| {
+            if let (Op::SetFilter(_), Some(tables)) = (op, all.get_mut(&switch))
+                && tables.premises.is_lowered()
+            {
+                tables.apply(op);
+            }
+        });
+    }
+    Ok(())
 }
 
 /// Only those that break a premise or lie around one, since all might not fit in memory.

@@ -12,6 +12,7 @@ use crate::cabling::{self, End};
 use crate::device::{DEFAULT_VRF, Device};
 use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Declarations, Directory, Lowered, Surroundings};
+use crate::lower::{claim_filters, restate_lowered};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
 use crate::{eos, frr, linux, ovs, sonic};
 
@@ -69,6 +70,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             tables.local = last[switch].local.clone();
             let mut ops = last[switch].ops_to_reach(tables);
             restate_inner_premises(tables, &mut ops);
+            restate_lowered(tables, &mut ops);
             if matches!(format, Format::Ovs | Format::Linux | Format::Frr) {
                 end_premises_of_repaired_ports(tables, &mut ops);
             }
@@ -310,6 +312,9 @@ fn lower(
         around.place(device);
         let mut lowered = device.tables(&around);
         lowered.tables.interfaces = declarations[&device.name].clone();
+        if device.has_rules(&lowered.tables) {
+            claim_filters(&mut lowered.tables);
+        }
         (switch, lowered)
     };
     let all: BTreeMap<SwitchId, Lowered> =

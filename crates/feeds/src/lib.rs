@@ -25,3 +25,4 @@ pub use import::{Format, Import, import};
 pub use listed::comes_of;
 pub use local::local_id;
 pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};
+pub use lower::{claim_filters, keep_used_ids};

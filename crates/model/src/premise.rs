@@ -1,8 +1,10 @@
-//! What a switch's rules take for granted about its routes and ports.
+//! What a switch's rules take for granted about its routes, ports and filters.
 //!
 //! The model can't express some real rules, but can express what they come to while the routes and
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
+
+mod lowered;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -29,6 +31,11 @@ pub enum Claim {
     Port { port: Name, up: bool },
     /// It speaks for the addresses of its prefix that have no longer one with the same subject.
     Routes { subject: Subject, vrf: VrfId, dst: Prefix, arrivals: Option<PortSet>, leads: Leads },
+    /// The switch's filters were worked out from its own rules. Each is as a [`Claim::Filter`] says,
+    /// or is a [deny on top](Filter::is_deny_on_top) of those.
+    Lowered,
+    /// The switch has this filter, whose id is the premise's too. It counts only beside `Lowered`.
+    Filter(Arc<Filter>),
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -67,9 +74,13 @@ impl Claim {
         if let Claim::Routes { vrf, dst, .. } = *self { Some((vrf, dst)) } else { None }
     }
 
-    /// The destinations whose routes it is about. A port may serve any.
+    /// The headers whose routes or filters it is about. A port may serve any.
     pub fn matching(&self) -> Match {
-        self.key().map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst))
+        match self {
+            Claim::Routes { vrf, dst, .. } => Match::route(*vrf, *dst),
+            Claim::Filter(filter) => filter.matching,
+            Claim::Port { .. } | Claim::Lowered => Match::ANY,
+        }
     }
 
     /// Whether a route that breaks it casts doubt on packets for other destinations than its own.
@@ -118,8 +129,9 @@ impl Op {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Premises {
     by_id: ById,
-    /// Those about ports are under `None`.
-    by_key: BTreeMap<Option<(VrfId, Prefix)>, ById>,
+    of_routes: BTreeMap<(VrfId, Prefix), ById>,
+    of_ports: ById,
+    lowered: ById,
 }
 
 impl Premises {
@@ -131,19 +143,31 @@ impl Premises {
         self.by_id.is_empty()
     }
 
+    pub fn bear_on_routes(&self) -> bool {
+        !self.of_routes.is_empty()
+    }
+
+    pub fn bear_on_ports(&self) -> bool {
+        !self.of_ports.is_empty()
+    }
+
+    fn about_routes(&self) -> impl Iterator<Item = &Arc<Premise>> {
+        self.of_routes.values().flat_map(BTreeMap::values)
+    }
+
     /// Whether any [reaches far](Claim::reaches_far).
     pub fn reach_far(&self) -> bool {
-        self.by_id.values().any(|it| it.claim.reaches_far())
+        self.about_routes().any(|it| it.claim.reaches_far())
     }
 
     pub fn bear_on_sources(&self) -> bool {
-        let mut claims = self.by_id.values().map(|it| &it.claim);
+        let mut claims = self.about_routes().map(|it| &it.claim);
         claims.any(|it| matches!(it, Claim::Routes { subject: Subject::Sources, .. }))
     }
 
     /// The other prefixes whose routes have a say in what becomes of packets for this one.
     pub fn keys_for(&self, vrf: VrfId, host: Prefix) -> impl Iterator<Item = (VrfId, Prefix)> {
-        self.by_id.values().filter_map(move |it| match it.claim {
+        self.about_routes().filter_map(move |it| match it.claim {
             Claim::Routes { subject: Subject::Prefix(other), .. } if other.covers(host) => {
                 it.claim.key().filter(|key| key.0 == vrf)
             }
@@ -154,18 +178,27 @@ impl Premises {
     /// Sets or deletes one, and says whether that made a difference.
     pub fn put(&mut self, id: &Name, new: Option<&Arc<Premise>>) -> bool {
         let old = self.by_id.remove(id);
-        if let Some(key) = old.as_ref().map(|it| it.claim.key()) {
-            let alike = self.by_key.entry(key).or_default();
-            alike.remove(id);
-            if alike.is_empty() {
-                self.by_key.remove(&key);
+        if let Some(old) = &old {
+            self.index_for(&old.claim).map(|alike| alike.remove(id));
+            if let Some(key) = old.claim.key().filter(|it| self.of_routes[it].is_empty()) {
+                self.of_routes.remove(&key);
             }
         }
         if let Some(new) = new {
             self.by_id.insert(id.clone(), new.clone());
-            self.by_key.entry(new.claim.key()).or_default().insert(id.clone(), new.clone());
+            self.index_for(&new.claim).map(|alike| alike.insert(id.clone(), new.clone()));
         }
         old.as_ref() != new
+    }
+
+    /// A filter's premise is found by its id.
+    fn index_for(&mut self, claim: &Claim) -> Option<&mut ById> {
+        match *claim {
+            Claim::Routes { vrf, dst, .. } => Some(self.of_routes.entry((vrf, dst)).or_default()),
+            Claim::Port { .. } => Some(&mut self.of_ports),
+            Claim::Lowered => Some(&mut self.lowered),
+            Claim::Filter(_) => None,
+        }
     }
 
     /// The operation that leaves an id as it is now.
@@ -176,13 +209,13 @@ impl Premises {
     /// The prefixes that have a claim. If all claims hold at these and at the routes' prefixes, they
     /// hold everywhere.
     pub fn keys(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
-        self.by_key.keys().flatten().copied()
+        self.of_routes.keys().copied()
     }
 
     /// Those of [`Self::keys`] that a prefix covers.
     pub fn keys_within(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = (VrfId, Prefix)> {
         let last = Prefix::host(dst.family(), dst.last());
-        self.by_key.range(Some((vrf, dst))..=Some((vrf, last))).filter_map(|it| *it.0)
+        self.of_routes.range((vrf, dst)..=(vrf, last)).map(|it| *it.0)
     }
 
     /// The rules that stand at a prefix, given the longest route that holds all of it.
@@ -234,14 +267,14 @@ impl Premises {
             };
             let ((down, premises), claim) =
                 (of(*peer), Claim::Port { port: peer_port.clone(), up: false });
-            down.contains(peer_port) && !premises.of_ports().any(|it| it.claim == claim)
+            down.contains(peer_port) && !premises.of_ports.values().any(|it| it.claim == claim)
         };
         let (down, own) = of(switch);
         let is_broken = |premise: &&Arc<Premise>| {
             let Claim::Port { port, up } = &premise.claim else { return false };
             *up == down.contains(port) || *up && is_cut(port)
         };
-        own.of_ports().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
+        own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
     }
 
     /// The rules that stand for filters which send packets out of a port that their routes may not take.
@@ -251,10 +284,10 @@ impl Premises {
         groups: &Groups,
     ) -> Vec<Unmodelled> {
         let (mut rules, mut of_routes) = (Vec::new(), None);
-        for filter in filters.into_iter().take_while(|_| !self.is_empty()) {
+        for filter in filters.into_iter().take_while(|_| self.bear_on_routes()) {
             let Some(ports) = ports_of(&filter.action, groups) else { continue };
             let all = of_routes.get_or_insert_with(|| {
-                Vec::from_iter(self.by_id.values().filter_map(|it| match &it.claim {
+                Vec::from_iter(self.about_routes().filter_map(|it| match &it.claim {
                     Claim::Routes { subject: Subject::Route, vrf, dst, leads, .. } => {
                         Some((*vrf, *dst, leads, it))
                     }
@@ -281,14 +314,10 @@ impl Premises {
         rules
     }
 
-    fn of_ports(&self) -> impl Iterator<Item = &Arc<Premise>> {
-        self.by_key.get(&None).into_iter().flat_map(BTreeMap::values)
-    }
-
     /// Whether a claim admits a route by one of these values of a group, and not by the other.
     pub fn tell_apart(&self, values: [Option<&PortSet>; 2]) -> bool {
         let actions = values.map(|it| Action::Ports(it.cloned().unwrap_or_default()));
-        self.by_id.values().any(|it| {
+        self.about_routes().any(|it| {
             let admits =
                 |action| it.claim.admits(it.claim.key().map(|it| it.1).zip(action), &[].into());
             admits(Some(&actions[0])) != admits(Some(&actions[1]))
@@ -297,17 +326,17 @@ impl Premises {
 
     /// Those whose prefixes cover this one, the longest first.
     pub fn around(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Arc<Premise>> {
-        let root = Bound::Included(Some((vrf, Prefix::all(dst.family()))));
-        let mut last = Bound::Included(Some((vrf, dst)));
+        let root = Bound::Included((vrf, Prefix::all(dst.family())));
+        let mut last = Bound::Included((vrf, dst));
         let next = move || loop {
-            let (key, alike) = self.by_key.range((root, last)).next_back()?;
-            let (_, own) = (*key)?;
+            let (key, alike) = self.of_routes.range((root, last)).next_back()?;
+            let (_, own) = *key;
             if own.covers(dst) {
                 last = Bound::Excluded(*key);
                 return Some(alike.values());
             }
             let common = (own.bits() ^ dst.bits()).leading_zeros() as u8;
-            last = Bound::Included(Some((vrf, Prefix::new(dst.family(), dst.bits(), common))));
+            last = Bound::Included((vrf, Prefix::new(dst.family(), dst.bits(), common)));
         };
         std::iter::from_fn(next).flatten()
     }

@@ -26,6 +26,8 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "set_premise", "id": "s", "subject": "route", "dst": "::/0", "why": "a rule"},
   {"op": "set_premise", "id": "t", "subject": "destinations", "dst": "10.0.0.0/24", "onward": true, "subnet": true, "why": "a chain"},
   {"op": "set_premise", "id": "u", "subject": "11.0.0.0/8", "dst": "10.0.0.1", "never": ["h1"], "why": "NAT"},
+  {"op": "set_premise", "id": "v", "lowered": true, "why": "nftables"},
+  {"op": "set_premise", "id": "w", "stage": "out", "priority": -2, "ports": ["h1"], "match": {"vrf": "blue", "dport": 22}, "action": "deny", "why": ""},
   {"op": "delete_premise", "id": "s"},
   {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
   {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},

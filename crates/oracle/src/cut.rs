@@ -57,12 +57,13 @@ impl Cut {
     ) -> impl Iterator<Item = Unmodelled> {
         let Table { premises, routes, groups, .. } = self.table(switch);
         let of = |at| (&self.table(at).down, &*self.table(at).premises);
-        let places = places.into_iter().take_while(|_| !premises.is_empty());
+        let places = places.into_iter().take_while(|_| premises.bear_on_routes());
         let by_routes =
             places.flat_map(|at| premises.broken_at(at, routes.longest(at.0, at.1), groups));
         let by_filters = premises.broken_by_filters(self.table(switch).filters(), groups);
         let by_ports = Premises::broken_by_ports((&self.network, switch), of);
-        by_ports.into_iter().chain(by_filters).chain(by_routes)
+        let by_edits = premises.broken_by_edits(self.table(switch).filters(), |_| true);
+        by_ports.into_iter().chain(by_filters).chain(by_edits).chain(by_routes)
     }
 
     pub fn table(&self, switch: SwitchId) -> &Table {

@@ -88,6 +88,10 @@ class SetPremise(TypedDict):
     unrouted: NotRequired[bool]
     onward: NotRequired[bool]
     subnet: NotRequired[bool]
+    lowered: NotRequired[bool]
+    stage: NotRequired[Literal["in", "out"]]
+    priority: NotRequired[int]
+    match: NotRequired[Match]
     action: NotRequired[Action]
     why: str
 

@@ -30,6 +30,9 @@ impl Engine {
     /// present tables, by [`Self::load`] or [`Self::apply`], and every later step that touches them.
     pub fn mirror(&mut self, targets: &Targets) {
         self.plane.mirrored.extend(targets.iter());
+        if !self.plane.is_loading() && self.plane.miss_lowered_filters() {
+            self.apply(&Step::default());
+        }
     }
 
     pub fn mirrored(&self) -> &Targets {

@@ -5,19 +5,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled};
+use hopcheck_model::{
+    Action, Filter, Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled,
+};
 
 use super::followed::Followed;
 use super::{Dest, Plane};
 
-/// A switch's ports and filters, or its route for a prefix.
-type Place = (SwitchId, Option<Dest>);
+/// What is held against a switch's premises as one.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    /// Its ports, and its filters that forward.
+    Ports,
+    Route(Dest),
+    Filter(Name),
+}
+
+type Place = (SwitchId, Part);
 
 #[derive(Default)]
 pub(crate) struct Outdated {
     rules: BTreeMap<Place, Vec<Arc<Unmodelled>>>,
-    /// The switches whose premises the open step changed.
+    /// The switches whose premises the open step changed, but for those of single filters.
     pub(super) renewed: BTreeSet<SwitchId>,
+    /// The filters whose premises the open step changed.
+    refiltered: Vec<Place>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -31,7 +43,7 @@ impl Outdated {
     }
 
     fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = (&Place, &Vec<Arc<Unmodelled>>)> {
-        self.rules.range((switch, None)..).take_while(move |it| it.0.0 == switch)
+        self.rules.range((switch, Part::Ports)..).take_while(move |it| it.0.0 == switch)
     }
 }
 
@@ -45,15 +57,40 @@ impl Plane {
     /// longer. Says whether there are any.
     pub fn disown_outdated(&mut self) -> bool {
         let places = self.outdated.rules.keys();
-        let foreign = places.filter(|it| it.1.is_some_and(|dest| !self.holds(dest.into())));
+        let foreign = places.filter(|it| match it.1 {
+            Part::Ports => false,
+            Part::Route(dest) => !self.holds(dest.into()),
+            Part::Filter(_) => true,
+        });
         self.outdated.renewed = foreign.map(|it| it.0).collect();
         !self.outdated.renewed.is_empty()
     }
 
+    /// Has the next step look at the lowered filters that the shard should have, now that it mirrors
+    /// more, and lacks. No operation will come for one that was deleted. Says whether there are any.
+    pub fn miss_lowered_filters(&mut self) -> bool {
+        let mut missing = Vec::new();
+        for switch in (0..self.tables.len() as u32).map(SwitchId) {
+            let lowered = self.tables(switch).premises.lowered_filters();
+            let absent = lowered.filter(|it| self.filters(switch).get(&it.id).is_none());
+            let held = absent.filter(|it| self.keeps_filter(&it.matching));
+            missing.extend(held.map(|it| (switch, Part::Filter(it.id.clone()))));
+        }
+        self.outdated.refiltered.append(&mut missing);
+        !self.outdated.refiltered.is_empty()
+    }
+
     pub(super) fn write_premise(&mut self, switch: SwitchId, id: &Name, op: &Op) {
         let new = if let Op::SetPremise(it) = op { Some(it) } else { None };
-        if self.tables[switch.index()].premises.put(id, new) {
-            self.outdated.renewed.insert(switch);
+        let premises = &mut self.tables[switch.index()].premises;
+        let mut both = premises.by_id().get(id).into_iter().chain(new);
+        let is_of_a_filter = both.all(|it| it.claim.filter().is_some());
+        match premises.put(id, new) {
+            true if is_of_a_filter => {
+                self.outdated.refiltered.push((switch, Part::Filter(id.clone())))
+            }
+            true => _ = self.outdated.renewed.insert(switch),
+            false => {}
         }
     }
 
@@ -83,6 +120,7 @@ impl Plane {
     pub(super) fn review_premises(&mut self) {
         let mut whole = std::mem::take(&mut self.outdated.renewed);
         let rerouted = std::mem::take(&mut self.outdated.rerouted);
+        let mut places = std::mem::take(&mut self.outdated.refiltered);
         let premises = |switch| &self.tables(switch).premises;
         let regrouped = self.delta.regrouped.iter().filter(|it| {
             let after = self.tables(it.switch).groups.get(&it.id);
@@ -92,23 +130,31 @@ impl Plane {
         let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
         let steered = self.delta.filters.iter().filter(|it| forwards(&it.filter.action));
         let changed = self.delta.replugged.iter().copied().chain(steered.map(|it| it.switch));
-        let changed = changed.filter(|&it| !premises(it).is_empty());
-        let mut places = Vec::from_iter(changed.map(|it| (it, None)));
-        let dest = |(vrf, prefix)| Some(Dest { vrf, prefix });
+        let changed =
+            changed.filter(|&it| premises(it).bear_on_ports() || premises(it).bear_on_routes());
+        places.extend(changed.map(|it| (it, Part::Ports)));
+        let filter = |it: &Arc<Filter>| Part::Filter(it.id.clone());
+        let edited = self.delta.filters.iter().filter(|it| premises(it.switch).is_lowered());
+        places.extend(edited.map(|it| (it.switch, filter(&it.filter))));
+        let dest = |(vrf, prefix)| Part::Route(Dest { vrf, prefix });
         let edits = self.delta.routes.iter().map(|it| (it.switch, it.dest)).chain(rerouted);
-        for (switch, edited) in edits.filter(|it| !premises(it.0).is_empty()) {
+        for (switch, edited) in edits.filter(|it| premises(it.0).bear_on_routes()) {
             let inside = premises(switch).keys_within(edited.vrf, edited.prefix);
-            places.extend(inside.map(dest).chain([Some(edited)]).map(|it| (switch, it)));
+            places.extend(inside.map(dest).chain([Part::Route(edited)]).map(|it| (switch, it)));
         }
         for &switch in &whole {
-            let own = premises(switch).keys().map(dest).chain([None]);
+            let own = premises(switch).keys().map(dest).chain([Part::Ports]);
             places.extend(own.map(|it| (switch, it)));
-            places.extend(self.peers(switch).map(|it| (it, None)));
-            places.extend(self.outdated.places_of(switch).map(|it| *it.0));
+            if premises(switch).is_lowered() {
+                let all = self.filters(switch).iter().chain(premises(switch).lowered_filters());
+                places.extend(all.map(|it| (switch, filter(it))));
+            }
+            places.extend(self.peers(switch).map(|it| (it, Part::Ports)));
+            places.extend(self.outdated.places_of(switch).map(|it| it.0.clone()));
         }
         places.sort_unstable();
         places.dedup();
-        whole.retain(|&it| !premises(it).is_empty());
+        whole.retain(|&it| premises(it).bear_on_routes());
         places.extend(self.breaking_routes(&whole));
         places.into_iter().for_each(|it| self.review(it));
     }
@@ -117,7 +163,7 @@ impl Plane {
         let mut found = Vec::new();
         let mut check = |switch, dest: Dest, action| {
             let is_sound = self.broken_at(switch, dest, Some((dest.prefix, action))).is_empty();
-            found.extend((!is_sound).then_some((switch, Some(dest))));
+            found.extend((!is_sound).then_some((switch, Part::Route(dest))));
         };
         for &switch in switches {
             self.foreign_routes(switch).for_each(|(dest, it)| check(switch, dest, it));
@@ -142,15 +188,30 @@ impl Plane {
         tables.premises.broken_at((dest.vrf, dest.prefix), route, &tables.groups)
     }
 
-    fn broken(&self, (switch, dest): Place) -> Vec<Unmodelled> {
+    fn broken(&self, &(switch, ref part): &Place) -> Vec<Unmodelled> {
         let tables = self.tables(switch);
-        let Some(dest @ Dest { vrf, prefix }) = dest else {
-            let of = |at| (&self.tables(at).down, &self.tables(at).premises);
-            let mut rules = Premises::broken_by_ports((self.network(), switch), of);
-            let filters = self.filters(switch).iter().map(|it| &**it);
-            rules.extend(tables.premises.broken_by_filters(filters, &tables.groups));
-            return rules;
-        };
+        match part {
+            Part::Ports => {
+                let of = |at| (&self.tables(at).down, &self.tables(at).premises);
+                let mut rules = Premises::broken_by_ports((self.network(), switch), of);
+                let filters = self.filters(switch).iter().map(|it| &**it);
+                rules.extend(tables.premises.broken_by_filters(filters, &tables.groups));
+                rules
+            }
+            Part::Route(dest) => self.broken_by_route(switch, *dest),
+            Part::Filter(id) => {
+                let present = self.filters(switch).get(id).map(|it| &**it);
+                tables.premises.broken_by_edit(id, present, |it| self.keeps_filter(it))
+            }
+        }
+    }
+
+    fn broken_by_route(
+        &self,
+        switch: SwitchId,
+        dest @ Dest { vrf, prefix }: Dest,
+    ) -> Vec<Unmodelled> {
+        let tables = self.tables(switch);
         let is_held = self.holds(dest.into());
         let is_known = is_held || self.outdated.followed.has(switch);
         if !is_known || vrf.index() >= self.network().vrf_slots() {
@@ -168,15 +229,14 @@ impl Plane {
         rules
     }
 
-    fn review(&mut self, place @ (switch, dest): Place) {
-        let rewound = self.outdated.rewound.as_ref().zip(dest);
-        let is_kept_up = |(scope, dest): (&Scope, Dest)| {
-            scope.touches(dest.vrf, dest.prefix) && self.holds(dest.into())
-        };
-        if !rewound.is_none_or(is_kept_up) {
+    fn review(&mut self, place: Place) {
+        if let (Some(scope), &Part::Route(dest)) = (&self.outdated.rewound, &place.1)
+            && !(scope.touches(dest.vrf, dest.prefix) && self.holds(dest.into()))
+        {
             return;
         }
-        let new = Vec::from_iter(self.broken(place).into_iter().map(Arc::new));
+        let (switch, new) =
+            (place.0, Vec::from_iter(self.broken(&place).into_iter().map(Arc::new)));
         let old = self.outdated.rules.remove(&place).unwrap_or_default();
         let differs = old != new;
         if !new.is_empty() {

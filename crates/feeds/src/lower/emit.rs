@@ -12,7 +12,7 @@ use crate::device::{DEFAULT_VRF, Device};
 use crate::policy::list::{self, Entry, Outcomes};
 use crate::policy::{Case, Condition, OWN};
 
-/// The first entry gets the highest priority, and one in doubt becomes an unmodelled rule.
+/// Priorities count down from -1, below any deny by hand. An entry in doubt becomes an unmodelled rule.
 pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mut Tables) {
     let ports = device.ports().map(|(name, it)| (name, it.part_of.as_ref().unwrap_or(name)));
     let link = DECAP_LINK;
@@ -22,7 +22,7 @@ pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mu
     };
     let mut uses = HashMap::<String, u32>::new();
     for (Entry { id, condition, doubt, then }, priority) in
-        list.into_iter().zip((i64::MIN..=0).rev())
+        list.into_iter().zip((i64::MIN..0).rev())
     {
         let (matching, ports) = (condition.matching, condition.arrivals.map(own));
         if ports.as_ref().is_some_and(PortSet::is_empty) {

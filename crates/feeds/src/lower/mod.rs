@@ -32,8 +32,9 @@ use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};
 pub(crate) use self::next_hops::UNNUMBERED;
+pub use self::premises::{claim_filters, keep_used_ids};
 pub(crate) use self::premises::{
-    end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends,
+    end_premises_of_repaired_ports, restate_inner_premises, restate_lowered, watch_far_ends,
 };
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};
 
@@ -85,6 +86,11 @@ impl Device {
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();
         Lowered { tables, is_interdependent, filters_follow_routes, daemon_hops }
+    }
+
+    /// Whether it does more to some packet than route it, or has a rule that might.
+    pub(crate) fn has_rules(&self, lowered: &Tables) -> bool {
+        !lowered.filters.is_empty() || self.policy.chains.iter().any(|it| !it.is_empty())
     }
 
     /// Just the routes, with the unmodelled rules that stand for some.

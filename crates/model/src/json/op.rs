@@ -62,6 +62,7 @@ pub struct RawOp<'a> {
     unrouted: Field<bool>,
     onward: Field<bool>,
     subnet: Field<bool>,
+    lowered: Field<bool>,
 }
 
 impl RawOp<'_> {
@@ -86,7 +87,10 @@ impl RawOp<'_> {
                 ports: port_set(&self.ports.require("ports", "[\"up1\", \"up2\"]")?)?,
             },
             OpName::DeleteGroup => Op::DeleteGroup { id: self.id()? },
-            OpName::SetFilter => Op::SetFilter(Arc::new(self.filter(network)?)),
+            OpName::SetFilter => {
+                let id = self.id()?;
+                Op::SetFilter(self.filter(id, network)?)
+            }
             OpName::DeleteFilter => Op::DeleteFilter { id: self.id()? },
             OpName::SetPort => Op::SetPort {
                 port: self.port.require("port", "\"up1\"")?.name("port")?,
@@ -107,11 +111,12 @@ impl RawOp<'_> {
                 why: self.why.require("why", "\"what the rule does\"")?.0.into_owned(),
             })),
             OpName::DeleteUnmodelled => Op::DeleteUnmodelled { id: self.id()? },
-            OpName::SetPremise => Op::SetPremise(Arc::new(Premise {
-                id: self.id()?,
-                claim: self.claim(network)?,
-                why: self.why.require("why", "\"what rests on it\"")?.0.into_owned(),
-            })),
+            OpName::SetPremise => {
+                let id = self.id()?;
+                let claim = self.claim(&id, network)?;
+                let why = self.why.require("why", "\"what rests on it\"")?.0.into_owned();
+                Op::SetPremise(Arc::new(Premise { id, claim, why }))
+            }
             OpName::DeletePremise => Op::DeletePremise { id: self.id()? },
         };
         let left_over = [
@@ -134,6 +139,7 @@ impl RawOp<'_> {
             ("unrouted", self.unrouted.0.is_some()),
             ("onward", self.onward.0.is_some()),
             ("subnet", self.subnet.0.is_some()),
+            ("lowered", self.lowered.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
@@ -170,7 +176,13 @@ impl RawOp<'_> {
         action.resolve(network).map_err(|error| error.inside("action"))
     }
 
-    fn claim(&mut self, network: &impl Names) -> Result<Claim, Malformed> {
+    fn claim(&mut self, id: &Name, network: &impl Names) -> Result<Claim, Malformed> {
+        if self.lowered.0.take() == Some(true) {
+            return Ok(Claim::Lowered);
+        }
+        if self.priority.0.is_some() {
+            return self.filter(id.clone(), network).map(Claim::Filter);
+        }
         if let Some(port) = self.port.0.take() {
             return Ok(Claim::Port {
                 port: port.name("port")?,
@@ -217,9 +229,9 @@ impl RawOp<'_> {
         Ok(Some(Hook::Filter { stage, priority: priority.unwrap_or(i64::MAX), ports }))
     }
 
-    fn filter(&mut self, network: &impl Names) -> Result<Filter, Malformed> {
+    fn filter(&mut self, id: Name, network: &impl Names) -> Result<Arc<Filter>, Malformed> {
         let filter = Filter {
-            id: self.id()?,
+            id,
             stage: self.stage.0.take().map_or(Ok(Stage::In), |stage| stage.word("stage"))?,
             priority: self.priority.require("priority", "100")?,
             ports: self.ports.0.take().map(|ports| port_set(&ports)).transpose()?,
@@ -230,6 +242,6 @@ impl RawOp<'_> {
             let problem = "an out filter can't do this; use \"permit\" or \"deny\"";
             return Err(Malformed::new("action", problem));
         }
-        Ok(filter)
+        Ok(Arc::new(filter))
     }
 }

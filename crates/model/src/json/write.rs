@@ -159,13 +159,7 @@ object!(Op, |network, op, map| {
         }
         Op::SetInterfaces(all) => map.serialize_entry("interfaces", all)?,
         Op::SetGroup { ports, .. } => map.serialize_entry("ports", ports)?,
-        Op::SetFilter(filter) => {
-            optional(&mut map, "stage", Some(filter.stage).filter(|&it| it != Stage::In))?;
-            map.serialize_entry("priority", &filter.priority)?;
-            optional(&mut map, "ports", filter.ports.as_ref())?;
-            matching(&mut map, network, &filter.matching)?;
-            map.serialize_entry("action", &Json(network, &filter.action))?;
-        }
+        Op::SetFilter(own) => filter(&mut map, network, own)?,
         Op::SetPort { port, up } => {
             map.serialize_entry("port", port)?;
             map.serialize_entry("up", up)?;
@@ -194,8 +188,22 @@ object!(Op, |network, op, map| {
     }
 });
 
+fn filter<M: SerializeMap>(
+    map: &mut M,
+    network: &Network,
+    own: &crate::Filter,
+) -> Result<(), M::Error> {
+    optional(map, "stage", Some(own.stage).filter(|&it| it != Stage::In))?;
+    map.serialize_entry("priority", &own.priority)?;
+    optional(map, "ports", own.ports.as_ref())?;
+    matching(map, network, &own.matching)?;
+    map.serialize_entry("action", &Json(network, &own.action))
+}
+
 fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Result<(), M::Error> {
     match claim {
+        Claim::Lowered => map.serialize_entry("lowered", &true),
+        Claim::Filter(own) => filter(map, network, own),
         Claim::Port { port, up } => {
             map.serialize_entry("port", port)?;
             map.serialize_entry("up", up)

@@ -2,6 +2,7 @@
 //!
 //! Each premise is as loose as it can be: it tells ports apart only where some rule does.
 
+mod filters;
 mod leaving;
 mod routes;
 
@@ -10,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
 use hopcheck_model::{Subject, Tables, Target};
 
+pub(crate) use self::filters::restate_lowered;
+pub use self::filters::{claim_filters, keep_used_ids};
 pub(super) use self::leaving::Leaving;
 use self::routes::each_table;
 use super::fib::Fibs;
@@ -183,7 +186,7 @@ pub(crate) fn end_premises_of_repaired_ports(tables: &Tables, ops: &mut Vec<Op>)
 pub(crate) fn restate_inner_premises(tables: &Tables, ops: &mut Vec<Op>) {
     let place = |premise: &Premise| match premise.claim {
         Claim::Routes { subject, vrf, dst, .. } => Some(((subject, vrf), dst)),
-        Claim::Port { .. } => None,
+        _ => None,
     };
     let set = BTreeSet::from_iter(ops.iter().filter_map(|op| match op {
         Op::SetPremise(it) => place(it),
