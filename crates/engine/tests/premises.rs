@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Claim, Family, KeyRange, Leads, Network, Op, Outcome, PortSet, Prefix, Premise,
-    Scope, Seq, Step, Subject, SwitchId, Tables, Target, Targets, VrfId,
+    Action, Change, Claim, Family, Filter, KeyRange, Leads, Match, Network, Op, Outcome, PortSet,
+    Prefix, Premise, Scope, Seq, Stage, Step, Subject, SwitchId, Tables, Target, Targets, VrfId,
 };
+
+/// Draws a number below this one.
+type Below<'a> = &'a mut dyn FnMut(u64) -> u64;
 
 const OWN: SwitchId = SwitchId(0);
 const VRF: VrfId = VrfId(0);
@@ -46,7 +49,7 @@ fn via(dst: &str, names: &str) -> Op {
 }
 
 /// Every prefix is one of the fifteen that are no longer than 3.
-fn any_op(below: &mut impl FnMut(u64) -> u64) -> Op {
+fn any_op(below: Below) -> Op {
     let dst = Prefix::new(Family::V4, u128::from(below(8)) << 125, below(4) as u8);
     let (names, id) = (["a", "b", "a b", "c"][below(4) as usize], "group".into());
     match below(40) {
@@ -82,6 +85,10 @@ fn is_broken(tables: &Tables, scope: &Scope) -> bool {
 
 #[test]
 fn any_steps_and_their_inverses_leave_what_a_fresh_load_has() {
+    hold_against(|below| vec![any_op(below)], is_broken);
+}
+
+fn hold_against(draw: fn(Below) -> Vec<Op>, is_broken: fn(&Tables, &Scope) -> bool) {
     let mut seed = 1u64;
     let below = &mut |limit: u64| {
         seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
@@ -91,7 +98,7 @@ fn any_steps_and_their_inverses_leave_what_a_fresh_load_has() {
     for scope in [Scope::everything(), KeyRange::of(VRF, "64.0.0.0/2".parse().unwrap()).into()] {
         let (mut own, mut tables) = (engine(&scope, &[]), Tables::default());
         for _ in 0..3000 {
-            let step = step((0..=below(3)).map(|_| any_op(below)).collect());
+            let step = step((0..=below(3)).flat_map(|_| draw(below)).collect());
             let (undo, was_broken) = (own.inverse(&step), is_broken(&tables, &scope));
             own.apply(&step);
             own.apply(&undo);
@@ -108,6 +115,68 @@ fn any_steps_and_their_inverses_leave_what_a_fresh_load_has() {
         }
     }
     assert!(counts.iter().all(|&it| it > 1000), "{counts:?}");
+}
+
+fn filter(id: &str, dst: &str, priority: i64, action: Action) -> Arc<Filter> {
+    let matching = Match::route(VRF, dst.parse().unwrap());
+    Arc::new(Filter { id: id.into(), stage: Stage::In, priority, ports: None, matching, action })
+}
+
+fn lowered(filter: Arc<Filter>) -> Vec<Op> {
+    vec![premise(&filter.id, Claim::Filter(filter.clone())), Op::SetFilter(filter)]
+}
+
+fn any_ops_of_filters(below: Below) -> Vec<Op> {
+    let id = ["f", "g", "h"][below(3) as usize];
+    let dst = ["0.0.0.0/0", "64.0.0.0/3", "128.0.0.0/2"][below(3) as usize];
+    let action = [Action::Deny, Action::Deny, Action::Permit][below(3) as usize].clone();
+    let new = filter(id, dst, below(3) as i64 - 1, action);
+    match below(20) {
+        0..8 => lowered(new),
+        8..11 => vec![Op::DeleteFilter { id: id.into() }, Op::DeletePremise { id: id.into() }],
+        11..13 => vec![Op::SetFilter(new)],
+        13 => vec![Op::DeleteFilter { id: id.into() }],
+        14 => vec![Op::DeletePremise { id: id.into() }],
+        15..18 => vec![premise("lowered", Claim::Lowered)],
+        18 => vec![Op::DeletePremise { id: "lowered".into() }],
+        _ => vec![Op::Clear],
+    }
+}
+
+/// Whether the filters that matter in the scope are other than the claimed ones, and denies above those.
+fn is_edited(tables: &Tables, scope: &Scope) -> bool {
+    let claims = Vec::from_iter(tables.premises.by_id().values().map(|it| &it.claim));
+    let matters = |it: &&Arc<Filter>| scope.touches(VRF, it.matching.dst.unwrap().enclosing());
+    let mut claimed = claims.iter().filter_map(|it| it.filter()).filter(matters);
+    let mut present = tables.filters.values().filter(matters);
+    let is_on_top = |it: &Filter| it.action == Action::Deny && it.priority >= 0;
+    claims.contains(&&Claim::Lowered)
+        && (claimed.any(|it| tables.filters.get(&it.id) != Some(it))
+            || present.any(|it| !claims.contains(&&Claim::Filter(it.clone())) && !is_on_top(it)))
+}
+
+#[test]
+fn a_shard_doubts_just_the_edits_of_lowered_filters_that_matter_in_its_range() {
+    hold_against(any_ops_of_filters, is_edited);
+}
+
+#[test]
+fn a_shard_doubts_a_deleted_filter_for_as_long_as_it_mirrors_its_addresses() {
+    let (scope, far) = (KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into(), "192.0.2.0/24");
+    let mut targets = Targets::default();
+    targets.insert(Target { vrf: Some(VRF), dst: far.parse().unwrap() });
+    for is_deleted in [false, true] {
+        let ops = lowered(filter("f", far, -1, Action::Deny));
+        let mut own = engine(&scope, &[premise("lowered", Claim::Lowered), ops[0].clone()]);
+        assert_eq!(own.unmodelled_switches(), 0);
+        own.mirror(&targets);
+        if !is_deleted {
+            own.apply(&step(vec![ops[1].clone()]));
+        }
+        assert_eq!(own.unmodelled_switches(), usize::from(is_deleted));
+        own.mirror_only(Targets::default());
+        assert_eq!(own.unmodelled_switches(), 0);
+    }
 }
 
 #[test]

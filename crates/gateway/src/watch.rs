@@ -172,7 +172,7 @@ fn encode(watched: Watched, network: &Network) -> api::Verdict {
         _ => {
             let verdict =
                 Verdict::of_step(position, judgement.as_deref().cloned().unwrap_or_default());
-            let detail = sets_intents.then(|| api::NEW_INTENTS.to_owned());
+            let detail = sets_intents.then(|| api::NEW_INTENTS.to_owned()).or(verdict.detail);
             let verdict =
                 Verdict { switch: switch.cloned(), seq, meta, unchecked, detail, ..verdict };
             api::Verdict::encode_verdict(0, &verdict)

@@ -39,6 +39,8 @@ pub struct Judgement {
     pub suspected: Vec<Violation>,
     /// Why the step can't be called safe, even if it has no violation.
     pub doubt: Option<Reason>,
+    /// More on the doubt, for people.
+    pub detail: Option<String>,
     /// It came near a limit on work, so another replica may find the step too complex. Only replicas
     /// say so, and only to the leader.
     pub was_near_a_limit: bool,
@@ -57,6 +59,8 @@ struct Stored {
     suspected: Vec<Violation>,
     #[serde(skip_serializing_if = "is_default")]
     doubt: Option<Reason>,
+    #[serde(skip_serializing_if = "is_default")]
+    detail: Option<String>,
     /// An unmodelled rule counts beside expected findings. In a verdict from 0.2.0 or before it
     /// didn't, and such a verdict keeps its result.
     #[serde(skip_serializing_if = "is_default")]
@@ -67,19 +71,20 @@ struct Stored {
 
 impl From<Judgement> for Stored {
     fn from(judgement: Judgement) -> Self {
-        let Judgement { violations, unexpected, suspected, doubt, was_near_a_limit } = judgement;
+        let Judgement { violations, unexpected, suspected, doubt, detail, was_near_a_limit } =
+            judgement;
         let may_hide = doubt == Some(Reason::Unmodelled);
-        Stored { violations, unexpected, suspected, doubt, may_hide, was_near_a_limit }
+        Stored { violations, unexpected, suspected, doubt, detail, may_hide, was_near_a_limit }
     }
 }
 
 impl From<Stored> for Judgement {
     fn from(stored: Stored) -> Self {
-        let Stored { violations, unexpected, suspected, doubt, may_hide, was_near_a_limit } =
+        let Stored { violations, unexpected, suspected, doubt, detail, may_hide, was_near_a_limit } =
             stored;
         let counts = |&it: &Reason| it != Reason::Unmodelled || may_hide || violations.is_empty();
         let doubt = doubt.filter(counts);
-        Judgement { violations, unexpected, suspected, doubt, was_near_a_limit }
+        Judgement { violations, unexpected, suspected, doubt, detail, was_near_a_limit }
     }
 }
 
@@ -121,6 +126,7 @@ impl Judgement {
             std::mem::swap(self, &mut other);
         }
         self.doubt = self.doubt.into_iter().chain(other.doubt).min();
+        self.detail = self.detail.take().into_iter().chain(other.detail).min();
         self.was_near_a_limit |= other.was_near_a_limit;
         add_topics(&mut self.violations, other.violations);
         add_topics(&mut self.suspected, other.suspected);
@@ -217,14 +223,23 @@ impl Verdict {
     /// The verdict of a step, with no switch named.
     pub fn of_step(position: Position, judgement: Judgement) -> Verdict {
         let (result, expected) = (judgement.outcome(), judgement.is_expected());
-        let Judgement { mut violations, mut suspected, doubt, .. } = judgement;
+        let Judgement { mut violations, mut suspected, doubt, detail, .. } = judgement;
         let mut reason = None;
         if result == Outcome::Unknown {
             suspected.append(&mut violations);
             reason = doubt.map(|doubt| doubt.to_string());
         }
-        let position = Some(position);
-        Verdict { position, result, reason, violations, suspected, expected, ..Verdict::default() }
+        let (position, detail) = (Some(position), detail.filter(|_| reason.is_some()));
+        Verdict {
+            position,
+            result,
+            reason,
+            detail,
+            violations,
+            suspected,
+            expected,
+            ..Verdict::default()
+        }
     }
 
     pub fn unknown(switch: Name, seq: Seq, reason: Reason) -> Verdict {

@@ -52,6 +52,7 @@ pub(crate) fn qualify(
             && (plane.delta.remodelled || may_hide_a_finding(plane, walker, &rules))
     {
         judgement.doubt = Some(Reason::Unmodelled);
+        judgement.detail = plane.newly_broken();
     }
     judgement
 }

@@ -35,6 +35,8 @@ pub(crate) struct Outdated {
     pub followed: Followed,
     /// The routes of followed switches that the open step changed.
     rerouted: Vec<(SwitchId, Dest)>,
+    /// The rules that the last step brought.
+    came: Vec<(SwitchId, Arc<Unmodelled>)>,
 }
 
 impl Outdated {
@@ -51,6 +53,14 @@ impl Plane {
     /// Those that a switch declares after the open step, and those for its broken premises.
     pub fn unmodelled_rules(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
         self.tables(switch).unmodelled.values().chain(self.outdated.of(switch))
+    }
+
+    /// Names a premise that the open step has broken, for people. Shards agree on which comes first.
+    pub fn newly_broken(&self) -> Option<String> {
+        let describe = |(switch, rule): &(SwitchId, Arc<Unmodelled>)| {
+            format!("{}: {} ({})", self.network().switch_name(*switch), rule.id, rule.why)
+        };
+        self.outdated.came.iter().map(describe).min()
     }
 
     /// Has the next step look again at the rules for prefixes that the shard doesn't hold, or no
@@ -118,6 +128,7 @@ impl Plane {
 
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
+        self.outdated.came.clear();
         let mut whole = std::mem::take(&mut self.outdated.renewed);
         let rerouted = std::mem::take(&mut self.outdated.rerouted);
         let mut places = std::mem::take(&mut self.outdated.refiltered);
@@ -239,6 +250,8 @@ impl Plane {
             (place.0, Vec::from_iter(self.broken(&place).into_iter().map(Arc::new)));
         let old = self.outdated.rules.remove(&place).unwrap_or_default();
         let differs = old != new;
+        let came = new.iter().filter(|it| differs && !old.contains(it));
+        self.outdated.came.extend(came.map(|it| (switch, it.clone())));
         if !new.is_empty() {
             self.outdated.rules.insert(place, new);
         }
