@@ -1,7 +1,5 @@
 //! First-match lists, some of whose entries are in doubt.
 
-use std::collections::HashMap;
-
 use hopcheck_model::{Action, Name};
 
 use super::walk::MOST_ENTRIES;
@@ -113,56 +111,35 @@ pub fn differences(a: &Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, To
     Ok(all)
 }
 
-/// An entry, and whether an earlier one hides it.
-type Marked = (Entry<Option<Action>>, bool);
-
-/// Leaves out the permits and doubts with which all later entries agree, and most that earlier ones hide.
-/// Hidden permits stay, and the denies that their own rule doesn't repeat: they act once a change lifts the wider one.
+/// Leaves out the entries that earlier ones hide, and the permits and doubts with which all later ones agree.
 /// If it `ends_in_permit`, the result need no longer cover the packets that are permitted.
 pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
-    let (mut all, mut visible) = (Vec::<Marked>::new(), Vec::<usize>::new());
+    let mut visible = Outcomes::new();
     for entry in list {
-        let hides = |it: &&Entry<Option<Action>>| {
+        let hides = |it: &Entry<Option<Action>>| {
             let is_the_same_doubt = entry.doubt.is_some() && it.then.is_none();
             (it.doubt.is_none() || is_the_same_doubt) && it.condition.covers(&entry.condition)
         };
-        let wider = visible.iter().rev().take(FURTHEST).map(|&it| &all[it].0).find(hides);
-        match (wider.map(|it| &it.then), &entry.doubt, &entry.then) {
-            (None, ..) => {
-                visible.push(all.len());
-                all.push((entry, false));
-            }
-            (Some(Some(Action::Permit)), _, Some(Action::Permit)) => {}
-            (_, None, Some(Action::Permit | Action::Deny)) => all.push((entry, true)),
-            _ => {}
+        if !visible.iter().rev().take(FURTHEST).any(hides) {
+            visible.push(entry);
         }
     }
-    // A permit has its chain's id, and not its rule's.
-    let mut shown = HashMap::<Name, Vec<Condition>>::new();
-    for (entry, _) in visible.iter().map(|&it| &all[it]) {
-        shown.entry(entry.id.clone()).or_default().push(entry.condition.clone());
-    }
-    all.retain(|(it, is_hidden)| {
-        let mut own = shown.get(&it.id).into_iter().flatten().rev().take(FURTHEST);
-        !is_hidden || it.then != Some(Action::Deny) || !own.any(|own| own.covers(&it.condition))
-    });
-    let mut kept = Vec::new();
-    for (entry, is_hidden) in all.into_iter().rev() {
+    let mut kept = Outcomes::new();
+    for entry in visible.into_iter().rev() {
         let may_go =
             entry.then == Some(Action::Permit) || entry.doubt.is_some() && entry.then.is_some();
         if !may_go || !all_agree(&entry, &kept, ends_in_permit) {
-            kept.push((entry, is_hidden));
+            kept.push(entry);
         }
     }
-    kept.into_iter().rev().map(|it| it.0).collect()
+    kept.reverse();
+    kept
 }
 
-/// `later` has the nearest last. A hidden entry gives no reason for a doubt.
-fn all_agree(entry: &Entry<Option<Action>>, later: &[Marked], ends_in_permit: bool) -> bool {
-    let bears = |(it, is_hidden): &&Marked| {
-        (!is_hidden || entry.doubt.is_none()) && it.condition.overlaps(&entry.condition)
-    };
-    for (other, _) in later.iter().rev().take(FURTHEST).filter(bears) {
+/// `later` has the nearest last.
+fn all_agree(entry: &Entry<Option<Action>>, later: &Outcomes, ends_in_permit: bool) -> bool {
+    let nearest = later.iter().rev().take(FURTHEST);
+    for other in nearest.filter(|it| it.condition.overlaps(&entry.condition)) {
         match (&entry.doubt, &other.doubt) {
             (None, Some(_)) => return false,
             (_, Some(_)) => {}

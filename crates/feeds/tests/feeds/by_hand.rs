@@ -226,81 +226,108 @@ fn known_issue_a_route_out_of_a_management_port_is_in_doubt_after_a_clear() {
     router("", &[MANAGED]).after(&ops).expect(&[("r 192.0.2.1", "unknown")]);
 }
 
+/// The router with these lines in an iptables chain of this policy.
+fn filtering(policy: &str, lines: &[&str]) -> Model {
+    let lines = String::from_iter(lines.iter().map(|it| format!("-A FORWARD {it}\n")));
+    router("", &[(TWO_PORTS.0, &format!("*filter\n:FORWARD {policy} [0:0]\n{lines}COMMIT"))])
+}
+
+fn by_hand(dst: &str, priority: i64, action: Action) -> Op {
+    let matching = Match::route(VrfId(0), dst.parse().unwrap());
+    let filter =
+        Filter { id: "by hand".into(), stage: Stage::In, priority, ports: None, matching, action };
+    Op::SetFilter(filter.into())
+}
+
+const HOST: &str = "r:lan 192.0.2.7";
+
 #[test]
-fn a_rule_under_a_wider_one_acts_once_that_is_lifted() {
-    for (table, chain) in [("raw", "PREROUTING"), ("filter", "FORWARD")] {
-        for (policy, narrow, wanted) in
-            [("ACCEPT", "DROP", "denied r"), ("DROP", "ACCEPT", "delivered r:wan")]
-        {
-            let rules = format!(
-                "*{table}\n:{chain} {policy} [0:0]\n-A {chain} -d 192.0.2.0/24 -j DROP
--A {chain} -d 192.0.2.7/32 -j {narrow}\nCOMMIT"
-            );
-            let model = router("", &[(TWO_PORTS.0, &rules)]);
-            model.expect(&[("r:lan 192.0.2.7", "denied r")]);
+fn what_lay_under_a_rule_is_in_doubt_if_that_is_lifted_by_hand_and_firm_from_a_second_dump() {
+    let listed = "-d 192.0.2.7/32 -m set --match-set good src -j ACCEPT";
+    for wider in ["-d 192.0.2.0/24 -j DROP", "-j DROP"] {
+        for (policy, under, wanted) in [
+            ("ACCEPT", &["-d 192.0.2.7/32 -j DROP"][..], "denied r"),
+            ("ACCEPT", &["-d 192.0.2.8/32 -j DROP"], "delivered r:wan"),
+            ("DROP", &["-d 192.0.2.7/32 -j ACCEPT"], "delivered r:wan"),
+            ("DROP", &[], "denied r"),
+            ("DROP", &[listed], "unknown"),
+        ] {
+            let before = || filtering(policy, &[&[wider], under].concat());
+            let model = before();
+            model.expect(&[(HOST, "denied r")]);
             let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
             let id = denials.max_by_key(|it| it.priority).unwrap().id.clone();
-            model.after(&[Op::DeleteFilter { id }]).expect(&[("r:lan 192.0.2.7", wanted)]);
+            let difference = model.tables().ops_to_reach(filtering(policy, under).tables());
+            model.after(&[Op::DeleteFilter { id }]).expect(&[(HOST, "unknown")]);
+            before().after(&difference).expect(&[(HOST, wanted)]);
         }
     }
 }
 
 #[test]
-fn so_does_the_hidden_part_of_a_rule() {
-    let rules = "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -p tcp -m tcp --dport 0:100 -j DROP
--A FORWARD -p tcp -m multiport --dports 22,443 -j DROP\nCOMMIT";
-    without_first_deny(rules).expect(&[
-        ("r:lan 192.0.2.7 proto=6 dport=22", "denied r"),
-        ("r:lan 192.0.2.7 proto=6 dport=23", "delivered r:wan"),
-    ]);
-}
-
-fn without_first_deny(rules: &str) -> Model {
-    let model = router("", &[(TWO_PORTS.0, rules)]);
-    let denials = model.tables().filters.values().filter(|it| it.action == Action::Deny);
-    let id = denials.max_by_key(|it| it.priority).unwrap().id.clone();
-    model.after(&[Op::DeleteFilter { id }])
+fn only_a_deny_above_the_routers_rules_is_firm_by_hand() {
+    let after = |op| {
+        filtering("ACCEPT", &["-d 192.0.2.7/32 -j ACCEPT", "-d 192.0.2.0/24 -j DROP"]).after(&[op])
+    };
+    let other = ("r:lan 192.0.3.7", "delivered r:wan");
+    for (priority, action, wanted) in [
+        (0, Action::Deny, "denied r"),
+        (-1, Action::Deny, "unknown"),
+        (100, Action::Permit, "unknown"),
+        (100, Action::Ports(["dmz"].into_iter().collect()), "unknown"),
+    ] {
+        after(by_hand("192.0.2.0/25", priority, action)).expect(&[(HOST, wanted), other]);
+    }
+    after(by_hand("192.0.2.0/25", 0, Action::Deny))
+        .after(&[Op::DeleteFilter { id: "by hand".into() }])
+        .expect(&[(HOST, "delivered r:wan")]);
 }
 
 #[test]
-fn such_a_rule_casts_no_doubt_while_it_is_hidden() {
+fn a_deny_by_hand_covers_the_routers_own_address() {
+    let model = filtering("ACCEPT", &["-d 10.2.0.0/16 -j DROP"]);
+    model.expect(&[("r:lan 10.2.0.1", "delivered r")]);
+    model
+        .after(&[by_hand("10.2.0.0/24", 0, Action::Deny)])
+        .expect(&[("r:lan 10.2.0.1", "denied r")]);
+}
+
+#[test]
+fn any_filter_by_hand_is_firm_on_a_router_with_no_rules_but_not_beside_an_idle_one() {
+    let steering = [by_hand("192.0.2.7", 1, Action::Ports(["dmz"].into_iter().collect()))];
+    router("", &[]).after(&steering).expect(&[(HOST, "delivered r:dmz")]);
+    filtering("ACCEPT", &["-d 192.0.2.7/32 -j ACCEPT"])
+        .after(&steering)
+        .expect(&[(HOST, "unknown")]);
+}
+
+#[test]
+fn the_id_of_an_installed_deny_stays_in_doubt_for_as_long_as_its_rule_stands() {
+    let reported = |record: Model, lines: &[&str]| {
+        let mut tables = filtering("ACCEPT", lines).tables().clone();
+        hopcheck_feeds::keep_used_ids(&mut tables, record.tables());
+        let report = record.tables().ops_to_reach(&tables);
+        record.after(&report)
+    };
+    let (other, own) = ("-d 192.0.3.0/24 -j DROP", "-i lan -d 192.0.2.0/24 -j DROP");
+    let installed = || {
+        let gated =
+            filtering("ACCEPT", &[other]).after(&[by_hand("192.0.2.0/24", 5, Action::Deny)]);
+        reported(reported(gated, &[own, other]), &[other, own])
+    };
+    installed().expect(&[(HOST, "denied r"), ("r:dmz 192.0.2.7", "delivered r:wan")]);
+    let moved = || by_hand("192.0.4.0/24", 5, Action::Deny);
+    for reuse in [Op::DeleteFilter { id: "by hand".into() }, moved()] {
+        installed().after(&[reuse]).expect(&[(HOST, "unknown")]);
+    }
+    reported(installed(), &[other]).after(&[moved()]).expect(&[(HOST, "delivered r:wan")]);
+}
+
+#[test]
+fn an_unmodelled_rule_casts_no_doubt_while_it_is_hidden() {
     let rules = "*raw\n:PREROUTING DROP [0:0]\n-A PREROUTING -d 192.0.2.0/24 -j DROP
 -A PREROUTING -m set --match-set bad src -j DROP\n-A PREROUTING -d 192.0.2.7/32 -j ACCEPT\nCOMMIT";
     assert_eq!(router("", &[(TWO_PORTS.0, rules)]).oracle.unmodelled_switches(), 0);
-}
-
-#[test]
-#[should_panic(expected = "left: \"delivered r:wan\"")]
-fn known_issue_so_does_one_under_a_rule_for_all_packets() {
-    for (table, chain) in [("raw", "PREROUTING"), ("filter", "FORWARD")] {
-        let rules = format!(
-            "*{table}\n:{chain} ACCEPT [0:0]\n-A {chain} -j DROP
--A {chain} -d 192.0.2.7/32 -j DROP\nCOMMIT"
-        );
-        router("", &[(TWO_PORTS.0, &rules)]).expect(&[("r:lan 192.0.2.8", "denied r")]);
-        without_first_deny(&rules)
-            .expect(&[("r:lan 192.0.2.7", "denied r"), ("r:lan 192.0.2.8", "delivered r:wan")]);
-    }
-}
-
-fn lift_a_deny_above_an_unmodelled_accept(matching: &str) {
-    let model = without_first_deny(&format!(
-        "*filter\n:FORWARD DROP [0:0]\n-A FORWARD {matching}-j DROP
--A FORWARD -d 192.0.2.7/32 -m set --match-set good src -j ACCEPT\nCOMMIT"
-    ));
-    let denies = model.tables().filters.values().any(|it| it.action == Action::Deny);
-    assert!(!denies || model.oracle.unmodelled_switches() > 0, "its packets are firmly denied");
-}
-
-#[test]
-fn lifting_that_rule_bares_no_policy_that_an_unmodelled_accept_precedes() {
-    lift_a_deny_above_an_unmodelled_accept("");
-}
-
-#[test]
-#[should_panic(expected = "its packets are firmly denied")]
-fn known_issue_nor_does_lifting_a_narrower_one() {
-    lift_a_deny_above_an_unmodelled_accept("-d 192.0.2.0/24 ");
 }
 
 #[test]
@@ -322,13 +349,6 @@ fn those_rules_cast_no_doubt_either() {
 -A FORWARD -j DROP\n-A FORWARD -d 192.0.2.7/32 -j DROP
 -A U -m set --match-set good src -j RETURN\n-A U -j DROP\nCOMMIT";
     assert_eq!(router("", &[(TWO_PORTS.0, rules)]).oracle.unmodelled_switches(), 0);
-}
-
-#[test]
-#[should_panic(expected = "left: \"delivered r:wan\"")]
-fn known_issue_so_does_a_policy_under_a_last_rule_for_all_packets() {
-    without_first_deny("*filter\n:FORWARD DROP [0:0]\n-A FORWARD -j DROP\nCOMMIT")
-        .expect(&[("r:lan 192.0.2.7", "denied r")]);
 }
 
 #[test]

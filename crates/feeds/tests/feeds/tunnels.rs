@@ -171,8 +171,7 @@ fn a_permit_by_hand_below_such_a_filter_leaves_the_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_such_a_filter_is_in_doubt_once_the_accept_above_it_is_lifted() {
+fn such_a_filter_is_in_doubt_once_the_accept_above_it_is_lifted() {
     let first = "-p udp -m udp --dport 4789 -j ACCEPT\n-A PREROUTING ";
     let (model, Filter { id, .. }) = split_by_source_port(first, Action::Permit);
     model.after_on("b", &[Op::DeleteFilter { id }]).expect(&[(ACROSS, "unknown")]);

@@ -28,15 +28,19 @@ const FAR: &str = "192.0.2.0/24";
 
 /// Imports a dump for each of these further routes, of a router that drops what goes from `lan` to `up2`.
 fn import(more: &[&str]) -> tempfile::TempDir {
+    import_with_rules(&Vec::from_iter(more.iter().map(|&it| (it, RULES))))
+}
+
+fn import_with_rules(dumps: &[(&str, &str)]) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
-    let days = Vec::from_iter((0..more.len()).map(|it| it.to_string()));
-    for (day, more) in days.iter().zip(more) {
+    let days = Vec::from_iter((0..dumps.len()).map(|it| it.to_string()));
+    for (day, &(more, rules)) in days.iter().zip(dumps) {
         let own = dir.path().join(day).join("r");
         std::fs::create_dir_all(&own).unwrap();
         for (name, text) in [
             ("interfaces.txt", INTERFACES),
             ("routes.txt", &format!("{ROUTES}{more}")),
-            ("iptables-legacy.txt", RULES),
+            ("iptables-legacy.txt", rules),
             ("../cabling.json", r#"{"management": ["oob"]}"#),
         ] {
             std::fs::write(own.join(name), text).unwrap();
@@ -137,6 +141,47 @@ fn a_filter_to_a_management_port_is_in_doubt_on_a_cluster_until_it_is_mended() {
             cluster.resume();
         }
     }
+}
+
+#[test]
+fn a_cluster_passes_a_deny_by_hand_and_says_how_to_propose_any_other_filter() {
+    let rules = RULES.replace("-i lan -o up2", &format!("-d {FAR}"));
+    let dir = import_with_rules(&[
+        ("", &rules),
+        ("", &RULES.replace("-i lan -o up2", "-d 192.0.3.0/24")),
+    ]);
+    let read = |name| std::fs::read_to_string(dir.path().join(name)).unwrap();
+    let mut cluster = Cluster::start(&dir.path().join("network.json"), &["--shards", "2"]);
+    cluster.run("load", &["-"], &read("base.jsonl")).exits(0);
+    let filter = |action| json!({"op": "set_filter", "id": "f", "priority": 0, "match": {"dst": "192.0.2.7"}, "action": action});
+    let lifting = json!({"op": "delete_filter", "id": "nft legacy filter FORWARD 1"});
+    for op in [filter("permit"), lifting.clone()] {
+        let line = change("r", 1, &[op]);
+        let answers = [
+            offline(dir.path(), "check", &line),
+            cluster.run("submit", &["--dry-run", "-"], &line),
+            cluster.run("submit", &["--if-safe", "-"], &line),
+        ];
+        for verdict in answers.map(|it| it.exits(3).json().remove(0)) {
+            assert!(
+                verdict["detail"].as_str().is_some_and(|it| it.contains("--propose")),
+                "{verdict}"
+            );
+        }
+    }
+    cluster.run("submit", &["--dry-run", "-"], &read("changes.jsonl")).exits(0);
+    cluster.run("submit", &["--if-safe", "-"], &change("r", 1, &[filter("deny")])).exits(0);
+
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&change("r", 2, &[lifting])).exits(3);
+    assert_eq!(pager.until("firing", "by hand")["labels"]["alertname"], "HopcheckUnmodelled");
+    cluster.stop();
+    cluster.resume();
+    cluster.run("audit", &[], "").exits(3);
+    cluster.run("trace", &["--from", "r", "--dst", "192.0.2.1"], "").exits(3);
+    cluster.run("trace", &["--from", "r", "--dst", "192.0.3.1"], "").exits(0);
+    cluster.submit(&change("r", 3, &[route("192.0.2.0/25", &["lan"])])).exits(3);
+    cluster.submit(&change("r", 4, &[route("192.0.4.0/24", &["lan"])])).exits(0);
 }
 
 /// `a` sends all to a group. `state` is that of its link to `b`.
