@@ -171,6 +171,7 @@ impl<T: Clone> Gate<T> {
             own.map_or_else(|| seq_of(switch), |change| change.seq)
         });
         let verdict = Verdict::of_step(position, judgement);
+        let detail = detail.or(verdict.detail);
         self.turn_down(candidate, Verdict { recorded: Some(false), detail, ..verdict }, view);
     }
 

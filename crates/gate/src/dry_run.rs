@@ -174,7 +174,8 @@ impl<T: Clone> DryRuns<T> {
             let seq_of = |switch: SwitchId| seqs.get(switch.index()).copied();
             judgement
                 .fill_seqs(|it| network.past_switch_id(it).and_then(seq_of).unwrap_or_default());
-            Verdict { recorded: Some(false), detail, ..Verdict::of_step(position, judgement) }
+            let verdict = Verdict::of_step(position, judgement);
+            Verdict { recorded: Some(false), detail: detail.or(verdict.detail), ..verdict }
         });
         out.answers.push((run.asker, verdicts.collect()));
     }
