@@ -120,7 +120,7 @@ fn a_cluster_keeps_the_doubt_through_a_restart_until_the_route_is_mended() {
 
 #[test]
 fn a_filter_to_a_management_port_is_in_doubt_on_a_cluster_until_it_is_mended() {
-    let dir = import(&[""]);
+    let dir = import_with_rules(&[("", "")]);
     let mut cluster = Cluster::start(&dir.path().join("network.json"), &["--shards", "2"]);
     let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
     cluster.run("load", &["-"], &base).exits(0);
@@ -221,20 +221,33 @@ fn a_link_under_a_group_is_unknown_if_shut_by_hand_and_firm_from_a_second_dump()
     );
 }
 
-/// An earlier release wrote no premises.
-#[test]
-fn a_second_dump_has_a_firm_verdict_on_a_base_with_no_premises() {
-    let inner = "192.0.2.0/25 via 10.2.0.9 dev up1\n192.0.2.0/24 via 10.3.0.9 dev up2\n";
-    let dir = import(&[inner, &format!("{inner}192.0.2.0/23 via 10.3.0.9 dev up2")]);
-    let path = |name| dir.path().join(name);
-    let base = std::fs::read_to_string(path("base.jsonl")).unwrap();
-    let without = base.lines().map(|line| {
+fn keep_in_base(dir: &Path, is_kept: impl Fn(&Value) -> bool) {
+    let base = std::fs::read_to_string(dir.join("base.jsonl")).unwrap();
+    let rest = base.lines().map(|line| {
         let mut line: Value = serde_json::from_str(line).unwrap();
-        line["ops"].as_array_mut().unwrap().retain(|it| it["op"] != "set_premise");
+        line["ops"].as_array_mut().unwrap().retain(&is_kept);
         format!("{line}\n")
     });
-    std::fs::write(path("base.jsonl"), String::from_iter(without)).unwrap();
-    let changes = std::fs::read_to_string(path("changes.jsonl")).unwrap();
+    std::fs::write(dir.join("base.jsonl"), String::from_iter(rest)).unwrap();
+}
+
+/// An earlier release gave its filters other priorities, so the two wouldn't add up.
+#[test]
+fn a_second_dump_puts_the_filters_of_a_base_with_no_premises_in_doubt() {
+    let more = RULES.replace("COMMIT", "-A FORWARD -d 192.0.2.0/24 -j DROP\nCOMMIT");
+    let dir = import_with_rules(&[("", RULES), ("", &more)]);
+    let changes = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
+    assert_eq!(offline(dir.path(), "check", &changes).verdicts(), ["r 1 safe"]);
+    keep_in_base(dir.path(), |it| it["op"] != "set_premise");
+    assert_eq!(offline(dir.path(), "check", &changes).verdicts(), ["r 1 unknown unmodelled"]);
+}
+
+#[test]
+fn a_second_dump_has_a_firm_verdict_on_a_base_with_no_premises_about_routes() {
+    let inner = "192.0.2.0/25 via 10.2.0.9 dev up1\n192.0.2.0/24 via 10.3.0.9 dev up2\n";
+    let dir = import(&[inner, &format!("{inner}192.0.2.0/23 via 10.3.0.9 dev up2")]);
+    keep_in_base(dir.path(), |it| it.get("subject").is_none());
+    let changes = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
     assert_eq!(offline(dir.path(), "check", &changes).verdicts(), ["r 1 safe"]);
     offline(dir.path(), "audit", &changes).exits(0);
 }

@@ -182,11 +182,11 @@ fn a_table_miss_leaves_known_the_changes_that_no_missing_packet_meets() {
     }
     Run::new(dir.path(), &["import", "ovs", "dumps", "--out", "."], "").exits(0);
     let result = |dst: &str, action: Value| {
-        let filter = json!({"op": "set_filter", "id": "new", "priority": 1, "match": {"dst": dst}, "action": action});
+        let route = json!({"op": "set_route", "dst": dst, "action": action});
         let run = Run::new(
             dir.path(),
             &[&["check"], &FILES[..], &["-"]].concat(),
-            &change("s", 1, &[filter]),
+            &change("s", 1, &[route]),
         );
         run.json()[0]["result"].clone()
     };

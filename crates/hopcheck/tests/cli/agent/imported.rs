@@ -90,7 +90,8 @@ fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() 
     let mut pager = Pager::of(&lab.cluster, "0s");
     lab.cluster.run("audit", &[], "").exits(0);
     assert_eq!(withdrawal(&lab)["result"], "unsafe");
-    let tables = |lab: &Lab| ROUTERS.map(|it| lab.cluster.run("show", &[it], "").exits(0).stdout);
+    let shown = |lab: &Lab| ROUTERS.map(|it| lab.cluster.run("show", &[it], "").exits(0).stdout);
+    let tables = |lab: &Lab| super::random::operations(&shown(lab).concat(), true);
     let imported = tables(&lab);
     start_agents(&mut lab, &ROUTERS);
     until_clean(&lab);
