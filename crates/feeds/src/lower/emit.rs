@@ -12,7 +12,11 @@ use crate::device::{DEFAULT_VRF, Device};
 use crate::policy::list::{self, Entry, Outcomes};
 use crate::policy::{Case, Condition, OWN};
 
+/// The priorities of unmodelled rules are this far apart, which is more than a list is long.
+const STRIDE: i64 = 1_000_000;
+
 /// Priorities count down from -1, below any deny by hand. An entry in doubt becomes an unmodelled rule.
+/// That keeps its priority when filters come or go above it, since a change that alters it is `unknown`.
 pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mut Tables) {
     let ports = device.ports().map(|(name, it)| (name, it.part_of.as_ref().unwrap_or(name)));
     let link = DECAP_LINK;
@@ -20,10 +24,8 @@ pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mu
     let own = |named: Arc<BTreeSet<Name>>| {
         PortSet::from_iter(ports.iter().filter(|it| named.contains(it.1)).map(|it| it.0))
     };
-    let mut uses = HashMap::<String, u32>::new();
-    for (Entry { id, condition, doubt, then }, priority) in
-        list.into_iter().zip((i64::MIN..0).rev())
-    {
+    let (mut uses, mut priority) = (HashMap::<String, u32>::new(), 0_i64);
+    for Entry { id, condition, doubt, then } in list {
         let (matching, ports) = (condition.matching, condition.arrivals.map(own));
         if ports.as_ref().is_some_and(PortSet::is_empty) {
             continue;
@@ -35,11 +37,13 @@ pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mu
             1 => id.into(),
             count => format!("{id} ({count})").into(),
         };
+        priority -= 1;
         if let (None, Some(action)) = (&doubt, then) {
             let filter = Filter { id, stage, priority, ports, matching, action };
             tables.apply(&Op::SetFilter(filter.into()));
             continue;
         }
+        priority = priority.div_euclid(STRIDE) * STRIDE;
         let (hook, why) =
             (Some(Hook::Filter { stage, priority, ports }), doubt.map(|it| it.why.into()));
         add_unmodelled(tables, Unmodelled { id, matching, hook, why: why.unwrap_or_default() });

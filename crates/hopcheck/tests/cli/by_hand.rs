@@ -234,8 +234,9 @@ fn keep_in_base(dir: &Path, is_kept: impl Fn(&Value) -> bool) {
 /// An earlier release gave its filters other priorities, so the two wouldn't add up.
 #[test]
 fn a_second_dump_puts_the_filters_of_a_base_with_no_premises_in_doubt() {
-    let more = RULES.replace("COMMIT", "-A FORWARD -d 192.0.2.0/24 -j DROP\nCOMMIT");
-    let dir = import_with_rules(&[("", RULES), ("", &more)]);
+    let rules = RULES.replace("-i lan -o up2", "-d 192.0.3.0/24");
+    let more = rules.replace("COMMIT", "-A FORWARD -d 192.0.2.0/24 -j DROP\nCOMMIT");
+    let dir = import_with_rules(&[("", &rules), ("", &more)]);
     let changes = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
     assert_eq!(offline(dir.path(), "check", &changes).verdicts(), ["r 1 safe"]);
     keep_in_base(dir.path(), |it| it["op"] != "set_premise");

@@ -1,8 +1,8 @@
 //! Captures of real networks, imported and held against the packets that really crossed them.
 
-use crate::harness::{Run, change, shared};
+use crate::harness::{Run, shared};
 use hopcheck_needs::needs;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -173,24 +173,23 @@ fn import_and_gen_replace_only_their_own_files() {
 
 #[test]
 fn a_table_miss_leaves_known_the_changes_that_no_missing_packet_meets() {
-    let dir = tempfile::tempdir().unwrap();
     let flows =
         " priority=9,ip,nw_dst=10.1.0.0/16 actions=output:2\n priority=0 actions=CONTROLLER:65535";
-    std::fs::create_dir(dir.path().join("dumps")).unwrap();
-    for (name, text) in [("ports", " 1(a): addr:0\n 2(b): addr:0"), ("flows", flows)] {
-        std::fs::write(dir.path().join(format!("dumps/s.{name}.txt")), text).unwrap();
-    }
-    Run::new(dir.path(), &["import", "ovs", "dumps", "--out", "."], "").exits(0);
-    let result = |dst: &str, action: Value| {
-        let route = json!({"op": "set_route", "dst": dst, "action": action});
-        let run = Run::new(
-            dir.path(),
-            &[&["check"], &FILES[..], &["-"]].concat(),
-            &change("s", 1, &[route]),
-        );
+    let result = |dst: &str, port: u8| {
+        let dir = tempfile::tempdir().unwrap();
+        let more = format!("{flows}\n priority=10,ip,nw_dst={dst} actions=output:{port}");
+        let ports = " 1(a): addr:0\n 2(b): addr:0\n 3(c): addr:0\n 4(d): addr:0\n state: LINK_DOWN";
+        for (day, flows) in [("before", flows), ("after", &more)] {
+            std::fs::create_dir(dir.path().join(day)).unwrap();
+            for (name, text) in [("ports", ports), ("flows", flows)] {
+                std::fs::write(dir.path().join(format!("{day}/s.{name}.txt")), text).unwrap();
+            }
+        }
+        Run::new(dir.path(), &["import", "ovs", "before", "after", "--out", "."], "").exits(0);
+        let run = Run::new(dir.path(), &[&["check"], &FILES[..], &["changes.jsonl"]].concat(), "");
         run.json()[0]["result"].clone()
     };
-    assert_eq!(result("10.1.1.0/24", json!({"ports": ["a", "b"]})), "safe");
-    assert_eq!(result("10.1.1.0/24", json!("discard")), "unsafe");
-    assert_eq!(result("10.2.1.0/24", json!({"ports": ["a", "b"]})), "unknown");
+    assert_eq!(result("10.1.1.0/24,in_port=1", 3), "safe");
+    assert_eq!(result("10.1.1.0/24,in_port=1", 4), "unsafe");
+    assert_eq!(result("10.2.1.0/24,in_port=1", 3), "unknown");
 }
