@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::candidate::Candidate;
 use crate::numbering::{Ahead, Earlier, number};
+use crate::queue::Awaited;
 use crate::round::must_settle;
 use crate::walks::is_worth_it;
 use crate::{Action, Asker, Gate, Spots, View, stray};
@@ -30,9 +31,9 @@ impl<T: Clone> Gate<T> {
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
         let (ahead, aside) = (self.line.ahead(), self.seqs_aside());
-        self.queue.wake(view, &ahead, self.walks.room(view.now_us), |it| {
-            ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it)
-        });
+        self.queue.end_delays(&self.pending, self.walks.room(view.now_us), view);
+        self.queue
+            .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let unnumbered = self.line.entries.iter().filter(|it| it.candidate.turn.is_some());
         let attempts = unnumbered.map(|it| it.candidate.attempt).collect();
         let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, spots: None };
@@ -78,7 +79,7 @@ impl<T: Clone> Gate<T> {
         let candidate = self.refresh(candidate, view)?;
         let candidate = self.take_turn(candidate, &choice.ahead, view)?;
         let contested =
-            candidate.seqs().find(|it| choice.aside.contains(it) || self.queue.is_blinded(*it));
+            candidate.seqs().find(|it| choice.aside.contains(it) || self.queue.is_delayed(*it));
         match view.sequencer.can_place_after(&choice.ahead.seqs, candidate.changes()) {
             Ok(()) if let Some(wanted) = contested => self.queue.add_rival(candidate, wanted),
             Ok(()) if candidate.edit.as_ref().is_some_and(|it| it.file.mode.is_none()) => {
@@ -91,11 +92,12 @@ impl<T: Clone> Gate<T> {
             }
             Ok(()) => {
                 let mut candidate = self.check_ports(candidate, &mut choice.aside, view)?;
+                candidate = self.unless_delayed(candidate, view)?;
                 let spots = choice.spots.get_or_insert_with(|| view.spots());
                 candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
                 let is_worth_it = || is_worth_it(&candidate.step, view.network);
                 if candidate.is_walked && !(is_worth_it() && self.walks.take(view.now_us)) {
-                    self.queue.wait_for_blind(candidate, None);
+                    self.queue.wait_for(Awaited::Walk, candidate);
                     return None;
                 }
                 choice.ahead.push(&candidate);
@@ -103,10 +105,28 @@ impl<T: Clone> Gate<T> {
                 choice.chosen.push(candidate);
             }
             Err((index, obstacle)) => {
+                // An agent's report has the `seq`, and mostly waits only for its time.
+                let candidate = match obstacle {
+                    Obstacle::Taken if candidate.turn.is_some() && contested.is_none() => {
+                        self.unless_delayed(candidate, view)?
+                    }
+                    _ => candidate,
+                };
                 self.set_aside(candidate, index, obstacle, &choice.ahead.seqs, view)
             }
         }
         None
+    }
+
+    /// Saves judging one that couldn't be placed. A blind switch has its own wait, and its own answer.
+    fn unless_delayed(&mut self, candidate: Candidate<T>, view: &View<T>) -> Option<Candidate<T>> {
+        match self.pending.delay_of(&candidate, view) {
+            Some(delay) if !delay.is_of_a_blind_switch(&candidate, view) => {
+                self.delay(candidate, &delay, view);
+                None
+            }
+            _ => Some(candidate),
+        }
     }
 
     pub(crate) fn refuse_cycles(&mut self, view: &View<T>) {

@@ -65,6 +65,15 @@ impl Agents {
         }
     }
 
+    /// Those that have had one.
+    pub(crate) fn switches(&self) -> impl Iterator<Item = SwitchId> {
+        (0..self.seen.bits.len() as u32 * 8).map(SwitchId).filter(|&it| self.seen.has(it))
+    }
+
+    pub(crate) fn is_exempt(&self, switch: SwitchId) -> bool {
+        self.exempt.contains_key(&switch)
+    }
+
     /// An administrator's word that the switch needs no agent. It ends if one starts there.
     pub fn set_exemption(&mut self, switch: SwitchId, word: Option<Trust>) {
         self.is_exempt_unstored |= self.exempt.remove(&switch) != word;
@@ -99,7 +108,7 @@ impl Agents {
         let slots = if self.seen.bits.is_empty() { 0 } else { network.switch_slots() as u32 };
         let lacks = move |&switch: &SwitchId| {
             !self.seen.has(switch)
-                && !self.exempt.contains_key(&switch)
+                && !self.is_exempt(switch)
                 && !sequencer.reports_progress(switch)
                 && !sequencer.is_retired(switch)
         };

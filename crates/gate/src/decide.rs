@@ -8,6 +8,8 @@ use hopcheck_model::{Footprint, Judgement, PortRoles, Position, Seq, SwitchId, V
 use crate::candidate::Candidate;
 use crate::line::LineEntry;
 use crate::numbering::{Ahead, number, seqs_before};
+use crate::pending::Delay;
+use crate::queue::Awaited;
 use crate::slow::must_yield;
 use crate::trial::passes;
 use crate::{Action, Asker, Gate, View};
@@ -16,10 +18,11 @@ enum Fate {
     Placed,
     /// It is a copy, and its original has yet to be decided.
     Again,
-    /// The waivers or the ports' roles aren't those that it joined the line with.
+    /// The waivers, the ports' roles or the agents aren't those that it joined the line with.
     AllAgain,
     Yields,
     KeptBack,
+    Delayed(Delay),
 }
 
 /// A blind switch that an entry depends on, if it passes.
@@ -59,6 +62,7 @@ impl<T: Clone> Gate<T> {
                 (Fate::Placed, overtaking) => {
                     overtaking.iter_mut().for_each(|it| it.overtaken.add(entry.ranges()));
                     ahead.push(&entry.candidate);
+                    self.pending.handle_passed(&entry.candidate.step, view.now_us);
                     let sets_roles =
                         entry.candidate.step.ops().any(|it| PortRoles::are_set_by(it.1));
                     passed.push((entry.candidate, Some(entry.judgement)));
@@ -69,6 +73,7 @@ impl<T: Clone> Gate<T> {
                 }
                 (Fate::Yields, Some(overtaking)) => overtaking.yielding.push(entry.candidate),
                 (Fate::KeptBack, _) => self.keep_back(entry, view),
+                (Fate::Delayed(delay), _) => self.delay(entry.candidate, &delay, view),
                 (Fate::AllAgain, _) => self.put_first(entry.candidate),
                 _ => again.push(entry.candidate),
             }
@@ -109,7 +114,9 @@ impl<T: Clone> Gate<T> {
         // A copy may pass only if the original isn't turned down.
         let has_original =
             self.explanations.iter().any(|it| it.candidate.attempt == candidate.attempt);
-        if !candidate.has_current_waivers(view) || !self.port_checks.allows(candidate, view) {
+        let is_allowed = self.port_checks.allows(candidate, view)
+            && candidate.changes().iter().all(|it| self.pending.check(it, view).is_ok());
+        if !candidate.has_current_waivers(view) || !is_allowed {
             Fate::AllAgain
         } else if has_original {
             Fate::Again
@@ -123,7 +130,7 @@ impl<T: Clone> Gate<T> {
         {
             Fate::KeptBack
         } else {
-            Fate::Placed
+            self.pending.delay_of(candidate, view).map_or(Fate::Placed, Fate::Delayed)
         }
     }
 
@@ -154,7 +161,7 @@ impl<T: Clone> Gate<T> {
             || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), network);
         match met.or_else(under_alarm) {
             Some(switch) if spots.is_awaited(switch, asked, view.now_us) => {
-                return self.queue.wait_for_blind(candidate, Some(switch));
+                return self.queue.wait_for(Awaited::Blind(switch), candidate);
             }
             Some(switch) if !spots.is_blind(switch, asked) => {
                 return self.put_first(candidate);

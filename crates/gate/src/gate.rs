@@ -16,6 +16,7 @@ use crate::explain::Explanation;
 use crate::footprints::ranges;
 use crate::line::Line;
 use crate::memory::Memory;
+use crate::pending::Pending;
 use crate::queue::Queue;
 use crate::reservation::Reservation;
 use crate::retries::Retries;
@@ -40,6 +41,7 @@ pub struct Gate<T> {
     pub(crate) walks: Walks,
     pub(crate) dry_runs: DryRuns<T>,
     pub memory: Memory,
+    pub pending: Pending,
     pub(crate) retries: Retries<T>,
     pub(crate) port_checks: PortChecks<T>,
     pub(crate) undos: Undos<T>,
@@ -78,7 +80,7 @@ impl<T> Outgoing<T> {
 impl<T: Clone> Gate<T> {
     /// For a log that ends at `position`, and has turned down so many steps. Advance it once before
     /// any step is placed.
-    pub fn new(blobs: &Blobs, position: Position, turned_down: u64) -> Self {
+    pub fn new(blobs: &Blobs, position: Position, turned_down: u64, pending: Pending) -> Self {
         let (actions, answers, answered) = Default::default();
         let (memory, mut queue) = (Memory::new(blobs, position, turned_down), Queue::new());
         memory.held.iter().for_each(|(line, switch)| queue.given_up.inherit(line, switch));
@@ -92,6 +94,7 @@ impl<T: Clone> Gate<T> {
             walks: Walks::default(),
             dry_runs: DryRuns::new(),
             memory,
+            pending,
             retries: Retries::new(),
             port_checks: PortChecks::new(),
             undos: Undos::new(),

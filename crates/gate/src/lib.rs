@@ -14,7 +14,8 @@
 //! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`,
 //! whose older part is on the ledger's `shelves`.
 //!
-//! `retries`, `typos` and `undo` need what only the ledger has, and wait for a `lookup`.
+//! `retries`, `typos` and `undo` need what only the ledger has, and wait for a `lookup`. On a switch
+//! that has an agent, a candidate also waits for the changes that are `pending` there.
 
 mod admit;
 mod agents;
@@ -40,6 +41,7 @@ mod missing;
 mod names;
 mod numbering;
 mod owners;
+mod pending;
 mod queue;
 mod refused;
 mod releases;
@@ -63,6 +65,7 @@ pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Sequel, Undoing};
 pub use memory::Memory;
 pub use missing::Report;
 pub use names::stray;
+pub use pending::Pending;
 pub use refused::{FORGOTTEN, Ground};
 pub use shelves::{Shelving, decode as decode_shelved};
 pub use spots::{Moment, Spots};

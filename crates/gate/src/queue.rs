@@ -9,16 +9,28 @@ use crate::candidate::{Candidate, Hold};
 use crate::given_up::GivenUp;
 use crate::line::Line;
 use crate::numbering::{Ahead, Turns, number};
+use crate::pending::Pending;
 use crate::walks::is_worth_it;
 use crate::{Moment, View, cycles};
 
-/// How often those that wait for a blind switch are looked at.
-const BLIND_CHECK_US: u64 = 10_000;
+/// How often those that are delayed are looked at.
+const DELAY_CHECK_US: u64 = 10_000;
 /// The pause between searches for cycles, and what each held change adds to it.
 const CYCLE_SEARCH_US: u64 = 50_000;
 const CYCLE_SEARCH_EACH_US: u64 = 100;
 
 const FOLLOWERS: u64 = crate::round::LINE_STEPS as u64;
+
+/// What a candidate waits for, for a bounded time and without being held.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Awaited {
+    /// For every stall to end, or for a turn to be walked.
+    Walk,
+    /// For this switch to be known again.
+    Blind(SwitchId),
+    /// For an agent to be quiet, or to confirm what is pending.
+    Agent,
+}
 
 pub struct Queue<T> {
     /// For a round, in order of arrival.
@@ -31,11 +43,10 @@ pub struct Queue<T> {
     /// For another attempt at the same `seq`, as a client makes that tries again at each deadline.
     /// They are readied one at a time, so they hold up nobody else.
     rivals: BTreeMap<(SwitchId, Seq), VecDeque<Candidate<T>>>,
-    /// For a blind switch to be known again, or with none, for every stall to end or a turn to be
-    /// walked. `blinded_seqs` has all their `seq`s.
-    blinded: BTreeMap<Option<SwitchId>, Vec<Candidate<T>>>,
-    blinded_seqs: BTreeSet<(SwitchId, Seq)>,
-    next_blind_check_us: u64,
+    /// For news from the switches. `delayed_seqs` has all their `seq`s.
+    delayed: BTreeMap<Awaited, Vec<Candidate<T>>>,
+    delayed_seqs: BTreeSet<(SwitchId, Seq)>,
+    next_delay_check_us: u64,
     /// For earlier unnumbered steps of their switches.
     pub turns: Turns<T>,
     /// Unnumbered candidates up to this arrival are dropped if they are withdrawn, since one has been
@@ -55,9 +66,9 @@ impl<T> Queue<T> {
             parked_count: 0,
             next_cycle_search_us: 0,
             rivals: BTreeMap::new(),
-            blinded: BTreeMap::new(),
-            blinded_seqs: BTreeSet::new(),
-            next_blind_check_us: 0,
+            delayed: BTreeMap::new(),
+            delayed_seqs: BTreeSet::new(),
+            next_delay_check_us: 0,
             turns: Turns::new(),
             withdrawn_through: 0,
             given_up: GivenUp::default(),
@@ -88,7 +99,7 @@ impl<T> Queue<T> {
 
     pub fn unparked(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
         let rivals = self.rivals.values_mut().flatten();
-        let waiting = rivals.chain(self.blinded.values_mut().flatten());
+        let waiting = rivals.chain(self.delayed.values_mut().flatten());
         waiting.chain(self.turns.waiting_mut()).chain(&mut self.ready)
     }
 
@@ -134,24 +145,21 @@ impl<T> Queue<T> {
         candidates.into_iter().rev().for_each(|candidate| self.ready.push_front(candidate));
     }
 
-    /// Readies those whose wait may be over, and up to `walks` that wait to be walked. `is_judged`
-    /// tells the `seq`s that a candidate outside
-    /// the queue has.
+    /// Readies those whose wait may be over. `is_judged` tells the `seq`s that a candidate outside the
+    /// queue has.
     pub fn wake(
         &mut self,
         view: &View<T>,
         ahead: &Ahead,
-        walks: usize,
         is_judged: impl Fn((SwitchId, Seq)) -> bool,
     ) {
-        self.unblind(view, walks);
         self.unpark(view.sequencer);
         let due = self.turns.take_due(ahead);
         self.put_in_order(due);
         // One attempt for each `seq` that is free again, and all for one that is used up.
         self.rivals.retain(|&(switch, seq), rivals| {
             let is_free =
-                || !is_judged((switch, seq)) && !self.blinded_seqs.contains(&(switch, seq));
+                || !is_judged((switch, seq)) && !self.delayed_seqs.contains(&(switch, seq));
             let is_used = seq <= view.placed_seq(switch);
             self.ready
                 .extend(rivals.drain(..if is_used { rivals.len() } else { is_free().into() }));
@@ -293,30 +301,32 @@ impl<T> Queue<T> {
         alike
     }
 
-    pub fn wait_for_blind(&mut self, candidate: Candidate<T>, switch: Option<SwitchId>) {
-        self.blinded_seqs.extend(candidate.seqs());
-        self.blinded.entry(switch).or_default().push(candidate);
+    pub fn wait_for(&mut self, awaited: Awaited, candidate: Candidate<T>) {
+        self.delayed_seqs.extend(candidate.seqs());
+        self.delayed.entry(awaited).or_default().push(candidate);
     }
 
-    /// Whether a candidate with this `seq` waits for a blind switch.
-    pub fn is_blinded(&self, seq: (SwitchId, Seq)) -> bool {
-        self.blinded_seqs.contains(&seq)
+    /// Whether a candidate with this `seq` waits for something [`Awaited`].
+    pub fn is_delayed(&self, seq: (SwitchId, Seq)) -> bool {
+        self.delayed_seqs.contains(&seq)
     }
 
-    fn unblind(&mut self, view: &View<T>, mut walks: usize) {
-        if self.blinded.is_empty() || view.now_us < self.next_blind_check_us {
+    /// Readies those whose delay is over, and up to `walks` that wait to be walked.
+    pub fn end_delays(&mut self, pending: &Pending, mut walks: usize, view: &View<T>) {
+        if self.delayed.is_empty() || view.now_us < self.next_delay_check_us {
             return;
         }
-        self.next_blind_check_us = view.now_us + BLIND_CHECK_US;
+        self.next_delay_check_us = view.now_us + DELAY_CHECK_US;
         let (spots, mut woken) = (view.spots(), Vec::new());
-        self.blinded.retain(|&switch, all| {
-            let is_over = |it: &mut Candidate<T>| match switch {
-                Some(switch) if let Some(edit) = &it.edit => {
+        self.delayed.retain(|&awaited, all| {
+            let is_over = |it: &mut Candidate<T>| match awaited {
+                Awaited::Blind(switch) if let Some(edit) = &it.edit => {
                     !view.spots_with(&edit.network).is_awaited(switch, it.asked, view.now_us)
                 }
-                Some(switch) => !spots.is_awaited(switch, it.asked, view.now_us),
-                None if !spots.has_stall(it.asked, view.now_us) => true,
-                None => {
+                Awaited::Blind(switch) => !spots.is_awaited(switch, it.asked, view.now_us),
+                Awaited::Agent => !pending.is_awaited(it, view),
+                Awaited::Walk if !spots.has_stall(it.asked, view.now_us) => true,
+                Awaited::Walk => {
                     let has_turn = walks > 0 && is_worth_it(&it.step, view.network);
                     walks -= usize::from(has_turn);
                     has_turn
@@ -325,7 +335,7 @@ impl<T> Queue<T> {
             woken.extend(all.extract_if(.., is_over));
             !all.is_empty()
         });
-        woken.iter().flat_map(Candidate::seqs).for_each(|seq| _ = self.blinded_seqs.remove(&seq));
+        woken.iter().flat_map(Candidate::seqs).for_each(|seq| _ = self.delayed_seqs.remove(&seq));
         self.ready.extend(woken);
     }
 }

@@ -21,7 +21,7 @@ pub struct Moment {
     /// By the switches' clocks.
     pub(crate) time_us: u64,
     /// By the leader's.
-    wall_us: u64,
+    pub(crate) wall_us: u64,
 }
 
 impl Moment {

@@ -110,7 +110,7 @@ impl<T: Clone> Gate<T> {
         }
         candidate.unknown_ports.iter().for_each(|read| unknown.keep(read));
         let roles = self.port_checks.roles.for_step(&candidate.step);
-        let Err(typo) = check_step(&candidate.step, (unknown, roles), network) else {
+        let Err(typo) = self.check_step(&candidate.step, (unknown, roles), network, view) else {
             return Some(candidate);
         };
         self.refuse(candidate, typo, view);
@@ -200,14 +200,16 @@ impl<T: Clone> Gate<T> {
         let DryRun { asker, mut step, atomic, asked, network } = run;
         let mut roles = self.port_checks.roles.for_step(&step);
         let (Asker::Changes(tags), false) = (&asker, atomic) else {
-            return match check_step(&step, (unknown, roles), &network) {
+            return match self.check_step(&step, (unknown, roles), &network, view) {
                 Ok(()) => self.dry_runs.start(asker, step, atomic, (asked, network), view),
                 Err(typo) => self.out.refuse(asker, typo),
             };
         };
         let mut kept = SmallVec::new();
         for (tag, change) in tags.iter().cloned().zip(std::mem::take(&mut step.changes)) {
-            match roles.check(&change, &network).and_then(|()| unknown.check(&change, &network)) {
+            let checked = self.pending.check(&change, view);
+            let checked = checked.and_then(|()| roles.check(&change, &network));
+            match checked.and_then(|()| unknown.check(&change, &network)) {
                 Ok(()) => {
                     kept.push(tag);
                     step.changes.push(change);
@@ -219,14 +221,17 @@ impl<T: Clone> Gate<T> {
             self.dry_runs.start(Asker::Changes(kept), step, atomic, (asked, network), view);
         }
     }
-}
 
-fn check_step(
-    step: &Step,
-    (mut unknown, mut roles): (UnknownPorts, PortRoles),
-    network: &Network,
-) -> Result<(), Malformed> {
-    step.changes.iter().try_for_each(|change| {
-        unknown.check(change, network).and_then(|()| roles.check(change, network))
-    })
+    fn check_step(
+        &self,
+        step: &Step,
+        (mut unknown, mut roles): (UnknownPorts, PortRoles),
+        network: &Network,
+        view: &View<T>,
+    ) -> Result<(), Malformed> {
+        step.changes.iter().try_for_each(|change| {
+            self.pending.check(change, view)?;
+            unknown.check(change, network).and_then(|()| roles.check(change, network))
+        })
+    }
 }

@@ -35,7 +35,7 @@ fn a_dry_run_is_asked_of_every_shard_if_its_cut_has_a_new_tunnel_to_its_prefix()
         step_at: &|_| unreachable!("all is committed"),
         is_held_up: &|_| false,
     };
-    let mut gate = Gate::new(&Blobs::default(), Position(0), 0);
+    let mut gate = Gate::new(&Blobs::default(), Position(0), 0, Default::default());
     gate.handle_dry_run(vec![((), route("200.9.9.2", r#""deny""#))], false, &before);
     let (id, first) = trial_in(gate.advance(&before)).unwrap();
     assert!(!first.steps[0].0.unpack().entangled);

@@ -19,6 +19,8 @@ pub enum Reason {
     BlindSpot,
     /// A report's `seq` was used before the retained history, and its switch's tables already agree with it.
     NotRetained,
+    /// At the gate: an agent has yet to see an earlier change installed, or is busy reporting.
+    Pending,
 }
 
 impl fmt::Display for Reason {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_gate::{
-    Action, Answered, Asker, BlindSpots, Blob, Gate, LookedUp, Lookup, Moment, Pace, Repeat,
-    Shelving, Spots, TrialId, View,
+    Action, Answered, Asker, BlindSpots, Blob, Gate, LookedUp, Lookup, Moment, Pace, Pending,
+    Repeat, Shelving, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Position, Reason, Seq, Step, SwitchId, Verdict};
-use hopcheck_order::{Stamp, Timing};
+use hopcheck_order::{Sequencer, Stamp, Timing};
 
 use super::batches::Proposed;
 use super::edits::{EditOutcome, Edits};
@@ -57,9 +57,16 @@ struct Asked {
 }
 
 impl Gating {
-    pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
+    pub fn new(
+        head: &Head,
+        turned_down: u64,
+        blind: BlindSpots,
+        sequencer: &Sequencer<Tag>,
+        now_us: u64,
+    ) -> Self {
         let (trials, untold, unlogged, barriers, repeats, sendings, edits) = Default::default();
-        let gate = Gate::new(&head.blobs, head.position, turned_down);
+        let pending = Pending::new(&blind.agents, sequencer, now_us);
+        let gate = Gate::new(&head.blobs, head.position, turned_down, pending);
         Self { gate, blind, trials, untold, unlogged, barriers, repeats, sendings, edits }
     }
 

@@ -168,7 +168,7 @@ impl Leader {
             announced: network.clone(),
             unannounced: VecDeque::new(),
             network,
-            gating: Gating::new(&head, turned_down, blind),
+            gating: Gating::new(&head, turned_down, blind, &sequencer, now_us),
             recalling: Recalling::new(shelf_filters),
             holding: Holding::new(settings.held_changes),
             base: head.base,

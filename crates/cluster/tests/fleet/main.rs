@@ -15,6 +15,7 @@ mod lone_leader;
 mod near_limits;
 mod orders;
 mod past_retention;
+mod pending;
 mod refusals;
 mod restores;
 mod retries;

@@ -1,0 +1,284 @@
+//! The gate beside an agent: one pending value for each key, and a `seq` only while the agent is quiet.
+
+use std::collections::BTreeMap;
+
+use hopcheck_cluster::message::{GateMode, ToLeader};
+use hopcheck_model::{Change, Outcome, Position, Reason, Seq, SwitchId};
+use hopcheck_order::Progress;
+use rand::Rng;
+
+use crate::gate_queue::ring_world;
+use crate::lines::{forked, out_of, via};
+use crate::world::{GATEWAY, TICK_US, World};
+
+const A: &str = "10.0.8.1";
+const B: &str = "10.0.8.2";
+const DENY: &str = r#"{"op": "set_filter", "id": "f", "priority": 1,
+    "match": {"dst": "172.16.0.0/24"}, "action": "deny"}"#;
+const SECOND: usize = (1_000_000 / TICK_US) as usize;
+
+/// A ring in which s1 has an agent. The others report their progress, and so need none.
+struct Lab {
+    world: World,
+    /// What the agent says at each tick, but for the time.
+    says: Progress,
+}
+
+impl Lab {
+    fn new() -> Self {
+        let plain = Progress::new(SwitchId(1), 0, Seq(1));
+        Self::saying(Progress { installed: Some(Seq(1)), is_quiet: true, ..plain })
+    }
+
+    fn saying(says: Progress) -> Self {
+        let mut lab = Self { world: ring_world(), says };
+        let interfaces = r#"{"op": "set_interfaces", "interfaces": []}"#;
+        let claim = lab.world.change(
+            "s1",
+            r#""seq": 1, "resync": true,"#,
+            &[r#"{"op": "clear"}"#, interfaces],
+        );
+        let mut base = crate::ring::Ring::new(0).base.swap_remove(1);
+        let ops = claim.ops.into_iter().chain(base.ops.drain(..)).collect();
+        let ticket = lab.report(Change { ops, ..claim });
+        lab.wait_for(ticket);
+        lab.ticks(5);
+        lab
+    }
+
+    fn report(&mut self, change: Change) -> usize {
+        let time_us = Some(self.world.leader.now_us() as i64 + 1);
+        self.world.submit(Change { time_us, ..change });
+        self.world.sent.len() - 1
+    }
+
+    fn report_route(&mut self, seq: u64) -> usize {
+        let more = format!(r#""seq": {seq},"#);
+        self.report(self.world.change("s1", &more, &[&out_of("10.0.9.9", "host")]))
+    }
+
+    fn ticks(&mut self, count: usize) {
+        for _ in 0..count {
+            let time_us = self.world.leader.now_us();
+            let others = [0, 2, 3].map(|it| Progress::new(SwitchId(it), time_us, Seq(0)));
+            let all = others.into_iter().chain([Progress { time_us, ..self.says }]).collect();
+            self.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
+            self.world.tick();
+        }
+    }
+
+    fn is_answered(&self, ticket: usize) -> bool {
+        !self.world.sent[ticket].1.is_empty()
+    }
+
+    fn wait_for(&mut self, ticket: usize) {
+        for _ in 0..30 * SECOND {
+            if self.is_answered(ticket) {
+                return;
+            }
+            self.ticks(1);
+        }
+        panic!("{ticket} is never answered");
+    }
+
+    /// Whether the change is recorded. If not, it is for what is pending.
+    fn passes(&mut self, ticket: usize) -> bool {
+        self.wait_for(ticket);
+        let verdict = self.world.verdict(ticket);
+        let is_pending = verdict.unknown_reason() == Some(Reason::Pending);
+        assert!(is_pending || verdict.result == Outcome::Safe, "{verdict:?}");
+        assert_eq!(verdict.recorded == Some(false), is_pending);
+        !is_pending
+    }
+
+    fn gates(&mut self, switch: &str, op: &str) -> bool {
+        let ticket = self.world.gate(switch, "", &[op]);
+        self.passes(ticket)
+    }
+
+    fn confirm(&mut self, seq: u64) {
+        (self.says.last_seq, self.says.installed) = (Seq(seq), Some(Seq(seq)));
+    }
+}
+
+fn port(name: &str, up: bool) -> String {
+    format!(r#"{{"op": "set_port", "port": "{name}", "up": {up}}}"#)
+}
+
+fn shut_whatever_it_breaks(lab: &mut Lab, switch: &str, name: &str) -> bool {
+    let expect = r#""expect": [{"kind": "black_hole"}],"#;
+    let ticket = lab.world.gate(switch, expect, &[&port(name, false)]);
+    lab.wait_for(ticket);
+    let verdict = lab.world.verdict(ticket);
+    assert!(verdict.expected || verdict.unknown_reason() == Some(Reason::Pending), "{verdict:?}");
+    verdict.expected
+}
+
+#[test]
+fn a_key_is_written_again_only_once_its_value_is_installed() {
+    let routes = [out_of(A, "host"), forked(A)];
+    let ports = [port("host", true), port("host", true)];
+    let filters = [DENY.to_owned(), DENY.replace(r#""f""#, r#""g""#)];
+    for [first, second] in [routes, ports, filters] {
+        let mut lab = Lab::new();
+        // In one batch.
+        let tickets =
+            [&first, &second, &out_of(B, "host")].map(|it| lab.world.gate("s1", "", &[it]));
+        assert_eq!(tickets.map(|it| lab.passes(it)), [true, false, true], "{first}");
+        let ticket = lab.world.gate("s1", "", &[&second]);
+        lab.ticks(SECOND / 2);
+        assert!(!lab.is_answered(ticket));
+        lab.confirm(2);
+        assert!(lab.passes(ticket));
+    }
+}
+
+#[test]
+fn an_untimed_report_is_pending_too() {
+    let mut lab = Lab::new();
+    lab.world.submit(lab.world.change("s1", r#""seq": 2,"#, &[&out_of(A, "host")]));
+    lab.wait_for(lab.world.sent.len() - 1);
+    assert!(!lab.gates("s1", &forked(A)) && lab.gates("s1", &forked(B)));
+}
+
+#[test]
+fn no_seq_is_taken_amid_a_burst() {
+    let mut lab = Lab::new();
+    // The progress report that ends the quiet is late, so only the lone report shows it.
+    lab.report_route(2);
+    let ticket = lab.world.gate("s1", "", &[&out_of(A, "host")]);
+    lab.says = Progress { last_seq: Seq(2), is_quiet: false, ..lab.says };
+    lab.ticks(SECOND / 2);
+    // This one overtakes the rest of the burst.
+    lab.says = Progress { last_seq: Seq(4), is_quiet: true, ..lab.says };
+    lab.ticks(3);
+    let burst = [3, 4].map(|seq| lab.report_route(seq));
+    assert!(lab.passes(ticket) && lab.world.holds.is_empty());
+    assert!(burst.into_iter().all(|it| lab.world.verdict(it).result != Outcome::Refused));
+}
+
+#[test]
+fn a_lone_report_ends_the_quiet_by_itself() {
+    let mut lab = Lab::new();
+    let report = lab.report_route(2);
+    lab.wait_for(report);
+    assert!(!lab.gates("s1", &out_of(A, "host")));
+    lab.confirm(2);
+    assert!(lab.gates("s1", &out_of(A, "host")));
+}
+
+#[test]
+fn a_new_leader_waits_for_all_that_it_inherited() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &out_of(A, "host")));
+    lab.says.last_seq = Seq(2);
+    lab.world.replace_leader();
+    lab.ticks(5 * SECOND);
+    assert!(!lab.gates("s1", &forked(A)) && !lab.gates("s1", &forked(B)));
+    assert!(lab.gates("s2", &forked(B)));
+    lab.confirm(2);
+    assert!(lab.gates("s1", &forked(A)));
+}
+
+#[test]
+fn groups_and_clear_are_refused_only_under_an_agent() {
+    let mut lab = Lab::new();
+    let group = r#"{"op": "set_group", "id": "g", "ports": ["host"]}"#;
+    for op in [group, &via(A, r#"{"group": "g"}"#), r#"{"op": "clear"}"#] {
+        let gated = lab.world.gate("s1", "", &[op]);
+        lab.world.submit_step(GateMode::DryRun, vec![lab.world.change("s1", "", &[op])]);
+        for ticket in [gated, gated + 1] {
+            lab.wait_for(ticket);
+            let reason = lab.world.verdict(ticket).reason.unwrap_or_default();
+            assert!(reason.contains("s1 has an agent"), "{op}: {reason}");
+        }
+    }
+    assert!(lab.gates("s2", group));
+}
+
+#[test]
+fn an_old_agent_gets_routes_and_ports_and_each_key_again_after_30_s() {
+    let mut lab = Lab::saying(Progress::new(SwitchId(1), 0, Seq(1)));
+    lab.ticks(30 * SECOND);
+    assert!(lab.gates("s1", &out_of(A, "host")) && lab.gates("s1", &port("host", true)));
+    assert!(!lab.gates("s1", DENY) && !lab.gates("s1", &forked(A)));
+    lab.ticks(30 * SECOND);
+    assert!(lab.gates("s1", &forked(A)) && !lab.gates("s1", DENY));
+}
+
+#[test]
+fn no_link_is_shut_under_a_pending_multipath_route() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &forked(A)));
+    assert!(!shut_whatever_it_breaks(&mut lab, "s2", "left"));
+    assert!(!shut_whatever_it_breaks(&mut lab, "s1", "right"));
+    assert!(shut_whatever_it_breaks(&mut lab, "s3", "left"));
+    lab.confirm(2);
+    assert!(shut_whatever_it_breaks(&mut lab, "s2", "left"));
+}
+
+/// The agent's side is played by the handshake's rules, and the judge reads only the ledger.
+#[test]
+fn no_key_is_ever_pending_twice_and_only_lone_reports_collide() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(12, |it| it.parse().unwrap());
+    let (mut passed, mut asked) = (0, 0);
+    for seed in 0..seeds {
+        let mut lab = Lab::new();
+        lab.world.rng = rand::SeedableRng::seed_from_u64(seed);
+        // For each position, the most that the agent had confirmed before it was given out.
+        let mut confirmed = BTreeMap::new();
+        for _ in 0..60 {
+            let placed =
+                |lab: &Lab| lab.world.leader.seq_at(SwitchId(1), lab.world.leader.last_placed());
+            match lab.world.rng.random_range(0..20) {
+                0 => lab.world.replace_leader_after(usize::MAX),
+                1..3 => burst(&mut lab, seed),
+                3..10 => {
+                    confirmed.entry(lab.world.leader.last_placed()).or_insert(lab.says.installed);
+                    lab.confirm(placed(&lab).0);
+                }
+                _ => {
+                    let dst = format!("10.0.8.{}", lab.world.rng.random_range(0..6));
+                    lab.world.gate("s1", "", &[&out_of(&dst, "host")]);
+                }
+            }
+            let pause = lab.world.rng.random_range(0..20);
+            lab.ticks(pause);
+        }
+        for ticket in lab.world.gated.clone().into_iter().map(|it| it as usize) {
+            lab.wait_for(ticket);
+            passed += usize::from(lab.world.fate(ticket).is_ok());
+            asked += 1;
+        }
+        lab.ticks(SECOND);
+        confirmed.entry(lab.world.leader.last_placed()).or_insert(lab.says.installed);
+        let mut writers = BTreeMap::new();
+        for placed in lab.world.ledger.steps(Position(0)).map(Result::unwrap) {
+            let change = &placed.step.changes[0];
+            let earlier = writers.insert(change.ops[0].route(), change.seq);
+            let installed = *confirmed.range(placed.position..).next().unwrap().1;
+            assert!(change.time_us.is_some() || earlier <= installed, "seed {seed}: {change:?}");
+        }
+    }
+    assert!(passed * 10 > asked * 8, "only {passed} of {asked} passed");
+}
+
+/// Sends one report until the leader has it, and then some more, of which none may be refused.
+fn burst(lab: &mut Lab, seed: u64) {
+    let mut seq = lab.says.last_seq.0;
+    let is_refused = |lab: &mut Lab, seq: u64| {
+        let ticket = lab.report_route(seq);
+        lab.says = Progress { last_seq: Seq(seq), is_quiet: false, ..lab.says };
+        lab.wait_for(ticket);
+        lab.world.verdict(ticket).result == Outcome::Refused
+    };
+    seq = seq.max(lab.world.leader.seq_at(SwitchId(1), lab.world.leader.last_placed()).0) + 1;
+    while is_refused(lab, seq) {
+        seq += 1;
+    }
+    for _ in 0..lab.world.rng.random_range(0..4) {
+        seq += 1;
+        assert!(!is_refused(lab, seq), "seed {seed}");
+    }
+    lab.says.is_quiet = true;
+}

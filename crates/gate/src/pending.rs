@@ -1,0 +1,376 @@
+//! The changes that are recorded for a switch with an agent, and that the agent has yet to see installed.
+//!
+//! Such a switch's record is its router's tables, plus at most one pending value for each [`Key`]. So
+//! the agent never has to guess which of several steps the router has come to. The gate keeps that true:
+//!
+//! - It writes no key that is pending.
+//! - It takes a `seq` only while the agent is quiet, so only a lone report can want the same one.
+//! - It refuses what a router has no name for.
+//!
+//! What an agent says stays true however late it comes, so only the highest `seq`s are kept. Nothing
+//! is stored: a new leader takes all that it inherits to be pending.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use hopcheck_model::json::Malformed;
+use hopcheck_model::{
+    Action, Change, Judgement, Name, Network, Op, Port, PortSet, Prefix, Reason, Seq, Step,
+    SwitchId, Verdict, VrfId, Written,
+};
+use hopcheck_order::{Progress, Sequencer};
+
+use crate::agents::Agents;
+use crate::candidate::Candidate;
+use crate::queue::Awaited;
+use crate::{Gate, View};
+
+/// How long a candidate waits for an agent.
+const PATIENCE_US: u64 = 1_000_000;
+/// With no agent to confirm it, a change is pending for as long as an agent's default would have it.
+const UNCONFIRMED_US: u64 = 30_000_000;
+/// With more pending than this, a switch's overdue changes are dropped, as its agent may be gone.
+const MOST_CHANGES: usize = 100_000;
+
+/// What a router installs as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Key {
+    Route(VrfId, Prefix),
+    Port(Name),
+    /// All of them, since they are worked out together, with their premises and unmodelled rules.
+    Filters,
+    /// For a `clear`, and for changes that this leader hasn't seen.
+    Everything,
+}
+
+#[derive(Default)]
+pub struct Pending(HashMap<SwitchId, Router>);
+
+/// A switch that has had an agent.
+#[derive(Default)]
+struct Router {
+    agent: Agent,
+    /// The highest `seq` after which the agent has promised to send one report alone.
+    quiet_at: Option<Seq>,
+    /// The highest `seq` that may be one of its reports.
+    busy_at: Seq,
+    /// In `seq` order.
+    changes: VecDeque<PendingChange>,
+    /// The last of those that writes each key.
+    keys: HashMap<Key, Seq>,
+    last_gated: Seq,
+    last_gated_us: u64,
+}
+
+/// What this leader has heard from the agent that made the latest claim.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Agent {
+    #[default]
+    Unheard,
+    /// It is of release 0.6.0 or before, and confirms nothing.
+    Old,
+    Confirming,
+}
+
+struct PendingChange {
+    seq: Seq,
+    /// In Unix time.
+    since_us: u64,
+    keys: Vec<Key>,
+    /// The ports of its routes that have several.
+    multipaths: Vec<PortSet>,
+}
+
+/// Why a step can't be placed just now.
+pub struct Delay {
+    switch: SwitchId,
+    cause: Cause,
+}
+
+enum Cause {
+    Busy,
+    /// This change writes one of its keys, or is the last of those that this leader hasn't seen.
+    Rewrites(Seq),
+    /// It shuts the link at this port, which a multipath route of that change uses. Whether the
+    /// router will leave a dead port out depends on how the route is installed.
+    Shuts(Name, Seq),
+    OldAgent,
+}
+
+impl Key {
+    /// A local prefix is only declared, so nothing has to install it.
+    fn of(op: &Op) -> Option<Self> {
+        Some(match op.written() {
+            Some(Written::Route(vrf, dst)) => Self::Route(vrf, dst),
+            Some(Written::Port(port)) => Self::Port(port.clone()),
+            Some(Written::Local(_)) => return None,
+            Some(_) => Self::Filters,
+            None => Self::Everything,
+        })
+    }
+}
+
+impl PendingChange {
+    fn is_overdue(&self, now_us: u64) -> bool {
+        self.since_us + UNCONFIRMED_US <= now_us
+    }
+}
+
+impl Router {
+    /// For one whose changes up to `seq` this leader hasn't seen.
+    fn unseen_through(seq: Seq, since_us: u64) -> Self {
+        let mut router = Self { busy_at: seq, ..Self::default() };
+        let (keys, multipaths) = (vec![Key::Everything], Vec::new());
+        router.push(PendingChange { seq, since_us, keys, multipaths });
+        router
+    }
+
+    fn add(&mut self, change: &Change, now_us: u64) {
+        if self.agent == Agent::Old || self.changes.len() >= MOST_CHANGES {
+            self.end_while(|it| it.is_overdue(now_us));
+        }
+        let keys = change.ops.iter().filter_map(Key::of).collect();
+        let multipaths = change.ops.iter().filter_map(multipath_of).cloned().collect();
+        self.push(PendingChange { seq: change.seq, since_us: now_us, keys, multipaths });
+    }
+
+    fn push(&mut self, change: PendingChange) {
+        self.keys.extend(change.keys.iter().map(|key| (key.clone(), change.seq)));
+        self.changes.push_back(change);
+    }
+
+    fn end_while(&mut self, has_ended: impl Fn(&PendingChange) -> bool) {
+        while let Some(change) = self.changes.pop_front_if(|it| has_ended(it)) {
+            for key in change.keys {
+                if self.keys.get(&key) == Some(&change.seq) {
+                    self.keys.remove(&key);
+                }
+            }
+        }
+    }
+
+    /// Whether one of `changes` still counts. Only time ends it where no agent will confirm it.
+    fn awaits<T>(&self, seq: Seq, switch: SwitchId, view: &View<T>) -> bool {
+        let change = &self.changes[self.changes.partition_point(|it| it.seq < seq)];
+        self.agent != Agent::Old && view.sequencer.reports_progress(switch)
+            || !change.is_overdue(view.now_us)
+    }
+
+    fn is_quiet(&self, placed: Seq, received: Seq) -> bool {
+        let is_promised = self.quiet_at.is_some_and(|it| self.busy_at <= it && it <= placed);
+        received == placed && (is_promised || self.agent == Agent::Old)
+    }
+
+    fn writer_of(&self, key: &Key) -> Option<Seq> {
+        self.keys.get(key).max(self.keys.get(&Key::Everything)).copied()
+    }
+
+    fn multipath_by(&self, port: &str) -> Option<Seq> {
+        let uses_it = |it: &&PendingChange| it.multipaths.iter().any(|it| it.contains(port));
+        self.changes.iter().rfind(uses_it).map(|it| it.seq).max(self.writer_of(&Key::Everything))
+    }
+}
+
+impl Pending {
+    pub fn new<T>(agents: &Agents, sequencer: &Sequencer<T>, now_us: u64) -> Self {
+        let inherit = |switch| {
+            let seq = sequencer.placed_seq(switch);
+            let is_claim = agents.owners.latest_claim(switch, sequencer) == Some(seq);
+            (switch, Router::unseen_through(seq, if is_claim { 0 } else { now_us }))
+        };
+        Self(agents.switches().map(inherit).collect())
+    }
+
+    /// Whether [`Self::handle_placed`] needs this switch's changes.
+    pub fn concerns(&self, switch: SwitchId) -> bool {
+        self.0.contains_key(&switch)
+    }
+
+    /// Takes a report that is no older than its switch's latest claim.
+    pub fn handle_progress<T>(&mut self, report: &Progress, sequencer: &Sequencer<T>) {
+        let Some(router) = self.0.get_mut(&report.switch).filter(|_| !report.sign_off) else {
+            return;
+        };
+        let Some(installed) = report.installed else {
+            router.agent = router.agent.max(Agent::Old);
+            return;
+        };
+        router.agent = Agent::Confirming;
+        match report.is_quiet {
+            true => router.quiet_at = router.quiet_at.max(Some(report.last_seq)),
+            false => router.busy_at = router.busy_at.max(report.last_seq),
+        }
+        // It may have overtaken the report that says what the router has in place of a pending value.
+        if report.last_seq <= sequencer.placed_seq(report.switch) {
+            router.end_while(|it| it.seq <= installed);
+        }
+    }
+
+    /// Call this for every step that gets a position. An undo and an untimed report don't wait here,
+    /// but are pending like a gated change.
+    pub fn handle_placed(&mut self, step: &Step, now_us: u64) {
+        for change in &step.changes {
+            if change.is_an_agents_resync() {
+                let first = || Router::unseen_through(change.seq, 0);
+                self.0.entry(change.switch).or_insert_with(first).agent = Agent::Unheard;
+            }
+            match self.0.get_mut(&change.switch).filter(|it| it.last_gated < change.seq) {
+                Some(router) if change.time_us.is_some() => {
+                    router.busy_at = router.busy_at.max(change.seq);
+                }
+                Some(router) => router.add(change, now_us),
+                None => {}
+            }
+        }
+    }
+
+    /// The step has passed, and takes a position ahead of any that is decided after it.
+    pub(crate) fn handle_passed(&mut self, step: &Step, now_us: u64) {
+        for change in &step.changes {
+            if let Some(router) = self.0.get_mut(&change.switch) {
+                router.add(change, now_us);
+                (router.last_gated, router.last_gated_us) = (change.seq, now_us);
+            }
+        }
+    }
+
+    /// Refuses what a router has no name for. A later `set_group` would alter nothing there, and pass.
+    pub(crate) fn check<T>(&self, change: &Change, view: &View<T>) -> Result<(), Malformed> {
+        let index = self
+            .router(change.switch, view)
+            .and_then(|_| change.ops.iter().position(|op| *op == Op::Clear || names_a_group(op)));
+        let Some(index) = index else { return Ok(()) };
+        let name = view.network.switch_name(change.switch);
+        let advice = match change.ops[index] {
+            Op::Clear => "a router can't be cleared; delete or replace its rules",
+            _ => "a router has no named groups; list the ports in each route",
+        };
+        Err(Malformed::new(&format!("ops[{index}]"), format!("{name} has an agent, and {advice}")))
+    }
+
+    /// What keeps the candidate from being placed, as of the last step that has passed.
+    pub(crate) fn delay_of<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> Option<Delay> {
+        if self.0.is_empty() {
+            return None;
+        }
+        let own = |change: &Change| {
+            Some(Delay { switch: change.switch, cause: self.own_cause(change, view)? })
+        };
+        let shut = |(switch, port): (SwitchId, &Name)| {
+            let router = self.router(switch, view)?;
+            let earlier = router.multipath_by(port).filter(|&it| router.awaits(it, switch, view));
+            let mut with_it = candidate.changes().iter().filter(|it| it.switch == switch);
+            let uses_it = |op| multipath_of(op).is_some_and(|it| it.contains(port));
+            let seq = earlier.or_else(|| Some(with_it.find(|it| it.ops.iter().any(uses_it))?.seq));
+            Some(Delay { switch, cause: Cause::Shuts(port.clone(), seq?) })
+        };
+        let mut shut_ends = shut_ends(&candidate.step, candidate.network(view));
+        candidate.changes().iter().find_map(own).or_else(|| shut_ends.find_map(shut))
+    }
+
+    fn own_cause<T>(&self, change: &Change, view: &View<T>) -> Option<Cause> {
+        let (switch, sequencer) = (change.switch, view.sequencer);
+        let router = self.router(switch, view)?;
+        let keys = || change.ops.iter().filter_map(Key::of);
+        if sequencer.reports_progress(switch) {
+            if router.agent == Agent::Old && keys().any(|it| it == Key::Filters) {
+                return Some(Cause::OldAgent);
+            }
+            if !router.is_quiet(sequencer.placed_seq(switch), sequencer.received_seq(switch)) {
+                return Some(Cause::Busy);
+            }
+        }
+        let writer = keys().filter_map(|key| router.writer_of(&key)).max();
+        writer.filter(|&it| router.awaits(it, switch, view)).map(Cause::Rewrites)
+    }
+
+    /// Whether the candidate would still wait, if it were looked at now.
+    pub(crate) fn is_awaited<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
+        // Each of a long run of a switch's changes gets its own second, but only while they pass.
+        let routers = candidate.seqs().filter_map(|(switch, _)| self.0.get(&switch));
+        let since_us = routers.map(|it| it.last_gated_us).fold(candidate.asked.wall_us, u64::max);
+        view.now_us < since_us + PATIENCE_US
+            && self.delay_of(candidate, view).is_some_and(|it| !matches!(it.cause, Cause::OldAgent))
+    }
+
+    /// `None` too if an administrator has said that the switch has no agent any more.
+    fn router<T>(&self, switch: SwitchId, view: &View<T>) -> Option<&Router> {
+        let has_agent =
+            || !view.blind.agents.is_exempt(switch) && !view.sequencer.is_retired(switch);
+        self.0.get(&switch).filter(|_| has_agent())
+    }
+}
+
+impl Delay {
+    pub(crate) fn is_of_a_blind_switch<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
+        view.spots().is_blind(self.switch, candidate.asked)
+    }
+
+    fn describe(&self, network: &Network) -> String {
+        let name = network.switch_name(self.switch);
+        match &self.cause {
+            Cause::Busy => format!("the agent of {name} is busy reporting; send this again"),
+            Cause::Rewrites(seq) => format!(
+                "{name} has yet to be seen to install its changes up to seq {seq}, which may write \
+                 the same route, port or filters; install them, and send this again"
+            ),
+            Cause::Shuts(port, seq) => format!(
+                "{name} has yet to be seen to install its changes up to seq {seq}, which may have a \
+                 multipath route by {port}; install them, and then gate the shut"
+            ),
+            Cause::OldAgent => format!(
+                "the agent of {name} is too old to confirm anything but routes and ports; upgrade it"
+            ),
+        }
+    }
+}
+
+impl<T: Clone> Gate<T> {
+    /// Has the candidate wait for an agent, or turns it down once it has waited for long enough.
+    pub(crate) fn delay(&mut self, candidate: Candidate<T>, delay: &Delay, view: &View<T>) {
+        if self.pending.is_awaited(&candidate, view) {
+            return self.queue.wait_for(Awaited::Agent, candidate);
+        }
+        let judgement = Judgement { doubt: Some(Reason::Pending), ..Judgement::default() };
+        let (recorded, detail) = (Some(false), Some(delay.describe(candidate.network(view))));
+        let verdict = Verdict { recorded, detail, ..Verdict::of_step(view.last(), judgement) };
+        self.turn_down(candidate, verdict, view);
+    }
+}
+
+/// What a route or filter does in the end, after any rewrite.
+fn final_action(op: &Op) -> Option<&Action> {
+    match (op.rewrite(), op) {
+        (Some(rewrite), _) => rewrite.then.as_ref(),
+        (None, Op::SetRoute { action, .. }) => Some(action),
+        (None, Op::SetFilter(filter)) => Some(&filter.action),
+        _ => None,
+    }
+}
+
+fn names_a_group(op: &Op) -> bool {
+    matches!(op.written(), Some(Written::Group(_)))
+        || matches!(final_action(op), Some(Action::Group(_)))
+}
+
+fn multipath_of(op: &Op) -> Option<&PortSet> {
+    match final_action(op) {
+        Some(Action::Ports(ports)) if op.route().is_some() && ports.len() > 1 => Some(ports),
+        _ => None,
+    }
+}
+
+/// Both ends of each link that the step shuts.
+fn shut_ends<'a>(
+    step: &'a Step,
+    network: &'a Network,
+) -> impl Iterator<Item = (SwitchId, &'a Name)> {
+    let ends = |(switch, op): (SwitchId, &'a Op)| match op {
+        Op::SetPort { port, up: false } => match network.switch(switch).ports.get(port)? {
+            Port::Link { peer, peer_port } => Some([(switch, port), (*peer, peer_port)]),
+            Port::Edge => None,
+        },
+        _ => None,
+    };
+    step.ops().filter_map(ends).flatten()
+}
