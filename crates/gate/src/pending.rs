@@ -212,7 +212,9 @@ impl Pending {
         for change in &step.changes {
             if change.is_an_agents_resync() {
                 let first = || Router::unseen_through(change.seq, 0);
-                self.0.entry(change.switch).or_insert_with(first).agent = Agent::Unheard;
+                let router = self.0.entry(change.switch).or_insert_with(first);
+                // An earlier agent may have counted reports that it never sent.
+                (router.agent, router.busy_at) = (Agent::Unheard, change.seq);
             }
             match self.0.get_mut(&change.switch).filter(|it| it.last_gated < change.seq) {
                 Some(router) if change.time_us.is_some() => {

@@ -32,18 +32,19 @@ impl Lab {
 
     fn saying(says: Progress) -> Self {
         let mut lab = Self { world: ring_world(), says };
-        let interfaces = r#"{"op": "set_interfaces", "interfaces": []}"#;
-        let claim = lab.world.change(
-            "s1",
-            r#""seq": 1, "resync": true,"#,
-            &[r#"{"op": "clear"}"#, interfaces],
-        );
-        let mut base = crate::ring::Ring::new(0).base.swap_remove(1);
-        let ops = claim.ops.into_iter().chain(base.ops.drain(..)).collect();
-        let ticket = lab.report(Change { ops, ..claim });
+        let ticket = lab.claim(1);
         lab.wait_for(ticket);
         lab.ticks(5);
         lab
+    }
+
+    /// An agent's resync, which leaves the base as it is.
+    fn claim(&mut self, seq: u64) -> usize {
+        let ops = [r#"{"op": "clear"}"#, r#"{"op": "set_interfaces", "interfaces": []}"#];
+        let claim = self.world.change("s1", &format!(r#""seq": {seq}, "resync": true,"#), &ops);
+        let base = crate::ring::Ring::new(0).base.swap_remove(1);
+        let ops = claim.ops.into_iter().chain(base.ops).collect();
+        self.report(Change { ops, ..claim })
     }
 
     fn report(&mut self, change: Change) -> usize {
@@ -164,6 +165,18 @@ fn a_lone_report_ends_the_quiet_by_itself() {
     lab.wait_for(report);
     assert!(!lab.gates("s1", &out_of(A, "host")));
     lab.confirm(2);
+    assert!(lab.gates("s1", &out_of(A, "host")));
+}
+
+#[test]
+fn an_agent_that_died_amid_a_burst_does_not_keep_the_next_one_busy() {
+    let mut lab = Lab::new();
+    (lab.says.last_seq, lab.says.is_quiet) = (Seq(9), false);
+    lab.ticks(1);
+    let ticket = lab.claim(2);
+    lab.confirm(2);
+    lab.says.is_quiet = true;
+    lab.wait_for(ticket);
     assert!(lab.gates("s1", &out_of(A, "host")));
 }
 
