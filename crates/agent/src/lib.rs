@@ -1,21 +1,19 @@
 //! Reports a Linux router's tables to a cluster as they change.
 //!
 //! Threads read the kernel's and zebra's sockets as fast as they fill, so the router never waits.
-//! The `observer` turns what they read into operations, and the `reporter` numbers and sends those.
+//! The `observer` turns what they read into operations, the `mirror` says what the
+//! cluster's record needs of those, and the `reporter` numbers and sends that.
 
-mod awaited;
 mod bpf;
 mod clock;
 mod doubts;
 mod dumps;
 mod events;
-mod filter_order;
 mod fpm;
 mod gateways;
-mod inheritance;
 mod inputs;
-mod listing;
-mod names;
+mod key;
+mod mirror;
 mod neighbours;
 mod netlink;
 mod next_hops;
@@ -28,7 +26,6 @@ mod route;
 mod router;
 mod routes;
 mod socket_owner;
-mod undone;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -47,10 +44,11 @@ use tokio_util::task::AbortOnDropHandle;
 use self::clock::{Clock, MEASURE_EVERY};
 pub use self::fpm::Settings as Fpm;
 use self::inputs::{Input, Inputs};
+use self::mirror::Mirror;
 use self::neighbours::{Answer, Neighbours, News};
 use self::observer::{Observation, Observer};
 use self::owner::Claim;
-use self::reporter::Reporter;
+use self::reporter::{Observed, Progress, Reporter};
 
 /// How long a stopping agent waits for its last verdicts.
 const FAREWELL: Duration = Duration::from_secs(2);
@@ -60,6 +58,7 @@ const RETRY: Duration = Duration::from_millis(200);
 const HANDOVER_TRIES: u32 = 20;
 /// An agent that lost the race for the switch has left it blind, so the first comparison is this soon.
 const FIRST_COMPARISON: Duration = Duration::from_secs(5);
+const MOST_BETWEEN_LOOKS: Duration = Duration::from_secs(10);
 const MOST_OBSERVATIONS: usize = 4096;
 
 pub struct Settings {
@@ -79,8 +78,8 @@ pub struct Settings {
 
 enum Ended {
     Stopped,
-    /// Its reports had covered the time up to this, and had come to this `seq`.
-    Outdated(Option<(i64, Seq)>),
+    /// Its reports had come this far.
+    Outdated(Option<Progress>),
 }
 
 /// Runs until `stop` ends. `tell` gets the verdict of each change.
@@ -119,24 +118,24 @@ async fn report(
     client: &Client,
     (settings, claim): (&Settings, &Claim),
     inputs: &Inputs,
-    reported: Option<(i64, Seq)>,
+    reported: Option<Progress>,
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
     let meeting = async {
         let met = meet(client, &settings.switch).await?;
-        let span = (met.1, settings.install_within);
-        let inheritance =
-            record::inheritance(client, (&settings.switch, met.0.clone()), span).await;
+        let own = (settings.switch.as_str(), met.0.clone());
+        let latest = record::latest_changes(client, own, met.1, settings.install_within).await;
+        let recorded = record::routeless_tables(client, &settings.switch, &met.0).await;
         let unseen_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, inheritance, unseen_us.or(reported.map(|it| it.0 + 1))))
+        anyhow::Ok((met, (latest, recorded), unseen_us.or(reported.map(|it| it.time_us + 1))))
     };
-    let ((network, last_seq, interfaces, mut clock), inheritance, unseen_us) = tokio::select! {
+    let ((network, last_seq, interfaces, mut clock), (latest, recorded), unseen_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
     // The edit may be one that a restore has lost. The resync then skips the lost changes, and their time.
-    let lost_seq = reported.map(|it| it.1).filter(|&it| it > last_seq);
+    let lost_seq = reported.map(|it| it.seq).filter(|&it| it > last_seq);
     let (last_seq, unseen_us) =
         (lost_seq.unwrap_or(last_seq), unseen_us.filter(|_| lost_seq.is_none()));
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
@@ -152,7 +151,7 @@ async fn report(
         switch,
         settings.management.clone(),
         interfaces,
-        &inheritance.tables,
+        &recorded,
     );
     inputs.send(Input::Begin(neighbours, observe));
     let (hear, mut events) = mpsc::unbounded_channel();
@@ -163,30 +162,37 @@ async fn report(
     };
     let (session, driver) = client.session(options, move |event| drop(hear.send(event)));
     let mut driver = AbortOnDropHandle::new(tokio::spawn(driver));
+    let mut mirror = Mirror::new(recorded, settings.install_within.as_micros().try_into()?);
+    latest.iter().for_each(|it| mirror.handle_recorded(it, clock.time_us(began)));
     let mut reporter = Reporter::new(
         switch,
         network.switch(switch).ports.keys().cloned().collect(),
         last_seq,
-        settings.install_within,
+        mirror,
         claim.op(),
         {
             let network = network.clone();
             Box::new(move |op| Json(&network, op).to_string().len())
         },
     );
-    reporter.handle_inheritance(inheritance, began);
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
     comparisons.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mark = |(time_us, seq): (i64, Seq), sign_off| Mark {
-        sign_off,
+    let mark = |reporter: &Reporter, Progress { time_us, seq }| Mark {
+        installed: Some(reporter.installed()),
+        is_quiet: reporter.is_quiet(),
+        is_measured: true,
         ..Mark::new(settings.switch.clone(), time_us, seq)
     };
     // From here on it is a source, and so a blind spot until its tables have been read.
     unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));
-    session.mark(mark(reporter.progress().unwrap_or((clock.time_us(began), last_seq)), false));
+    let at_start = Progress { time_us: clock.time_us(began), seq: last_seq };
+    session.mark(mark(&reporter, reporter.progress().unwrap_or(at_start)));
+    let measure = || Box::pin(measure_later(client));
+    // A gated change that the router has no need to install is noticed only by looking.
+    let look_every = neighbours::pause_in(&network).min(MOST_BETWEEN_LOOKS);
     let look = |pause, had| Box::pin(look_later(client, &settings.switch, pause, had));
-    let (mut fetch, mut measurement) = (None, look(MEASURE_EVERY, last_seq));
+    let (mut fetch, mut measurement, mut looking) = (None, measure(), look(look_every, last_seq));
     let (mut held, mut lookup) = (None, None);
     let mut first_comparison = Some(Box::pin(tokio::time::sleep(FIRST_COMPARISON)));
     loop {
@@ -198,7 +204,7 @@ async fn report(
             // It may be a restored one, which needs a resync.
             () = new_log.notified() => comparisons.reset_immediately(),
             () = edited.notified() => wants_network = true,
-            Some(Observation { at, ops, listing }) = observations.recv() => {
+            Some(Observation { at, ops, has_new_rules }) = observations.recv() => {
                 // A next hop may be at an address that is newer than what is known here.
                 if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
                     doubt.notify_one();
@@ -208,22 +214,25 @@ async fn report(
                     wants_network |= numbered.is_some_and(|before| !now.is_subset(&before));
                     numbered = Some(now);
                 }
-                listing.into_iter().for_each(|it| reporter.handle_listing(it, &ops));
-                reporter.handle_observed(clock.time_us(at), ops);
+                reporter.handle_observed(Observed { time_us: clock.time_us(at), ops, has_new_rules });
             }
-            (measured, last_seq, had) = &mut measurement => {
+            measured = &mut measurement => {
                 measured.into_iter().for_each(|it| clock.correct(it));
+                measurement = measure();
+            }
+            (last_seq, had) = &mut looking => {
                 last_seq.into_iter().for_each(|it| reporter.handle_last_seq(it));
                 if last_seq.is_some_and(|it| it < had) {
                     reporter.handle_log_lost();
                 }
-                measurement = look(MEASURE_EVERY, reporter.acknowledged_seq());
+                looking = look(look_every, reporter.acknowledged_seq());
             }
             () = async { first_comparison.as_mut().expect("it is set").await }, if first_comparison.is_some() => {
                 first_comparison = None;
                 reporter.handle_review_due();
             }
-            looked_up = async { lookup.as_mut().expect("it is set").await }, if lookup.is_some() => {
+            // A refusal that came first counts first.
+            looked_up = async { lookup.as_mut().expect("it is set").await }, if lookup.is_some() && events.is_empty() => {
                 lookup = None;
                 if let Some((id, last_seq)) = looked_up {
                     reporter.handle_lookup(id, last_seq);
@@ -243,7 +252,7 @@ async fn report(
                 Event::Held { id, .. } => {
                     // The log may have lost the reports before it.
                     if !held.replace(id).is_some_and(|it| reporter.is_under_way(it)) {
-                        measurement = look(Duration::ZERO, reporter.acknowledged_seq());
+                        looking = look(Duration::ZERO, reporter.acknowledged_seq());
                     }
                 }
             },
@@ -267,13 +276,8 @@ async fn report(
                     }
                     inputs.offer(Input::Neighbours(News::Network(latest.into())));
                 }
-                let now = std::time::Instant::now();
-                if is_whole {
-                    reporter.handle_recorded_changes(last_seq, Some(changes), now);
-                } else {
-                    reporter.handle_latest_changes(changes, now);
-                    reporter.handle_recorded_changes(last_seq, None, now);
-                }
+                let now_us = clock.time_us(std::time::Instant::now());
+                reporter.handle_read(last_seq, &changes, is_whole, now_us);
                 blindness.held.into_iter().for_each(|it| reporter.handle_held(it));
                 if blindness.needs_resync {
                     reporter.handle_resync_needed();
@@ -281,26 +285,31 @@ async fn report(
             }
         }
         if wants_network {
-            reporter.handle_comparison_due();
+            reporter.handle_reading_due();
         }
         while let Some((id, change)) = reporter.poll_change() {
             session.send(id, Json(&network, change).to_string().into());
         }
         if let Some(id) = reporter.poll_lookup() {
-            let answer = client.changes(&settings.switch, None);
-            lookup = Some(Box::pin(async move { Some((id, answer.await.ok()?.0)) }));
+            let (received, answer) = (session.sync(), client.changes(&settings.switch, None));
+            lookup = Some(Box::pin(async move {
+                received.await;
+                Some((id, answer.await.ok()?.0))
+            }));
         }
         if let Some(reading) = reporter.poll_fetch() {
             let wants_network = std::mem::take(&mut wants_network) || reading.asks_if_blind;
             let own = (settings.switch.as_str(), network.clone());
             fetch = Some(Box::pin(record::fetch(client, own, reading, wants_network)));
         }
-        reporter.progress().into_iter().for_each(|progress| session.mark(mark(progress, false)));
+        reporter
+            .progress()
+            .into_iter()
+            .for_each(|progress| session.mark(mark(&reporter, progress)));
     }
-    reporter
-        .progress()
-        .into_iter()
-        .for_each(|progress| session.mark(mark(progress, settings.signs_off)));
+    if let Some(progress) = reporter.progress() {
+        session.mark(Mark { sign_off: settings.signs_off, ..mark(&reporter, progress) });
+    }
     session.finish(true);
     drop(timeout(FAREWELL, driver).await);
     Ok(Ended::Stopped)
@@ -374,14 +383,18 @@ async fn interfaces(client: &Client) -> Answer {
     }
 }
 
-/// The cluster's clock, and the switch's last `seq`, and the one that it `had` before that was read.
+async fn measure_later(client: &Client) -> Option<Clock> {
+    tokio::time::sleep(MEASURE_EVERY).await;
+    Clock::measure(client).await.ok()
+}
+
+/// The switch's last `seq`, and the one that it `had` before that was read.
 async fn look_later(
     client: &Client,
     switch: &str,
     pause: Duration,
     had: Seq,
-) -> (Option<Clock>, Option<Seq>, Seq) {
+) -> (Option<Seq>, Seq) {
     tokio::time::sleep(pause).await;
-    let last_seq = client.changes(switch, None).await.ok().map(|it| it.0);
-    (Clock::measure(client).await.ok(), last_seq, had)
+    (client.changes(switch, None).await.ok().map(|it| it.0), had)
 }

@@ -214,6 +214,11 @@ fn named<'a>(interfaces: &'a [Interface], name: &Name) -> Option<&'a Interface> 
     interfaces.iter().find(|it| it.name == *name)
 }
 
+/// How long an agent waits before it asks the cluster for news again.
+pub fn pause_in(network: &Network) -> Duration {
+    LEAST_PAUSE.max(PAUSE_A_SWITCH * network.switches().count() as u32)
+}
+
 /// Asks for what is new, for ever. A `doubt` cuts a pause short. `new_log` is told when the cluster
 /// doesn't know the cursor, as after a restore, and `edited` when the topology has changed.
 pub async fn follow(
@@ -224,10 +229,10 @@ pub async fn follow(
     [new_log, edited]: [&Notify; 2],
     inputs: &Inputs,
 ) {
-    let pause = PAUSE_A_SWITCH * network.switches().count() as u32;
+    let pause = pause_in(network);
     loop {
         sleep(LEAST_PAUSE).await;
-        _ = timeout(pause.saturating_sub(LEAST_PAUSE), doubt.notified()).await;
+        _ = timeout(pause - LEAST_PAUSE, doubt.notified()).await;
         match client.interfaces(&cursor).await {
             Ok((heading, switches)) => {
                 if heading.whole {

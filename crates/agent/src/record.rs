@@ -1,6 +1,5 @@
 //! Reads what the cluster has recorded of the switch.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,11 +10,7 @@ use serde_json::Value;
 
 use crate::RETRY;
 use crate::clock::Clock;
-use crate::inheritance::{Inheritance, gated_ops};
 use crate::reporter::Reading;
-
-/// For more than this many, all of a switch's routes are asked for.
-const FEW_PREFIXES: usize = 100;
 
 pub struct Fetched {
     /// As it is now, if it was asked for.
@@ -116,12 +111,13 @@ pub async fn fetch(
     persist("this switch's changes", attempt).await
 }
 
-/// Its changes are those up to `last_seq` that were recorded within this long, as far as they can be had.
-pub async fn inheritance(
+/// The switch's changes up to `last_seq` that were recorded within this long, as far as they can be had.
+pub async fn latest_changes(
     client: &Client,
     (switch, known): (&str, Arc<Network>),
-    (last_seq, within): (Seq, Duration),
-) -> Inheritance {
+    last_seq: Seq,
+    within: Duration,
+) -> Vec<Change> {
     let search = async || {
         let then = format!("{}s ago", within.as_secs()).parse()?;
         let position =
@@ -130,44 +126,15 @@ pub async fn inheritance(
         let request =
             HistoryRequest { switch: switch.into(), until, limit: 1, ..Default::default() };
         let older = client.lines(async |mut stub: Stub| stub.history(request.clone()).await).await;
-        Ok((position, unless_rejected(older)?.unwrap_or_default()))
+        Ok(unless_rejected(older)?.unwrap_or_default())
     };
-    let (position, older) = persist("this switch's history", search).await;
+    let older = persist("this switch's history", search).await;
     let seq_of = |line: &String| line.parse::<Value>().ok()?["seq"].as_u64();
     let after = Seq(older.iter().find_map(seq_of).unwrap_or_default());
     let reading = Reading { after, is_retry: false, asks_if_blind: false };
-    let mut latest = fetch(client, (switch, known.clone()), reading, false).await.changes;
+    let mut latest = fetch(client, (switch, known), reading, false).await.changes;
     latest.retain(|it| it.seq <= last_seq);
-
-    let read = async |position, within: Vec<Destination>| {
-        let attempt = async || {
-            let request = TablesRequest {
-                position,
-                switch: switch.into(),
-                within: within.clone(),
-                ..TablesRequest::default()
-            };
-            Ok(tables(client, request, &known).await?)
-        };
-        persist("this switch's tables", attempt).await
-    };
-    // The routes are many, and most switches have no group.
-    let one_address = Destination { vrf: "".into(), prefix: "0.0.0.0/32".into() };
-    let mut now = read(None, vec![one_address.clone()]).await.unwrap_or_default().1;
-    if !now.groups.is_empty() {
-        now = read(None, Vec::new()).await.unwrap_or_default().1;
-    }
-    let mut earlier = None;
-    if gated_ops(&latest).next().is_some() {
-        let written = BTreeSet::from_iter(gated_ops(&latest).filter_map(|op| Some(op.route()?.1)));
-        let written =
-            written.iter().map(|it| Destination { vrf: "".into(), prefix: it.to_string() });
-        let within = Vec::from_iter(written.chain([one_address]));
-        let within = if within.len() <= FEW_PREFIXES { within } else { Vec::new() };
-        // They tell nothing if a change between them and the latest is missing.
-        earlier = read(Some(position), within).await.filter(|it| it.0.next() == latest[0].seq);
-    }
-    Inheritance { tables: now, latest, earlier: earlier.map(|it| it.1) }
+    latest
 }
 
 /// A question about the past is rejected if the log, or what is retained of it, is younger than that.
@@ -178,28 +145,26 @@ fn unless_rejected<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
-/// With the switch's `seq` there. `None` if they are gone, or name what the network no longer has.
-async fn tables(
-    client: &Client,
-    request: TablesRequest,
-    known: &Network,
-) -> Result<Option<(Seq, Tables)>, Error> {
-    let (switch, is_past, mut found) = (request.switch.clone(), request.position.is_some(), None);
-    let take = |response: TablesResponse| {
-        if response.position.is_some() {
-            let seq = Seq(response.seqs.get(&switch).copied().unwrap_or_default());
-            found = Some((seq, Tables::default()));
-        }
-        for line in &response.base {
-            match (json::parse_base_line(known, line.as_bytes()), &mut found) {
-                (Ok(line), Some((_, tables))) => line.ops.iter().for_each(|op| tables.apply(op)),
-                _ => found = None,
+/// The switch's recorded tables but for its routes, which are many. What the network no longer has is left out.
+pub async fn routeless_tables(client: &Client, switch: &str, known: &Network) -> Tables {
+    let attempt = async || {
+        let within = vec![Destination { vrf: "".into(), prefix: "0.0.0.0/32".into() }];
+        let request = TablesRequest { switch: switch.into(), within, ..TablesRequest::default() };
+        let mut tables = Tables::default();
+        let take = |response: TablesResponse| {
+            // An answer that begins again says its position again.
+            if response.position.is_some() {
+                tables = Tables::default();
             }
-        }
-        Ok(())
+            let parse = |line: &String| json::parse_base_line(known, line.as_bytes()).ok();
+            let lines = response.base.iter().filter_map(parse);
+            lines.flat_map(|it| it.ops).for_each(|op| tables.apply(&op));
+            Ok(())
+        };
+        client.tables(request, take).await?;
+        Ok(tables)
     };
-    let answer = client.tables(request, take).await;
-    Ok(if is_past { unless_rejected(answer)? } else { Some(answer?) }.and(found))
+    persist("this switch's tables", attempt).await
 }
 
 #[cfg(test)]

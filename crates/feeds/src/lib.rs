@@ -22,7 +22,7 @@ mod sonic;
 pub use device::{Device, Interface, InterfaceKind, Resolution};
 pub use forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 pub use import::{Format, Import, import};
-pub use listed::comes_of;
+pub use listed::ListedRules;
 pub use local::local_id;
 pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};
 pub use lower::{claim_filters, keep_used_ids};

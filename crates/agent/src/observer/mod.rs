@@ -17,6 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use hopcheck_feeds::ListedRules;
 use hopcheck_model::{Op, Prefix, Tables};
 use tokio::sync::mpsc::Sender;
 
@@ -26,7 +27,6 @@ use crate::dumps::Dumps;
 use crate::events::{KernelEvent, Link, Reconfiguration, RouteEvent};
 use crate::gateways::{Forget, Neighbour};
 use crate::inputs::{Input, Queue, Timed};
-use crate::listing::Listing;
 use crate::neighbours::Neighbours;
 use crate::netlink;
 use crate::router::Router;
@@ -39,8 +39,8 @@ const TICK: Duration = Duration::from_millis(10);
 pub struct Observation {
     pub at: Instant,
     pub ops: Vec<Op>,
-    /// If the filters may have changed.
-    pub listing: Option<Listing>,
+    /// The router's rules have changed, even if no filter has.
+    pub has_new_rules: bool,
 }
 
 pub type Observations = Sender<Observation>;
@@ -75,8 +75,9 @@ pub struct Observer {
     /// As the listener has been told, and up to when.
     tables: Tables,
     told_at: Instant,
-    /// It goes with the next observation.
-    listing: Option<Listing>,
+    /// The router's rules when it was last lowered, and whether a change of them is yet to be told.
+    rules: ListedRules,
+    has_new_rules: bool,
     gap: Option<Gap>,
     /// The events that are being applied are parts of one change, which is told after them.
     is_gathering: bool,
@@ -99,7 +100,8 @@ impl Observer {
             listener: None,
             tables: Tables::default(),
             told_at: Instant::now(),
-            listing: None,
+            rules: ListedRules::default(),
+            has_new_rules: false,
             gap: None,
             is_gathering: false,
             is_unsure: false,
@@ -333,6 +335,7 @@ impl Observer {
         let device = self.router.device()?;
         let (interfaces, around) = neighbours.declare(&device);
         let (mut tables, local) = self.router.tables(device, around);
+        hopcheck_feeds::claim_filters(&mut tables);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);
         local.iter().filter(|op| !neighbours.has_settled(op)).for_each(|op| tables.apply(op));
@@ -342,7 +345,8 @@ impl Observer {
         let mut ops = self.tables.ops_to_reach(&self.with_routes_as_told(tables));
         removals.retain(|op| !ops.contains(op));
         ops.append(&mut removals);
-        self.listing = Some(Listing(self.router.interfaces().listed_filters()));
+        let earlier = std::mem::replace(&mut self.rules, self.router.interfaces().listed_rules());
+        self.has_new_rules |= earlier != self.rules;
         Ok(ops)
     }
 
@@ -364,8 +368,9 @@ impl Observer {
     fn tell(&mut self, at: Instant, ops: Vec<Op>) {
         ops.iter().for_each(|op| self.tables.apply(op));
         self.told_at = self.told_at.max(at);
+        let has_new_rules = std::mem::take(&mut self.has_new_rules);
         if let Some((_, observations)) = &self.listener {
-            drop(observations.blocking_send(Observation { at, ops, listing: self.listing.take() }));
+            drop(observations.blocking_send(Observation { at, ops, has_new_rules }));
         }
     }
 }

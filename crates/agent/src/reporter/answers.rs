@@ -2,24 +2,30 @@
 
 use hopcheck_model::{Op, Seq};
 
-use super::Reporter;
-use super::readings::{Fetch, Why};
+use super::readings::Fetch;
+use super::{Reporter, Turn};
 
 /// No restore loses so many of one switch's changes, so a `seq` that is further ahead is a typo.
 const MOST_LOST: u64 = 100_000_000;
 
 impl Reporter {
-    /// A report that holds up others, for which the switch's last `seq` is to be looked up. Its own answer
-    /// would come only after that of every switch with an earlier burst, one by one.
+    /// A lone report that holds up others. Once the leader has it, the switch's last `seq` is to be
+    /// looked up. Its own answer would come only after that of every switch with an earlier burst, one by one.
     pub fn poll_lookup(&mut self) -> Option<u64> {
-        let id = *self.under_way.keys().next()?;
-        let holds_up = self.is_level() && !self.is_shared && !self.has_led && self.waiting_ops > 0;
-        (holds_up && std::mem::replace(&mut self.looked_up, id) != id).then_some(id)
+        let holds_up = self.backlog.has_a_change() || !self.unsent.is_empty();
+        let Turn::Alone { id, is_looked_up } = &mut self.turn else { return None };
+        (holds_up && !std::mem::replace(is_looked_up, true)).then_some(*id)
     }
 
     /// If the `seq` is taken, the report's answer is on its way, and will tell by whom.
     pub fn handle_lookup(&mut self, id: u64, last_seq: Seq) {
-        self.has_led |= self.under_way.get(&id).is_some_and(|it| last_seq < it.seq);
+        if self.is_alone(id) && last_seq < self.under_way[&id].seq {
+            self.turn = Turn::Flowing;
+        }
+    }
+
+    fn is_alone(&self, report: u64) -> bool {
+        matches!(self.turn, Turn::Alone { id, .. } if id == report)
     }
 
     /// A report's news may overtake that of an earlier one, which may yet be a refusal.
@@ -27,35 +33,42 @@ impl Reporter {
         if self.under_way.contains_key(&id) {
             self.acknowledged.insert(id);
         }
+        if self.is_alone(id) {
+            self.turn = Turn::Flowing;
+        }
         while let Some(first) = self.under_way.first_entry()
             && self.acknowledged.remove(first.key())
         {
             let change = first.remove();
-            if change.resync {
-                self.recorded.get_or_insert_default();
-            }
-            if let Some(recorded) = &mut self.recorded {
-                change.ops.iter().for_each(|op| recorded.apply(op));
-            }
             self.ending_local
                 .retain(|id, _| !change.ops.contains(&Op::DeleteLocal { id: id.clone() }));
-            (self.seq, self.has_led) = (change.seq, true);
+            (self.seq, self.refusals) = (change.seq, 0);
         }
     }
 
     pub fn handle_refused(&mut self, id: u64) {
-        if self.under_way.contains_key(&id) {
-            // Later reports may have been recorded all the same. The fetch will tell.
-            self.behind_us = self.under_way.values().next().and_then(|change| change.time_us);
-            self.merged += self.under_way.len();
-            let written = self.under_way.values().filter(|it| !it.resync);
-            written.for_each(|it| self.awaited.handle_unreported(&it.ops));
-            self.under_way.clear();
-            self.acknowledged.clear();
-            self.unsent.clear();
-            self.fetch = Fetch::Wanted(Why::Refusal);
-            self.may_be_blind = true;
+        if !self.under_way.contains_key(&id) {
+            return;
         }
+        if self.is_alone(id) {
+            self.turn = Turn::Refused;
+            self.unsent.clear();
+        } else {
+            self.handle_resync_needed();
+        }
+        (self.fetch, self.may_be_blind) = (Fetch::Wanted, true);
+        self.refusals += 1;
+    }
+
+    /// Gives up the reports under way. The next replaces all that is recorded, and skips any that is held.
+    pub fn handle_resync_needed(&mut self) {
+        let first_us = self.under_way.values().next().and_then(|change| change.time_us);
+        self.behind_us = first_us.or(self.behind_us).or(self.time_us);
+        self.given_up = self.given_up.max(self.last_sent());
+        (self.is_synced, self.turn) = (false, Turn::Quiet);
+        self.under_way.clear();
+        self.acknowledged.clear();
+        self.unsent.clear();
     }
 
     /// The cluster had recorded up to this `seq`.
@@ -69,25 +82,18 @@ impl Reporter {
 
     /// The log lacks reports that it had acknowledged.
     pub fn handle_log_lost(&mut self) {
-        if self.recorded.is_some() {
+        // A resync that is under way skips them already.
+        if self.is_synced && !self.under_way.values().any(|it| it.resync) {
             self.handle_resync_needed();
         }
     }
 
     /// An earlier agent has left a report that is held, and that this one's numbers may never come to.
     pub fn handle_held(&mut self, seq: Seq) {
-        if (1..MOST_LOST).contains(&seq.0.saturating_sub(self.last_sent().0)) && self.has_tables {
+        let is_ahead = (1..MOST_LOST).contains(&seq.0.saturating_sub(self.last_sent().0));
+        if is_ahead && self.mirror.has_tables() {
             self.handle_resync_needed();
-            self.seq = seq;
+            self.given_up = seq;
         }
-    }
-
-    /// Has the next report replace all that is recorded, and skip any that is held.
-    pub fn handle_resync_needed(&mut self) {
-        (self.seq, self.recorded) = (self.last_sent(), None);
-        self.under_way.clear();
-        self.acknowledged.clear();
-        self.unsent.clear();
-        self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
     }
 }

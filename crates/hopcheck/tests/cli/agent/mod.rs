@@ -4,6 +4,7 @@ mod controllers;
 mod gated_filters;
 mod guards;
 mod imported;
+mod installs;
 mod lab;
 mod main_job;
 mod messages;

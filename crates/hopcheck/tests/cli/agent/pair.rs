@@ -1,4 +1,4 @@
-//! Two routers with static routes, two links between them, and a host on each. Only r1 has an agent.
+//! Two routers with static routes, two links between them, and a host on each. r2 needs no agent.
 //!
 //! Host N has 10.1.N.10 and fd01:N::10. Link L is 10.2.L.0/24 and fd02:L::/64, with router N at `N`.
 //! Packets go to h2 by link 1, and come back by link 2.
@@ -82,12 +82,17 @@ impl Pair {
 
     /// Starts r1's agent, and waits until it has reported the tables.
     pub fn start_agent(&mut self, flags: &[&str]) {
-        let before = self.seq();
-        let mut agent = self.agent("r1", &self.cluster);
+        self.start_agent_on("r1", flags);
+    }
+
+    pub fn start_agent_on(&mut self, router: &str, flags: &[&str]) {
+        let before = self.seq_of(router);
+        let mut agent = self.agent(router, &self.cluster);
         agent.args(flags);
-        self.spawn("r1", "agent", agent);
+        self.spawn(router, "agent", agent);
         eventually("the agent has resynced", || {
-            let last = self.cluster.run("history", &["--switch", "r1", "--limit", "3"], "").json();
+            let last =
+                self.cluster.run("history", &["--switch", router, "--limit", "20"], "").json();
             last.into_iter()
                 .find(|it| it["seq"].as_u64() > Some(before) && it["ops"][0]["op"] == "clear")
         });
@@ -124,8 +129,12 @@ impl Pair {
     }
 
     pub fn seq(&self) -> u64 {
+        self.seq_of("r1")
+    }
+
+    pub fn seq_of(&self, router: &str) -> u64 {
         let cut = self.cluster.run("cut", &[], "").exits(0).json();
-        cut[0]["seqs"]["r1"].as_u64().unwrap_or_default()
+        cut[0]["seqs"][router].as_u64().unwrap_or_default()
     }
 
     pub fn is_blind(&self) -> bool {

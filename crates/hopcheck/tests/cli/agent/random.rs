@@ -131,8 +131,8 @@ pub fn operations(lines: &str, with_local: bool) -> BTreeSet<String> {
         let change: Value = serde_json::from_str(line).unwrap();
         let ops = change["ops"].as_array().unwrap().iter();
         let ops = ops.filter(|it| with_local || it["op"] != "set_local");
-        let is_of_filters = |it: &Value| it.get("lowered").or(it.get("priority")).is_some();
-        let ops = ops.filter(|it| it["op"] != "set_premise" || !is_of_filters(it));
+        // Only an agent says that of a router with no rules.
+        let ops = ops.filter(|it| it["lowered"] != true);
         Vec::from_iter(ops.map(|op| format!("{} {op}", change["switch"])))
     };
     lines.lines().flat_map(of_line).collect()

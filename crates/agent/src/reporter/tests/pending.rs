@@ -1,0 +1,232 @@
+//! What becomes of gated values.
+
+use hopcheck_model::{Action, Claim, Premise};
+
+use super::*;
+
+fn null(number: u32) -> Op {
+    route(number, Some(Action::Discard))
+}
+
+fn denies(scene: &Scene) -> Vec<String> {
+    let filters = scene.record().filters.into_values();
+    let acting = filters.filter(|it| it.ports.as_ref().is_none_or(|ports| !ports.is_empty()));
+    acting.map(|it| it.id.to_string()).collect()
+}
+
+fn is_used(scene: &Scene, id: &str) -> bool {
+    scene.record().premises.by_id().contains_key(id)
+}
+
+#[test]
+fn an_install_confirms_its_key_and_takes_no_seq() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(1), port(false)]);
+    scene.write(added(1));
+    assert!(scene.settle().is_empty() && scene.reporter.installed() < seq);
+    scene.write(port(false));
+    assert!(scene.settle().is_empty() && scene.reporter.installed() == seq);
+    assert!(scene.wait().is_empty());
+}
+
+#[test]
+fn a_value_that_the_router_has_already_is_never_pending() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(0), deleted(1), port(true)]);
+    assert!(scene.settle().is_empty() && scene.reporter.installed() == seq);
+}
+
+#[test]
+fn any_other_write_ends_the_wait_and_is_reported_at_once() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(1)]);
+    [null(1), added(1)].into_iter().for_each(|it| scene.write(it));
+    assert_eq!(scene.settle(), [[null(1)], [added(1)]]);
+    assert!(scene.reporter.installed() > seq && scene.wait().is_empty() && scene.flagged() == 0);
+}
+
+#[test]
+fn a_links_failure_is_reported_at_once_whatever_has_been_gated() {
+    let mut scene = Scene::new();
+    for step in [port(false), port(true)] {
+        scene.gate(std::slice::from_ref(&step));
+        scene.write(step);
+        assert!(scene.settle().is_empty());
+    }
+    scene.gate(&[route(1, Some(Action::Ports(["p"].into_iter().collect())))]);
+    scene.write(port(false));
+    assert_eq!(scene.settle(), [[port(false)]]);
+}
+
+#[test]
+fn every_value_that_never_shows_is_corrected_and_flagged_at_its_deadline() {
+    let mut scene = Scene::new();
+    scene.write_rules(&[deny("nft 2", -1, 1)]);
+    scene.settle();
+    // This one alters no packet's fate.
+    for op in [deny("idle", 5, 1), deny("ban", 5, 2), added(1), deleted(0), port(false)] {
+        let flagged = scene.flagged();
+        let seq = scene.gate(&[op]);
+        assert!(scene.settle().is_empty() && scene.reporter.installed() < seq);
+        assert_eq!((scene.wait().len(), scene.flagged()), (1, flagged + 1));
+        assert_eq!(scene.reporter.installed(), scene.last_seq());
+    }
+    let record = scene.record();
+    assert_eq!((record.routes, record.down), (scene.router.routes.clone(), [].into()));
+    assert_eq!(denies(&scene), ["nft 2"]);
+}
+
+#[test]
+fn an_undo_replaces_the_pending_value() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1), deny("ban", 5, 1)]);
+    let undo = scene.gate(&[deleted(1), Op::DeleteFilter { id: "ban".into() }]);
+    assert!(scene.settle().is_empty() && scene.reporter.installed() == undo);
+    scene.write(added(1));
+    assert_eq!(scene.settle(), [[added(1)]]);
+}
+
+#[test]
+fn the_routers_filters_take_a_gated_denys_place_and_its_id_stays_used() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[deny("ban", 5, 1)]);
+    scene.write_rules(&[deny("nft 2", -1, 1)]);
+    assert_eq!(scene.settle().len(), 1, "no cut has both, or neither");
+    assert!(scene.reporter.installed() > seq && scene.flagged() == 0);
+    for restarts in 0..3 {
+        assert_eq!(denies(&scene), ["nft 2"]);
+        assert!(is_used(&scene, "ban"), "after {restarts} restarts");
+        scene.restart();
+        scene.reporter.handle_resync_needed();
+        scene.wait();
+    }
+    scene.write_rules(&[]);
+    scene.settle();
+    assert_eq!(scene.record(), scene.router);
+}
+
+#[test]
+fn denies_that_are_installed_one_by_one_each_leave_their_ids_used() {
+    let mut scene = Scene::new();
+    scene.gate(&[deny("first", 5, 1), deny("second", 5, 2)]);
+    scene.write_rules(&[deny("nft 2", -1, 1)]);
+    scene.settle();
+    assert_eq!(denies(&scene), ["nft 2"]);
+    scene.write_rules(&[deny("nft 2", -1, 1), deny("nft 3", -2, 2)]);
+    scene.settle();
+    assert!(is_used(&scene, "first") && is_used(&scene, "second"));
+}
+
+#[test]
+fn a_change_of_the_rules_ends_the_wait_although_no_filter_changes() {
+    let mut scene = Scene::new();
+    scene.gate(&[deny("idle", 5, 1)]);
+    scene.write_rules(&[]);
+    assert_eq!(scene.settle(), [[Op::DeleteFilter { id: "idle".into() }]]);
+}
+
+#[test]
+fn filters_that_move_with_the_routes_end_a_proposal_and_spare_a_deny_on_top() {
+    for is_proposed in [false, true] {
+        let mut scene = Scene::new();
+        let ops =
+            if is_proposed { scene.lower(&[deny("ban", -1, 1)]) } else { vec![deny("ban", 5, 1)] };
+        scene.gate(&ops);
+        let moved = scene.lower(&[deny("rp_filter", -1, 2)]);
+        scene.observe(moved, false);
+        scene.settle();
+        assert_eq!(denies(&scene), ["ban", "rp_filter"][usize::from(is_proposed)..]);
+    }
+}
+
+#[test]
+fn a_proposal_that_is_installed_gives_way_to_the_routers_ids() {
+    for (own_id, reports) in [("nft 2", 0), ("nft 7", 1)] {
+        let mut scene = Scene::new();
+        let seq = scene.gate(&scene.lower(&[deny("nft 2", -1, 1)]));
+        scene.write_rules(&[deny(own_id, -1, 1)]);
+        assert_eq!(scene.settle().len(), reports);
+        assert!(scene.reporter.installed() >= seq && scene.record() == scene.router);
+    }
+}
+
+#[test]
+fn a_gated_premise_stays_for_as_long_as_its_route_is_pending() {
+    let claim = Claim::Port { port: "p".into(), up: true };
+    let premise = Op::SetPremise(Premise { id: "p".into(), claim, why: String::new() }.into());
+    let mut scene = Scene::new();
+    scene.gate(&[added(1), premise.clone()]);
+    assert!(scene.settle().is_empty() && is_used(&scene, "p"));
+    scene.write(added(1));
+    scene.settle();
+    assert!(!is_used(&scene, "p"));
+
+    scene.gate(&[premise]);
+    scene.settle();
+    scene.observe(Vec::new(), false);
+    scene.settle();
+    assert!(!is_used(&scene, "p") && scene.flagged() == 0);
+}
+
+#[test]
+fn after_a_restart_a_value_that_does_not_show_is_unmodelled_until_it_does() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(1), deleted(0), added(2)]);
+    scene.router.apply(&added(2));
+    for _ in 0..2 {
+        scene.restart();
+        let Tables { routes, unmodelled, .. } = scene.record();
+        assert_eq!(Vec::from_iter(routes.keys().map(|it| it.1)), [prefix(1), prefix(2)]);
+        let doubted = unmodelled.values().map(|it| it.matching.dst.unwrap().as_prefix().unwrap());
+        assert_eq!(Vec::from_iter(doubted), [prefix(0), prefix(1)]);
+        assert!(scene.reporter.installed() < seq);
+    }
+    scene.write(added(1));
+    let [end] = &scene.settle()[..] else { panic!("the install itself is no news") };
+    assert!(Op::only_end_unmodelled(end));
+    scene.write(null(0));
+    let [end, write] = &scene.settle()[..] else { panic!("the write has no verdict of its own") };
+    assert!(Op::only_end_unmodelled(end) && *write == [null(0)]);
+    assert_eq!(scene.record(), scene.router);
+}
+
+#[test]
+fn an_installed_route_that_goes_while_no_agent_runs_is_never_taken_to_stand() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1)]);
+    scene.write(added(1));
+    scene.settle();
+    scene.router.apply(&deleted(1));
+    scene.restart();
+    assert_eq!(scene.record().unmodelled.len(), 1);
+    assert_eq!(scene.wait()[1], [deleted(1)]);
+    assert_eq!(scene.record(), scene.router);
+}
+
+#[test]
+fn a_restart_brings_back_no_value_that_a_report_or_a_resync_has_replaced() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1), added(2)]);
+    scene.write(null(1));
+    scene.settle();
+    scene.router.apply(&added(2));
+    scene.restart();
+    scene.write(deleted(2));
+    scene.settle();
+    scene.gate(&[added(3)]);
+    scene.log.push(Change { seq: scene.last_seq().next(), ..scene.log[0].clone() });
+    scene.restart();
+    assert_eq!(scene.record(), scene.router);
+}
+
+#[test]
+fn a_deny_that_was_installed_while_no_agent_ran_is_in_doubt_and_then_not_flagged() {
+    let mut scene = Scene::new();
+    scene.gate(&[deny("ban", 5, 1)]);
+    scene.lower(&[deny("nft 2", -1, 1)]).iter().for_each(|op| scene.router.apply(op));
+    scene.restart();
+    assert_eq!(scene.record().unmodelled.len(), 1);
+    scene.wait();
+    assert_eq!(denies(&scene), ["nft 2"]);
+    assert!(is_used(&scene, "ban") && scene.record().unmodelled.is_empty() && scene.flagged() == 0);
+}
