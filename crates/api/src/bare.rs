@@ -11,7 +11,7 @@ use prost::Message;
 use prost::bytes::{Buf, BufMut, BytesMut};
 use tokio_util::codec::{Decoder, Encoder};
 
-use crate::MAX_MESSAGE_BYTES;
+use crate::{MAX_MESSAGE_BYTES, entries};
 
 /// Neither HTTP nor TLS can begin like this.
 pub const PREFACE: &[u8; 11] = b"\x01hopcheck 1";
@@ -66,7 +66,7 @@ impl<T: Message + Default> Decoder for Frames<T> {
             return Ok(None);
         };
         buffer.advance(LENGTH_BYTES);
-        let frame = buffer.split_to(length).freeze();
+        let frame = entries::check(buffer.split_to(length).freeze()).map_err(io::Error::other)?;
         if length > KEPT_BYTES {
             *buffer = BytesMut::from(&buffer[..]);
         }

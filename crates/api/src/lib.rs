@@ -4,6 +4,7 @@
 pub mod bare;
 mod codec;
 mod datagram;
+mod entries;
 mod heading;
 mod key;
 mod numbered;
@@ -14,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 pub use codec::SmallCodec;
 pub use datagram::{BeaconKey, DATAGRAM_BYTES, Datagram};
+pub use entries::{MOST_ENTRIES, TooManyEntries};
 pub use generated::*;
 pub use heading::Heading;
 pub use key::Key;

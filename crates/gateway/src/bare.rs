@@ -9,7 +9,7 @@ use std::task::Poll;
 use futures::future::pending;
 use futures::{SinkExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use hopcheck_api::bare::{BUFFER_BYTES, Frames, LENGTH_BYTES, PREFACE, length_in};
-use hopcheck_api::{MAX_MESSAGE_BYTES, SubmitRequest};
+use hopcheck_api::{MAX_MESSAGE_BYTES, SubmitRequest, TooManyEntries};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
@@ -92,7 +92,9 @@ fn requests<R: AsyncRead + Send + Unpin>(
                 open.take().map(|(reader, give_back)| give_back.send(reader));
                 None
             }
-            Some(Err(error)) => Some(Err(error.into())),
+            Some(Err(error)) => {
+                Some(Err(error.downcast::<TooManyEntries>().map_or_else(Status::from, Status::from)))
+            }
             None => Some(Err(Status::cancelled("the client has gone"))),
         })
     })

@@ -14,10 +14,10 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::core::{Mode, Sendings, Settings};
 use crate::questions::{Lines, json};
 use crate::server::Peer;
-use crate::{Gateway, call};
+use crate::{Gateway, call, oversize};
 
 /// The most that a dry run or an atomic step may have.
-const FILE_LINES: usize = 1_000_000;
+const FILE_LINES: usize = MOST_ENTRIES;
 pub(crate) const FILE_BYTES: usize = 256 << 20;
 
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -48,8 +48,9 @@ impl Peer {
     /// The response begins at once, as some clients send nothing until it has.
     pub fn submit(
         self,
-        requests: impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
+        requests: impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin + 'static,
     ) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
+        let requests = oversize::bounded(requests, self.clone());
         let opened = requests.into_future().map(move |(first, rest)| {
             let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options.clone());
             let options = options.unwrap_or_default();
@@ -161,6 +162,7 @@ impl Hopcheck for Service {
             let first = options.get_or_insert_with(|| request.options.clone().unwrap_or_default());
             check_options(first, request.options.as_ref())?;
             bytes += request.changes.iter().map(|change| change.json.len()).sum::<usize>();
+            peer.upload.add_entries(request.changes.len())?;
             changes.extend(request.changes);
             check_file(changes.len(), bytes)?;
             if request.complete {

@@ -5,13 +5,14 @@ use hopcheck_messages::{Inquiry, Search};
 use hopcheck_model::{At, Outcome, Position};
 use tonic::Status;
 
-use crate::inquiries::name;
+use crate::inquiries::{check_size, name};
 use crate::questions::{Lines, Questions};
 
 const DEFAULT_LINES: u32 = 100;
 
 impl Questions {
     pub async fn history(&self, request: HistoryRequest) -> Lines {
+        check_size(&request)?;
         let search = search_of(request).map_err(Status::invalid_argument)?;
         self.inquire(Inquiry::History(search)).await
     }

@@ -9,12 +9,15 @@ use hopcheck_messages::{AlertSettings, Destination, Inquiry, Reply, Request, Wai
 use hopcheck_messages::{TrustOrder, TrustTerm};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
+use hopcheck_model::limits::INTENTS_BYTES;
 use tonic::Status;
 
 use crate::questions::{Broken, Lines, Questions, json, network_line};
 
 const DEFAULT_PATHS: u32 = 1000;
 const OPS_PER_LINE: usize = 1000;
+/// Room for the names of a hundred thousand switches.
+pub(crate) const REQUEST_BYTES: usize = 4 << 20;
 
 impl Questions {
     pub async fn inquire(&self, inquiry: Inquiry) -> Lines {
@@ -24,6 +27,10 @@ impl Questions {
     }
 
     pub async fn intents(&self, request: api::IntentsRequest) -> Lines {
+        if request.file.as_ref().is_some_and(|it| it.len() > INTENTS_BYTES) {
+            let problem = format!("the intents are over {} MiB; declare fewer", INTENTS_BYTES >> 20);
+            return Err(Status::out_of_range(problem));
+        }
         let attempt = or_random(request.attempt);
         self.inquire(request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare {
             attempt,
@@ -35,6 +42,7 @@ impl Questions {
     }
 
     pub async fn trace(&self, request: api::TraceRequest) -> Lines {
+        check_size(&request)?;
         self.inquire(Inquiry::Trace {
             at: request.position.map(Position),
             switch: request.switch.into(),
@@ -69,6 +77,7 @@ impl Questions {
     }
 
     pub async fn waivers(&self, request: api::WaiversRequest) -> Lines {
+        check_size(&request)?;
         let grant = request.grant.map(|api::Grant { expect, reason, seconds, attempt }| {
             let (attempt, sender) = (or_random(attempt), self.sender());
             WaiverOrder::Grant { attempt, expect, reason, seconds, sender }
@@ -78,6 +87,7 @@ impl Questions {
     }
 
     pub async fn trust(&self, request: api::TrustRequest) -> Lines {
+        check_size(&request)?;
         let term = match request.term {
             Some(Term::Retire(true)) => TrustTerm::Retired,
             Some(Term::Seconds(seconds)) => TrustTerm::Seconds(seconds),
@@ -101,6 +111,7 @@ impl Questions {
     }
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {
+        check_size(&request)?;
         let api::AlertsRequest { webhook, after_ms, more_webhooks, attempt } = request;
         if webhook.is_none() && !more_webhooks.is_empty() {
             return Err(Status::invalid_argument("`more_webhooks` needs `webhook`"));
@@ -190,6 +201,14 @@ fn base_lines(network: &Network, switch: SwitchId, ops: Vec<Op>) -> Vec<String> 
 
 fn destinations(within: Vec<api::Destination>) -> Vec<Destination> {
     within.into_iter().map(|it| Destination { vrf: it.vrf.into(), prefix: it.prefix }).collect()
+}
+
+/// For a request that has no file in it. The leader reads it whole.
+pub(crate) fn check_size(request: &impl prost::Message) -> Result<(), Status> {
+    if request.encoded_len() > REQUEST_BYTES {
+        return Err(Status::out_of_range(format!("the request is over {} MiB", REQUEST_BYTES >> 20)));
+    }
+    Ok(())
 }
 
 pub(crate) fn name(text: String) -> Option<Name> {

@@ -26,7 +26,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tower::{BoxError, ServiceExt};
@@ -38,6 +38,8 @@ use crate::worker::Worker;
 use crate::{Gateway, bare, grpc, http, standing};
 
 const KEEPALIVE: Duration = Duration::from_secs(30);
+/// hyper's own limit on the wait for a request begins only after this.
+const FIRST_BYTE_WAIT: Duration = Duration::from_secs(30);
 /// One connection may carry all the sessions of a process while they fail over.
 const CALLS_A_CONNECTION: u32 = 100_000;
 const MOST_CONNECTIONS: u64 = 1 << 20;
@@ -198,7 +200,7 @@ impl Server {
         log: BoundLog,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(1, stream);
-        let first = stream.fill_buf().await?.first().copied();
+        let first = timeout(FIRST_BYTE_WAIT, stream.fill_buf()).await??.first().copied();
         // Even for a caller that has lapsed, which goes no further without it and must be told why.
         if first == Some(FIRST_BYTE_OF_TLS) && caller.as_ref().is_some_and(|it| it.name().is_some())
         {

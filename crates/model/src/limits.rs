@@ -6,6 +6,12 @@ pub const LINE_BYTES: usize = 64 << 20;
 pub(crate) const LINE_END_BYTES: usize = 128 << 10;
 /// Operations in one change.
 pub const OPS: usize = 1_000_000;
+/// Entries in any list that has no lower limit.
+pub const ENTRIES: usize = 1_000_000;
+/// Links in a network file.
+pub const LINKS: usize = 10_000_000;
+/// Bytes in a file of intents, unpacked.
+pub const INTENTS_BYTES: usize = 32 << 20;
 /// Bytes in a name or an id.
 pub const NAME_BYTES: usize = 1024;
 /// Ports in one action, group or filter.

@@ -215,6 +215,7 @@ pub(super) async fn split(body: Bytes, peer: &Peer) -> Result<Vec<Change>, Statu
             check_file(changes.len(), bytes)?;
             upload.count(bytes.max(packed))?;
         }
+        upload.add_entries(changes.len())?;
         let is_unfinished = |it: &Change| {
             serde_json::from_slice::<IgnoredAny>(&it.json).is_err_and(|it| it.is_eof())
         };

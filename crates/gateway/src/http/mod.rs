@@ -24,11 +24,13 @@ use tonic::{Code, Status};
 use crate::Gateway;
 use crate::grpc::FILE_BYTES;
 use crate::inflow::BUSY;
+use crate::inquiries::REQUEST_BYTES;
 
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 
 pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
+    let small = || DefaultBodyLimit::max(REQUEST_BYTES);
     let api = Router::new()
         .route("/v1/changes", post(changes::submit))
         .route("/v1/edits", post(changes::edit))
@@ -44,13 +46,13 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
         .route("/v1/watch", get(reads::watch))
         .route("/v1/faults", get(inquiries::faults))
         .route("/v1/trace", get(inquiries::trace))
-        .route("/v1/trust", post(inquiries::trust))
+        .route("/v1/trust", post(inquiries::trust).layer(small()))
         .route("/v1/plan", post(inquiries::plan))
         .route("/v1/diff", post(inquiries::diff))
         .route("/v1/intents", get(inquiries::intents).put(inquiries::set_intents))
         .route(
             "/v1/waivers",
-            get(inquiries::waivers).post(inquiries::grant).delete(inquiries::withdraw),
+            get(inquiries::waivers).post(inquiries::grant).delete(inquiries::withdraw).layer(small()),
         )
         .route("/openapi.json", get(async || object(include_str!("../../openapi.json").into())))
         .fallback(console::file)

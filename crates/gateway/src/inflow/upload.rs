@@ -11,6 +11,10 @@ use super::pool::{Pool, Share};
 
 pub(crate) const BUSY: &str = "the gateway has too many large requests under way; try again";
 
+/// About what a gateway keeps for a line until it is answered.
+const ENTRY_BYTES: usize = 256;
+const FREE_ENTRIES: usize = 1024;
+
 /// What has been taken from one request's body. It counts until the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Upload(Arc<Mutex<Share>>);
@@ -31,6 +35,11 @@ impl Upload {
     pub(super) fn add(&self, bytes: usize) -> Result<(), Status> {
         let bytes = self.0.lock().bytes() + bytes;
         self.count(bytes)
+    }
+
+    /// Counts what so many lines or reports take beside their text. A small request is spared the lock.
+    pub fn add_entries(&self, count: usize) -> Result<(), Status> {
+        if count > FREE_ENTRIES { self.add(count * ENTRY_BYTES) } else { Ok(()) }
     }
 
     /// For a body that is a stream of messages: each counts only until the next is asked for.

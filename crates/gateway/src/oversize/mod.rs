@@ -5,9 +5,12 @@ mod grpc;
 mod message;
 
 use std::collections::BTreeMap;
+use std::error::Error;
+use std::future::ready;
+use std::io::Cursor;
 
-use futures::{TryStreamExt, stream};
-use hopcheck_api::{Change, SubmitRequest};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use hopcheck_api::{Change, SubmitRequest, TooManyEntries};
 use hopcheck_model::json::{identity_of, reporters_of};
 use hopcheck_model::{Name, Seq};
 use tonic::Status;
@@ -19,6 +22,24 @@ use crate::core::Mode;
 use crate::server::Peer;
 
 const MOST_SWITCHES: usize = 100_000;
+
+/// A call's requests. Their entries count towards what the gateway has in hand, and one with too many is searched.
+pub(crate) fn bounded(
+    requests: impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
+    peer: Peer,
+) -> impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin {
+    requests.then(move |request| {
+        let failure = request.as_ref().err().and_then(Error::source);
+        if let Some(TooManyEntries(message)) = failure.and_then(|it| it.downcast_ref()) {
+            let search = search(Cursor::new(message.clone()), message.len(), peer.clone());
+            return search.map(|()| request).boxed().left_future();
+        }
+        let count = |it: SubmitRequest| {
+            peer.upload.add_entries(it.changes.len() + it.progress.len()).map(|()| it)
+        };
+        ready(request.and_then(count)).right_future()
+    })
+}
 
 /// Each switch with its highest `seq`.
 #[derive(Default)]
@@ -50,6 +71,6 @@ impl Reporters {
         let request = SubmitRequest { changes, ..SubmitRequest::default() };
         let settings = peer.settings(Mode::Record, 0, "", 0, None);
         let responses = call::answer(peer.worker.clone(), settings, stream::iter([Ok(request)]));
-        responses.try_for_each(|_| std::future::ready(Ok(()))).await
+        responses.try_for_each(|_| ready(Ok(()))).await
     }
 }

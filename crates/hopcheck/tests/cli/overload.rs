@@ -1,5 +1,6 @@
 //! A cluster that is offered far more than it can hold.
 
+mod lists;
 pub mod sizes;
 
 use std::fs::{self, File};

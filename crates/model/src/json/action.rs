@@ -1,7 +1,8 @@
 //! Parses an action.
 
 use super::Malformed;
-use super::field::{Field, Names, Object, Text, at_most, each, port_set};
+use super::field::{Field, Names, Object, Ports, Text, each, port_set};
+use super::list::List;
 use crate::{Action, Family, Fields, Header, Rewrite, limits};
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
@@ -17,7 +18,7 @@ pub enum RawAction<'a> {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 pub struct RawParts<'a> {
-    ports: Field<Vec<Text<'a>>>,
+    ports: Field<Ports<'a>>,
     group: Field<Text<'a>>,
     decap: bool,
     lookup: Field<Text<'a>>,
@@ -143,7 +144,6 @@ impl RawTunnels<'_> {
         if self.0.is_empty() {
             return Err(Malformed::new("encap", "is empty; list an outer header, or remove it"));
         }
-        at_most(self.0.len(), limits::PORTS, "encap")?;
         let mut headers = each("encap", self.0, |raw| raw.0.outer_header(network))?;
         headers.sort_unstable();
         headers.dedup();
@@ -164,7 +164,8 @@ impl<'de: 'a, 'a> Deserialize<'de> for RawTunnels<'a> {
                 Ok(RawTunnels(vec![one]))
             }
             fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<Self::Value, A::Error> {
-                Vec::deserialize(SeqAccessDeserializer::new(list)).map(RawTunnels)
+                let list = List::<_, { limits::PORTS }>::deserialize(SeqAccessDeserializer::new(list))?;
+ Ok(RawTunnels(list.0))
             }
         }
         deserializer.deserialize_any(ObjectOrList)

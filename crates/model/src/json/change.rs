@@ -1,13 +1,12 @@
 //! Parses a line of a change file, a trace or a base.
 
 use super::Malformed;
-use super::field::{
-    AnyNames, Field, Names, Object, Text, WithRemoved, at_most, each, forbid, parse_line,
-};
+use super::field::{AnyNames, Field, Names, Object, Text, WithRemoved, forbid, parse_line, parse_line_with};
 use super::identity::identity_of;
+use super::list::Converted;
 use super::matching::{RawMatch, match_field};
 use super::op::RawOp;
-use crate::{Change, Expect, Kind, Meta, Name, Network, Seq, Verdict, limits};
+use crate::{Change, Expect, Kind, Meta, Name, Network, Op, Seq, Verdict, limits};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
@@ -82,42 +81,114 @@ pub fn parse_expect(network: &Network, text: &[u8]) -> Result<Expect, Malformed>
     Ok(expect)
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+/// A change whose lists were converted as they were read. Their faults are told after those of `switch`.
+#[derive(Default)]
 struct RawChange<'a> {
     switch: Field<Text<'a>>,
     seq: u64,
-    ops: Field<Vec<Object<RawOp<'a>>>>,
-    #[serde(deserialize_with = "each_switch_once")]
-    after: BTreeMap<Text<'a>, u64>,
+    ops: Field<Result<Vec<Op>, Malformed>>,
+    after: After<'a>,
     time_us: Field<i64>,
     resync: bool,
-    expect: Vec<Object<RawExpect<'a>>>,
+    expect: Option<Result<Vec<Expect>, Malformed>>,
     meta: Field<&'a RawValue>,
     at_us: Field<u64>,
 }
 
-fn each_switch_once<'de: 'a, 'a, D: Deserializer<'de>>(
-    from: D,
-) -> Result<BTreeMap<Text<'a>, u64>, D::Error> {
-    struct Seqs<'a>(BTreeMap<Text<'a>, u64>);
-    impl<'de: 'a, 'a> de::Visitor<'de> for Seqs<'a> {
-        type Value = BTreeMap<Text<'a>, u64>;
+#[derive(Clone, Copy, Deserialize)]
+#[serde(field_identifier, rename_all = "snake_case")]
+enum Key {
+    Switch,
+    Seq,
+    Ops,
+    After,
+    TimeUs,
+    Resync,
+    Expect,
+    Meta,
+    AtUs,
+}
 
-        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-            f.write_str("a map")
-        }
+impl Key {
+    const NAMES: [&str; 9] =
+        ["switch", "seq", "ops", "after", "time_us", "resync", "expect", "meta", "at_us"];
+}
 
-        fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<Self::Value, A::Error> {
-            while let Some((switch, seq)) = map.next_entry()? {
-                if self.0.insert(switch, seq).is_some() {
-                    return Err(de::Error::custom("names a switch twice; keep its highest seq"));
-                }
-            }
-            Ok(self.0)
-        }
+/// Reads a [`RawChange`], with these names of switches and VRFs.
+struct ChangeReader<'n, N>(&'n N);
+
+impl<'de, N: Names> de::DeserializeSeed<'de> for &ChangeReader<'_, N> {
+    type Value = RawChange<'de>;
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<Self::Value, D::Error> {
+        from.deserialize_map(self)
     }
-    from.deserialize_map(Seqs(BTreeMap::new()))
+}
+
+impl<'de, N: Names> de::Visitor<'de> for &ChangeReader<'_, N> {
+    type Value = RawChange<'de>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a JSON object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        let (mut raw, mut seen) = (RawChange::default(), [false; Key::NAMES.len()]);
+        while let Some(key) = map.next_key::<Key>()? {
+            if std::mem::replace(&mut seen[key as usize], true) {
+                return Err(de::Error::duplicate_field(Key::NAMES[key as usize]));
+            }
+            match key {
+                Key::Switch => raw.switch = map.next_value()?,
+                Key::Seq => raw.seq = map.next_value()?,
+                Key::Ops => {
+                    let op = |Object::<RawOp>(op)| op.resolve(self.0);
+                    raw.ops.0 = Some(map.next_value_seed(Converted::new("ops", limits::OPS, op))?);
+                }
+                Key::After => raw.after = map.next_value()?,
+                Key::TimeUs => raw.time_us = map.next_value()?,
+                Key::Resync => raw.resync = map.next_value()?,
+                Key::Expect => {
+                    let expect = |Object::<RawExpect>(expect)| expect.resolve(self.0);
+                    let list = Converted::new("expect", limits::MATCHES, expect);
+                    raw.expect = Some(map.next_value_seed(list)?);
+                }
+                Key::Meta => raw.meta = map.next_value()?,
+                Key::AtUs => raw.at_us = map.next_value()?,
+            }
+        }
+        Ok(raw)
+    }
+}
+
+#[derive(Default)]
+struct After<'a>(BTreeMap<Text<'a>, u64>);
+
+impl<'de> Deserialize<'de> for After<'de> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_map(After::default())
+    }
+}
+
+impl<'de> de::Visitor<'de> for After<'de> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a map")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((switch, seq)) = map.next_entry()? {
+            if self.0.insert(switch, seq).is_some() {
+                return Err(de::Error::custom("names a switch twice; keep its highest seq"));
+            }
+            if self.0.len() > limits::ENTRIES {
+                let problem = format!("names over {} switches; name fewer", limits::ENTRIES);
+                return Err(de::Error::custom(problem));
+            }
+        }
+        Ok(self)
+    }
 }
 
 /// Parses a change that need not have a `seq` yet.
@@ -126,24 +197,23 @@ pub fn parse_proposal(network: &Network, line: &[u8]) -> Result<Change, Malforme
 }
 
 fn unnumbered(network: &impl Names, line: &[u8]) -> Result<Change, Malformed> {
-    let mut raw: RawChange = parse_line(line)?;
+    let mut raw = parse_line_with(line, &ChangeReader(network))?;
     let switch = raw.switch.require("switch", "\"tor1\"")?.switch("switch", network)?;
     let ops = raw.ops.require("ops", "[{\"op\": \"set_route\", ...}]")?;
-    at_most(ops.len(), limits::OPS, "ops")?;
-    at_most(raw.expect.len(), limits::MATCHES, "expect")?;
     counter("time_us", raw.time_us.0.unwrap_or(0).unsigned_abs())?;
     let after = raw
         .after
+        .0
         .iter()
         .map(|(name, &seq)| Ok((name.switch("after", network)?, Seq(counter("after", seq)?))));
     Ok(Change {
         switch,
         seq: Seq(counter("seq", raw.seq)?),
-        ops: each("ops", ops, |op| op.0.resolve(network))?,
+        ops: ops?,
         after: after.collect::<Result<_, Malformed>>()?,
         time_us: raw.time_us.0,
         resync: raw.resync,
-        expect: each("expect", raw.expect, |expect| expect.0.resolve(network))?,
+        expect: raw.expect.transpose()?.unwrap_or_default(),
         meta: raw.meta.0.map(meta).transpose()?,
         at_us: raw.at_us.0.map(|at_us| counter("at_us", at_us)).transpose()?,
         sender: None,

@@ -2,7 +2,8 @@
 
 use super::Malformed;
 use super::change::{RawExpect, meta};
-use super::field::{Field, Object, Text, at_most, each, forbid, parse_line};
+use super::field::{Field, Object, Ports, Text, each, forbid, parse_line};
+use super::list::List;
 use super::network::link_ends;
 use crate::{Edit, Meta, Network, Step, limits};
 use serde::Deserialize;
@@ -42,9 +43,7 @@ pub(super) fn apply_edit_line(
 ) -> Result<(Step, Option<Meta>), Malformed> {
     let mut raw: RawLine = parse_line(line)?;
     let raw_edits = raw.edits.require("edits", "[{\"op\": \"add_link\", ...}]")?;
-    at_most(raw_edits.len(), limits::OPS, "edits")?;
-    at_most(raw.expect.len(), limits::MATCHES, "expect")?;
-    let edits = each("edits", raw_edits, |Object(raw)| {
+    let edits = each("edits", raw_edits.0, |Object(raw)| {
         let edits = raw.resolve(edited)?;
         edits
             .iter()
@@ -52,7 +51,7 @@ pub(super) fn apply_edit_line(
             .map_err(|it| Malformed::new("", it))?;
         Ok(edits)
     })?;
-    let expect = each("expect", raw.expect, |expect| expect.0.resolve(edited))?;
+    let expect = each("expect", raw.expect.0, |expect| expect.0.resolve(edited))?;
     let step = Step { edits: edits.concat(), expect, ..Step::default() };
     Ok((step, raw.meta.0.map(meta).transpose()?))
 }
@@ -60,8 +59,8 @@ pub(super) fn apply_edit_line(
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct RawLine<'a> {
-    edits: Field<Vec<Object<RawEdit<'a>>>>,
-    expect: Vec<Object<RawExpect<'a>>>,
+    edits: Field<List<Object<RawEdit<'a>>, { limits::OPS }>>,
+    expect: List<Object<RawExpect<'a>>, { limits::MATCHES }>,
     meta: Field<&'a RawValue>,
 }
 
@@ -85,8 +84,8 @@ struct RawEdit<'a> {
     switch: Field<Text<'a>>,
     transit: Field<bool>,
     u_turns: Field<bool>,
-    edge_ports: Field<Vec<Text<'a>>>,
-    link: Field<Vec<Text<'a>>>,
+    edge_ports: Field<List<Text<'a>, { limits::ENTRIES }>>,
+    link: Field<Ports<'a>>,
     port: Field<Text<'a>>,
     vrf: Field<Text<'a>>,
 }
@@ -100,7 +99,7 @@ impl<'a> RawEdit<'a> {
                 let name = self.switch()?.name("switch")?;
                 let id = network.id_for_switch(&name);
                 edge_ports =
-                    each("edge_ports", self.edge_ports.0.take().unwrap_or_default(), |port| {
+                    each("edge_ports", self.edge_ports.0.take().unwrap_or_default().0, |port| {
                         Ok(Edit::AddEdgePort(id, port.name("")?))
                     })?;
                 let transit = self.transit.0.take().unwrap_or(false);

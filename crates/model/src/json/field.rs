@@ -4,9 +4,10 @@
 //! array for an object.
 
 use super::Malformed;
+use super::list::List;
 use crate::{Name, Network, PortSet, SwitchId, VrfId, limits};
 use serde::de::value::MapAccessDeserializer;
-use serde::de::{MapAccess, Visitor};
+use serde::de::{DeserializeSeed, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::error::Category;
 use std::borrow::Cow;
@@ -152,17 +153,10 @@ impl Text<'_> {
     }
 }
 
-pub fn port_set(ports: &[Text]) -> Result<PortSet, Malformed> {
-    at_most(ports.len(), limits::PORTS, "ports")?;
-    ports.iter().map(|port| port.as_name("ports")).collect()
-}
+pub type Ports<'a> = List<Text<'a>, { limits::PORTS }>;
 
-pub fn at_most(count: usize, limit: usize, field: &str) -> Result<(), Malformed> {
-    if count > limit {
-        let problem = format!("has {count} entries, and the limit is {limit}; split it up");
-        return Err(Malformed::new(field, problem));
-    }
-    Ok(())
+pub fn port_set(ports: &[Text]) -> Result<PortSet, Malformed> {
+    ports.iter().map(|port| port.as_name("ports")).collect()
 }
 
 /// Converts each item of a list, and names the one that fails.
@@ -180,32 +174,42 @@ pub fn each<T, U>(
 
 /// Parses one line that holds an object.
 pub fn parse_line<'a, T: Deserialize<'a>>(line: &'a [u8]) -> Result<T, Malformed> {
+    parse_line_with(line, PhantomData).map(|Object(value)| value)
+}
+
+/// The same, for a reader that has a state of its own.
+pub fn parse_line_with<'a, S: DeserializeSeed<'a> + Copy>(
+    line: &'a [u8],
+    seed: S,
+) -> Result<S::Value, Malformed> {
     if line.len() > limits::LINE_BYTES {
         let limit = limits::LINE_BYTES >> 20;
         return Err(Malformed::new("", format!("the line is over {limit} MiB; split it up")));
     }
     let fix = "write one whole JSON object on each line";
-    parse(line, |error| format!("at column {}; {fix}", error.column())).map(|Object(value)| value)
+    parse(line, seed, |error| format!("at column {}; {fix}", error.column()))
 }
 
 /// Parses any document. `locate` ends the message about a syntax error.
-pub fn parse<'a, T: Deserialize<'a>>(
+pub fn parse<'a, S: DeserializeSeed<'a> + Copy>(
     bytes: &'a [u8],
+    seed: S,
     locate: impl Fn(&serde_json::Error) -> String,
-) -> Result<T, Malformed> {
+) -> Result<S::Value, Malformed> {
     let text = std::str::from_utf8(bytes).map_err(|error| {
         let byte = error.valid_up_to() + 1;
         Malformed::new("", format!("byte {byte} is not UTF-8; save the file as UTF-8"))
     })?;
-    serde_json::from_str(text).map_err(|error| {
+    let mut json = serde_json::Deserializer::from_str(text);
+    seed.deserialize(&mut json).and_then(|value| json.end().map(|()| value)).map_err(|error| {
         if error.classify() != Category::Data {
             return Malformed::new("", format!("not JSON: {} {}", plain(&error), locate(&error)));
         }
         // Tracking the path is slow, so only a line that has failed is parsed again for it.
         let again = &mut serde_json::Deserializer::from_str(text);
-        let path =
-            serde_path_to_error::deserialize::<_, T>(again).err().map(|it| it.path().to_string());
-        Malformed::new(path.as_deref().unwrap_or_default().trim_start_matches('.'), plain(&error))
+        let mut track = serde_path_to_error::Track::new();
+        drop(seed.deserialize(serde_path_to_error::Deserializer::new(again, &mut track)));
+        Malformed::new(track.path().to_string().trim_start_matches('.'), plain(&error))
     })
 }
 

@@ -1,6 +1,7 @@
 //! Parses an intents file.
 
-use super::field::{Field, Object, Text, WithRemoved, at_most, each, forbid, parse_line};
+use super::field::{Field, Object, Text, WithRemoved, each, forbid, parse_line};
+use super::list::List;
 use super::matching::{RawMatch, match_field};
 use super::{FileError, Json, Malformed, place};
 use crate::input::Input;
@@ -11,11 +12,17 @@ use serde::Deserialize;
 pub fn read_intents(network: &Network, input: Input) -> Result<Vec<Intent>, FileError> {
     let file = input.name().to_owned();
     let mut first_lines = foldhash::HashMap::default();
-    let mut intents = Vec::new();
+    let (mut intents, mut bytes, mut exceptions) = (Vec::new(), 0, 0);
     for line in input {
         let line = line?;
         let malformed = |error| FileError::Malformed { place: place(&file, line.number), error };
         let intent = parse_intent(network, &line.bytes).map_err(malformed)?;
+        (bytes, exceptions) = (bytes + line.bytes.len(), exceptions + intent.except.len());
+        if bytes > limits::INTENTS_BYTES || exceptions > limits::ENTRIES {
+            let (mib, most) = (limits::INTENTS_BYTES >> 20, limits::ENTRIES);
+            let problem = format!("the intents may have {mib} MiB, and {most} exceptions in all; declare fewer");
+            return Err(malformed(Malformed::new("", problem)));
+        }
         if let Some(first) = first_lines.insert(intent.id.clone(), line.number) {
             let problem = format!("{:?} is also on line {first}; give each its own id", intent.id);
             return Err(malformed(Malformed::new("id", problem)));
@@ -25,7 +32,7 @@ pub fn read_intents(network: &Network, input: Input) -> Result<Vec<Intent>, File
     Ok(intents)
 }
 
-type RawPlaces<'a> = Vec<Object<RawPlace<'a>>>;
+type RawPlaces<'a> = List<Object<RawPlace<'a>>, { limits::ENTRIES }>;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
@@ -35,7 +42,7 @@ struct RawIntent<'a> {
     from: Field<RawPlaces<'a>>,
     #[serde(rename = "match")]
     matching: Field<Object<RawMatch<'a>>>,
-    except: Vec<Object<RawMatch<'a>>>,
+    except: List<Object<RawMatch<'a>>, { limits::MATCHES }>,
     to: Field<RawPlaces<'a>>,
     via: Field<RawPlaces<'a>>,
     ports: Field<u32>,
@@ -103,7 +110,6 @@ fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Mal
         ("ports", raw.ports.0.is_some()),
     ];
     forbid(&unused, &word.0)?;
-    at_most(raw.except.len(), limits::MATCHES, "except")?;
     let matching = |raw: Option<Object<RawMatch>>| match must_match {
         true => match_field(raw, network).and_then(|it| {
             it.check_not_empty().map(|()| it).map_err(|error| error.inside("match"))
@@ -119,7 +125,7 @@ fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Mal
         must,
         from: raw.from.0.map(|from| places("from", from, from_picks)).transpose()?,
         matching: matching(raw.matching.0)?,
-        except: each("except", raw.except, except)?,
+        except: each("except", raw.except.0, except)?,
         to: raw.to.0.map(|to| places("to", to, Picks::Deliveries)).transpose()?,
         via,
         ports,
@@ -136,7 +142,7 @@ fn places(
     if raw.is_empty() {
         return Err(Malformed::new(field, "is empty, so it matches nothing; name a place"));
     }
-    each(field, raw, |Object(mut raw)| {
+    each(field, raw.0, |Object(mut raw)| {
         forbid(&[("port", picks == Picks::Switches && raw.port.0.is_some())], "this place")?;
         let place = Place {
             switch: raw.switch.require("switch", "\"tor*\"")?.name("switch")?,

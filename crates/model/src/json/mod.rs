@@ -6,6 +6,7 @@ mod edit;
 mod field;
 mod identity;
 mod intent;
+mod list;
 mod matching;
 mod network;
 mod op;

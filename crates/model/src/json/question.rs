@@ -2,7 +2,7 @@
 
 use super::edit::apply_edit_line;
 use super::{Malformed, is_edit_line, parse_match};
-use crate::{Change, Header, KeyRange, Masked, Name, Network, Prefix, Scope, Step, SwitchId};
+use crate::{Change, Header, KeyRange, Masked, Name, Network, Prefix, Scope, Step, SwitchId, limits};
 
 /// Parses a header, which is written like a `match` of single values. Only `dst` is needed.
 pub fn parse_header(network: &Network, text: &[u8]) -> Result<Header, Malformed> {
@@ -59,6 +59,9 @@ pub fn parse_scope<'a>(
         } else {
             let id = network.past_vrf_id(vrf).ok_or_else(|| format!("there is no VRF {vrf:?}"))?;
             ranges.push(KeyRange::of(id, prefix));
+        }
+        if ranges.len() > limits::ENTRIES {
+            return Err(format!("over {} prefixes are named, counting each VRF's", limits::ENTRIES));
         }
     }
     Ok(if ranges.is_empty() { Scope::everything() } else { ranges.into_iter().collect() })
