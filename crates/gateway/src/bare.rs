@@ -92,9 +92,9 @@ fn requests<R: AsyncRead + Send + Unpin>(
                 open.take().map(|(reader, give_back)| give_back.send(reader));
                 None
             }
-            Some(Err(error)) => {
-                Some(Err(error.downcast::<TooManyEntries>().map_or_else(Status::from, Status::from)))
-            }
+            Some(Err(error)) => Some(Err(error
+                .downcast::<TooManyEntries>()
+                .map_or_else(Status::from, Status::from))),
             None => Some(Err(Status::cancelled("the client has gone"))),
         })
     })

@@ -8,8 +8,8 @@ use hopcheck_api::{self as api, BATCH_BYTES, TablesResponse};
 use hopcheck_messages::{AlertSettings, Destination, Inquiry, Reply, Request, WaiverOrder};
 use hopcheck_messages::{TrustOrder, TrustTerm};
 use hopcheck_model::json::Json;
-use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
 use hopcheck_model::limits::INTENTS_BYTES;
+use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
 use tonic::Status;
 
 use crate::questions::{Broken, Lines, Questions, json, network_line};
@@ -28,7 +28,8 @@ impl Questions {
 
     pub async fn intents(&self, request: api::IntentsRequest) -> Lines {
         if request.file.as_ref().is_some_and(|it| it.len() > INTENTS_BYTES) {
-            let problem = format!("the intents are over {} MiB; declare fewer", INTENTS_BYTES >> 20);
+            let problem =
+                format!("the intents are over {} MiB; declare fewer", INTENTS_BYTES >> 20);
             return Err(Status::out_of_range(problem));
         }
         let attempt = or_random(request.attempt);
@@ -206,7 +207,10 @@ fn destinations(within: Vec<api::Destination>) -> Vec<Destination> {
 /// For a request that has no file in it. The leader reads it whole.
 pub(crate) fn check_size(request: &impl prost::Message) -> Result<(), Status> {
     if request.encoded_len() > REQUEST_BYTES {
-        return Err(Status::out_of_range(format!("the request is over {} MiB", REQUEST_BYTES >> 20)));
+        return Err(Status::out_of_range(format!(
+            "the request is over {} MiB",
+            REQUEST_BYTES >> 20
+        )));
     }
     Ok(())
 }

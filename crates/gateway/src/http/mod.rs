@@ -52,7 +52,10 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
         .route("/v1/intents", get(inquiries::intents).put(inquiries::set_intents))
         .route(
             "/v1/waivers",
-            get(inquiries::waivers).post(inquiries::grant).delete(inquiries::withdraw).layer(small()),
+            get(inquiries::waivers)
+                .post(inquiries::grant)
+                .delete(inquiries::withdraw)
+                .layer(small()),
         )
         .route("/openapi.json", get(async || object(include_str!("../../openapi.json").into())))
         .fallback(console::file)

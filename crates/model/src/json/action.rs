@@ -164,8 +164,9 @@ impl<'de: 'a, 'a> Deserialize<'de> for RawTunnels<'a> {
                 Ok(RawTunnels(vec![one]))
             }
             fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<Self::Value, A::Error> {
-                let list = List::<_, { limits::PORTS }>::deserialize(SeqAccessDeserializer::new(list))?;
- Ok(RawTunnels(list.0))
+                let list =
+                    List::<_, { limits::PORTS }>::deserialize(SeqAccessDeserializer::new(list))?;
+                Ok(RawTunnels(list.0))
             }
         }
         deserializer.deserialize_any(ObjectOrList)

@@ -1,7 +1,9 @@
 //! Parses a line of a change file, a trace or a base.
 
 use super::Malformed;
-use super::field::{AnyNames, Field, Names, Object, Text, WithRemoved, forbid, parse_line, parse_line_with};
+use super::field::{
+    AnyNames, Field, Names, Object, Text, WithRemoved, forbid, parse_line, parse_line_with,
+};
 use super::identity::identity_of;
 use super::list::Converted;
 use super::matching::{RawMatch, match_field};
@@ -143,7 +145,8 @@ impl<'de, N: Names> de::Visitor<'de> for &ChangeReader<'_, N> {
                 Key::Seq => raw.seq = map.next_value()?,
                 Key::Ops => {
                     let op = |Object::<RawOp>(op)| op.resolve(self.0);
-                    raw.ops.0 = Some(map.next_value_seed(Converted::new("ops", limits::OPS, op))?);
+                    raw.ops.0 =
+                        Some(map.next_value_seed(Converted::new("ops", limits::OPS, op))?);
                 }
                 Key::After => raw.after = map.next_value()?,
                 Key::TimeUs => raw.time_us = map.next_value()?,

@@ -20,7 +20,9 @@ pub fn read_intents(network: &Network, input: Input) -> Result<Vec<Intent>, File
         (bytes, exceptions) = (bytes + line.bytes.len(), exceptions + intent.except.len());
         if bytes > limits::INTENTS_BYTES || exceptions > limits::ENTRIES {
             let (mib, most) = (limits::INTENTS_BYTES >> 20, limits::ENTRIES);
-            let problem = format!("the intents may have {mib} MiB, and {most} exceptions in all; declare fewer");
+            let problem = format!(
+                "the intents may have {mib} MiB, and {most} exceptions in all; declare fewer"
+            );
             return Err(malformed(Malformed::new("", problem)));
         }
         if let Some(first) = first_lines.insert(intent.id.clone(), line.number) {

@@ -1,14 +1,14 @@
 //! Parses a network file.
 
+use super::field::Ports;
 use super::field::{Field, Object, Text, each, parse};
+use super::list::List;
 use super::{FileError, Malformed};
 use crate::input::Input;
+use crate::limits;
 use crate::{Edit, Name, Network, SwitchId};
 use serde::Deserialize;
 use std::marker::PhantomData;
-use super::list::List;
-use super::field::Ports;
-use crate::limits;
 use std::path::Path;
 
 pub fn read_network(path: impl AsRef<Path>) -> Result<Network, FileError> {
@@ -40,8 +40,9 @@ struct RawSwitch<'a> {
 
 /// Ids follow the order of the file.
 pub fn parse_network(text: &[u8]) -> Result<Network, Malformed> {
-    let Object::<RawNetwork>(mut raw) =
-        parse(text, PhantomData, |error| format!("at line {}, column {}", error.line(), error.column()))?;
+    let Object::<RawNetwork>(mut raw) = parse(text, PhantomData, |error| {
+        format!("at line {}, column {}", error.line(), error.column())
+    })?;
     let mut network = Network::default();
     let vrfs = raw.vrfs.0.map_or(vec![Text("default".into())], |it| it.0);
     each("vrfs", vrfs, |vrf| network.add_vrf(&vrf.name("")?).map_err(refused))?;

@@ -2,10 +2,11 @@
 
 use super::Malformed;
 use super::action::RawAction;
-use super::field::{Field, Names, Object, Text, forbid, port_set};
+use super::field::{Field, Names, Object, Ports, Text, forbid, port_set};
+use super::list::List;
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Claim, Leads, Premise, Subject};
+use crate::{Claim, Leads, Premise, Subject, limits};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -46,7 +47,7 @@ pub struct RawOp<'a> {
     dst: Field<Text<'a>>,
     action: Field<RawAction<'a>>,
     id: Field<Text<'a>>,
-    ports: Field<Vec<Text<'a>>>,
+    ports: Field<Ports<'a>>,
     stage: Field<Text<'a>>,
     priority: Field<i64>,
     #[serde(rename = "match")]
@@ -55,10 +56,10 @@ pub struct RawOp<'a> {
     up: Field<bool>,
     link: Field<bool>,
     why: Field<Text<'a>>,
-    interfaces: Field<Vec<Object<Interface>>>,
+    interfaces: Field<List<Object<Interface>, { limits::ENTRIES }>>,
     subject: Field<Text<'a>>,
-    each: Field<Vec<Vec<Text<'a>>>>,
-    never: Field<Vec<Text<'a>>>,
+    each: Field<List<Ports<'a>, { limits::ENTRIES }>>,
+    never: Field<Ports<'a>>,
     unrouted: Field<bool>,
     onward: Field<bool>,
     subnet: Field<bool>,
@@ -151,7 +152,7 @@ impl RawOp<'_> {
     fn interfaces(&mut self) -> Result<Arc<[Interface]>, Malformed> {
         let all = self.interfaces.require("interfaces", r#"[{"name": "eth0"}]"#)?;
         let mut names = std::collections::BTreeSet::new();
-        for Object(Interface { name, vrf, tunnels, .. }) in &all {
+        for Object(Interface { name, vrf, tunnels, .. }) in all.iter() {
             let vrfs = tunnels.iter().filter_map(|it| it.vrf.as_ref()).chain([vrf]);
             vrfs.chain([name])
                 .try_for_each(|it| Text(it.as_str().into()).name("interfaces").map(drop))?;
@@ -162,7 +163,7 @@ impl RawOp<'_> {
                 ));
             }
         }
-        Ok(all.into_iter().map(|it| it.0).collect())
+        Ok(all.0.into_iter().map(|it| it.0).collect())
     }
 
     fn route_key(&mut self, network: &impl Names) -> Result<(VrfId, Prefix), Malformed> {

@@ -2,7 +2,9 @@
 
 use super::edit::apply_edit_line;
 use super::{Malformed, is_edit_line, parse_match};
-use crate::{Change, Header, KeyRange, Masked, Name, Network, Prefix, Scope, Step, SwitchId, limits};
+use crate::{
+    Change, Header, KeyRange, Masked, Name, Network, Prefix, Scope, Step, SwitchId, limits,
+};
 
 /// Parses a header, which is written like a `match` of single values. Only `dst` is needed.
 pub fn parse_header(network: &Network, text: &[u8]) -> Result<Header, Malformed> {
@@ -61,7 +63,10 @@ pub fn parse_scope<'a>(
             ranges.push(KeyRange::of(id, prefix));
         }
         if ranges.len() > limits::ENTRIES {
-            return Err(format!("over {} prefixes are named, counting each VRF's", limits::ENTRIES));
+            return Err(format!(
+                "over {} prefixes are named, counting each VRF's",
+                limits::ENTRIES
+            ));
         }
     }
     Ok(if ranges.is_empty() { Scope::everything() } else { ranges.into_iter().collect() })

@@ -70,9 +70,21 @@ fn in_a_waiver_a_vouch_or_intents() {
     let cluster = Cluster::fabric(&[]);
     let intent = |id| format!(r#"{{"id":"{id}","must":"reach","except":{}}}"#, list("{}", 100_000));
     for (path, body, problem) in [
-        ("POST /v1/waivers", format!(r#"{{"reason":"a","seconds":5,"expect":{}}}"#, list("{}", 9 << 20)), " 413 "),
-        ("POST /v1/trust", format!(r#"{{"reason":"a","seconds":5,"switches":{}}}"#, list(r#""c""#, 9 << 20)), " 413 "),
-        ("PUT /v1/intents", String::from_iter((0..90).map(|id| intent(id) + "\n")), "line 11: the intents may have"),
+        (
+            "POST /v1/waivers",
+            format!(r#"{{"reason":"a","seconds":5,"expect":{}}}"#, list("{}", 9 << 20)),
+            " 413 ",
+        ),
+        (
+            "POST /v1/trust",
+            format!(r#"{{"reason":"a","seconds":5,"switches":{}}}"#, list(r#""c""#, 9 << 20)),
+            " 413 ",
+        ),
+        (
+            "PUT /v1/intents",
+            String::from_iter((0..90).map(|id| intent(id) + "\n")),
+            "line 11: the intents may have",
+        ),
     ] {
         let answer = call(&cluster, path, &body);
         assert_lean(&cluster, path);
