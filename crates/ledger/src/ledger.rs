@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::archive::total;
 use crate::state::State;
-use crate::{Head, Progress, Settings, ShelfFilters};
+use crate::{Base, Head, Progress, Settings, ShelfFilters};
 
 /// Reads what has been applied. Cheap to clone.
 ///
@@ -103,6 +103,12 @@ impl Ledger {
 
     pub fn head(&self) -> Head {
         self.state().head.clone()
+    }
+
+    /// The last position, or `None` while there is neither a base nor a step.
+    pub fn reached(&self) -> Option<Position> {
+        let head = &self.state().head;
+        Some(head.position).filter(|it| *it > Position(0) || head.base != Base::Empty)
     }
 
     /// One of the head's blobs, without a copy of the rest.

@@ -141,14 +141,8 @@ impl Machine for LedgerMachine {
         self.ledger.state().clock.is_running = false;
     }
 
-    fn changed_at_us(&self, later: &[Bytes]) -> u64 {
-        let batches = later.iter().filter_map(|entry| Batch::open_entry(entry));
-        let state = self.ledger.state();
-        // A base has no time, so it counts as the earliest change there can be.
-        let applied_us =
-            state.clock.last_unix_us.unwrap_or((state.head.base != Base::Empty).into());
-        drop(state);
-        batches.map(|(unix_us, ..)| unix_us).fold(applied_us, u64::max)
+    fn is_in_use(&self) -> bool {
+        self.ledger.reached().is_some()
     }
 
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {

@@ -16,7 +16,7 @@ use crate::peer::{CallError, call};
 use crate::raft::Members;
 use crate::snapshot::Manifest;
 use crate::wire::{Declined, Request};
-use crate::{Host, Index, LogError, LogStatus, transfer};
+use crate::{Host, Index, LogError, LogStatus, backup, transfer};
 
 const ANSWER: Duration = Duration::from_secs(2);
 const FIND_LEADER: Duration = Duration::from_secs(15);
@@ -68,7 +68,9 @@ impl Admin {
                 Some((_, status)) => status.clone(),
                 None => self.status_of(&node).await,
             };
-            if own.is_ok_and(|status| status.leader.as_ref() == Some(&node.name)) {
+            if own
+                .is_ok_and(|it| it.leader.as_ref() == Some(&node.name) && it.waiting_for.is_none())
+            {
                 leaders.push(node);
             }
         }
@@ -100,6 +102,7 @@ impl Admin {
         loop {
             let (manifest, mut link) = self.ask_leader::<Manifest>(&Request::Backup).await?;
             create_private(&folder.join("files")).map_err(LogError::disk(folder))?;
+            backup::note_cluster(folder, &self.config).map_err(LogError::disk(folder))?;
             let (mut received, total) = (0, manifest.total_bytes());
             let count = |bytes| {
                 received += bytes;

@@ -48,8 +48,8 @@ pub(crate) struct Applier {
     applied: Coverage,
     pub waiting: Waiting,
     pub growth: Arc<Growth>,
-    /// Raised to [`Machine::changed_at_us`] as entries are applied.
-    pub changed_at_us: Arc<AtomicU64>,
+    /// [`Machine::is_in_use`], as of the last entry applied.
+    pub is_in_use: Arc<AtomicBool>,
 }
 
 impl Applier {
@@ -63,7 +63,7 @@ impl Applier {
             applied,
             waiting: Arc::default(),
             growth: Arc::default(),
-            changed_at_us: Arc::default(),
+            is_in_use: Arc::default(),
         }
     }
 }
@@ -121,10 +121,10 @@ impl RaftStateMachine<Types> for Applier {
                 let proposal = waiting.lock().pop_front_if(|(proposed, _)| *proposed == id);
                 proposal.map(|(_, proposer)| proposer.send(id.index));
             }
-            Ok(machine.changed_at_us(&[]))
+            Ok(machine.is_in_use())
         };
-        let changed_at_us = self.host.offload(Lane::Apply, apply).await?;
-        self.changed_at_us.fetch_max(changed_at_us, Ordering::Relaxed);
+        let is_in_use = self.host.offload(Lane::Apply, apply).await?;
+        self.is_in_use.store(is_in_use, Ordering::Relaxed);
         responders.into_iter().for_each(|responder| responder.send(()));
         Ok(())
     }

@@ -25,7 +25,7 @@ pub enum LogError {
     Locked(PathBuf),
     #[error("the log stopped: {0}")]
     Stopped(String),
-    #[error("the log has been recovered from another node; start this one again")]
+    #[error("another log has taken the place of this node's; start this one again")]
     Displaced,
     #[error("{0}")]
     Refused(String),

@@ -7,25 +7,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use bytes::Bytes;
 use hopcheck_net::{Config, Role};
-use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::LogError;
 use crate::error::{damaged, is_damage};
 use crate::host::SharedHost;
-use crate::raft::Payload;
 use crate::snapshot::Snapshots;
 use crate::store::{Condition, Contents, Record, Segments};
-use crate::{History, Index, LogError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// In the order of their removal: without snapshots the segments count as damaged, so a crash between is safe.
 const PARTS: [&str; 2] = ["snapshots", "segments"];
 const ASIDE: &str = "set-aside";
 const DISCARDED: &str = "discarded";
-const RESTORED: &str = "restored";
 
 /// The node that a folder was written by. Any other node is refused it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,19 +51,6 @@ pub(crate) struct Opened {
     pub segments: Segments,
     pub contents: Contents,
     pub snapshots: Snapshots,
-    /// Its history, if that was restored into this folder where it now is.
-    pub restored_in_place: Option<History>,
-}
-
-impl Opened {
-    /// The machine's entries that come after the snapshot.
-    pub fn unapplied(&self) -> impl Iterator<Item = (Index, &Bytes)> {
-        let first = self.snapshots.current().and_then(|it| it.manifest.covers.last).next_index();
-        self.contents.entries.range(first..).filter_map(|(index, entry)| match &entry.payload {
-            Payload::Data(bytes) => Some((*index, bytes)),
-            Payload::Blank | Payload::Members(_) => None,
-        })
-    }
 }
 
 /// The log has every switch's rules and the alerts' webhook, which other users may not read.
@@ -175,22 +158,7 @@ impl Folder {
         records.extend(condition.map(Record::Condition));
         segments.append_when_there_is_room(&records)?;
         records.iter().for_each(|record| drop(contents.apply(record)));
-        let noted = fs::read_to_string(self.root.join(RESTORED)).ok();
-        let restored_in_place = contents.history().filter(|it| noted == Some(self.note_of(*it)));
-        Ok(Opened { segments, contents, snapshots, restored_in_place })
-    }
-
-    /// Notes where the folder is, which tells the restore from a drill that is brought in later.
-    pub fn note_restore(&self, history: History) -> io::Result<()> {
-        let path = self.root.join(RESTORED);
-        fs::write(&path, self.note_of(history))?;
-        self.host.sync_path(&path)?;
-        self.host.sync_path(&self.root)
-    }
-
-    fn note_of(&self, history: History) -> String {
-        let place = self.root.canonicalize().unwrap_or_else(|_| self.root.clone());
-        format!("{} {}\n", history.began_us, place.display())
+        Ok(Opened { segments, contents, snapshots })
     }
 
     /// Empties the folder. What it held is kept, in case an operator finds that no better copy is

@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub is_reached: AtomicBool,
     /// See [`Log::set_machine_stuck`].
     pub is_machine_stuck: AtomicBool,
+    /// See [`Log::set_halt`].
+    pub halt: Mutex<Option<String>>,
     /// See [`Log::end_term`].
     pub unwanted_term: Mutex<Option<Term>>,
     /// Set when the node has ended, and has let go of its folder.
@@ -150,6 +152,7 @@ impl Log {
             wants_snapshot: AtomicBool::default(),
             is_reached: AtomicBool::new(true),
             is_machine_stuck: AtomicBool::default(),
+            halt: Mutex::default(),
             unwanted_term: Mutex::default(),
             ended: watch::Sender::new(false),
             error: Mutex::default(),
@@ -221,6 +224,11 @@ impl Log {
     /// Says whether the machine's own writes fail or hang. That counts as trouble with the disk.
     pub fn set_machine_stuck(&self, is_stuck: bool) {
         self.shared.is_machine_stuck.store(is_stuck, Ordering::Relaxed);
+    }
+
+    /// Says why the log's user serves nobody, for the status. Such a log doesn't count as running.
+    pub fn set_halt(&self, reason: Option<String>) {
+        *self.shared.halt.lock() = reason;
     }
 
     pub fn status(&self) -> LogStatus {

@@ -2,7 +2,7 @@
 //!
 //! Consensus is openraft's. Around it, this crate has:
 //!
-//! - the disk: `store` (votes and entries), `snapshot` and `folder`;
+//! - the disk: `store` (votes and entries), `snapshot`, `backup` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` (disks of another log),
 //!   `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
@@ -14,6 +14,7 @@
 mod addresses;
 mod admin;
 mod applier;
+mod backup;
 mod error;
 mod folder;
 mod handle;
@@ -43,11 +44,12 @@ mod votes;
 mod wire;
 
 pub use admin::Admin;
+pub use backup::other_origin;
 pub use error::{Deposed, LogError};
 pub use handle::{Log, Proposal, SERVICE};
 pub use history::History;
 pub use host::{Host, Job, Lane};
 pub use machine::{Index, Machine, SnapshotWriter};
-pub use recover::{Holdings, StoppedNode};
+pub use recover::{Holdings, StoppedNode, replay_folder};
 pub use status::{Leadership, LogStatus, MemberStatus, Term};
 pub use store::Condition;

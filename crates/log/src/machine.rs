@@ -35,11 +35,9 @@ pub trait Machine: Send + 'static {
     /// Comes between the entries of two terms, which may have been proposed by different clocks.
     fn begin_term(&mut self) {}
 
-    /// When the last change was logged, in Unix microseconds, counting `later` entries that are
-    /// not applied yet. A node doesn't give up its log for a restore that was made before then.
-    /// It is 0 only if nothing has been recorded. With no `later` entries it must be quick.
-    fn changed_at_us(&self, _later: &[Bytes]) -> u64 {
-        0
+    /// Whether users have recorded anything, as opposed to what every new log gets. It must be quick.
+    fn is_in_use(&self) -> bool {
+        false
     }
 
     /// Captures the state as of the last entry applied. No entry is applied during this call, so

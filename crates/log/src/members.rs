@@ -1,6 +1,7 @@
 //! Changing which nodes make up the log, while it runs.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hopcheck_net::Node;
@@ -77,7 +78,7 @@ fn refuse_a_log_of_their_own(replica: &Replica, raft: &Raft, wanted: &Members) -
     let stored = raft.metrics().borrow_watched().membership_config.clone();
     let are_founders = stored.log_id().is_none_or(|id| id.index == 0)
         && Members::from(stored.membership()).voters == wanted.voters;
-    if are_founders && replica.report().changed_at_us == 0 {
+    if are_founders && !replica.is_in_use.load(Ordering::Relaxed) {
         return Err(Declined::failed(
             "nothing was changed: these nodes have founded a log of their own, which has \
              no base. If they are to replace others, stop them, empty their folders, and replace \

@@ -2,22 +2,24 @@
 //! source for all.
 //!
 //! Both begin a new history. The node gets a term above any that the old history can reach, and
-//! an entry that makes the cluster file's log nodes the members. Those nodes then set their own
-//! data aside and copy this one's, unless they have gone on since: see [`History::is_replaced`].
+//! an entry that makes the cluster file's log nodes the members. Once their own files name the new
+//! history, those nodes set their data aside and copy this one's.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hopcheck_net::{Config, Transport};
 use openraft::LogIdOptionExt;
 
+use crate::error::damaged;
 use crate::folder::{Folder, Opened};
 use crate::host::{LastJobs, RealHost};
 use crate::raft::{Entry, GENERATION_SHIFT, LogId, Members, Payload, Vote, generation, node_id};
 use crate::snapshot::Manifest;
-use crate::store::Record;
-use crate::{Condition, History, Host, Index, LogError, Machine};
+use crate::store::{Contents, Record, Scan, numbered, numbers};
+use crate::{Condition, History, Host, Index, LogError, Machine, backup};
 
 /// What a stopped node's disk holds. Of two logs, the one with the greater value is more complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,24 +81,20 @@ impl StoppedNode {
             let name = &self.folder.owner.name;
             return Err(LogError::Refused(format!("`{name}` has no data to recover from")));
         };
-        self.choose(self.next_history(self.opened.contents.last_id(), true)).map(|()| holdings)
+        self.choose(self.next_history(self.opened.contents.last_id(), true), None)
+            .map(|()| holdings)
     }
 
-    /// Makes a backup the cluster's log. The node must have no data. Returns the last index.
-    pub fn restore(&mut self, backup: &Path) -> Result<Index, LogError> {
+    /// Makes a backup, followed by the entry `first`, the cluster's log. The node must have no data.
+    /// Returns the backup's last index.
+    pub fn restore(&mut self, backup: &Path, first: Option<Bytes>) -> Result<Index, LogError> {
         if self.holdings().is_some() {
             return Err(LogError::Refused(format!(
                 "{} holds a log already; move it away to restore a backup in its place",
                 self.folder.root().display()
             )));
         }
-        let incomplete = || io::Error::other("this is not a complete backup: it has no manifest");
-        let check = || {
-            backup.join("manifest").exists().then_some(()).ok_or_else(incomplete)?;
-            let manifest = Manifest::read_and_check(backup)?;
-            Ok((manifest.covers.last.ok_or_else(incomplete)?, manifest))
-        };
-        let (last, manifest) = check().map_err(LogError::disk(backup))?;
+        let (last, manifest) = backup::open(backup, Manifest::read_and_check)?;
         let history = self.next_history(Some(last), false);
         // If this is cut short, the backup must not pass for part of what the folder was in before.
         self.write(&[Record::Condition(Condition::Blank), Record::History(history)])?;
@@ -105,45 +103,75 @@ impl StoppedNode {
             .adopt(backup, manifest)
             .map_err(LogError::disk(self.folder.root()))?;
         self.write(&[Record::Truncate(0), Record::Purge(last)])?;
-        self.folder.note_restore(history).map_err(LogError::disk(self.folder.root()))?;
-        self.choose(history).map(|()| last.index)
+        self.choose(history, first).map(|()| last.index)
     }
 
     /// Gives `machine` the snapshot and every entry since, as they will be committed if this node
     /// is chosen.
     pub fn replay(&self, machine: &mut impl Machine) -> Result<(), LogError> {
         let snapshot = self.opened.snapshots.current();
-        let mut replay = || {
-            machine.restore(snapshot.as_ref().map(|it| it.files()).as_deref())?;
-            self.opened.unapplied().try_for_each(|(index, it)| machine.apply(index, it.clone()))
-        };
-        replay().map_err(LogError::disk(self.folder.root()))
+        let snapshot = snapshot.as_ref().map(|it| (&*it.place.path, &it.manifest));
+        replay(snapshot, &self.opened.contents, machine).map_err(LogError::disk(self.folder.root()))
     }
 
     /// The clock puts it above generations that a backup, or a lagging disk, never heard of.
     fn next_history(&self, last: Option<LogId>, is_recovery: bool) -> History {
+        const SECOND_US: u64 = 1_000_000;
         let of_last = last.map_or(0, |last| last.leader_id.term >> GENERATION_SHIFT);
         let known = generation(self.opened.contents.head.vote).max(of_last);
-        let began_us = self.folder.host.unix_us();
-        let generation = (began_us / 1_000_000 + 1).max(known + 1);
+        let now_us = self.folder.host.unix_us();
+        // Even a clock that is behind tells two restores apart, by its fraction of a second.
+        let replaced = self.config.log_id.get().max(self.history().map(History::id));
+        let ahead = replaced.filter(|id| id.0 >= now_us);
+        let began_us =
+            ahead.map_or(now_us, |id| id.0.saturating_add(SECOND_US + now_us % SECOND_US));
+        let generation = (began_us / SECOND_US + 1).max(known + 1);
         History { generation, began_us, is_recovery, author: node_id(&self.folder.owner.name) }
     }
 
-    fn choose(&mut self, history: History) -> Result<(), LogError> {
+    fn choose(&mut self, history: History, first: Option<Bytes>) -> Result<(), LogError> {
         let vote = Vote::new(history.generation << GENERATION_SHIFT, history.author);
-        let id = LogId::new(vote.leader_id, self.opened.contents.last_id().next_index());
-        let payload = Payload::Members(Members::listed_in(&self.config));
-        // The vote is what makes peers start over, so a torn write must lose it first.
-        self.write(&[
-            Record::History(history),
-            Record::Entry(Entry { id, payload }),
-            Record::Condition(Condition::Chosen),
-            Record::Vote(vote),
-        ])
+        let members = Payload::Members(Members::listed_in(&self.config));
+        let payloads = [members].into_iter().chain(first.map(Payload::Data));
+        let ids = (self.opened.contents.last_id().next_index()..)
+            .map(|index| LogId::new(vote.leader_id, index));
+        let mut records = vec![Record::History(history)];
+        records.extend(payloads.zip(ids).map(|(payload, id)| Record::Entry(Entry { id, payload })));
+        // A restore with no vote counts as cut short, so a torn write must lose that first.
+        records.extend([Record::Condition(Condition::Chosen), Record::Vote(vote)]);
+        self.write(&records)
     }
 
     fn write(&mut self, records: &[Record]) -> Result<(), LogError> {
         records.iter().for_each(|record| drop(self.opened.contents.apply(record)));
         self.opened.segments.append(records).map_err(LogError::disk(self.folder.root()))
     }
+}
+
+/// Gives `machine` all that a log's folder holds, committed or not, and changes nothing there. The
+/// folder is one that was set aside, or the `log` folder of a node that doesn't run.
+pub fn replay_folder(folder: &Path, machine: &mut impl Machine) -> Result<(), LogError> {
+    let mut read = || {
+        let Scan { contents, is_damaged, .. } = Scan::of(&folder.join("segments"), |_| Ok(()))?;
+        let snapshots = folder.join("snapshots");
+        let latest = numbers(&snapshots)?.pop().map(|number| numbered(&snapshots, number));
+        let manifest = latest.as_deref().map(Manifest::read_and_check).transpose()?;
+        let covered = manifest.as_ref().and_then(|it| it.covers.last);
+        let has_gap = contents.fit_to(covered).contains(&Record::Condition(Condition::Damaged));
+        if is_damaged || has_gap || contents.head.purged > covered {
+            return Err(damaged("this copy of the log is damaged; try another node's"));
+        }
+        replay(latest.as_deref().zip(manifest.as_ref()), &contents, machine)
+    };
+    read().map_err(LogError::disk(folder))
+}
+
+fn replay(
+    snapshot: Option<(&Path, &Manifest)>,
+    contents: &Contents,
+    machine: &mut impl Machine,
+) -> io::Result<()> {
+    machine.restore(snapshot.map(|(folder, _)| folder.join("files")).as_deref())?;
+    let covered = snapshot.and_then(|(_, manifest)| manifest.covers.last);
+    contents.data_after(covered).try_for_each(|(index, bytes)| machine.apply(index, bytes.clone()))
 }

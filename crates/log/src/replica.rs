@@ -34,8 +34,6 @@ pub(crate) struct Replica {
     pub host: SharedHost,
     pub store: Store,
     pub snapshots: Snapshots,
-    /// See [`Report::is_restored_in_place`].
-    pub restored_in_place: Option<History>,
     pub shared: Arc<Shared>,
     pub spares: Spares,
     /// The latest report of each peer, and when it came. All were made after this node started.
@@ -47,8 +45,8 @@ pub(crate) struct Replica {
     pub least_term: Mutex<Option<LeastTerm>>,
     /// Held by whoever writes a vote before Raft runs, and while Raft is started.
     pub starting: tokio::sync::Mutex<()>,
-    /// See [`crate::Machine::changed_at_us`].
-    pub changed_at_us: Arc<AtomicU64>,
+    /// See [`crate::Machine::is_in_use`].
+    pub is_in_use: Arc<AtomicBool>,
     /// The addresses, by name, that have come into the log since this node caught up.
     pub newly_logged: Mutex<BTreeMap<String, String>>,
     pub answered: Mutex<Answered>,
@@ -161,11 +159,10 @@ impl Replica {
             stored_term: synced.head.vote.map_or(0, |vote| vote.leader_id.term),
             last,
             promised: stored.max(covers.and_then(|covers| covers.last)),
-            changed_at_us: self.changed_at_us.load(Ordering::Relaxed),
+            named: self.config.log_id.get(),
             addresses: self.addresses(members.as_ref()),
             members,
             condition: synced.head.condition,
-            is_restored_in_place: history.is_some() && history == self.restored_in_place,
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
             has_disk_trouble: self.disk_trouble().is_some(),

@@ -60,7 +60,7 @@ impl Launch {
                 Ending::Stopped => return Ok(()),
                 Ending::StartOver => {
                     tracing::warn!(
-                        "the log was recovered without this node, whose data is now set aside"
+                        "this node's data is of another log than the cluster's, and is set aside"
                     );
                     Folder::set_aside
                 }
@@ -78,14 +78,9 @@ impl Launch {
 
     async fn run_once(&mut self, inbox: &mut Inbox) -> Result<Ending, LogError> {
         let (folder, machine) = (self.folder.clone(), self.machine.clone());
-        let open = move || {
-            let opened = folder.open(|snapshot| machine.lock().restore(snapshot))?;
-            let later: Vec<_> = opened.unapplied().map(|(_, bytes)| bytes.clone()).collect();
-            let changed_at_us = machine.lock().changed_at_us(&later);
-            Ok((opened, changed_at_us))
-        };
+        let open = move || folder.open(|snapshot| machine.lock().restore(snapshot));
         let opened = self.folder.host.offload(Lane::Apply, open).await;
-        let (opened, changed_at_us) = opened.map_err(LogError::disk(self.folder.root()))?;
+        let opened = opened.map_err(LogError::disk(self.folder.root()))?;
         let (store, writing) = Store::new(&self.folder, opened.segments, opened.contents);
         let (failures, mut failed) = mpsc::unbounded_channel();
         let name = self.folder.owner.name.clone();
@@ -97,7 +92,6 @@ impl Launch {
             host: self.folder.host.clone(),
             store,
             snapshots: opened.snapshots,
-            restored_in_place: opened.restored_in_place,
             shared: self.shared.clone(),
             spares: Default::default(),
             reports: Default::default(),
@@ -106,7 +100,7 @@ impl Launch {
             newly_logged: Default::default(),
             answered: Default::default(),
             starting: Default::default(),
-            changed_at_us: Arc::new(changed_at_us.into()),
+            is_in_use: Default::default(),
             caught_up: Default::default(),
             is_current: Default::default(),
             office: Default::default(),
@@ -178,7 +172,7 @@ impl Launch {
 
         let snapshots = replica.snapshots.clone();
         let mut applier = Applier::new(replica.host.clone(), self.machine.clone(), snapshots);
-        applier.changed_at_us = replica.changed_at_us.clone();
+        applier.is_in_use = replica.is_in_use.clone();
         let (waiting, growth) = (applier.waiting.clone(), applier.growth.clone());
         let settings = Arc::new(raft_settings(&self.config));
         let (peers, store) = (Peers(replica.clone()), replica.store.clone());

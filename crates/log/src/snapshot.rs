@@ -20,7 +20,7 @@ use crate::folder::Folder;
 use crate::host::{Lane, SharedHost};
 use crate::raft::{LogId, Members};
 use crate::store::frame::{self, FORMAT, Frames};
-use crate::store::numbers;
+use crate::store::{numbered, numbers};
 
 /// How far into the log a state goes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,10 +61,15 @@ impl Manifest {
         self.files.values().map(|sum| sum.bytes).sum()
     }
 
-    /// Reads the manifest of a snapshot or backup, and checks every file against it.
-    pub fn read_and_check(folder: &Path) -> io::Result<Self> {
+    /// Reads the manifest of a snapshot or backup.
+    pub fn read(folder: &Path) -> io::Result<Self> {
         let manifest: Option<Self> = Frames::new(&fs::read(folder.join("manifest"))?).read()?;
-        let manifest = manifest.ok_or_else(|| damaged("the manifest fails its checksum"))?;
+        manifest.ok_or_else(|| damaged("the manifest fails its checksum"))
+    }
+
+    /// The same, and checks every file against it.
+    pub fn read_and_check(folder: &Path) -> io::Result<Self> {
+        let manifest = Self::read(folder)?;
         manifest.files.par_iter().try_for_each(|(name, sum)| {
             match FileSum::of(&file_path(folder, name)?) {
                 Ok(found) if found == *sum => Ok(()),
@@ -156,7 +161,7 @@ impl Snapshots {
             epoch: *folder.epoch.lock(),
         };
         folder.next_snapshot.fetch_max(last.map_or(0, |last| last + 1), Ordering::Relaxed);
-        let latest = last.map(|number| folder.snapshots().join(format!("{number:012}")));
+        let latest = last.map(|number| numbered(&folder.snapshots(), number));
         if let Some(path) = latest.clone() {
             let unlisted = || damaged("the snapshot has no manifest");
             path.join("manifest").exists().then_some(()).ok_or_else(unlisted)?;
@@ -246,7 +251,7 @@ impl Snapshots {
             return Ok(later);
         }
         let (number, epoch) = self.next_number()?;
-        let path = self.folder.snapshots().join(format!("{number:012}"));
+        let path = numbered(&self.folder.snapshots(), number);
         fs::rename(&snapshot.place.path, &path)?;
         drop(epoch);
         snapshot.place.path = path;

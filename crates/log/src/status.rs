@@ -57,9 +57,6 @@ pub struct LogStatus {
 pub struct MemberStatus {
     pub name: String,
     pub address: String,
-    /// As its own file has it, once it has answered. Only the node that made the status has this.
-    #[serde(skip)]
-    pub own_address: Option<String>,
     /// False for a node that is being added.
     pub voter: bool,
     /// Whether it has answered lately.
@@ -87,14 +84,12 @@ impl LogStatus {
         let reports = replica.all_reports();
         let members = replica.latest_members();
         let snapshot = replica.snapshots.current().and_then(|s| s.manifest.covers.last);
-        let addresses = replica.addresses(Some(&members));
         let member_status = |(id, member): (&NodeId, &Member)| {
             let recent = replica.recent_report(*id);
             let voter = members.voters.iter().any(|voters| voters.contains(id));
             MemberStatus {
                 name: member.name.clone(),
                 address: replica.node_of(member).address,
-                own_address: addresses.0.get(id).and_then(|place| place.own.clone()),
                 voter,
                 reachable: recent.is_some(),
                 caught_up: voter

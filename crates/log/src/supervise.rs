@@ -16,7 +16,7 @@ use crate::replica::Replica;
 use crate::store::Record;
 use crate::timers::{Standing, Timers};
 use crate::wire::{LeastTerm, Report};
-use crate::{Condition, Leadership, LogError, LogStatus};
+use crate::{Condition, History, Leadership, LogError, LogStatus};
 
 /// For how long a handover may hold up a shutdown, and how often one is tried by a leader that
 /// can't do its job.
@@ -90,12 +90,15 @@ impl<'a> Supervisor<'a> {
     /// Whether the node belongs in another history than the one that it runs in.
     fn is_displaced(&self) -> bool {
         let history = self.replica.history();
+        if self.replica.config.log_id.get().is_some_and(|id| Some(id) != history.map(History::id)) {
+            return true;
+        }
         let is_other = |report: &Report| report.held().is_some_and(|held| Some(held) != history);
         if !self.replica.reports.borrow().values().any(|(_, report)| is_other(report)) {
             return false;
         }
         match self.replica.heard().next_step() {
-            Step::StartOver | Step::Wait(Obstacle::GivenUp(_)) => true,
+            Step::StartOver | Step::Wait(Obstacle::OldFile { .. }) => true,
             Step::Join(other, _) | Step::RaiseTerm(LeastTerm { history: other, .. }) => {
                 Some(other) != history
             }
@@ -288,9 +291,10 @@ impl<'a> Supervisor<'a> {
         self.has_recovered |= is_current && is_in_term && self.replica.is_caught_up();
         let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
         let dispute = leader.is_none().then(|| self.replica.heard().disputes().pop_first());
+        let halt = self.replica.shared.halt.lock().clone();
         *self.replica.shared.status.lock() = LogStatus {
             leader,
-            waiting_for: dispute.flatten().map(|(_, dispute)| dispute.to_string()),
+            waiting_for: halt.or(dispute.flatten().map(|(_, dispute)| dispute.to_string())),
             has_recovered: self.has_recovered,
             applied_index: index(metrics.last_applied),
             ..LogStatus::of(self.replica)

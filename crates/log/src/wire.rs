@@ -1,5 +1,6 @@
 //! What log nodes, and an operator's commands, ask of a log node. Replies come in the same order.
 
+use hopcheck_net::HistoryId;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     VoteRequest,
@@ -145,13 +146,11 @@ pub(crate) struct Report {
     pub last: Option<LogId>,
     /// The last entry that it can have acknowledged or, as the leader, be counting copies of.
     pub promised: Option<LogId>,
-    /// See [`crate::Machine::changed_at_us`].
-    pub changed_at_us: u64,
+    /// The log that its cluster file names.
+    pub named: Option<HistoryId>,
     pub members: Option<Members>,
     pub addresses: Addresses,
     pub condition: Condition,
-    /// Whether its history began with a restore into this very folder, and not into a spare one.
-    pub is_restored_in_place: bool,
     pub caught_up: bool,
     /// Whether it has applied all that it knew, a moment ago, to be committed by a live leader.
     pub is_current: bool,

@@ -7,12 +7,17 @@ use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 
+use crate::NamedLog;
+
 /// A cluster's nodes and settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Tells this cluster from every other. Peers and data folders with another id are refused.
     pub cluster: String,
+    /// The log that the last restore or recovery began. Nodes take part in no other.
+    #[serde(default, skip_serializing_if = "NamedLog::is_unset")]
+    pub log_id: NamedLog,
     /// The network that the cluster starts with.
     pub network: PathBuf,
     /// How many copies of each shard the verifiers run.
@@ -171,6 +176,7 @@ impl Config {
     pub fn new(cluster: impl Into<String>, network: impl Into<PathBuf>, nodes: Vec<Node>) -> Self {
         Self {
             cluster: cluster.into(),
+            log_id: NamedLog::default(),
             network: network.into(),
             replicas: default_replicas(),
             shards: None,
@@ -188,14 +194,18 @@ impl Config {
         let invalid = |problem| ConfigError::Invalid { path: path.into(), problem };
         let text = fs::read_to_string(path)
             .map_err(|error| ConfigError::Io { path: path.into(), error })?;
-        let mut config: Self = toml::from_str(&text).map_err(|e| invalid(e.to_string()))?;
-        config.check().map_err(invalid)?;
+        let mut config = Self::parse(&text).map_err(invalid)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let data_dirs = config.nodes.iter_mut().filter_map(|node| node.data_dir.as_mut());
         for path in data_dirs.chain(&mut config.tls).chain([&mut config.network]) {
             *path = folder.join(&*path);
         }
         Ok(config)
+    }
+
+    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        config.check().map(|()| config)
     }
 
     /// Checks the settings and writes them as a cluster file.

@@ -9,6 +9,8 @@ mod caller;
 mod config;
 mod identity;
 mod link;
+mod named_log;
+mod replace;
 mod revocations;
 pub mod simulation;
 mod socket;
@@ -23,6 +25,8 @@ pub use config::{
 };
 pub use identity::{Access, Identity};
 pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES};
+pub use named_log::{HistoryId, NamedLog};
+pub use replace::replace_durably;
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};
 pub use standing::{FIRST_BYTE_OF_TLS, STANDING_SERVICE, StandingCheck};
 pub use tls::{Credential, SERVER_NAME, TlsError};

@@ -24,7 +24,7 @@ use crate::{
 
 /// The service by which the log replicates. With TLS, it takes log nodes and administrators only.
 pub const LOG_SERVICE: &str = "log";
-/// Tells which log is on a node's disk, and its members, whether or not that log runs.
+/// Tells which log is on a node's disk, whether or not that log runs.
 pub const LINEAGE_SERVICE: &str = "lineage";
 /// A node serves these before it knows all revocations, which it learns only from a running log.
 const EARLY_SERVICES: [&str; 2] = [LOG_SERVICE, LINEAGE_SERVICE];

@@ -50,3 +50,29 @@ fn each_mistake_is_named() {
         assert!(error.contains("cluster.toml") && error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn naming_a_log_keeps_the_files_comments_and_mode() {
+    use std::os::unix::fs::PermissionsExt;
+    let (folder, id) = (tempfile::tempdir().unwrap(), hopcheck_net::HistoryId);
+    let (path, link) = (folder.path().join("east.toml"), folder.path().join("cluster.toml"));
+    let head = "# Ours.\ncluster = \"east\" # The first.\n";
+    let rest = "network = \"n.json\"\n[log]\n[[nodes]]\nname = \"a\"\nrole = \"log\"\n\
+                address = \"h:1\"\ndata_dir = \"a\"\n";
+    std::fs::write(&path, format!("{head}{rest}")).unwrap();
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    for number in [7, 8] {
+        Config::write_log_id(&link, id(number)).unwrap();
+        let written = std::fs::read_to_string(&path).unwrap();
+        assert_eq!(written, format!("{head}log_id = \"{number}\"\n{rest}"));
+        assert_eq!(Config::load(&link).unwrap().log_id.get(), Some(id(number)));
+    }
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+
+    // A second key of that name would make the file unreadable.
+    let quoted = format!("'log_id' = \"7\"\n{head}{rest}");
+    std::fs::write(&path, &quoted).unwrap();
+    assert!(Config::write_log_id(&path, id(8)).is_err());
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), quoted);
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hopcheck_log::{Admin, Condition, Leadership, Log, LogError, LogStatus, Machine};
-use hopcheck_net::{Config, Node, Role};
+use hopcheck_net::{Config, NamedLog, Node, Role};
 use parking_lot::Mutex;
 
 use crate::faults::{Faults, Targets};
@@ -27,6 +27,8 @@ pub fn log_nodes(seed: u64) -> usize {
 pub struct Logs {
     /// The cluster file, which a node reads each time that it starts.
     pub config: Arc<Mutex<Config>>,
+    /// The `log_id` in each machine's own copy of that file.
+    named: Arc<Mutex<BTreeMap<String, NamedLog>>>,
     running: Arc<Mutex<BTreeMap<String, Running>>>,
     /// The node that is being replaced, and whether the log has let go of it.
     leaving: Arc<Mutex<Option<(String, bool)>>>,
@@ -75,12 +77,19 @@ impl Logs {
         let config = Arc::new(Mutex::new(config));
         Self {
             config,
+            named: Arc::default(),
             running: Arc::default(),
             leaving: Arc::default(),
             may_be_displaced: false,
             bug,
             failures: failures.clone(),
         }
+    }
+
+    /// The cluster file on the machine of this name.
+    pub fn file_of(&self, name: &str) -> Config {
+        let log_id = self.named.lock().entry(name.into()).or_default().clone();
+        Config { log_id, ..self.config.lock().clone() }
     }
 
     pub fn listed(&self) -> Vec<String> {
@@ -107,7 +116,7 @@ impl Logs {
         node: impl for<'a> Fn(&'a Opener) -> BoxFuture<'a, anyhow::Result<()>>,
     ) {
         let Environment { name, disk, dice, .. } = environment;
-        let mut config = self.config.lock().clone();
+        let mut config = self.file_of(name);
         if config.node(name).is_err() {
             let data_dir = Some(disk.folder().into());
             config.nodes.push(Node { data_dir, ..Node::new(name, Role::Log, format!("{name}:1")) });
@@ -125,6 +134,12 @@ impl Logs {
 
     pub fn status(&self, name: &str) -> Option<LogStatus> {
         Some(self.running.lock().get(name)?.log.status())
+    }
+
+    /// Whether this node leads or follows.
+    pub fn has_leader(&self, name: &str) -> bool {
+        let running = self.running.lock();
+        running.get(name).is_some_and(|it| *it.log.leadership().borrow() != Leadership::Unknown)
     }
 
     pub fn leader(&self) -> Option<String> {

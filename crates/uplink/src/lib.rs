@@ -10,27 +10,23 @@ mod presence;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hopcheck_net::{Config, Link, LinkError, Node, Revoked, Role, Transport};
+use hopcheck_net::{Config, Link, LinkError, NamedLog, Node, Revoked, Role, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use lineage::{find_successor, held_by, is_same_node};
+use lineage::{held_by, is_same_node};
 
-pub use lineage::Lineage;
+pub use lineage::{Lead, Lineage, Reached};
 pub use presence::{PRESENCE_SERVICE, Presence};
 
-/// Takes a [`Lineage`] that has been replaced, and the last position that it is known to have had.
-pub const LOSS_SERVICE: &str = "loss";
 /// How often a log node says that it is there.
 pub const BEAT: Duration = Duration::from_millis(40);
 /// A link that has been silent this long is opened again.
@@ -43,20 +39,18 @@ const QUEUED_MESSAGES: usize = 1024;
 pub enum Downward<T> {
     /// The node is there.
     Beat,
-    /// The node leads, and reads this link from now on. `members` are the log's nodes, which may
-    /// have been replaced since the cluster file was written.
-    Lead {
-        term: u64,
-        lineage: Lineage,
-        members: Vec<Node>,
-    },
+    /// The node leads, and reads this link from now on. The first thing that it reads is an
+    /// `Option<Reached>`.
+    Lead(Lead),
     Message(T),
     /// The log's nodes. A new one of them may be the leader, or the next.
     Members(Vec<Node>),
     /// Comes before `Lead`, and whenever there are more.
     Revoked(Revoked),
-    /// The last position in the log, which may be all that is left of it after a restore.
+    /// The last position in the log, once that has a base or a step.
     Reached(u64),
+    /// Why no node will lead until an operator has acted.
+    Halted(String),
 }
 
 /// What an [`Uplink`] reports.
@@ -74,14 +68,8 @@ pub enum Event<Up, Down> {
 
 /// What the dialer of one log node passes on.
 enum Heard<Up, Down> {
-    Lead {
-        term: u64,
-        lineage: Lineage,
-        members: Vec<Node>,
-        sender: mpsc::Sender<Up>,
-        keep: oneshot::Sender<()>,
-        reached: Arc<AtomicU64>,
-    },
+    Lead { lead: Lead, sender: mpsc::Sender<Up>, keep: oneshot::Sender<()> },
+    Reached(u64),
     Message(Down),
     Members(Vec<Node>),
     Beat,
@@ -110,8 +98,7 @@ pub struct Uplink<Up, Down> {
     followed: Option<Followed>,
     /// The dialers that have been warned of since a leader was last followed.
     refused: BTreeSet<usize>,
-    /// The last position that the last leader followed has told of.
-    reached: Arc<AtomicU64>,
+    named: NamedLog,
     whereabouts: watch::Sender<Whereabouts>,
 }
 
@@ -134,7 +121,7 @@ where
             heard,
             followed: None,
             refused: BTreeSet::new(),
-            reached: Arc::default(),
+            named: config.log_id.clone(),
             whereabouts: watch::Sender::default(),
         };
         uplink.learn_members(config.nodes_with(Role::Log).cloned().collect());
@@ -158,6 +145,12 @@ where
     /// The next event. Can be cancelled, as in `select!`, and loses nothing.
     pub async fn next(&mut self) -> Event<Up, Down> {
         loop {
+            // A leader's beats bring it here soon after the cluster file has changed.
+            if self.followed.is_some()
+                && self.named.get().is_some_and(|it| it != self.lineage().id())
+            {
+                return self.lose();
+            }
             let (dialer, heard) = poll_fn(|context| {
                 if self.heard.is_empty() {
                     // No dialer ever ends. What they hear is taken at once, below.
@@ -168,79 +161,71 @@ where
             .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
-                Heard::Lead { lineage, members, .. } if self.is_stranger(lineage, &members) => {
-                    self.refuse(dialer);
-                }
-                Heard::Lead { term, lineage, members, sender, keep, reached }
-                    if self.is_news(term, lineage) =>
-                {
-                    self.followed = Some(Followed { dialer, term, _keep: keep });
-                    self.refused.clear();
-                    self.learn_members(members);
-                    let leader = self.nodes[dialer].clone();
-                    tracing::info!(leader = leader.name, term, "following");
-                    let before = std::mem::replace(&mut self.reached, reached).load(Relaxed);
-                    if before > 0 && lineage != self.lineage() {
-                        self.tell_of_loss(leader.clone(), before);
-                    }
-                    self.whereabouts.send_modify(|it| {
-                        (it.leader, it.lineage, it.refusal) = (Some(leader), lineage, None);
-                        it.changes += 1;
-                    });
+                Heard::Lead { lead, sender, keep } if self.admits(dialer, &lead) => {
+                    self.follow(dialer, lead, keep);
                     return Event::Lead(sender);
                 }
+                Heard::Reached(position) if is_followed => self.note_reached(position),
                 Heard::Message(message) if is_followed => return Event::Message(message),
                 Heard::Members(members) if is_followed => self.learn_members(members),
                 Heard::Members(members) => self.dial(&members),
                 Heard::Beat if is_followed => return Event::Beat,
-                Heard::Closed if is_followed => {
-                    self.followed = None;
-                    self.whereabouts.send_modify(|it| {
-                        it.leader = None;
-                        it.changes += 1;
-                    });
-                    return Event::Lost;
-                }
+                Heard::Closed if is_followed => return self.lose(),
                 _ => {}
             }
         }
     }
 
-    /// Whether this log may run beside the one that was last followed.
-    fn is_stranger(&self, lineage: Lineage, members: &[Node]) -> bool {
-        let known = self.whereabouts.borrow();
-        known.changes > 0
-            && lineage != known.lineage
-            && !lineage.replaces(members, known.lineage, &known.members)
-    }
-
-    fn refuse(&mut self, dialer: usize) {
-        let Node { name, address, .. } = &self.nodes[dialer];
-        let refusal = format!(
-            "{name} at {address} leads another log. Stop it if it was given up, or restart this \
-             node to follow it"
-        );
-        if self.refused.insert(dialer) {
-            tracing::warn!("{refusal}");
+    /// Whether to follow this leader. One of a log that may not be followed is warned of.
+    fn admits(&mut self, dialer: usize, lead: &Lead) -> bool {
+        let Whereabouts { lineage, reached, members, .. } = self.whereabouts.borrow().clone();
+        if let Some(objection) = lead.objection(self.named.get(), reached, &members) {
+            let Node { name, address, .. } = &self.nodes[dialer];
+            let refusal = format!("{name} at {address} leads another log {objection}");
+            if self.refused.insert(dialer) {
+                tracing::warn!("{refusal}");
+            }
+            self.whereabouts.send_modify(|it| it.refusal = Some(refusal));
+            return false;
         }
-        self.whereabouts.send_modify(|it| it.refusal = Some(refusal));
-    }
-
-    /// Whether to follow this leader. Terms of two logs can't be compared.
-    fn is_news(&self, term: u64, lineage: Lineage) -> bool {
-        let known = self.lineage();
-        self.followed.as_ref().is_none_or(|followed| match lineage == known {
-            true => followed.term < term,
-            false => known.generation < lineage.generation,
+        // Terms of two logs can't be compared, but one with no data yields to one that has some.
+        self.followed.as_ref().is_none_or(|followed| match lead.lineage == lineage {
+            true => followed.term < lead.term,
+            false => reached.is_none() && lead.position.is_some(),
         })
     }
 
-    /// Tries once. The other gateways and verifiers know nearly the same.
-    fn tell_of_loss(&self, leader: Node, reached: u64) {
-        let (transport, old) = (self.transport.clone(), self.lineage());
-        tokio::spawn(async move {
-            transport.connect(&leader, LOSS_SERVICE).await?.sender.send(&(old, reached)).await
+    fn follow(&mut self, dialer: usize, lead: Lead, keep: oneshot::Sender<()>) {
+        let Lead { term, lineage, members, position, .. } = lead;
+        self.followed = Some(Followed { dialer, term, _keep: keep });
+        self.refused.clear();
+        self.learn_members(members);
+        let leader = self.nodes[dialer].clone();
+        tracing::info!(leader = leader.name, term, "following");
+        self.whereabouts.send_modify(|it| {
+            it.reached.take_if(|known| known.lineage != lineage);
+            (it.leader, it.lineage, it.refusal) = (Some(leader), lineage, None);
+            it.changes += 1;
         });
+        position.into_iter().for_each(|position| self.note_reached(position));
+    }
+
+    fn note_reached(&self, position: u64) {
+        // Nothing waits for this, so nothing is woken.
+        self.whereabouts.send_if_modified(|it| {
+            let position = it.reached.map_or(position, |known| known.position.max(position));
+            it.reached = Some(Reached { lineage: it.lineage, position });
+            false
+        });
+    }
+
+    fn lose(&mut self) -> Event<Up, Down> {
+        self.followed = None;
+        self.whereabouts.send_modify(|it| {
+            it.leader = None;
+            it.changes += 1;
+        });
+        Event::Lost
     }
 
     fn learn_members(&mut self, members: Vec<Node>) {
@@ -301,26 +286,25 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
     }
 
     async fn relay(&self, link: Link) -> Result<(), LinkError> {
-        let (sender, mut receiver) = link.split();
+        let (mut sender, mut receiver) = link.split();
         let mut next = async || -> Result<Downward<Down>, LinkError> {
             timeout(SILENCE, receiver.recv()).await.map_err(std::io::Error::from)?
         };
-        let (term, lineage, members) = loop {
+        let lead = loop {
             match next().await? {
-                Downward::Lead { term, lineage, members } => break (term, lineage, members),
+                Downward::Lead(lead) => break lead,
+                Downward::Halted(why) => self.whereabouts.send_modify(|it| it.refusal = Some(why)),
                 Downward::Members(members) => self.pass(Heard::Members(members)).await,
                 Downward::Revoked(more) => self.transport.revocations().extend(more),
                 Downward::Beat | Downward::Message(_) | Downward::Reached(_) => {}
             }
         };
-        self.vet_first_leader(lineage, &members).await?;
+        let reached = self.whereabouts.borrow().reached;
+        sender.send(&reached).await?;
         let (keep, mut dropped) = oneshot::channel();
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let mut writing = pin!(sender.drain(queued).fuse());
-        let reached = Arc::<AtomicU64>::default();
-        let lead =
-            Heard::Lead { term, lineage, members, sender: queue, keep, reached: reached.clone() };
-        self.pass(lead).await;
+        self.pass(Heard::Lead { lead, sender: queue, keep }).await;
         loop {
             tokio::select! {
                 biased;
@@ -329,26 +313,12 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 heard = next() => match heard? {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
                     Downward::Revoked(more) => self.transport.revocations().extend(more),
-                    Downward::Reached(position) => reached.store(position, Relaxed),
+                    Downward::Reached(position) => self.pass(Heard::Reached(position)).await,
                     Downward::Members(members) => self.pass(Heard::Members(members)).await,
-                    Downward::Beat | Downward::Lead { .. } => self.pass(Heard::Beat).await,
+                    Downward::Beat => self.pass(Heard::Beat).await,
+                    Downward::Lead(_) | Downward::Halted(_) => {}
                 },
             }
-        }
-    }
-
-    /// A process that has just started knows no log to compare this one with, but its file may.
-    async fn vet_first_leader(&self, lineage: Lineage, members: &[Node]) -> Result<(), LinkError> {
-        let Whereabouts { changes: 0, members: listed, .. } = self.whereabouts.borrow().clone()
-        else {
-            return Ok(());
-        };
-        match find_successor(&self.transport, &listed, lineage, members).await {
-            Some(Node { name, .. }) => Err(LinkError::Refused(format!(
-                "it leads another log than {name}'s, which was restored or recovered later. Stop \
-                 whichever has the wrong one"
-            ))),
-            None => Ok(()),
         }
     }
 
@@ -362,6 +332,8 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
 struct Whereabouts {
     leader: Option<Node>,
     lineage: Lineage,
+    /// How far that log has got, once it has any data.
+    reached: Option<Reached>,
     members: Vec<Node>,
     refusal: Option<String>,
     /// Counts the leaders found and lost, so that a quick return of the same one still shows.
@@ -457,7 +429,7 @@ impl Directory {
                     // After a pause, another log may be at that address. Releases that can't tell
                     // close the link.
                     if log.is_some()
-                        && held_by(&self.transport, &leader).await.is_ok_and(|it| it.0 != lineage)
+                        && held_by(&self.transport, &leader).await.is_ok_and(|it| it != lineage)
                     {
                         return Err(LinkError::Closed);
                     }

@@ -1,14 +1,10 @@
-//! Tells a log that has replaced another from one that runs beside it.
+//! Which log a gateway or a verifier may follow.
 //!
 //! Nodes that a restore or a recovery gave up can wake, and elect a leader of their old log. What
-//! that acknowledges is lost, so whoever has followed the new log must not go back.
+//! that acknowledges is lost, so only the log that the cluster file names is followed.
 
-use futures::future::join_all;
-use hopcheck_net::{LINEAGE_SERVICE, LinkError, Node, Transport};
+use hopcheck_net::{HistoryId, LINEAGE_SERVICE, LinkError, Node, Transport};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
-
-use crate::SILENCE;
 
 /// Tells a log from one that has replaced it, and gives the same positions to other steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,63 +13,70 @@ pub struct Lineage {
     pub founded_us: u64,
     /// Rises with each recovery or restore.
     pub generation: u64,
-    /// Tells apart two restores of one generation.
+    /// When the founding, or the last restore or recovery, began.
     pub began_us: u64,
 }
 
 impl Lineage {
-    /// Whether a log with these `members` has taken the place of `known`.
-    ///
-    /// A later restore or recovery has, if it keeps a member. Any other log has only if it has the
-    /// very same members: its leader then has a majority of them, so `known` can't be running.
-    pub(crate) fn replaces(self, members: &[Node], known: Self, known_members: &[Node]) -> bool {
-        let is_known = |node| known_members.iter().any(|it| is_same_node(it, node));
-        let may_be_known = |node| known_members.iter().any(|it| may_be_same_member(it, node));
-        match self.is_restored_since(known) {
-            true => members.iter().any(may_be_known),
-            false => members.len() == known_members.len() && members.iter().all(is_known),
+    /// What a cluster file calls it.
+    pub fn id(self) -> HistoryId {
+        HistoryId(self.began_us)
+    }
+}
+
+/// What a log node says when it takes office.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lead {
+    pub term: u64,
+    pub lineage: Lineage,
+    /// Whether its own cluster file names the log.
+    pub is_named: bool,
+    /// The log's nodes, which may have been replaced since the cluster file was written.
+    pub members: Vec<Node>,
+    /// The last position, or `None` while the log has neither a base nor a step.
+    pub position: Option<u64>,
+}
+
+/// How far a log is known to have got. It is all that may be left of one that was restored, and
+/// shows when disks have been rolled back. This is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reached {
+    pub lineage: Lineage,
+    pub position: u64,
+}
+
+impl Lead {
+    /// Why not to follow this leader. `named` is from the cluster file, `reached` is of the last log
+    /// followed that had any data, and `members` are that log's.
+    pub(crate) fn objection(
+        &self,
+        named: Option<HistoryId>,
+        reached: Option<Reached>,
+        members: &[Node],
+    ) -> Option<&'static str> {
+        // Its leader then has a majority of them, so the other log can't be running.
+        let has_same_members = self.members.len() == members.len()
+            && self.members.iter().all(|it| members.iter().any(|known| is_same_node(it, known)));
+        match (named, reached) {
+            (Some(id), _) => (id != self.lineage.id()).then_some(
+                "than this node's cluster file names. Stop it if it was given up, or copy the \
+                 current file here",
+            ),
+            (None, Some(known)) if known.lineage == self.lineage => None,
+            (None, _) if self.is_named => {
+                Some("than a cluster file with no `log_id` follows. Copy the current file here")
+            }
+            (None, Some(_)) if !has_same_members => Some(
+                "than this node has followed. Stop it if it was given up, or restart this node to \
+                 follow it",
+            ),
+            (None, _) => None,
         }
     }
-
-    fn is_restored_since(self, other: Self) -> bool {
-        // Each founding begins the generations again.
-        let is_of_older_founding =
-            self.founded_us != other.founded_us && self.began_us < other.began_us;
-        let is_later = (other.generation, other.began_us) < (self.generation, self.began_us);
-        self.generation > 0 && is_later && !is_of_older_founding
-    }
 }
 
-/// One of the `listed` nodes that holds a restore or a recovery which has replaced this log.
-///
-/// Only those that aren't its `members` are asked. The log hears its members itself, and knows
-/// better whether what one of them holds is a drill's.
-pub(crate) async fn find_successor<'a>(
-    transport: &Transport,
-    listed: &'a [Node],
-    lineage: Lineage,
-    members: &[Node],
-) -> Option<&'a Node> {
-    let holds_one = async |node: &'a Node| {
-        let (held, its_members) = timeout(SILENCE, held_by(transport, node)).await.ok()?.ok()?;
-        let is_successor =
-            held.is_restored_since(lineage) && held.replaces(&its_members, lineage, members);
-        is_successor.then_some(node)
-    };
-    // In a file, `listen` is only where the node binds.
-    let outsiders = listed.iter().filter(|node| {
-        let node = Node::new(&node.name, node.role, &node.address);
-        !members.iter().any(|it| may_be_same_member(it, &node))
-    });
-    let asked = Vec::from_iter(outsiders.map(holds_one));
-    join_all(asked).await.into_iter().flatten().next()
-}
-
-/// The log on the node's disk, and its members.
-pub(crate) async fn held_by(
-    transport: &Transport,
-    node: &Node,
-) -> Result<(Lineage, Vec<Node>), LinkError> {
+/// The log on the node's disk.
+pub(crate) async fn held_by(transport: &Transport, node: &Node) -> Result<Lineage, LinkError> {
     transport.connect(node, LINEAGE_SERVICE).await?.receiver.recv().await
 }
 
@@ -82,53 +85,52 @@ pub(crate) fn is_same_node(a: &Node, b: &Node) -> bool {
     a.name == b.name && a.address == b.address
 }
 
-/// Two leaders may dial one node by different proxies. A member's `listen` is its address in its own file.
-/// Two machines can share that, so it never takes an uplink back to an earlier log.
-fn may_be_same_member(a: &Node, b: &Node) -> bool {
-    let [own, other] = [a, b].map(|it| it.listen.as_ref().unwrap_or(&it.address));
-    is_same_node(a, b) || a.name == b.name && own == other
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-#[test]
-fn a_restore_does_not_replace_a_log_that_was_founded_after_it() {
-    let nodes = |names: [&str; 2]| names.map(|it| Node::new(it, hopcheck_net::Role::Log, it));
-    let founded = Lineage { founded_us: 91, generation: 0, began_us: 90 };
-    for (began_us, replaces) in [(70, false), (95, true)] {
-        let restored = Lineage { founded_us: 1, generation: 7, began_us };
-        assert_eq!(restored.replaces(&nodes(["1", "2"]), founded, &nodes(["1", "4"])), replaces);
-    }
-}
-
-#[test]
-fn machines_that_share_their_own_addresses_bring_back_no_earlier_log() {
-    let on = |machine| {
-        let node = Node::new("1", hopcheck_net::Role::Log, machine);
-        [Node { listen: Some("0.0.0.0:1".into()), ..node }]
-    };
-    let old = Lineage { founded_us: 1, generation: 0, began_us: 1 };
-    assert!(!old.replaces(&on("a:1"), Lineage { generation: 7, began_us: 70, ..old }, &on("b:1")));
-}
-
-#[test]
-fn only_a_later_restore_may_have_other_members() {
-    // Each node is a name and an address, of one letter each.
-    let nodes = |list: &str| -> Vec<_> {
+    /// Each node is a name and an address, of one letter each.
+    fn nodes(list: &str) -> Vec<Node> {
         list.split(' ').map(|it| Node::new(&it[..1], hopcheck_net::Role::Log, &it[1..])).collect()
-    };
-    let known = Lineage { founded_us: 1, generation: 7, began_us: 70 };
-    let replaces = |generation, began_us, members| {
-        let other = Lineage { generation, began_us, ..known };
-        other.replaces(&nodes(members), known, &nodes("1a 2b 3c"))
-    };
-    for (generation, began_us) in [(8, 80), (7, 71)] {
-        assert!(replaces(generation, began_us, "1a 4d 5e"));
-        assert!(!replaces(generation, began_us, "1x 2y 3z"));
     }
-    // The log from before, an earlier restore, and a founding on wiped disks.
-    for (generation, began_us) in [(0, 1), (7, 69), (0, 90)] {
-        assert!(replaces(generation, began_us, "3c 2b 1a"));
+
+    fn log(began_us: u64) -> Lineage {
+        Lineage { began_us, ..Lineage::default() }
+    }
+
+    fn lead(began_us: u64, members: &str) -> Lead {
+        Lead { lineage: log(began_us), members: nodes(members), ..Lead::default() }
+    }
+
+    fn follows(lead: &Lead, named: Option<u64>, followed: Option<u64>) -> bool {
+        let reached = followed.map(|it| Reached { lineage: log(it), position: 0 });
+        lead.objection(named.map(HistoryId), reached, &nodes("1a 2b 3c")).is_none()
+    }
+
+    #[test]
+    fn the_log_that_the_file_names_is_followed_and_no_other() {
+        for members in ["1a 2b 3c", "1a 4d 5e", "1x 2y 3z"] {
+            for followed in [None, Some(60), Some(70), Some(80)] {
+                for log in [60, 70, 80] {
+                    assert_eq!(follows(&lead(log, members), Some(70), followed), log == 70);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_that_names_none_follows_no_new_log_that_the_leaders_file_names() {
+        let restored = Lead { is_named: true, ..lead(70, "1a 2b 3c") };
+        let after = [None, Some(60), Some(70)].map(|followed| follows(&restored, None, followed));
+        assert_eq!(after, [false, false, true]);
+    }
+
+    #[test]
+    fn otherwise_a_log_with_data_is_left_only_for_one_with_the_same_members() {
+        assert!(follows(&lead(90, "3c 2b 1a"), None, Some(70)));
         for members in ["1a 2b 3z", "1a 2b 4d", "1a", "1a 2b 3c 4d 5e"] {
-            assert!(!replaces(generation, began_us, members), "{members}");
+            assert!(!follows(&lead(90, members), None, Some(70)), "{members}");
+            assert!(follows(&lead(90, members), None, None), "{members}");
         }
     }
 }

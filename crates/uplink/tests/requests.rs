@@ -1,7 +1,7 @@
 //! A request for one log goes to no other, even before the uplink has heard of that.
 
 use hopcheck_net::{Config, LINEAGE_SERVICE, Node, Role, Transport};
-use hopcheck_uplink::{Downward, Event, Lineage, Uplink};
+use hopcheck_uplink::{Downward, Event, Lead, Lineage, Uplink};
 
 /// What a node gets of a request, if it led generation 0 and has this one now.
 async fn received_by(generation: Option<u64>) -> Option<String> {
@@ -18,11 +18,13 @@ async fn received_by(generation: Option<u64>) -> Option<String> {
             let (mut link, members) = (listener.accept().await, members.clone());
             match (link.service.as_str(), generation) {
                 ("feed", _) => {
-                    let lead = Downward::<()>::Lead { term: 1, lineage: old, members };
+                    let lead =
+                        Downward::<()>::Lead(Lead { lineage: old, members, ..Lead::default() });
                     link.sender.send(&lead).await.unwrap();
+                    _ = link.receiver.recv_frame().await;
                 }
                 (LINEAGE_SERVICE, Some(generation)) => {
-                    link.sender.send(&(Lineage { generation, ..old }, members)).await.unwrap();
+                    link.sender.send(&Lineage { generation, ..old }).await.unwrap();
                 }
                 ("request", _) => drop(tell.send(link)),
                 _ => {}

@@ -146,7 +146,7 @@ fn restore(dir: &Path) {
         std::fs::remove_dir_all(dir.join("cluster").join(name)).unwrap();
     }
     let restore = ["log", "restore", CONFIG, BACKUP, "--name=log1", "--give-up=log2,log3"];
-    Run::new(dir, &restore, "").exits(0);
+    Run::new(dir, &[&restore[..], &["--take-over"]].concat(), "").exits(0);
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod rights;
 use crate::harness::{
     Background, Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route,
 };
+use hopcheck_net::Config;
 use serde_json::Value;
 use std::fs;
 use std::io::{self, Read, Write};
@@ -55,6 +56,13 @@ fn await_log_status(cluster: &Cluster, words: &str) {
 
 fn wipe(cluster: &Cluster, name: &str) {
     fs::remove_dir_all(cluster.folder().join(name)).unwrap();
+}
+
+/// Has the cluster file `to` name the log that `from` does.
+fn copy_log_id(cluster: &Cluster, from: &str, to: &str) {
+    let [from, to] = [from, to].map(|file| cluster.dir.path().join(file));
+    let id = Config::load(&from).unwrap().log_id.get().expect("it names a log");
+    Config::write_log_id(&to, id).unwrap();
 }
 
 #[test]
@@ -207,12 +215,16 @@ fn a_log_node_that_has_not_heard_of_a_restore_builds_no_replica() {
     let mut cluster = Cluster::fabric(&["--shards", "2", "--replicas", "1"]);
     upkeep(&cluster, "log backup saved").exits(0);
     let loops = [route("10.1.1.0/24", &["t2"]), route("10.1.2.0/24", &["t1"])];
+    cluster.kill("log3");
+    fs::copy(cluster.dir.path().join(CONFIG), cluster.folder().join("old.toml")).unwrap();
+    let _log3 = members::start(&cluster, "log3", "cluster/old.toml");
     cluster.submit(&change("spine1", 1, &loops)).exits(1);
     history(&cluster);
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
     let moved = ["log1", "log2", "gateway1", "gateway2", "verifier1", "verifier2", "verifier3"];
     moved.iter().for_each(|name| cluster.kill(name));
 
-    // log3 runs on, and only the verifiers can reach it.
+    // log3 runs on with the old file, and only the verifiers can reach it.
     let (path, (port, _reserved)) = (cluster.dir.path().join(CONFIG), free_ports());
     let address = |name| cluster.node(name)["address"].as_str().unwrap().to_owned();
     let moves = ["log3", "log1", "log2"].into_iter().zip(port..);
@@ -222,7 +234,7 @@ fn a_log_node_that_has_not_heard_of_a_restore_builds_no_replica() {
     fs::write(path, config).unwrap();
     relay_supply(port, address("log3"));
     moved[..2].iter().for_each(|name| wipe(&cluster, name));
-    upkeep(&cluster, "log restore saved --name log1").exits(0);
+    upkeep(&cluster, "log restore saved --name log1 --take-over").exits(0);
     moved.iter().for_each(|name| cluster.restart(name));
 
     let again = [

@@ -37,10 +37,14 @@ pub fn back_up(cluster: &Cluster) {
 
 /// Restores the backup on log1, with the disks of these log nodes lost.
 pub fn restore(cluster: &mut Cluster, lost: &[&str]) {
+    restore_with(cluster, lost, &[]);
+}
+
+fn restore_with(cluster: &mut Cluster, lost: &[&str], purpose: &[&str]) {
     cluster.stop();
     lost.iter().for_each(|name| std::fs::remove_dir_all(cluster.folder().join(name)).unwrap());
     let flags = ["--config=cluster/cluster.toml", "backup", "--name=log1", "--give-up=log2,log3"];
-    Run::new(cluster.dir.path(), &[&["log", "restore"], &flags[..]].concat(), "").exits(0);
+    Run::new(cluster.dir.path(), &[&["log", "restore"], &flags[..], purpose].concat(), "").exits(0);
     cluster.resume();
 }
 
@@ -69,7 +73,8 @@ pub fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
     config.save(&file).unwrap();
     std::os::unix::fs::symlink(cluster.dir.path().join("backup"), copy.dir.path().join("backup"))
         .unwrap();
-    restore(&mut copy, &["log1", "log2", "log3"]);
+    let purpose = if name.is_some() { "--drill" } else { "--take-over" };
+    restore_with(&mut copy, &["log1", "log2", "log3"], &[purpose]);
     copy
 }
 
@@ -225,9 +230,8 @@ fn a_backup_that_is_restored_elsewhere_posts_only_once_it_is_put_to_use() {
     cluster.stop();
 
     let drill = restore_elsewhere(&cluster, Some("drill"));
-    until_failing(&drill, "under another cluster name");
+    until_failing(&drill, "is a drill");
     resync_all(&drill, &null("spine1", 0, "10.1.2.1")).exits(1);
-    Pager::of(&drill, "0s").until("firing", "10.1.2.1");
     drop(drill);
 
     let moved = restore_elsewhere(&cluster, None);

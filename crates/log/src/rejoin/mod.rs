@@ -15,12 +15,17 @@
 //! A peer answers from its disk even while it is itself rejoining, so all can restart at once. One
 //! whose disk is of another [`History`] counts as one whose disk is lost. One that has a member at
 //! another address counts as silent, since it may be in a quorum with another process of that name.
+//!
+//! If the cluster file names a history, the node takes part in no other. It gives up its own only
+//! for a later one, so an out-of-date file erases nothing.
 
 mod obstacle;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_net::HistoryId;
 
 pub(crate) use obstacle::Obstacle;
 
@@ -32,7 +37,7 @@ use crate::{Condition, History};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Wait(Obstacle),
-    /// An operator has recovered the log without this node, whose entries may contradict it.
+    /// The disk's entries may contradict those of the history that the node is to join.
     StartOver,
     /// No node has any entry but the first: the cluster is new. With no history, begin one.
     Found(Option<History>, Promises),
@@ -74,17 +79,32 @@ pub(crate) struct Heard {
 
 impl Heard {
     pub fn next_step(mut self) -> Step {
-        // A peer that has given this node's name to another disputes its address, and still counts here.
-        let held = self.reports[&self.me].held();
-        let given_up_by = held.and_then(|it| it.given_up_by(self.me, &self.reports, &self.listed));
+        // This comes first: a peer that has given this node's name to another disputes its address.
+        if let Some(old_file) = self.old_file() {
+            return Step::Wait(old_file);
+        }
         let mut disputes = self.disputes();
         self.reports.retain(|id, _| !disputes.contains_key(id));
-        match (self.step_by_the_rest(), given_up_by, disputes.pop_first()) {
-            (Step::StartOver, ..) => Step::StartOver,
-            (_, Some(peer), _) => Step::Wait(Obstacle::GivenUp(self.listed.names(|id| id == peer))),
-            (Step::Wait(_), _, Some((_, dispute))) => Step::Wait(Obstacle::Disputed(dispute)),
-            (step, ..) => step,
+        let step = match self.reports[&self.me].named {
+            Some(named) => self.step_into(named),
+            None => self.step_by_the_disks(),
+        };
+        match (step, disputes.pop_first()) {
+            (Step::Wait(_), Some((_, dispute))) => Step::Wait(Obstacle::Disputed(dispute)),
+            (step, _) => step,
         }
+    }
+
+    /// Whether a peer holds a later history, and has a cluster file that names it. What the older
+    /// one went on to acknowledge would be lost as soon as that file was copied here.
+    fn old_file(&self) -> Option<Obstacle> {
+        let own = &self.reports[&self.me];
+        let known = own.named.max(own.held().map(History::id));
+        self.reports.iter().find_map(|(id, report)| {
+            let later = report.held().filter(|it| report.named == Some(it.id()))?;
+            let peer = report.members.as_ref()?.nodes.get(id)?.name.clone();
+            (report.named > known).then_some(Obstacle::OldFile { peer, later })
+        })
     }
 
     /// By the peer that has a member at another address than this node does.
@@ -98,19 +118,37 @@ impl Heard {
         self.reports.iter().filter_map(dispute).collect()
     }
 
-    fn step_by_the_rest(&self) -> Step {
-        let own = &self.reports[&self.me];
-        let is_replaced = |it: &History| it.is_replaced(self.me, &self.reports, &self.listed);
-        if let Some(held) = own.held() {
-            return if is_replaced(&held) { Step::StartOver } else { self.join(held) };
+    /// With a cluster file that names a history.
+    fn step_into(&self, named: HistoryId) -> Step {
+        let holder = self.reports.values().find(|it| it.held().map(History::id) == Some(named));
+        // A node that the history leaves out has no use for an empty disk.
+        let is_member = |of: &Report| of.members.iter().any(|it| it.nodes.contains_key(&self.me));
+        match (self.reports[&self.me].held(), holder) {
+            (Some(held), _) if held.id() == named => self.join(held),
+            (Some(held), _) if held.id() > named => Step::Wait(Obstacle::LaterDisk { named, held }),
+            (Some(_), Some(holder)) if is_member(holder) => Step::StartOver,
+            (Some(_), Some(_)) => Step::Wait(Obstacle::GivenUp),
+            (None, Some(&Report { history: Some(it), .. })) => self.begin_with(self.join(it)),
+            _ => Step::Wait(Obstacle::NoHolder(named)),
+        }
+    }
+
+    /// With a cluster file that names none.
+    fn step_by_the_disks(&self) -> Step {
+        if let Some(held) = self.reports[&self.me].held() {
+            return self.join(held);
         }
         // At most one of these is whole on enough disks to be joined.
         let held: BTreeSet<_> = self.reports.values().filter_map(Report::held).collect();
-        let steps = held.into_iter().filter(|it| !is_replaced(it)).map(|it| self.join(it));
+        let steps = held.into_iter().map(|it| self.join(it));
         let best = steps.max_by_key(|step| !matches!(step, Step::Wait(_)));
-        match best.unwrap_or_else(|| self.found()) {
-            // Damage has left entries, and nothing that says which history they are of.
-            Step::Join(..) if own.has_entries() => Step::StartOver,
+        self.begin_with(best.unwrap_or_else(|| self.found()))
+    }
+
+    /// The step of a disk that holds no history. Damage may have left it entries of an unknown one.
+    fn begin_with(&self, step: Step) -> Step {
+        match step {
+            Step::Join(..) if self.reports[&self.me].has_entries() => Step::StartOver,
             step => step,
         }
     }
@@ -157,6 +195,8 @@ impl Heard {
 
         let holders = self.holders(&members);
         let is_divided = holders.keys().any(|held| *held != history);
+        // Once the operator has named a history, a disk of any other is as good as empty.
+        let is_contested = is_divided && self.reports[&self.me].named.is_none();
         let is_silent = |id| self.is_silent(id);
         let has_silent = members.voter_ids().any(is_silent);
         let is_alone = members.voter_ids().all(|id| id == self.me);
@@ -164,7 +204,7 @@ impl Heard {
         // The disk may be from before the log grew, or of a smaller copy, as the cluster file shows.
         let is_foreign =
             |id| self.reports.get(&id).and_then(Report::held).is_some_and(|it| it != history);
-        if is_divided && self.listed.any_majority(|id| is_silent(id) || is_foreign(id)) {
+        if is_contested && self.listed.any_majority(|id| is_silent(id) || is_foreign(id)) {
             return Step::Wait(Obstacle::Divided(holders));
         }
         let unheard = self.listed.names(is_silent);
@@ -178,7 +218,7 @@ impl Heard {
         // A chosen disk stands for those that are empty. It stands for those that are silent only
         // until its history has begun, since it may be an old copy like any other.
         let any_is = |condition| all_ours().any(|report| report.condition == condition);
-        let is_chosen = any_is(Condition::Chosen) && !is_divided;
+        let is_chosen = any_is(Condition::Chosen) && !is_contested;
         if is_chosen && !any_is(Condition::Whole) && members.any_majority(|id| !is_silent(id)) {
             return join;
         }

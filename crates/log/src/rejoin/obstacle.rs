@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use hopcheck_net::HistoryId;
+
 use crate::History;
 use crate::addresses::Dispute;
 
-/// Each has the names of the nodes concerned.
+/// A list has the names of the nodes concerned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
     Silent(Vec<String>),
@@ -16,8 +18,20 @@ pub(crate) enum Obstacle {
     Lost(Vec<String>),
     /// The disks hold several histories, and none has enough of them.
     Divided(BTreeMap<History, Vec<String>>),
-    /// This peer has been restored or recovered into a log that lacks this node.
-    GivenUp(Vec<String>),
+    /// This peer's cluster file names a history that is later than this node's file and disk.
+    OldFile {
+        peer: String,
+        later: History,
+    },
+    /// The cluster file names an earlier history than the disk holds.
+    LaterDisk {
+        named: HistoryId,
+        held: History,
+    },
+    /// No node within reach holds the history that the cluster file names.
+    NoHolder(HistoryId),
+    /// This node is no member of that history, and its disk holds another.
+    GivenUp,
     /// A peer that is needed has a member at another address.
     Disputed(Dispute),
     /// These haven't stored the term that voids what this node may have forgotten.
@@ -59,12 +73,28 @@ impl fmt::Display for Obstacle {
                      disk or move its `data_dir` away, and start it again"
                 )
             }
-            Obstacle::GivenUp(names) => write!(
+            Obstacle::OldFile { peer, later } => write!(
                 f,
-                "{0} has been restored or recovered without this node, which stays out so that two \
-                 logs don't run. Stop it. If {0} has the wrong log, mount its own disk or move its \
-                 `data_dir` away",
-                names.join(" and ")
+                "this node's cluster file is out of date: {peer}'s names {later}. Copy that file \
+                 here, or stop this node if it was given up. If {peer} has the wrong log, give it \
+                 this file and its own disk"
+            ),
+            Obstacle::LaterDisk { named, held } => write!(
+                f,
+                "the cluster file names the log {named}, but this disk holds a later one, {held}; \
+                 nothing has been erased. Copy the current file here, or if the disk is the wrong \
+                 one, stop this node and move its `data_dir` away"
+            ),
+            Obstacle::NoHolder(named) => write!(
+                f,
+                "no node within reach holds the log {named}, which the cluster file names. Start \
+                 one that does. If all its disks are lost, restore a backup, or take `log_id` out \
+                 of the file to begin with no data"
+            ),
+            Obstacle::GivenUp => write!(
+                f,
+                "the log was restored or recovered without this node. Stop it, or to add it again, \
+                 move its `data_dir` away first"
             ),
             Obstacle::Disputed(dispute) => dispute.fmt(f),
             Obstacle::OldTerm(names) => write!(

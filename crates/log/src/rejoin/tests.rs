@@ -43,6 +43,11 @@ fn chosen() -> Report {
     Report { history: Some(RESTORED), condition: Condition::Chosen, ..whole(RESTORED_TERM, 5) }
 }
 
+/// As it is once its cluster file names the restored log.
+fn told(report: Report) -> Report {
+    Report { named: Some(RESTORED.id()), ..report }
+}
+
 fn step(me: NodeId, reports: &[(NodeId, Report)]) -> Step {
     let reports = reports.iter().cloned().collect();
     Heard { me, reports, listed: members(&[1, 2, 3]), raised: None }.next_step()
@@ -188,22 +193,29 @@ fn a_disk_of_another_founding_counts_as_lost_and_is_never_given_up() {
 }
 
 #[test]
-fn a_chosen_node_overrides_longer_logs_and_silence() {
-    let joins = join_in(RESTORED, RESTORED_TERM, 5);
-    assert_eq!(step(2, &[(1, chosen()), (2, whole(3, 50)), (3, empty())]), Step::StartOver);
-    let recovered = Report { history: Some(History { is_recovery: true, ..RESTORED }), ..chosen() };
-    assert_eq!(step(2, &[(1, recovered), (2, whole(3, 50))]), Step::StartOver);
+fn the_log_that_the_file_names_overrides_longer_logs_and_silence() {
+    let (joins, old) = (join_in(RESTORED, RESTORED_TERM, 5), || told(whole(3, 50)));
+    assert_eq!(step(2, &[(1, told(chosen())), (2, old())]), Step::StartOver);
     for me in [1, 2] {
-        assert_eq!(step(me, &[(1, chosen()), (2, empty())]), joins);
-        assert!(is_divided(step(me, &[(1, chosen()), (2, empty()), (3, whole(3, 50))])));
+        let mut reports = vec![(1, told(chosen())), (2, told(empty()))];
+        assert_eq!(step(me, &reports), joins);
+        // Any other log is as good as an empty disk.
+        for third in [old(), whole(3, 50), of_second_founding()] {
+            reports.push((3, third));
+            assert_eq!(step(me, &reports), joins);
+        }
     }
-    assert_eq!(step(1, &[(1, chosen())]), silent("n2 n3"));
+    assert_eq!(step(1, &[(1, told(chosen()))]), silent("n2 n3"));
 }
 
 #[test]
-fn an_empty_disk_does_not_join_a_history_that_its_holders_are_about_to_give_up() {
-    let reports = [empty(), chosen(), whole(3, 50), whole(3, 50), whole(3, 50)];
-    assert!(is_divided(step_of_five(&reports, None)));
+fn a_node_whose_file_names_another_log_waits_even_with_no_holder_in_reach() {
+    for own in [whole(3, 50), empty()] {
+        for peer in [whole(3, 50), empty()] {
+            let reports = [(1, told(own.clone())), (2, peer.clone()), (3, peer)];
+            assert_eq!(step(1, &reports), Step::Wait(Obstacle::NoHolder(RESTORED.id())));
+        }
+    }
 }
 
 #[test]
@@ -213,88 +225,57 @@ fn an_old_copy_of_a_chosen_disk_must_hear_its_peers() {
 }
 
 #[test]
-fn a_restore_replaces_nothing_that_is_newer_than_it_or_at_other_addresses() {
-    let changed = Report { changed_at_us: RESTORED.began_us, ..whole(3, 50) };
-    let mut drill = chosen();
-    drill.members.iter_mut().for_each(|it| it.nodes.get_mut(&2).unwrap().address = "spare".into());
-    let torn = Report { vote: None, ..chosen() };
-    for (restored, other) in [(chosen(), changed), (drill, whole(3, 50)), (torn, whole(3, 50))] {
-        let reports = [(1, restored), (2, whole(3, 49)), (3, other)];
-        assert_eq!(step(2, &reports), join(3, 50));
-        assert!(is_divided(step(1, &reports)));
+fn a_restore_that_no_file_names_displaces_nothing() {
+    let reports = [(1, chosen()), (2, whole(3, 49)), (3, whole(3, 50))];
+    assert_eq!(step(2, &reports), join(3, 50));
+    assert!(is_divided(step(1, &reports)));
+    for me in [1, 2] {
+        assert!(is_divided(step(me, &reports[..2])));
     }
-    let reports = [(1, chosen()), (2, of_second_founding()), (3, of_second_founding())];
-    assert_eq!(step(2, &reports), join_in(SECOND, 9, 3));
 }
 
 #[test]
-fn nodes_that_a_peer_has_given_up_wait_unless_that_was_a_drill_or_they_have_gone_on() {
-    let without = || Report { members: Some(members(&[1, 4, 5])), ..chosen() };
-    let with = |first, third| step(2, &[(1, first), (2, whole(3, 50)), (3, third)]);
-    assert_eq!(with(without(), whole(3, 50)), Step::Wait(Obstacle::GivenUp(names("n1"))));
-    let changed = Report { changed_at_us: RESTORED.began_us, ..whole(3, 50) };
-    assert_eq!(with(without(), changed), join(3, 50));
-    let mut drill = without();
-    drill.members.iter_mut().for_each(|it| it.nodes.get_mut(&1).unwrap().address = "spare".into());
-    assert_eq!(with(drill, whole(3, 50)), join(3, 50));
+fn a_node_waits_for_the_file_that_a_holder_of_a_later_log_has() {
+    let waits = Step::Wait(Obstacle::OldFile { peer: "n1".into(), later: RESTORED });
+    let of_first_restore = Report { named: Some(REAL.id()), ..whole(3, 50) };
+    for own in [whole(3, 50), of_first_restore, empty()] {
+        assert_eq!(step(2, &[(1, told(chosen())), (2, own.clone()), (3, own)]), waits);
+    }
+    // One wrong file stops only its own node, and so does a node that is left from an earlier log.
+    let with = |first, rest: Report| step(2, &[(1, first), (2, rest.clone()), (3, rest)]);
+    assert_eq!(with(told(whole(3, 50)), whole(3, 50)), join(3, 50));
+    assert_eq!(with(told(chosen()), of_second_founding()), join_in(SECOND, 9, 3));
 }
 
 #[test]
-fn a_node_whose_name_a_restore_has_given_to_another_is_given_up() {
+fn an_old_file_never_displaces_a_later_disk() {
+    for began_us in [301, 900] {
+        let held = History { began_us, ..RESTORED };
+        let later = told(Report { history: Some(held), ..chosen() });
+        let reports = [(1, later), (2, told(chosen())), (3, told(chosen()))];
+        assert_eq!(
+            step(1, &reports),
+            Step::Wait(Obstacle::LaterDisk { named: RESTORED.id(), held })
+        );
+    }
+}
+
+#[test]
+fn a_node_that_the_named_log_leaves_out_keeps_its_data() {
+    let without = told(Report { members: Some(members(&[1, 4, 5])), ..chosen() });
+    assert_eq!(step(2, &[(1, without), (2, told(whole(3, 50)))]), Step::Wait(Obstacle::GivenUp));
+}
+
+#[test]
+fn so_does_one_whose_name_it_has_given_to_another() {
     let at = |address: &str| {
         Addresses([(2, Place { dialled: address.into(), own: Some(address.into()) })].into())
     };
-    let with = |logged: &str, dialled| {
-        let mut restored = Report { addresses: at(dialled), ..chosen() };
-        restored.members.as_mut().unwrap().nodes.get_mut(&2).unwrap().address = logged.into();
-        let own = Report { addresses: at(""), ..whole(3, 50) };
-        step(2, &[(1, restored), (2, own), (3, whole(3, 50))])
-    };
-    assert_eq!(with("new", "new"), Step::Wait(Obstacle::GivenUp(names("n1"))));
-    assert_eq!(with("spare", ""), join(3, 50));
-    assert!(matches!(with("", "new"), Step::Wait(Obstacle::Disputed(_))));
-}
-
-#[test]
-fn of_two_restores_in_one_second_the_later_wins() {
-    let later = Report { history: Some(History { began_us: 301, ..RESTORED }), ..chosen() };
-    let reports = [(1, chosen()), (2, later)];
-    assert_eq!(step(1, &reports), Step::StartOver);
-    assert!(is_divided(step(2, &reports)));
-}
-
-#[test]
-fn a_restore_replaces_nothing_while_a_later_change_may_be_on_a_silent_disk() {
-    for me in [1, 2] {
-        assert!(is_divided(step(me, &[(1, chosen()), (2, whole(3, 50))])));
-    }
-    let of_second = Report { history: Some(History { author: 2, ..RESTORED }), ..chosen() };
-    let reports = [whole(3, 50), of_second, whole(3, 50), whole(3, 50)];
-    assert!(is_divided(step_of_five(&reports[..3], None)));
-    assert_eq!(step_of_five(&reports, None), Step::StartOver);
-}
-
-#[test]
-fn a_majority_is_enough_for_a_restore_in_place_until_it_has_run() {
-    let in_place = Report { is_restored_in_place: true, ..chosen() };
-    assert_eq!(step(2, &[(1, in_place.clone()), (2, whole(3, 50))]), Step::StartOver);
-    let of_second = Report { history: Some(History { author: 2, ..RESTORED }), ..in_place.clone() };
-    assert_eq!(step_of_five(&[whole(3, 50), of_second, whole(3, 50)], None), Step::StartOver);
-    let changed = Report { changed_at_us: RESTORED.began_us, ..whole(3, 50) };
-    assert!(is_divided(step(2, &[(1, in_place.clone()), (2, changed)])));
-    // It has had a quorum, and not with this node: that was a drill's.
-    let has_run = Report { condition: Condition::Whole, ..in_place };
-    assert!(is_divided(step(2, &[(1, has_run), (2, whole(3, 50))])));
-}
-
-#[test]
-fn every_holder_of_a_restore_may_have_taken_the_place_of_a_later_change() {
-    let follower = Report { condition: Condition::Whole, ..chosen() };
-    assert!(is_divided(step(3, &[(2, follower.clone()), (3, whole(3, 50))])));
-    let mut reports = [whole(3, 50), follower.clone(), follower.clone(), whole(3, 50)];
-    assert!(is_divided(step_of_five(&reports, None)));
-    reports[3] = follower;
-    assert_eq!(step_of_five(&reports, None), Step::StartOver);
+    let restored = told(Report { addresses: at("new"), ..chosen() });
+    let own = Report { addresses: at(""), ..whole(3, 50) };
+    let with = |own| step(2, &[(1, restored.clone()), (2, own), (3, whole(3, 50))]);
+    assert!(matches!(with(own.clone()), Step::Wait(Obstacle::OldFile { .. })));
+    assert!(matches!(with(told(own)), Step::Wait(Obstacle::Disputed(_))));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds};
 
+use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +100,14 @@ impl Contents {
 
     pub fn last_id(&self) -> Option<LogId> {
         self.entries.values().next_back().map(|entry| entry.id).or(self.head.purged)
+    }
+
+    /// The machine's entries that come after a snapshot.
+    pub fn data_after(&self, covered: Option<LogId>) -> impl Iterator<Item = (u64, &Bytes)> {
+        self.entries.range(covered.next_index()..).filter_map(|(index, it)| match &it.payload {
+            Payload::Data(bytes) => Some((*index, bytes)),
+            Payload::Blank | Payload::Members(_) => None,
+        })
     }
 
     /// The last entry may go over the budget.

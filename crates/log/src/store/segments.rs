@@ -85,7 +85,12 @@ impl Segment {
 }
 
 fn segment_path(folder: &Folder, number: u64) -> PathBuf {
-    folder.segments().join(format!("{number:012}"))
+    numbered(&folder.segments(), number)
+}
+
+/// The segment or snapshot of this number in `folder`.
+pub(crate) fn numbered(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("{number:012}"))
 }
 
 /// The writing end of the segments. Its calls block.
@@ -105,42 +110,64 @@ pub(crate) struct Segments {
     epoch: u64,
 }
 
+/// What a folder's segments hold, up to a torn write or damage.
+#[derive(Default)]
+pub(crate) struct Scan {
+    pub contents: Contents,
+    pub is_damaged: bool,
+    /// The number and end index of each segment that was read.
+    read: VecDeque<(u64, u64)>,
+    /// Where the good frames of the last of those end, if it isn't sealed.
+    torn_at: Option<u64>,
+    /// The segments after that one.
+    leftovers: Vec<PathBuf>,
+}
+
+impl Scan {
+    /// Changes nothing in the folder.
+    pub fn of(segments: &Path, check: impl Fn(&Owner) -> io::Result<()>) -> io::Result<Self> {
+        let (mut scan, mut ended) = (Self::default(), false);
+        for number in numbers(segments)? {
+            let path = numbered(segments, number);
+            let bytes = fs::read(&path)?;
+            let mut frames = Frames::new(&bytes);
+            let opening = Opening::read(&mut frames)?;
+            opening.as_ref().map(|opening| check(&opening.owner)).transpose()?;
+            ended |= scan.read.back().is_some_and(|(last, _)| last + 1 != number);
+            let Some(opening) = opening.as_ref().filter(|_| !ended) else {
+                scan.is_damaged |= opening.is_some() || frames.stopped_at_damage();
+                ended = true;
+                scan.leftovers.push(path);
+                continue;
+            };
+            scan.contents.head = opening.head;
+            let (end_index, is_sealed) = replay(&mut frames, &mut scan.contents)?;
+            scan.read.push_back((number, end_index));
+            if !is_sealed {
+                scan.is_damaged |= frames.stopped_at_damage();
+                (ended, scan.torn_at) = (true, Some(frames.offset()));
+            }
+        }
+        Ok(scan)
+    }
+}
+
 impl Segments {
     /// Reads the log back, cutting it at a torn write or at damage, and begins a new segment.
     pub fn open(folder: &Folder, zeroed_bytes: u64) -> io::Result<(Self, Contents)> {
         let epoch = folder.begin_epoch();
         fs::create_dir_all(folder.segments())?;
         folder.host.sync_path(folder.root())?;
-        let mut contents = Contents::default();
-        let mut sealed = VecDeque::<(u64, u64)>::new();
-        let (mut ended, mut damaged) = (false, false);
-        let mut leftovers = Vec::new();
+        let Scan { mut contents, is_damaged, read: sealed, torn_at, leftovers } =
+            Scan::of(&folder.segments(), |owner| folder.check_owner(owner))?;
         let mut torn = None;
-        for number in numbers(&folder.segments())? {
+        if let Some((length, &(number, end_index))) = torn_at.zip(sealed.back()) {
             let path = segment_path(folder, number);
-            let bytes = fs::read(&path)?;
-            let mut frames = Frames::new(&bytes);
-            let opening = Opening::read(&mut frames)?;
-            opening.as_ref().map(|opening| folder.check_owner(&opening.owner)).transpose()?;
-            ended |= sealed.back().is_some_and(|(last, _)| last + 1 != number);
-            let Some(opening) = opening.as_ref().filter(|_| !ended) else {
-                damaged |= opening.is_some() || frames.stopped_at_damage();
-                ended = true;
-                leftovers.push(path);
-                continue;
-            };
-            contents.head = opening.head;
-            let (end_index, is_sealed) = replay(&mut frames, &mut contents)?;
-            sealed.push_back((number, end_index));
-            if !is_sealed {
-                damaged |= frames.stopped_at_damage();
-                ended = true;
-                let file = OpenOptions::new().write(true).open(&path)?;
-                torn = Some(Segment { number, path, file, length: frames.offset(), end_index });
-            }
+            let file = OpenOptions::new().write(true).open(&path)?;
+            torn = Some(Segment { number, path, file, length, end_index });
         }
 
-        if damaged {
+        if is_damaged {
             tracing::error!("a segment of the log is damaged; what follows will come from peers");
             folder.keep_copies(leftovers.iter().chain(torn.iter().map(|torn| &torn.path)))?;
             contents.head.condition = Condition::Damaged;

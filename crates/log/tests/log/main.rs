@@ -13,6 +13,18 @@ use hopcheck_log::{Admin, Condition, Deposed, LogError, StoppedNode, Term};
 
 const ALL: &[&str] = &["a", "b", "c"];
 
+/// Begins a new log on a stopped node, and names it in the cluster file.
+fn choose<T>(
+    cluster: &Cluster,
+    name: &str,
+    begin: impl FnOnce(&mut StoppedNode) -> Result<T, LogError>,
+) -> Result<(), LogError> {
+    let mut node = StoppedNode::open(&cluster.config, name)?;
+    begin(&mut node)?;
+    cluster.config.log_id.set(node.history().map(hopcheck_log::History::id));
+    Ok(())
+}
+
 #[tokio::test]
 async fn entries_outlast_snapshots_and_a_restart_of_all() {
     let mut cluster = Cluster::start().await;
@@ -191,7 +203,7 @@ async fn two_lost_disks_stop_the_log_until_it_is_recovered() {
     assert!(matches!(StoppedNode::open(&cluster.config, "a"), Err(LogError::Locked(_))));
     cluster.down(&["a", "b"]).await;
     assert!(StoppedNode::open(&cluster.config, "b").unwrap().recover().is_err());
-    StoppedNode::open(&cluster.config, "a").unwrap().recover().unwrap();
+    choose(&cluster, "a", StoppedNode::recover).unwrap();
     cluster.up(&["a", "b"]).await;
     cluster.settle().await;
 }
@@ -207,7 +219,7 @@ async fn a_node_that_missed_a_recovery_gives_up_its_own_history() {
     cluster.down(&["b", "c"]).await;
     let given_up = cluster.acknowledged.split_off(kept);
 
-    StoppedNode::open(&cluster.config, "a").unwrap().recover().unwrap();
+    choose(&cluster, "a", StoppedNode::recover).unwrap();
     cluster.up(&["a", "b"]).await;
     cluster.write(10).await;
     cluster.up(&["c"]).await;
@@ -226,7 +238,7 @@ async fn a_backup_restores_into_another_cluster() {
     let mut second = Cluster::start().await;
     second.settle().await;
     second.down(ALL).await;
-    let restore = |cluster: &Cluster| StoppedNode::open(&cluster.config, "c")?.restore(&backup);
+    let restore = |cluster: &Cluster| choose(cluster, "c", |node| node.restore(&backup, None));
     assert!(restore(&second).unwrap_err().to_string().contains("holds a log already"));
     second.wipe("c");
     flip_a_bit(&backup.join("files/entries"), 9);
@@ -246,16 +258,16 @@ async fn a_restore_that_was_cut_short_is_undone() {
     Admin::new(&cluster.config, "admin").unwrap().backup(&backup, |_, _| {}).await.unwrap();
     cluster.down(ALL).await;
     cluster.wipe("c");
-    StoppedNode::open(&cluster.config, "c").unwrap().restore(&backup).unwrap();
+    StoppedNode::open(&cluster.config, "c").unwrap().restore(&backup, None).unwrap();
     // Its last write is torn.
     let segment = files_under(&cluster.data_dir("c").join("log/segments")).pop().unwrap();
     let bytes = fs::read(&segment).unwrap();
     fs::write(segment, &bytes[..bytes.iter().rposition(|byte| *byte != 0).unwrap()]).unwrap();
 
-    let mut node = StoppedNode::open(&cluster.config, "c").unwrap();
+    let node = StoppedNode::open(&cluster.config, "c").unwrap();
     assert_eq!((node.holdings(), node.voters()), (None, Vec::new()));
-    node.restore(&backup).unwrap();
     drop(node);
+    choose(&cluster, "c", |node| node.restore(&backup, None)).unwrap();
     cluster.up(ALL).await;
     cluster.settle().await;
 }

@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use hopcheck_cluster::LinkId;
 use hopcheck_cluster::message::FromVerifier;
 use hopcheck_net::{Link, LinkError, LinkSender, Node, Revoked, Role};
-use hopcheck_uplink::{BEAT, Downward};
+use hopcheck_uplink::{BEAT, Downward, Lead};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::LogNode;
 use super::office::{Event, Office};
+use super::{LogNode, lineage, restores};
 
 /// Far more than a peer that is reading ever has waiting.
 const QUEUED_MESSAGES: usize = 1 << 15;
@@ -23,7 +23,7 @@ const GATHER_BYTES: usize = 256 << 10;
 pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     link.move_here()?;
     let mut revoked = follow_revocations(&node);
-    let (office, id) = await_office(&node, &mut link.sender, &mut revoked).await?;
+    let (office, id) = await_office(&node, &mut link, &mut revoked).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     office.send(Event::Gateway(id, link.peer.into(), queue)).await?;
     // The gateway may have let a frame through before it heard of a revocation. So one ends the link,
@@ -39,8 +39,7 @@ pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result
 
 pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     link.move_here()?;
-    let (office, id) =
-        await_office(&node, &mut link.sender, &mut follow_revocations(&node)).await?;
+    let (office, id) = await_office(&node, &mut link, &mut follow_revocations(&node)).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     let read = async {
         let Ok(FromVerifier::Report(report)) = link.receiver.recv().await else { return };
@@ -55,13 +54,13 @@ pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Resul
 }
 
 pub async fn serve_lineage(node: Arc<LogNode>, mut link: Link) -> Result<(), LinkError> {
-    link.sender.send(&(super::lineage::of(&node), members(&node))).await
+    link.sender.send(&lineage::of(&node)).await
 }
 
 /// Leaves `revoked` at the list that the peer has been sent.
 async fn await_office(
     node: &LogNode,
-    sender: &mut LinkSender,
+    Link { sender, receiver, .. }: &mut Link,
     revoked: &mut watch::Receiver<Revoked>,
 ) -> anyhow::Result<(Office, LinkId)> {
     static LINKS: AtomicU32 = AtomicU32::new(0);
@@ -72,25 +71,31 @@ async fn await_office(
             break office;
         }
         if tokio::time::timeout(4 * BEAT, offices.changed()).await.is_err() {
+            restores::halt(node)
+                .into_iter()
+                .for_each(|it| sender.feed(&Downward::<()>::Halted(it)));
             sender.send(&Downward::<()>::Members(members(node))).await?;
         }
     };
     super::revocations::refresh(node);
     pass_on(revoked, sender);
-    let lineage = super::lineage::of(node);
-    let members = members(node);
-    sender.send(&Downward::<()>::Lead { term: office.term.0, lineage, members }).await?;
+    let lead = Lead {
+        term: office.term.0,
+        lineage: lineage::of(node),
+        is_named: node.config.log_id.get().is_some(),
+        members: members(node),
+        position: node.ledger.reached().map(|it| it.0),
+    };
+    sender.send(&Downward::<()>::Lead(lead)).await?;
+    if let Some(reached) = receiver.recv().await? {
+        restores::hear(node, &office, reached).await?;
+    }
     Ok((office, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
 }
 
 fn members(node: &LogNode) -> Vec<Node> {
     let members = node.log.status().members.into_iter();
-    members
-        .map(|member| Node {
-            listen: member.own_address,
-            ..Node::new(member.name, Role::Log, member.address)
-        })
-        .collect()
+    members.map(|member| Node::new(member.name, Role::Log, member.address)).collect()
 }
 
 fn follow_revocations(node: &LogNode) -> watch::Receiver<Revoked> {
@@ -153,7 +158,9 @@ async fn write<T: Serialize>(
             sender.feed(&Downward::Message(next));
         }
         let position = progress.borrow().position;
-        if told.replace(position) != Some(position) {
+        // The ledger's lock is taken only until there is a base.
+        if told != Some(position) && (told.is_some() || node.ledger.reached().is_some()) {
+            told = Some(position);
             sender.feed(&Downward::<()>::Reached(position.0));
         }
         sender.flush().await?;

@@ -12,6 +12,7 @@ mod interfaces;
 mod lineage;
 mod links;
 mod load;
+mod lost;
 mod metrics;
 mod office;
 mod old_clock;
@@ -39,13 +40,14 @@ use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
 use hopcheck_net::{Config, LINEAGE_SERVICE, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
-use hopcheck_uplink::{LOSS_SERVICE, PRESENCE_SERVICE, Presence};
+use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
 use self::hub::Hub;
+pub use self::lost::{Kept, kept_by, lost_lines};
 use self::office::Office;
-pub use self::restores::{Kept, kept_by};
+pub use self::restores::drill_mark;
 use crate::process::stop_signal;
 
 /// What the tasks of a log node share.
@@ -119,6 +121,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         loop {
             node.log.set_reached(node.presence.next_beat().await);
             node.log.set_machine_stuck(node.ledger.is_stuck());
+            node.log.set_halt(restores::halt(&node));
         }
     };
     let mut progress = node.ledger.progress();
@@ -163,7 +166,6 @@ impl LogNode {
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
             LINEAGE_SERVICE => drop(tokio::spawn(links::serve_lineage(self, link))),
-            LOSS_SERVICE => drop(tokio::spawn(restores::serve_loss(self, link))),
             alerts::lost::SERVICE => drop(tokio::spawn(alerts::lost::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(async move {
                 let _place = self.room.for_request()?;

@@ -1,21 +1,31 @@
-//! What each restore or recovery of the log kept, and what it lost.
+//! What each restore or recovery of the log kept and lost, and the halt of a log that was rolled back.
 
-use std::ops::ControlFlow;
-use std::sync::Arc;
-
-use anyhow::Context;
+use bytes::Bytes;
 use hopcheck_cluster::BlindSpots;
 use hopcheck_cluster::message::{Ancestry, Restore};
-use hopcheck_ledger::{Entry, Ledger, Query};
-use hopcheck_log::{Deposed, Leadership, StoppedNode, Term};
+use hopcheck_ledger::{Entry, Error, Ledger};
+use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Position;
-use hopcheck_net::{Config, Link};
-use hopcheck_uplink::Lineage;
+use hopcheck_uplink::Reached;
 
+use super::office::{Event, Office};
 use super::{LogNode, lineage};
 
 const BLOB: &str = "restores";
+const DRILL: &str = "drill";
+/// What a gateway or a verifier had heard of this log before its disks went back.
+const ROLLED_BACK: &str = "rolled-back";
 const FORMAT_VERSION: u8 = 1;
+
+/// The entry that makes a restored log a drill, or the real one again.
+pub fn drill_mark(is_drill: bool) -> Bytes {
+    Entry::value(DRILL, FORMAT_VERSION, &is_drill).encode()
+}
+
+/// A drill must not speak for the cluster that it is a copy of.
+pub fn is_drill(node: &LogNode) -> bool {
+    node.ledger.head().value(DRILL, FORMAT_VERSION).unwrap_or(false)
+}
 
 pub fn ancestry(node: &LogNode) -> Ancestry {
     let restores = node.ledger.head().value(BLOB, FORMAT_VERSION).unwrap_or_default();
@@ -54,42 +64,51 @@ fn settled_through(ledger: &Ledger) -> Position {
     untimed.last().map_or(stored, |it| it.position)
 }
 
-/// Hears from a gateway or a verifier how far the log that this one has replaced had got.
-pub async fn serve_loss(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
-    let (old, reached): (Lineage, u64) = link.receiver.recv().await?;
-    let _turn = node.noting_loss.lock().await;
-    let Leadership::Leading(term) = node.log.leadership().borrow().clone() else { return Ok(()) };
-    let Ancestry { founded_us, mut restores } = ancestry(&node);
-    if let Some(last) = restores.last_mut()
-        && old.founded_us == founded_us
-        && old.generation < last.unix_s
-        && Position(reached) > last.lost_through.unwrap_or(last.kept_through)
-    {
-        last.lost_through = Some(Position(reached));
-        tracing::warn!(after = %last.kept_through, through = reached, "these positions were lost");
-        log(&node, term, &restores).await?;
+/// Hears how far a gateway or a verifier knows a log to have got, before anything else that it sends.
+/// If that is past the end of this very log, the term ends, and no leader serves the log again.
+pub async fn hear(node: &LogNode, office: &Office, reached: Reached) -> Result<(), Deposed> {
+    if reached.lineage != lineage::of(node) {
+        return note_loss(node, office.term, reached).await;
+    }
+    let is_ahead = || Some(Position(reached.position)) > node.ledger.reached();
+    // This leader may have been deposed, and the peer have heard its successor.
+    if is_ahead() && node.log.read_index(office.term).await.map(|_| is_ahead())? {
+        let entry = Entry::value(ROLLED_BACK, FORMAT_VERSION, &reached);
+        let logging = node.log.propose(office.term, entry.encode());
+        office.send(Event::Failed(Error::Interrupted)).await?;
+        logging.await?;
+        tracing::error!("{}", halt(node).unwrap_or_default());
+        return Err(Deposed);
     }
     Ok(())
 }
 
-/// The last step of a stopped node's log.
-pub struct Kept {
-    pub position: Position,
-    /// When it was logged, if there is one and that is known.
-    pub unix_us: Option<u64>,
+/// Why the log can't be served. A recovery or a restore ends that, since it begins another lineage.
+pub fn halt(node: &LogNode) -> Option<String> {
+    node.ledger.blob(ROLLED_BACK)?;
+    let reached: Reached = node.ledger.head().value(ROLLED_BACK, FORMAT_VERSION)?;
+    (reached.lineage == lineage::of(node)).then(|| {
+        format!(
+            "the log nodes' disks have been rolled back: the log had reached position {}, and has \
+             lost acknowledged changes. Put the current disks back, or to go on without those \
+             changes, see `hopcheck log recover --help`",
+            reached.position
+        )
+    })
 }
 
-/// Applies the log of the node `name`, to see where it ends.
-pub fn kept_by(config: &Config, name: &str, stopped: &StoppedNode) -> anyhow::Result<Kept> {
-    let data_dir = config.node(name)?.data_dir.as_ref().context("it has no `data_dir`")?;
-    let mut machine = super::open_ledger(config, data_dir)?;
-    stopped.replay(&mut machine)?;
-    let (ledger, mut unix_us) = (machine.ledger(), None);
-    let position = ledger.head().position;
-    let last = Query { positions: position..=position, ..Query::default() };
-    ledger.search(&last, |_, record| {
-        unix_us = record.unix_us;
-        ControlFlow::Break(())
-    })?;
-    Ok(Kept { position, unix_us })
+/// Notes how far the log that this one has replaced had got.
+async fn note_loss(node: &LogNode, term: Term, old: Reached) -> Result<(), Deposed> {
+    let _turn = node.noting_loss.lock().await;
+    let (Ancestry { founded_us, mut restores }, through) = (ancestry(node), Position(old.position));
+    if let Some(last) = restores.last_mut()
+        && old.lineage.founded_us == founded_us
+        && old.lineage.generation < last.unix_s
+        && through > last.lost_through.unwrap_or(last.kept_through)
+    {
+        last.lost_through = Some(through);
+        tracing::warn!(after = %last.kept_through, %through, "these positions were lost");
+        log(node, term, &restores).await?;
+    }
+    Ok(())
 }

@@ -56,7 +56,7 @@ pub async fn lead(
             }
         }
     }
-    if super::restores::note(node, term).await.is_err() {
+    if super::restores::note(node, term).await.is_err() || super::restores::halt(node).is_some() {
         return Ok(());
     }
     match Driver::run(node, term).await {

@@ -1,10 +1,14 @@
 //! An operator's mistakes and restores put several logs on the log nodes' disks.
 //!
-//! Each run plays one story, in an order and with pauses that its seed draws. In the end all nodes
-//! must hold one log, which has every acknowledged entry that the operator didn't give up.
+//! Each run plays one story, in an order and with pauses that its seed draws, and then a few
+//! [incidents](incidents). After each, all nodes must hold one log, which has every acknowledged entry
+//! that the operator didn't give up.
 
+mod gateway;
+mod incidents;
 mod node;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -12,7 +16,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use hopcheck_log::{Admin, Host, LogError, StoppedNode};
-use hopcheck_net::Config;
+use hopcheck_net::{Config, HistoryId};
 use parking_lot::Mutex;
 
 use crate::faults::Faults;
@@ -56,10 +60,11 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
         1 => stage.bring_in_a_drill().map(|()| "drills"),
         _ => stage.restore(),
     }?;
-    let ended_ms = stage.world.now_ms;
     stage.settle()?;
     stage.check()?;
-    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), ended_ms, [(story, 1)]))
+    let mut counts = incidents::play(&mut stage)?;
+    counts.insert(story, 1);
+    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), stage.world.now_ms, counts))
 }
 
 impl Stage {
@@ -89,25 +94,28 @@ impl Stage {
     /// A backup is restored on a spare machine, which later takes a node's place.
     fn bring_in_a_drill(&mut self) -> Result<(), String> {
         let (backup, name) = (self.back_up()?, self.shuffled().remove(0));
-        let (mut config, spare) = (self.logs.config.lock().clone(), self.world.data_dir("spare"));
-        let is_elsewhere = self.world.dice.percent(50);
-        for node in &mut config.nodes {
-            node.data_dir = Some(spare.clone());
-            node.address += if is_elsewhere { "0" } else { "" };
-        }
-        self.choose(config, &name, Some(backup))?;
-        // At the same addresses, only a later change tells a drill from a restore.
-        if !is_elsewhere {
-            self.settle()?;
-        }
         self.stop_all();
-        self.world.disk(&name).replace(false);
-        fs::rename(spare, self.world.data_dir(&name)).expect("a data folder");
+        self.put_in_a_drill(&name, backup)?;
         self.start_all(self.shuffled())?;
         self.wait(2000, 3000)?;
         self.world.kill(&name);
         self.world.disk(&name).replace(false);
         self.world.start(&name);
+        Ok(())
+    }
+
+    /// The drill has a cluster file of its own, which may have the real addresses.
+    fn put_in_a_drill(&mut self, name: &str, backup: PathBuf) -> Result<(), String> {
+        let (mut config, spare) = (self.logs.file_of("spare"), self.world.data_dir("spare"));
+        config.log_id.set(self.logs.file_of(name).log_id.get());
+        let is_elsewhere = self.world.dice.percent(50);
+        for node in &mut config.nodes {
+            node.data_dir = Some(spare.clone());
+            node.address += if is_elsewhere { "0" } else { "" };
+        }
+        self.choose(config, name, Some(backup))?;
+        self.world.disk(name).replace(false);
+        fs::rename(spare, self.world.data_dir(name)).expect("a data folder");
         Ok(())
     }
 
@@ -124,13 +132,11 @@ impl Stage {
         self.take_acknowledged();
         for (name, backup) in order.iter().zip(backups) {
             self.world.disk(name).replace(false);
-            let config = self.logs.config.lock().clone();
-            self.choose(config, name, Some(backup))?;
+            let id = self.choose(self.logs.file_of(name), name, Some(backup))?;
+            order.iter().for_each(|name| self.logs.file_of(name).log_id.set(Some(id)));
         }
         order[..count].reverse();
-        let last_chosen = order[0].clone();
         if self.world.dice.percent(40) {
-            // As the manual says. Nothing more may be asked of the operator.
             if count == 1 && self.world.dice.percent(50) {
                 return self.start_a_majority_first(order).map(|()| "restores_by_a_majority");
             }
@@ -138,18 +144,7 @@ impl Stage {
             return Ok("restores");
         }
         self.start_all(self.shuffled())?;
-        self.wait(3000, 4000)?;
-        let is_waiting = |name: &String| self.logs.status(name).is_some_and(|it| !it.caught_up);
-        if !order.iter().any(is_waiting) {
-            return Ok("restores_in_any_order");
-        }
-        // The operator settles for the log that has been in use.
-        self.stop_all();
-        let last_leader = self.record.lock().acknowledged.last().map(|(_, name)| name.clone());
-        let config = self.logs.config.lock().clone();
-        self.choose(config, &last_leader.unwrap_or(last_chosen), None)?;
-        self.logs.listed().iter().for_each(|name| self.world.start(name));
-        Ok("restores_refused")
+        Ok("restores_in_any_order")
     }
 
     /// The rest come back one at a time, with their old disks, once the log has gone on.
@@ -178,7 +173,7 @@ impl Stage {
     }
 
     fn take_acknowledged(&mut self) -> Vec<Entry> {
-        self.record.lock().acknowledged.drain(..).map(|(entry, _)| entry).collect()
+        self.record.lock().acknowledged.drain(..).map(|it| it.entry).collect()
     }
 
     /// Gives the log some entries, and a few elections.
@@ -198,35 +193,40 @@ impl Stage {
         let (config, target) = (self.logs.config.lock().clone(), folder.clone());
         self.operate(move |host| {
             let (admin, target) = (Admin::on(host, &config), target.clone());
-            async move { admin.backup(&target, |_, _| {}).await.map(drop) }
+            async move { admin.backup(&target, |_, _| {}).await }
         })?;
         Ok(folder)
     }
 
-    /// Restores a backup on a stopped node, or with none, recovers from its disk.
+    /// Restores a backup on a stopped node, or with none, recovers from its disk. The new log is
+    /// named in the file that was given.
     fn choose(
         &mut self,
         config: Config,
         name: &str,
         backup: Option<PathBuf>,
-    ) -> Result<(), String> {
+    ) -> Result<HistoryId, String> {
         let name = name.to_owned();
-        self.operate(move |host| {
-            let node = StoppedNode::open_on(host, &config, &name);
-            std::future::ready(node.and_then(|mut node| match &backup {
-                Some(backup) => node.restore(backup).map(drop),
-                None => node.recover().map(drop),
-            }))
-        })
+        let choose = move |host| {
+            let mut node = StoppedNode::open_on(host, &config, &name)?;
+            match &backup {
+                Some(backup) => _ = node.restore(backup, None)?,
+                None => _ = node.recover()?,
+            }
+            let id = node.history().expect("it has begun one").id();
+            config.log_id.set(Some(id));
+            Ok(id)
+        };
+        self.operate(move |host| std::future::ready(choose(host)))
     }
 
     /// Runs an operator's command to its end, as a process of its own.
-    fn operate<F>(
+    fn operate<T: Send + 'static, F>(
         &mut self,
         command: impl Fn(Arc<dyn Host>) -> F + Send + Sync + 'static,
-    ) -> Result<(), String>
+    ) -> Result<T, String>
     where
-        F: Future<Output = Result<(), LogError>> + Send,
+        F: Future<Output = Result<T, LogError>> + Send,
     {
         let (command, outcome) = (Arc::new(command), Arc::new(Mutex::new(None)));
         let told = outcome.clone();
@@ -267,15 +267,16 @@ impl Stage {
         let goal = self.record.lock().acknowledged.len() + self.world.dice.within(5, 40) as usize;
         self.wait_until(|stage| {
             let record = stage.record.lock();
-            record.acknowledged.get(goal).is_some_and(|(entry, _)| {
-                record.machines.values().all(|machine| machine.0.lock().contains(entry))
+            record.acknowledged.get(goal).is_some_and(|it| {
+                record.machines.values().all(|machine| machine.0.lock().contains(&it.entry))
             })
         })?;
         self.wait_until(|stage| stage.logs.have_applied(0))
     }
 
     fn check(&mut self) -> Result<(), String> {
-        let wanted = [self.kept.clone(), self.take_acknowledged()].concat();
+        let acknowledged = self.take_acknowledged();
+        self.kept.extend(acknowledged);
         let record = self.record.lock();
         let mut logs: Vec<_> = record.machines.values().map(|it| it.0.lock().clone()).collect();
         logs.sort_by_key(Vec::len);
@@ -283,7 +284,8 @@ impl Stage {
         if !logs.iter().all(|log| longest.starts_with(log)) {
             return Err("the nodes take different logs for one".into());
         }
-        match wanted.iter().filter(|entry| !longest.contains(entry)).count() {
+        let longest = BTreeSet::from_iter(longest);
+        match self.kept.iter().filter(|entry| !longest.contains(entry)).count() {
             0 => Ok(()),
             lost => Err(format!("{lost} acknowledged entries are lost")),
         }

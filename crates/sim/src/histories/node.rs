@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use hopcheck_log::{Index, Leadership, Machine, SnapshotWriter};
+use hopcheck_log::{Index, Leadership, Log, Machine, SERVICE, SnapshotWriter, Term};
+use hopcheck_net::HistoryId;
 use parking_lot::Mutex;
 
+use super::gateway;
 use crate::logs::Opener;
 
-/// An entry is the time at which it was proposed, and a number that no other has.
-pub type Entry = (u64, u64);
+/// A number that no other entry has.
+pub type Entry = u64;
 
 #[derive(Clone, Default)]
 pub struct Entries(pub Arc<Mutex<Vec<Entry>>>);
@@ -34,24 +36,36 @@ impl Machine for Entries {
         Ok(())
     }
 
-    fn changed_at_us(&self, later: &[Bytes]) -> u64 {
-        let last = later.last().map(|it| decode(it)).or_else(|| self.0.lock().last().copied());
-        last.map_or(0, |(unix_us, _)| unix_us)
-    }
-
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
         let bytes = postcard::to_stdvec(&*self.0.lock()).map_err(io::Error::other)?;
         Ok(Box::new(|folder| fs::write(folder.join("entries"), bytes)))
     }
 }
 
+#[derive(Clone, Copy)]
+pub struct Acknowledged {
+    pub entry: Entry,
+    pub log: HistoryId,
+}
+
 /// What the nodes have done.
 #[derive(Default)]
 pub struct Record {
     pub machines: BTreeMap<String, Entries>,
-    /// Each with the leader that acknowledged it.
-    pub acknowledged: Vec<(Entry, String)>,
+    pub acknowledged: Vec<Acknowledged>,
+    /// For each gateway, the log that it last had an acknowledgement from.
+    pub followed: BTreeMap<String, HistoryId>,
     proposed: u64,
+}
+
+/// Proposes a new entry, and says which log has acknowledged it.
+pub async fn propose(log: &Log, term: Term, record: &Mutex<Record>) -> Option<HistoryId> {
+    record.lock().proposed += 1;
+    let entry = record.lock().proposed;
+    log.propose(term, postcard::to_stdvec(&entry).expect("plain data").into()).await.ok()?;
+    let log = log.status().history.expect("it runs").id();
+    record.lock().acknowledged.push(Acknowledged { entry, log });
+    Some(log)
 }
 
 /// Proposes one entry after another whenever it leads.
@@ -64,17 +78,20 @@ pub async fn run(opener: &Opener, record: Arc<Mutex<Record>>) -> anyhow::Result<
         loop {
             environment.dice.sleep_ms(1, 20).await;
             let Leadership::Leading(term) = log.leadership().borrow().clone() else { continue };
-            record.lock().proposed += 1;
-            let entry = (environment.network.unix_us(), record.lock().proposed);
-            let bytes = postcard::to_stdvec(&entry).expect("plain data");
-            if log.propose(term, bytes.into()).await.is_ok() {
-                record.lock().acknowledged.push((entry, environment.name.clone()));
-            }
+            propose(&log, term, &record).await;
         }
     };
     let serving = async {
+        let mut tasks = tokio::task::JoinSet::new();
         while let Some(link) = links.recv().await {
-            log.serve(link);
+            match link.service.as_str() {
+                SERVICE => log.serve(link),
+                gateway::SERVICE => {
+                    let config = opener.config.clone();
+                    tasks.spawn(gateway::serve(link, log.clone(), config, record.clone()));
+                }
+                _ => {}
+            }
         }
     };
     tokio::select! {

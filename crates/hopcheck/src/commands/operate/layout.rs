@@ -166,18 +166,11 @@ impl Layout {
     }
 }
 
-/// Has `write` make a draft, and puts it in place so that a reader, or a power cut, sees all of it
-/// or none. The nodes' data is useless without the cluster's id.
+/// The nodes' data is useless without the cluster's id, so a power cut mustn't tear these files.
 pub fn replace_durably(
     path: &Path,
     write: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let replace = || {
-        let draft = path.with_extension("draft");
-        write(&draft)?;
-        fs::File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, path)?;
-        anyhow::Ok(fs::File::open(path.parent().context("it has no folder")?)?.sync_all()?)
-    };
-    replace().with_context(|| format!("can't write {}", path.display()))
+    hopcheck_net::replace_durably(path, write)
+        .with_context(|| format!("can't write {}", path.display()))
 }

@@ -24,7 +24,9 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        run(Config::load(&self.config)?, &self.name)
+        let config = Config::load(&self.config)?;
+        config.follow_log_id(self.config)?;
+        run(config, &self.name)
     }
 }
 

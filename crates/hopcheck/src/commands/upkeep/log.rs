@@ -6,13 +6,15 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_log::{Admin, Condition, Holdings, LogStatus, StoppedNode};
+use hopcheck_model::Position;
 use hopcheck_net::{Config, Node, Role};
 use hopcheck_node::Kept;
 use serde_json::json;
+use serde_json::value::RawValue;
 
 use super::certs::ADMIN;
 use crate::commands::block_on;
-use crate::output::{Exit, Printer, progress};
+use crate::output::{Escaped, Exit, Printer, progress};
 
 /// Look after the log nodes: their state, replacing one, backups and recovery
 #[derive(clap::Args)]
@@ -39,20 +41,44 @@ enum Action {
     },
     /// Start the log again from a backup
     ///
-    /// Run it on one log node's machine, with that node stopped and its data folder empty. The
-    /// other log nodes copy the result. Everything acknowledged after the backup is lost.
+    /// Run it on one log node's machine, with that node stopped and its data folder empty. It
+    /// writes the new log's id into the cluster file, which every machine must then get. The other
+    /// log nodes copy the result. Everything acknowledged after the backup is lost.
     Restore {
         #[command(flatten)]
         source: Source,
+        #[command(flatten)]
+        purpose: Purpose,
         /// A folder made by `hopcheck log backup`
         backup: PathBuf,
     },
     /// Start the log again from one node's disk, when too many others are lost
     ///
     /// Stop the node with the most complete log (see `hopcheck log status`), run this on its
-    /// machine, and start it again. The other log nodes set their own data aside and copy its.
+    /// machine, and start it again. It writes the new log's id into the cluster file. The other log
+    /// nodes set their own data aside and copy its, once their machines have that file.
     /// Changes that only the lost disks had are lost, even if they were acknowledged.
     Recover(Source),
+    /// List the changes that a restore or a recovery lost, from a copy of the old log
+    Lost {
+        /// A log node's `log/set-aside`, or the `log` folder in a data folder that was moved away
+        folder: PathBuf,
+        /// The last position that was kept, as `hopcheck status` gives it
+        #[arg(long, value_name = "POSITION")]
+        after: u64,
+    },
+}
+
+/// One is needed if the cluster's name or its log nodes' addresses aren't those of the backup.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct Purpose {
+    /// Make a copy for practice or tests, which never posts an alert. Give it a cluster file of its own
+    #[arg(long)]
+    drill: bool,
+    /// Take the place of the cluster that the backup is of, and post to its webhooks
+    #[arg(long)]
+    take_over: bool,
 }
 
 #[derive(clap::Args)]
@@ -82,7 +108,8 @@ const LOSS: &str = "changes, edits of the network, intents, waivers, where alert
                     keys. Later positions will be given out again.";
 const AFTERWARDS: &str = "Start it and the other log nodes, and have each switch send its tables again \
                           with `resync`. If a gateway or a verifier has kept running, `hopcheck \
-                          status` will then say how many positions were lost.";
+                          status` will then say how many positions were lost. `hopcheck log lost` \
+                          lists them from a copy of the old log.";
 const REVOCATIONS: &str = "Revocations are kept if any node still has them. If none may, run `hopcheck log \
                            status` where you ran `certs --revoke`, once the log has a leader.";
 
@@ -93,8 +120,11 @@ impl Args {
                 Action::Status(cluster) => status(&cluster.admin()?, printer).await,
                 Action::Members(cluster) => members(&cluster, printer).await,
                 Action::Backup { cluster, folder } => backup(&cluster, folder, printer).await,
-                Action::Restore { source, backup } => source.restore(backup, printer).await,
+                Action::Restore { source, purpose, backup } => {
+                    source.restore(purpose, backup, printer).await
+                }
                 Action::Recover(source) => source.recover(printer).await,
+                Action::Lost { folder, after } => lost(folder, Position(after), printer),
             }
         })
     }
@@ -174,11 +204,42 @@ async fn backup(cluster: &Cluster, folder: PathBuf, printer: &mut Printer) -> an
     Ok(printer.either(&json!({"path": folder, "last_index": index}), plain)?)
 }
 
+fn lost(folder: PathBuf, after: Position, printer: &mut Printer) -> anyhow::Result<()> {
+    ensure!(
+        folder.join("segments").is_dir() && folder.join("snapshots").is_dir(),
+        "{} is no copy of a log: it lacks `segments` or `snapshots`",
+        folder.display()
+    );
+    // On the same file system, the ledger's files are linked instead of copied.
+    let scratch = tempfile::tempdir_in(&folder).or_else(|_| tempfile::tempdir())?;
+    let mut count = 0;
+    hopcheck_node::lost_lines(&folder, after, scratch.path(), |line| {
+        count += 1;
+        let line = RawValue::from_string(line)?;
+        Ok(printer.either(&line, Escaped(line.get()))?)
+    })?;
+    Ok(printer.text(format_args!("Steps after position {after}: {count}."))?)
+}
+
 impl Source {
-    async fn restore(self, backup: PathBuf, printer: &mut Printer) -> anyhow::Result<()> {
+    async fn restore(
+        self,
+        Purpose { drill, take_over }: Purpose,
+        backup: PathBuf,
+        printer: &mut Printer,
+    ) -> anyhow::Result<()> {
+        let mark = (drill || take_over).then(|| hopcheck_node::drill_mark(drill));
+        let origin = hopcheck_log::other_origin(&backup, &Config::load(&self.config)?)?;
+        if let Some(origin) = origin.filter(|_| mark.is_none()) {
+            bail!(
+                "nothing was changed, because the backup is of {origin}, unlike the cluster file. \
+                 Give --drill for a copy that never posts an alert, or --take-over if this cluster \
+                 replaces that one"
+            );
+        }
         let mut node = self.open_unless_outdone(false).await?;
         let spinner = progress::spinner("checking and copying the backup");
-        let index = node.restore(&backup)?;
+        let index = node.restore(&backup, mark)?;
         spinner.finish_and_clear();
         self.report(&node, index, "Everything acknowledged since the backup is lost", printer)
     }
@@ -249,6 +310,16 @@ impl Source {
         lost: &str,
         printer: &mut Printer,
     ) -> anyhow::Result<()> {
+        let id = node.history().context("the new log has no id")?.id();
+        let (file, line) = (self.config.display(), id.line());
+        let written = Config::write_log_id(&self.config, id);
+        let copying = match &written {
+            Ok(()) => format!("{file} now has `{line}`. Copy it to every machine"),
+            Err(error) => format!(
+                "{file} can't be written: {error}. On every machine, put `{line}` at the top of the \
+                 cluster file, in place of any other `log_id`"
+            ),
+        };
         // A generation is the next whole second, which no later restore may share.
         std::thread::sleep(
             Duration::from_secs(1)
@@ -261,10 +332,14 @@ impl Source {
         let time = unix_us.map(|us| UNIX_EPOCH + Duration::from_micros(us));
         let time = time.map(|it| humantime::format_rfc3339_seconds(it).to_string());
         let when = time.as_ref().map(|it| format!(", logged at {it}")).unwrap_or_default();
-        let json =
-            json!({"name": name, "last_index": index, "kept_through": position, "kept_time": time});
-        let plain =
-            format!("{done}, through position {position}{when}.\n{lost}: {LOSS}\n{AFTERWARDS}");
+        let json = json!({
+            "name": name, "last_index": index, "kept_through": position, "kept_time": time,
+            "log_id": id.to_string(), "is_in_file": written.is_ok(),
+        });
+        let plain = format!(
+            "{done}, through position {position}{when}.\n{lost}: {LOSS}\n{copying}: nodes wait \
+             until they have it.\n{AFTERWARDS}"
+        );
         printer.either(&json, plain)?;
         Ok(config.tls.iter().try_for_each(|_| printer.text(REVOCATIONS))?)
     }

@@ -1,7 +1,7 @@
 //! Log nodes that were paused while a recovery gave them up, and that wake with their old log.
 
 use super::members::{FIRST_THREE, run, start, write_file};
-use super::{CONFIG, changes, history, upkeep};
+use super::{CONFIG, changes, copy_log_id, history, upkeep};
 use crate::harness::{Background, Cluster, Run, eventually, free_ports};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -9,11 +9,14 @@ use std::collections::BTreeSet;
 use std::net::{TcpListener, TcpStream};
 
 const GIVEN_UP: [&str; 2] = ["log2", "log3"];
+const OLD_FILE: &str = "cluster/old.toml";
 
-/// The new log has three changes, and the old one has the first two.
+/// The new log has three changes, and the old one has the first two. The machines that were given up
+/// have the file from before, `OLD_FILE`.
 struct Recovered {
     /// Those of the new log that run, beginning with the chosen `log1`.
     nodes: Vec<Background>,
+    old: [Background; 2],
     cluster: Cluster,
     _ports: TcpListener,
 }
@@ -22,13 +25,16 @@ impl Recovered {
     /// The new file has `log1` and the nodes of `kept` as they were, and `new` at new addresses.
     fn with(kept: &[&str], new: &[&str]) -> Self {
         let (mut cluster, (port, _ports)) = (Cluster::fabric(&[]), free_ports());
+        std::fs::copy(cluster.dir.path().join(CONFIG), cluster.dir.path().join(OLD_FILE)).unwrap();
+        GIVEN_UP.iter().for_each(|name| cluster.kill(name));
+        let old = GIVEN_UP.map(|name| start(&cluster, name, OLD_FILE));
         cluster.submit(&changes(1..=2)).exits(1);
         eventually("every log node has them", || {
             let lines = upkeep(&cluster, "log status --json").json();
             let ends = lines.iter().map(|it| it["status"]["last_index"].as_u64());
             (BTreeSet::from_iter(ends).len() == 1).then_some(())
         });
-        GIVEN_UP.iter().for_each(|name| cluster.signal(name, Signal::SIGSTOP));
+        signal(&old, Signal::SIGSTOP);
         cluster.kill("log1");
         let mut logs = vec![FIRST_THREE[0]];
         logs.extend(kept.iter().map(|name| (*name, None)));
@@ -37,6 +43,7 @@ impl Recovered {
         let gone = Vec::from_iter(BTreeSet::from_iter(GIVEN_UP.iter().chain(new).copied()));
         let recover = format!("log recover --name log1 --give-up {}", gone.join(","));
         run(&cluster, &recover, "next.toml").exits(0);
+        copy_log_id(&cluster, "next.toml", CONFIG);
         let running = ["log1"].iter().chain(new);
         let nodes = running.map(|name| start(&cluster, name, "next.toml")).collect();
         for gateway in cluster.server.split(',') {
@@ -47,11 +54,11 @@ impl Recovered {
             });
         }
         assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
-        Self { nodes, cluster, _ports }
+        Self { nodes, old, cluster, _ports }
     }
 
     fn wake_the_old(&self) {
-        GIVEN_UP.iter().for_each(|name| self.cluster.signal(name, Signal::SIGCONT));
+        signal(&self.old, Signal::SIGCONT);
     }
 
     fn is_ready(&self) -> bool {
@@ -77,6 +84,16 @@ impl Recovered {
         let run = self.cluster.run("submit", &["--deadline-ms", "120000", "-"], &changes(4..=4));
         assert_eq!(run.verdicts(), ["spine1 4 safe"]);
         assert_eq!(history(&self.cluster).len(), 4);
+    }
+
+    fn start_the_old_again_once_they_stop(&mut self, why: &str) {
+        for node in &mut self.old {
+            eventually("it has stopped", || node.try_wait().unwrap());
+        }
+        let _old = GIVEN_UP.map(|name| start(&self.cluster, name, OLD_FILE));
+        eventually("both say why they wait", || {
+            (upkeep(&self.cluster, "log status").stdout.matches(why).count() == 2).then_some(())
+        });
     }
 
     fn restart_gateway(&mut self, file: &str) -> Background {
@@ -117,33 +134,27 @@ fn nor_does_a_gateway_that_starts_while_it_can_reach_a_node_of_the_new_log() {
     scene.assert_the_new_log_goes_on();
 }
 
-/// It and the old nodes hear just what they would if there had been no recovery.
 #[test]
-#[should_panic = "the gateway follows the old log"]
-fn known_issue_nor_does_one_that_starts_with_the_old_file() {
+fn nor_does_one_that_starts_while_it_can_reach_only_the_old_log() {
     let mut scene = Recovered::with(&[], &["log2", "log3"]);
     scene.let_the_old_log_run(3);
     let _gateway = scene.restart_gateway(CONFIG);
     scene.await_refusal();
+    scene.assert_the_new_log_goes_on();
+}
+
+#[test]
+fn old_machines_that_get_the_new_file_stop_although_they_hear_no_holder_of_the_new_log() {
+    let mut scene = Recovered::with(&[], &["log2", "log3"]);
+    scene.let_the_old_log_run(3);
+    scene.await_refusal();
+    copy_log_id(&scene.cluster, "next.toml", OLD_FILE);
+    scene.start_the_old_again_once_they_stop("no node within reach holds the log");
 }
 
 #[test]
 fn old_machines_whose_names_new_ones_have_stop_when_they_wake() {
     let mut scene = Recovered::with(&[], &["log2", "log3"]);
     scene.wake_the_old();
-    let cluster = &mut scene.cluster;
-    let old_statuses = |cluster: &Cluster| {
-        let lines = upkeep(cluster, "log status --json").json().into_iter();
-        Vec::from_iter(lines.filter(|it| it["name"] != "log1").map(|it| it["status"].clone()))
-    };
-    let is_gone = |name| {
-        let pid = cluster.node(name)["pid"].as_i64().unwrap();
-        kill(Pid::from_raw(pid as i32), None).is_err()
-    };
-    eventually("both have stopped", || GIVEN_UP.into_iter().all(is_gone).then_some(()));
-    GIVEN_UP.iter().for_each(|name| cluster.restart(name));
-    eventually("both say why they wait", || {
-        let says_why = |it: &serde_json::Value| it.to_string().contains("without this node");
-        old_statuses(cluster).iter().all(says_why).then_some(())
-    });
+    scene.start_the_old_again_once_they_stop("cluster file is out of date");
 }

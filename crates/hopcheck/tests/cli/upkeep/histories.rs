@@ -1,8 +1,9 @@
 //! Disks of different logs in one cluster: second foundings, drills, and restores that compete.
 
+use super::members::{run, start};
 use super::relays::Relays;
 use super::{CONFIG, await_log_status, changes, history, replace_log, upkeep, wipe};
-use crate::harness::{Cluster, Run, change, eventually};
+use crate::harness::{Cluster, change, eventually};
 use std::fs;
 
 const LOGS: [&str; 3] = ["log1", "log2", "log3"];
@@ -49,19 +50,13 @@ fn a_folder_from_a_drill_displaces_nothing() {
     upkeep(&cluster, "log backup saved").exits(0);
     let file = fs::read_to_string(cluster.dir.path().join(CONFIG)).unwrap();
     fs::create_dir(cluster.folder().join("spare")).unwrap();
-    // At other addresses it is a copy. At the same, it is older than the next change.
     for (host, seq) in [("127.0.0.2:", 1), ("127.0.0.1:", 3)] {
         cluster.submit(&changes(seq..=seq)).exits(1);
         cluster.stop();
         let spare = "cluster/spare/cluster.toml";
         fs::write(cluster.dir.path().join(spare), file.replace("127.0.0.1:", host)).unwrap();
-        let restore = ["log", "restore", "saved", "--name", "log3", "--config", spare];
-        Run::new(cluster.dir.path(), &restore, "").exits(0);
+        run(&cluster, "log restore saved --name log3 --drill", spare).exits(0);
         cluster.resume();
-        let is_later = host == "127.0.0.1:";
-        if is_later {
-            cluster.submit(&changes(seq + 1..=seq + 1)).exits(0);
-        }
         let before = history(&cluster);
 
         replace_log(&mut cluster, |it| {
@@ -124,19 +119,15 @@ fn assert_a_node_that_lags_keeps_its_log(drill: impl FnOnce(&mut Cluster)) {
 #[test]
 fn a_drills_follower_displaces_nothing_while_a_peer_is_silent() {
     assert_a_node_that_lags_keeps_its_log(|cluster| {
-        LOGS.iter().for_each(|name| rename(cluster, name, &format!("{name}.disk")));
-        upkeep(cluster, "log restore saved --name log1").exits(0);
-        LOGS.iter().for_each(|name| cluster.restart(name));
+        let spare = "cluster/spare/cluster.toml";
+        fs::copy(cluster.dir.path().join(CONFIG), cluster.dir.path().join(spare)).unwrap();
+        run(cluster, "log restore saved --name log1", spare).exits(0);
+        let _nodes = LOGS.map(|name| start(cluster, name, spare));
         eventually("the drill is whole", || {
             let lines = upkeep(cluster, "log status --json").json();
             let whole = lines.iter().filter(|it| it["status"]["has_recovered"] == true);
             (whole.count() == 3).then_some(())
         });
-        LOGS.iter().for_each(|name| cluster.kill(name));
-        for name in LOGS {
-            rename(cluster, name, &format!("spare/{name}"));
-            rename(cluster, &format!("{name}.disk"), name);
-        }
     });
 }
 
@@ -145,42 +136,50 @@ fn a_restore_into_a_spare_folder_displaces_nothing_while_a_peer_is_silent() {
     assert_a_node_that_lags_keeps_its_log(|cluster| {
         let (folder, spare) = (cluster.dir.path(), "cluster/spare/cluster.toml");
         fs::copy(folder.join(CONFIG), folder.join(spare)).unwrap();
-        let restore = ["log", "restore", "saved", "--name", "log2", "--config", spare];
-        Run::new(folder, &restore, "").exits(0);
+        run(cluster, "log restore saved --name log2", spare).exits(0);
     });
 }
 
 #[test]
-#[should_panic = "it waits beside the drill's folder"]
-fn known_issue_a_restore_goes_on_beside_a_drills_folder() {
+fn a_restore_goes_on_beside_a_drills_folder() {
     let mut cluster = Cluster::fabric(&[]);
     upkeep(&cluster, "log backup saved").exits(0);
-    cluster.stop();
+    LOGS.iter().for_each(|name| cluster.kill(name));
     LOGS.iter().for_each(|name| wipe(&cluster, name));
-    let file = cluster.dir.path().join(CONFIG);
-    let mut config = hopcheck_net::Config::load(&file).unwrap();
-    // So that a peer which has been heard never counts as silent again.
-    config.log.election_timeout_ms = 60_000;
-    config.save(&file).unwrap();
     upkeep(&cluster, "log restore saved --name log1").exits(0);
     let (folder, spare) = (cluster.dir.path(), "cluster/spare.toml");
-    let elsewhere = fs::read_to_string(file).unwrap().replace("127.0.0.1:", "127.0.0.2:");
-    fs::write(folder.join(spare), elsewhere).unwrap();
-    Run::new(folder, &["log", "restore", "saved", "--name", "log3", "--config", spare], "")
-        .exits(0);
+    let file = fs::read_to_string(folder.join(CONFIG)).unwrap();
+    fs::write(folder.join(spare), file.replace("127.0.0.1:", "127.0.0.2:")).unwrap();
+    run(&cluster, "log restore saved --name log3 --drill", spare).exits(0);
 
     ["log1", "log3"].iter().for_each(|name| cluster.restart(name));
-    let once_log1_hears = |cluster: &Cluster, count| {
-        eventually("log1 hears its peers", || {
-            let status = upkeep(cluster, "log status --json").json().first()?["status"].clone();
-            let heard = status["members"].as_array()?.iter().filter(|it| it["reachable"] == true);
-            (heard.count() == count).then_some(status)
-        })
-    };
-    once_log1_hears(&cluster, 2);
+    await_log_status(&cluster, "this disk holds a later one");
     cluster.restart("log2");
-    let why = once_log1_hears(&cluster, 3)["waiting_for"].to_string();
-    assert!(!why.contains(DIVIDED), "it waits beside the drill's folder");
+    assert_eq!(cluster.submit(&changes(1..=1)).verdicts(), ["spine1 1 unsafe loop"]);
+    assert_nothing_is_set_aside(&cluster);
+}
+
+#[test]
+fn nodes_wait_for_the_new_cluster_file_and_go_on_once_they_have_it() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.submit(&changes(1..=2)).exits(1);
+    LOGS.iter().for_each(|name| cluster.kill(name));
+    wipe(&cluster, "log1");
+    let [old, new] = [CONFIG, "cluster/log1.toml"].map(|it| cluster.dir.path().join(it));
+    fs::copy(&old, &new).unwrap();
+    let said = run(&cluster, "log restore saved --name log1", "cluster/log1.toml").exits(0).stdout;
+    assert!(said.contains("now has `log_id = "), "{said}");
+    let _log1 = start(&cluster, "log1", "cluster/log1.toml");
+    LOGS[1..].iter().for_each(|name| cluster.restart(name));
+    eventually("both wait", || {
+        let status = upkeep(&cluster, "log status").stdout;
+        (status.matches("cluster file is out of date").count() == 2).then_some(())
+    });
+    assert_nothing_is_set_aside(&cluster);
+
+    fs::copy(new, old).unwrap();
+    assert_eq!(cluster.submit(&change("spine1", 1, &[])).verdicts(), ["spine1 1 safe"]);
 }
 
 #[test]

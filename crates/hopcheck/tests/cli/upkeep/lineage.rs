@@ -133,7 +133,7 @@ fn a_gateway_that_has_missed_a_restore_gets_no_new_call_refused() {
     let moved = ["gateway2", "verifier1", "verifier2", "verifier3"];
     ["log1", "log2", "log3"].iter().chain(&moved).for_each(|name| cluster.kill(name));
     write_file(&cluster, "next.toml", &[("log4", Some(port))]);
-    run(&cluster, "log restore saved --name log4", "next.toml").exits(0);
+    run(&cluster, "log restore saved --name log4 --take-over", "next.toml").exits(0);
     let _log = start(&cluster, "log4", "next.toml");
     let _others = moved.map(|name| start(&cluster, name, "next.toml"));
     eventually("only gateway2 is ready", || {

@@ -1,80 +1,117 @@
-//! Open bugs: the ways to lose an acknowledged change. Each test is expected to fail.
+//! The ways to lose an acknowledged change, and how each loss shows.
 
-use super::{CONFIG, changes, history, replace_log, upkeep, wipe};
-use crate::harness::{Cluster, Run, eventually};
+use super::{await_log_status, changes, history, replace_log, upkeep, wipe};
+use crate::harness::{Cluster, Run, change, eventually};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
 use std::fs;
 use std::process::Command;
 
 const LOGS: [&str; 3] = ["log1", "log2", "log3"];
 
-/// Records one change, calls `before`, and records another. `lose` is called with all nodes stopped.
-fn assert_both_are_kept(before: impl FnOnce(&mut Cluster), lose: impl FnOnce(&Cluster)) {
+/// It has recorded one change before `between`, and another since.
+fn with_two_changes(between: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::fabric(&[]);
     cluster.submit(&changes(1..=1)).exits(1);
-    before(&mut cluster);
-    cluster.submit(&changes(2..=2)).exits(0);
-    cluster.stop();
-    lose(&cluster);
-    cluster.resume();
-    assert!(history(&cluster).len() == 2, "an acknowledged change is lost");
+    between(&mut cluster);
+    // So the first gateway knows of it. The others hear with the leader's next beat.
+    let first = cluster.server.split(',').next().unwrap();
+    Run::new(cluster.dir.path(), &["submit", "--server", first, "-"], &changes(2..=2)).exits(0);
+    cluster
 }
 
-fn back_up(cluster: &mut Cluster) {
-    upkeep(cluster, "log backup saved").exits(0);
+/// The steps after position 1 in a copy of the log.
+fn lost_in(cluster: &Cluster, folder: &str) -> Vec<Value> {
+    Run::new(&cluster.folder(), &["log", "lost", folder, "--after=1", "--json"], "").exits(0).json()
+}
+
+fn second_step() -> [Value; 1] {
+    [json!({"position": 2, "changes": [changes(2..=2).parse::<Value>().unwrap()]})]
+}
+
+fn await_loss_of_the_second(cluster: &Cluster) {
+    eventually("the loss is known", || {
+        let restore = cluster.status()["restores"][0].clone();
+        (restore["kept_through"] == 1 && restore["lost_through"] == 2).then_some(())
+    });
+    assert_eq!(history(cluster).len(), 1);
 }
 
 #[test]
-#[should_panic = "an acknowledged change is lost"]
-fn old_copies_of_most_disks_lose_nothing() {
-    let copy_all = |cluster: &Cluster| {
+fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
+    let mut cluster = with_two_changes(|cluster| {
+        history(cluster);
+        replace_log(cluster, |cluster| {
+            for name in LOGS {
+                let mut copy = Command::new("cp");
+                copy.args(["-r", name, &format!("{name}.old")]).current_dir(cluster.folder());
+                assert!(copy.status().unwrap().success());
+            }
+        });
+    });
+    replace_log(&mut cluster, |cluster| {
         for name in LOGS {
-            let mut copy = Command::new("cp");
-            copy.args(["-r", name, &format!("{name}.old")]).current_dir(cluster.folder());
-            assert!(copy.status().unwrap().success());
-        }
-    };
-    let put_back = |cluster: &Cluster| {
-        for name in LOGS {
-            wipe(cluster, name);
             let folder = cluster.folder().join(name);
+            fs::rename(&folder, folder.with_extension("new")).unwrap();
             fs::rename(folder.with_extension("old"), folder).unwrap();
         }
-    };
-    assert_both_are_kept(|cluster| replace_log(cluster, copy_all), put_back);
+    });
+    eventually("the gateway says why", || {
+        let readiness = cluster.readiness("gateway1");
+        readiness.contains("rolled back: the log had reached position 2").then_some(())
+    });
+    // No restart ends that, even of those who noticed.
+    let others = ["gateway1", "gateway2", "verifier1", "verifier2", "verifier3"];
+    others[1..].iter().for_each(|name| cluster.kill(name));
+    cluster.signal("gateway1", Signal::SIGSTOP);
+    replace_log(&mut cluster, |_| {});
+    others[1..].iter().for_each(|name| cluster.restart(name));
+    await_log_status(&cluster, "rolled back");
+    upkeep(&cluster, "log status").exits(2);
+    let (forked, second) = (change("spine1", 2, &[]), cluster.server.split(',').nth(1).unwrap());
+    let submit = ["submit", "--server", second, "--deadline-ms=1500", "-"];
+    Run::new(cluster.dir.path(), &submit, &forked).exits(3);
+    // It may still have that change.
+    cluster.kill("gateway2");
+    cluster.signal("gateway1", Signal::SIGCONT);
+
+    replace_log(&mut cluster, |it| {
+        upkeep(it, "log recover --name log1 --give-up log2,log3").exits(0);
+    });
+    await_loss_of_the_second(&cluster);
+    assert_eq!(cluster.submit(&forked).verdicts(), ["spine1 2 safe"]);
 }
 
 #[test]
-#[should_panic = "an acknowledged change is lost"]
-fn a_recovery_from_a_minority_loses_nothing() {
-    let stop_the_first = |cluster: &mut Cluster| {
-        eventually("all have the base", || (cluster.status()["redundant"] == true).then_some(()));
+fn a_recovery_from_a_minority_says_what_it_lost() {
+    let mut cluster = with_two_changes(|cluster| {
+        history(cluster);
+        eventually("all have the change", || {
+            let lines = upkeep(cluster, "log status --json").json();
+            let ends = Vec::from_iter(lines.iter().map(|it| &it["status"]["last_index"]));
+            ends.iter().all(|it| *it == ends[0]).then_some(())
+        });
         cluster.kill("log1");
-    };
-    assert_both_are_kept(stop_the_first, |cluster| {
-        ["log2", "log3"].iter().for_each(|name| wipe(cluster, name));
-        upkeep(cluster, "log recover --name log1 --give-up log2,log3").exits(0);
     });
+    LOGS[1..].iter().for_each(|name| cluster.kill(name));
+    fs::rename(cluster.folder().join("log2"), cluster.folder().join("moved")).unwrap();
+    wipe(&cluster, "log3");
+    upkeep(&cluster, "log recover --name log1 --give-up log2,log3").exits(0);
+    LOGS.iter().for_each(|name| cluster.restart(name));
+    await_loss_of_the_second(&cluster);
+    assert_eq!(lost_in(&cluster, "moved/log"), second_step());
 }
 
 #[test]
-#[should_panic = "an acknowledged change is lost"]
-fn a_restore_loses_nothing() {
-    assert_both_are_kept(back_up, |cluster| {
-        LOGS.iter().for_each(|name| wipe(cluster, name));
-        upkeep(cluster, "log restore saved --name log1").exits(0);
+fn what_a_restore_lost_is_listed_from_the_data_that_was_set_aside() {
+    let mut cluster = with_two_changes(|cluster| _ = upkeep(cluster, "log backup saved").exits(0));
+    let leader = cluster.leader();
+    let chosen = LOGS.into_iter().find(|name| *name != leader).unwrap();
+    replace_log(&mut cluster, |it| {
+        wipe(it, chosen);
+        upkeep(it, &format!("log restore saved --name {chosen}")).exits(0);
     });
-}
-
-#[test]
-#[should_panic = "an acknowledged change is lost"]
-fn a_drill_at_the_clusters_own_addresses_displaces_nothing_that_is_older_than_it() {
-    assert_both_are_kept(back_up, |cluster| {
-        let (folder, spare) = (cluster.dir.path(), "cluster/spare/cluster.toml");
-        fs::create_dir(cluster.folder().join("spare")).unwrap();
-        fs::copy(folder.join(CONFIG), folder.join(spare)).unwrap();
-        Run::new(folder, &["log", "restore", "saved", "--name", "log3", "--config", spare], "")
-            .exits(0);
-        wipe(cluster, "log3");
-        fs::rename(cluster.folder().join("spare/log3"), cluster.folder().join("log3")).unwrap();
-    });
+    await_loss_of_the_second(&cluster);
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    assert_eq!(lost_in(&cluster, &format!("{leader}/log/set-aside")), second_step());
 }

@@ -1,6 +1,6 @@
 //! Commands that are given a cluster file whose log nodes aren't the log's members.
 
-use super::{CONFIG, await_log_status, changes, history, upkeep, wipe};
+use super::{CONFIG, await_log_status, changes, copy_log_id, history, upkeep, wipe};
 use crate::harness::{Background, Cluster, Run, change, eventually, free_ports, hopcheck};
 use hopcheck_net::{Config, Node, Role};
 use nix::sys::signal::Signal;
@@ -184,7 +184,8 @@ fn nodes_that_each_dial_their_peers_at_other_addresses_agree_with_one_gone() {
     assert_eq!(cluster.submit(&changes(1..=1)).verdicts(), ["spine1 1 unsafe loop"]);
 }
 
-/// Recovers on `log1` with two new nodes, while the disks of the other two stay whole.
+/// Recovers on `log1` with two new nodes, while the disks of the other two stay whole. Only
+/// `next.toml` names the new log.
 fn give_up_two(cluster: &mut Cluster, port: u16) -> [Background; 3] {
     cluster.submit(&changes(1..=2)).exits(1);
     eventually("every log node has them", || {
@@ -197,7 +198,9 @@ fn give_up_two(cluster: &mut Cluster, port: u16) -> [Background; 3] {
     write_file(cluster, "next.toml", &logs);
     run(cluster, "log recover --name log1 --give-up log2,log3,log4,log5", "next.toml").exits(0);
     let nodes = logs.map(|it| start(cluster, it.0, "next.toml"));
-    eventually("the new log is followed", || cluster.status()["restores"].get(0).map(drop));
+    eventually("the new log runs", || {
+        (run(cluster, "log status", "next.toml").code == 0).then_some(())
+    });
     nodes
 }
 
@@ -206,12 +209,21 @@ fn nodes_that_a_recovery_gave_up_stay_out_when_they_come_back() {
     let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
     let _nodes = give_up_two(&mut cluster, port);
     ["log2", "log3"].iter().for_each(|name| cluster.restart(name));
-    eventually("both say why they wait", || {
-        let lines = upkeep(&cluster, "log status --json").json();
-        let old = Vec::from_iter(lines.iter().filter(|it| it["name"] != "log1"));
-        assert!(old.iter().all(|it| it["status"]["caught_up"] != true), "two logs run: {old:?}");
-        old.iter().all(|it| it.to_string().contains("without this node")).then_some(())
-    });
+    let both_wait = |why| {
+        eventually(why, || {
+            let lines = upkeep(&cluster, "log status --json").json();
+            let old = Vec::from_iter(lines.iter().filter(|it| it["name"] != "log1"));
+            assert!(
+                old.iter().all(|it| it["status"]["caught_up"] != true),
+                "two logs run: {old:?}"
+            );
+            old.iter().all(|it| it.to_string().contains(why)).then_some(())
+        });
+    };
+    both_wait("cluster file is out of date");
+    copy_log_id(&cluster, "next.toml", CONFIG);
+    both_wait("without this node");
+    eventually("the new log is followed", || cluster.status()["restores"].get(0).map(drop));
 }
 
 #[test]
@@ -238,6 +250,35 @@ fn gateways_do_not_go_over_to_a_log_that_former_members_run() {
     let _nodes = Vec::from_iter(logs.iter().map(|it| start(&cluster, it.0, "next.toml")));
     assert_eq!(cluster.submit(&changes(4..=4)).verdicts(), ["spine1 4 safe"]);
     assert_eq!(history(&cluster).len(), 4);
+}
+
+#[test]
+fn gateways_that_have_followed_a_log_with_no_base_go_on_to_the_real_one() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.submit(&changes(1..=2)).exits(1);
+    let logs = [FIRST_THREE[0], FIRST_THREE[1], ("log4", Some(port))];
+    write_file(&cluster, "next.toml", &logs);
+    let log4 = start(&cluster, "log4", "next.toml");
+    run(&cluster, "log members", "next.toml").exits(0);
+    drop(log4);
+
+    // All else starts again from the old file, with no disk mounted.
+    cluster.stop();
+    let folder = cluster.folder();
+    let disks =
+        FIRST_THREE.map(|(name, _)| [folder.join(name), folder.join(format!("{name}.disk"))]);
+    disks.iter().for_each(|[mounted, away]| fs::rename(mounted, away).unwrap());
+    cluster.resume();
+    FIRST_THREE.iter().for_each(|it| cluster.kill(it.0));
+    FIRST_THREE.iter().for_each(|it| wipe(&cluster, it.0));
+    disks.iter().for_each(|[mounted, away]| fs::rename(away, mounted).unwrap());
+    let _nodes = logs.map(|it| start(&cluster, it.0, "next.toml"));
+    eventually("the gateway follows the real log", || {
+        let readiness = cluster.readiness("gateway1");
+        assert!(!readiness.contains("leads another log"), "{readiness}");
+        readiness.starts_with("HTTP/1.1 200").then_some(())
+    });
+    assert_eq!(history(&cluster).len(), 2);
 }
 
 #[test]
@@ -292,7 +333,9 @@ fn gateways_follow_a_restore_although_each_log_node_has_its_own_way_to_its_peers
         record();
         drop(nodes);
         logs.iter().for_each(|name| wipe(&cluster, name));
-        run(&cluster, &format!("log restore saved{seq} --name {chosen}"), chosen).exits(0);
+        run(&cluster, &format!("log restore saved{seq} --name {chosen} --take-over"), chosen)
+            .exits(0);
+        logs.iter().chain(&[CONFIG]).for_each(|file| copy_log_id(&cluster, chosen, file));
         nodes = logs.map(|name| start(&cluster, name, name));
         record();
     }
@@ -305,7 +348,10 @@ fn a_node_can_be_replaced_after_a_restore_at_other_addresses() {
     cluster.stop();
     let mut logs = [("log1", Some(port)), ("log2", Some(port + 1)), ("log3", Some(port + 2))];
     write_file(&cluster, "moved.toml", &logs);
-    run(&cluster, "log restore saved --name log1", "moved.toml").exits(0);
+    let refusal = run(&cluster, "log restore saved --name log1", "moved.toml").exits(2).stderr;
+    assert!(refusal.contains("Give --drill"), "{refusal}");
+    run(&cluster, "log restore saved --name log1 --take-over", "moved.toml").exits(0);
+    copy_log_id(&cluster, "moved.toml", CONFIG);
     let mut nodes = logs.map(|(name, _)| Some(start(&cluster, name, "moved.toml")));
     let await_whole = |file| {
         eventually("the log is whole", || {

@@ -121,7 +121,13 @@ fn a_watch_that_was_away_misses_nothing_of_a_log_that_has_outgrown_the_old() {
     go_back("late", 4..=5);
     assert_eq!(watch.next(5), json!([[1, 4], 2, 3, 4, 5]));
 
-    replace_log(&mut cluster, |it| ["log1", "log2", "log3"].iter().for_each(|name| wipe(it, name)));
+    replace_log(&mut cluster, |it| {
+        ["log1", "log2", "log3"].iter().for_each(|name| wipe(it, name));
+        let file = it.dir.path().join(super::CONFIG);
+        let config = hopcheck_net::Config::load(&file).unwrap();
+        config.log_id.set(None);
+        config.save(&file).unwrap();
+    });
     cluster.run("load", &["base.jsonl"], "").exits(0);
     cluster.submit(&changes(1..=1)).exits(1);
     assert_eq!(watch.next(2), json!([[0, 5], 1]));

@@ -202,7 +202,8 @@ async fn deaf_link(config: &Config) -> Link {
     let transport = Transport::new(config, "gateway1").unwrap();
     for node in config.nodes.iter().filter(|it| it.role == Role::Log).cycle() {
         let Ok(mut link) = transport.connect(node, GATEWAY_SERVICE).await else { continue };
-        if let Ok(Downward::<ToGateway>::Lead { .. }) = link.receiver.recv().await
+        if let Ok(Downward::<ToGateway>::Lead(_)) = link.receiver.recv().await
+            && link.sender.send(&None::<hopcheck_uplink::Reached>).await.is_ok()
             && is_taken(&mut link, 1).await
         {
             return link;

@@ -117,6 +117,10 @@ impl Sender {
         let (urls, source) = (settings.urls(), format!("hopcheck {:x}", lineage.founded_us));
         let (waivers, now_ms) = faults::in_force(serving).await?;
         ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
+        if crate::log_node::restores::is_drill(serving.node) {
+            self.show_hold(serving, urls, "nothing is posted, since this cluster is a drill");
+            return Ok(());
+        }
         let is_restored = self.outbox.generation() != lineage.generation;
         if !urls.is_empty() && self.ask_at <= Instant::now() || is_restored {
             let listed = serving.office.call(|it| (it.blind_statuses(), it.last_placed()));

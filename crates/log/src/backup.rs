@@ -1,0 +1,55 @@
+//! A backup: a snapshot's folder, and the name of the cluster that it was taken of.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use hopcheck_net::Config;
+
+use crate::LogError;
+use crate::raft::{LogId, Members};
+use crate::snapshot::Manifest;
+
+/// Backups of release 0.6.0 and earlier lack it.
+const CLUSTER: &str = "cluster";
+
+/// It comes before the manifest, whose writing syncs the folder.
+pub(crate) fn note_cluster(backup: &Path, config: &Config) -> io::Result<()> {
+    let mut options = File::options();
+    let mut file =
+        options.write(true).create(true).truncate(true).mode(0o600).open(backup.join(CLUSTER))?;
+    writeln!(file, "{}", config.cluster)?;
+    file.sync_all()
+}
+
+/// The last entry that a backup covers, and its manifest, as `read` gives it.
+pub(crate) fn open(
+    backup: &Path,
+    read: impl FnOnce(&Path) -> io::Result<Manifest>,
+) -> Result<(LogId, Manifest), LogError> {
+    let incomplete = || io::Error::other("this is not a complete backup: it has no manifest");
+    let open = || {
+        backup.join("manifest").exists().then_some(()).ok_or_else(incomplete)?;
+        let manifest = read(backup)?;
+        Ok((manifest.covers.last.ok_or_else(incomplete)?, manifest))
+    };
+    open().map_err(LogError::disk(backup))
+}
+
+/// Describes the cluster that a backup was taken of, if its name or its log nodes' addresses are
+/// not those in `config`.
+pub fn other_origin(backup: &Path, config: &Config) -> Result<Option<String>, LogError> {
+    let (_, manifest) = open(backup, Manifest::read)?;
+    let name = fs::read_to_string(backup.join(CLUSTER)).ok();
+    if let Some(name) = name.as_deref().map(str::trim).filter(|it| *it != config.cluster) {
+        return Ok(Some(format!("the cluster {name:?}")));
+    }
+    let addresses = |members: Members| -> BTreeSet<_> {
+        members.nodes.into_values().map(|member| member.address).collect()
+    };
+    let theirs = addresses(manifest.covers.members);
+    let is_other = theirs != addresses(Members::listed_in(config));
+    Ok(is_other.then(|| format!("log nodes at {}", Vec::from_iter(theirs).join(", "))))
+}

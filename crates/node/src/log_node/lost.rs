@@ -1,0 +1,77 @@
+//! Reads a log that no node runs: where it ends, and what it has that a restore lost.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use hopcheck_ledger::{LedgerMachine, Placed, Query, Settings};
+use hopcheck_log::{StoppedNode, replay_folder};
+use hopcheck_model::json::Json;
+use hopcheck_model::{Change, Edit, Network, Position};
+use hopcheck_net::Config;
+use serde::Serialize;
+
+/// The last step of a stopped node's log.
+pub struct Kept {
+    pub position: Position,
+    /// When it was logged, if there is one and that is known.
+    pub unix_us: Option<u64>,
+}
+
+/// Applies the log of the node `name`, to see where it ends.
+pub fn kept_by(config: &Config, name: &str, stopped: &StoppedNode) -> anyhow::Result<Kept> {
+    let data_dir = config.node(name)?.data_dir.as_ref().context("it has no `data_dir`")?;
+    let mut machine = super::open_ledger(config, data_dir)?;
+    stopped.replay(&mut machine)?;
+    let (ledger, mut unix_us) = (machine.ledger(), None);
+    let position = ledger.head().position;
+    let last = Query { positions: position..=position, ..Query::default() };
+    ledger.search(&last, |_, record| {
+        unix_us = record.unix_us;
+        ControlFlow::Break(())
+    })?;
+    Ok(Kept { position, unix_us })
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    position: Position,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    changes: Vec<Json<'a, Change>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    edits: Vec<Json<'a, Edit>>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    sets_intents: bool,
+}
+
+impl<'a> Line<'a> {
+    fn of(network: &'a Network, Placed { position, step, .. }: &'a Placed) -> Self {
+        Self {
+            position: *position,
+            changes: step.changes.iter().map(|it| Json(network, it)).collect(),
+            edits: step.edits.iter().map(|it| Json(network, it)).collect(),
+            sets_intents: step.intents.is_some(),
+        }
+    }
+}
+
+/// Gives `take` a line of JSON for each step after a position in a log's folder, the oldest first.
+/// The ledger is built in `scratch`.
+pub fn lost_lines(
+    folder: &Path,
+    after: Position,
+    scratch: &Path,
+    mut take: impl FnMut(String) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let keep_all = Settings { changes: u64::MAX, max_bytes: u64::MAX, ..Settings::default() };
+    let mut machine = LedgerMachine::open(scratch, keep_all)?;
+    replay_folder(folder, &mut machine)?;
+    let ledger = machine.ledger();
+    let network = ledger.head().setup.context("this copy of the log is empty")?.network;
+    let oldest = ledger.oldest();
+    ensure!(after >= oldest, "this copy no longer has the steps through position {oldest}");
+    for placed in ledger.steps(after) {
+        take(serde_json::to_string(&Line::of(&network, &placed?))?)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,45 @@
+# The cluster file names the log
+
+## The problem
+
+Each founding, restore and recovery already began a log with an identity of its own. But which of two logs should win was
+guessed, from clocks, addresses, who was silent, and a file that noted where a folder had been restored. Each guess had a story in which it was wrong, and each story had a test
+that was expected to fail:
+
+- A drill at the cluster's own addresses displaced the real log (L6), and a real restore waited beside a drill's folder (L70).
+- Nodes that had been given up ran their old log again, and a gateway that started then followed them (L9, L10).
+- A drill under the real name posted to the real webhooks (L64).
+- Disks that were all rolled back lost changes in silence (L2), and no loss could be listed (L5).
+
+The guesses couldn't be mended. A drill's folder and a restored one can be equal byte for byte, so only the operator knows which is which.
+
+## The design
+
+`log restore` and `log recover` write `log_id` into the cluster file. The rules are in `rejoin` (`step_into`, `old_file`) and in the uplink's `Lead::objection`.
+
+| question | chosen | instead of | why |
+|---|---|---|---|
+| The key | `log_id` | `log`, as on paper | `[log]` is a table already |
+| Which file is out of date | Ids are ordered. A new one is above the file's and the disk's, whatever the clock says | "The disk's log descends from the named one" | A second restore may be of a backup from before the first, so it descends from nothing that the old file names. A wrong clock can now only make a node wait |
+| When the file is read | Every 100 ms, on a thread of its own | When a node hears another id | A node that was given up may hear nobody, and must still stop once it has the file |
+| A node with the old file | Waits if a peer holds a later log *and* has a file that names it | Going on, since "any other log is an empty disk" | What it acknowledged would be lost when the file arrived |
+| The same, if the peer only names it | Goes on | Waiting | One wrong file would stop the whole cluster |
+| A drill | An entry that `restore` logs in the same write as its vote | A prefix of the id, so that a drill could displace nothing | A recovery of a drill must displace the drill's other disks |
+| A rollback | The peer answers `Lead` with the last position that it heard. The leader confirms its office, logs a mark, and no leader serves that lineage again | Only ending the term | The next leader would serve a gateway that had restarted. Without the confirmation, a deposed leader would take its successor's positions for a rollback |
+
+The same answer to `Lead` tells a restored log how far the old one had got, which had needed a service of its own.
+
+For L104 the reading was right that a gateway stays with an empty founding. It now isn't bound to a log until that has a base or a step.
+
+## What is left
+
+- A rollback is noticed only by position. If a gateway that restarted too has taken the log past the old end before a survivor connects, it isn't. Survivors connect within
+  a few milliseconds of the election, so this needs all of them paused or cut off.
+- Machines with the old file that reach only each other are a whole cluster. Nothing that they can hear tells them otherwise.
+- A backup of 0.6.0 doesn't have its cluster's name, so only its addresses are compared.
+
+## The test
+
+The simulation's `histories` now gives each machine a file of its own, and has two real uplinks. After its story it plays four incidents: a restore, a recovery, a drill's folder or an old disk, each
+followed by up to 16 restarts, kills, and copies of any file that there has been. The judge keeps each acknowledgement with the log that gave it.
+The floor is that copying the current file is all that the operator does, and both gateways must then be served.
