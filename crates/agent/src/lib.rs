@@ -20,6 +20,7 @@ mod next_hops;
 mod observer;
 mod owner;
 mod process;
+mod propose;
 mod record;
 mod reporter;
 mod route;
@@ -48,6 +49,7 @@ use self::mirror::Mirror;
 use self::neighbours::{Answer, Neighbours, News};
 use self::observer::{Observation, Observer};
 use self::owner::Claim;
+pub use self::propose::propose;
 use self::reporter::{Observed, Progress, Reporter};
 
 /// How long a stopping agent waits for its last verdicts.

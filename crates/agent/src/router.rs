@@ -42,6 +42,12 @@ impl Router {
         Ok(Router { has_kernel_routes, names, configuration, ..Router::default() })
     }
 
+    /// Keeps its routes, so the interfaces and the names of tables must be as they were.
+    pub fn reconfigure(&mut self, dumps: Dumps) -> anyhow::Result<()> {
+        self.configuration = Configuration::read(dumps.texts, &dumps.unread)?;
+        Ok(())
+    }
+
     /// Takes one that the kernel has listed. An IPv6 dump that had to begin again may repeat some.
     pub fn add_dumped(&mut self, dst: Prefix, route: Route) {
         if self.has_kernel_routes {

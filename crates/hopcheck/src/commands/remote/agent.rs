@@ -38,19 +38,15 @@ pub struct Args {
     /// Start although this router's addresses aren't those that the cluster has for the switch
     #[arg(long)]
     renumbered: bool,
+    /// Report nothing, and print the change that installing the edited dumps in this folder would be,
+    /// such as an nft.json. Give that to `hopcheck submit --if-safe -`
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["fpm", "sign_off"])]
+    propose: Option<std::path::PathBuf>,
 }
 
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         crate::commands::operate::start_logging();
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let stop = async {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
-        };
         let settings = hopcheck_agent::Settings {
             switch: self.switch.into(),
             fpm: self.fpm.map(|address| hopcheck_agent::Fpm { address, user: self.fpm_user }),
@@ -62,8 +58,21 @@ impl Args {
             signs_off: self.sign_off,
             is_renumbered: self.renumbered,
         };
+        let client = self.server.connect()?;
+        if let Some(dir) = self.propose {
+            let change = hopcheck_agent::propose(&client, &settings, &dir).await?;
+            return Ok(printer.either(&change, &change)?);
+        }
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let stop = async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        };
         let tell = |verdict: &_| printer.verdict(verdict).and_then(|()| printer.flush());
-        hopcheck_agent::run(&self.server.connect()?, settings, stop, tell).await?;
+        hopcheck_agent::run(&client, settings, stop, tell).await?;
         printer.forgive();
         Ok(())
     }

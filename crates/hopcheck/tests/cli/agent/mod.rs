@@ -14,6 +14,7 @@ mod owners;
 mod pair;
 mod ports;
 mod probed;
+mod proposals;
 mod random;
 mod readings;
 mod restarts;
