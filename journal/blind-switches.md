@@ -24,7 +24,7 @@ So the rule costs 5 to 10% of the passes, and a quarter of those that it took aw
 
 ## What the prototype lacked
 
-These came from working through the argument, before the test ran. The test then found nothing more.
+These came from working through the argument, before the test ran.
 
 - **Another cycle for a header that looped already** is a new `on` finding. The steps of cycles are compared, like the switches that lose.
 - **A loop counts from a transit switch's start too,** so a new one is `unknown` with no walk.
@@ -33,6 +33,8 @@ These came from working through the argument, before the test ran. The test then
 - **Intents under rewrites.** The intent is about the packet as it enters, and the changed state sees another header, perhaps in another shard. Such steps are `unknown` beside a blind switch. That is coarse: it holds all changes on the way to a tunnel's end.
 
 ## What failed
+
+Seeds 2,000 to 29,999 passed 864,449 steps, and six wrongly, all with rewrites. In the one that was reduced, a new `decap` came with an `expect` of black holes, which covered the moved tunnel but not that a `decap` also delivers plain packets. It now needs `inconsistent` too.
 
 Walking upstream through the changed states made a whole make-before-break plan `unknown`: the new way gains a delivery, and the step itself leads packets onto it. Only the first changed state of a path matters, so the walk stops at a changed route lookup.
 It can't stop at a changed door, which may stand for unchanged states too.

@@ -19,6 +19,8 @@ use crate::{Gateway, call, oversize};
 /// The most that a dry run or an atomic step may have.
 const FILE_LINES: usize = MOST_ENTRIES;
 pub(crate) const FILE_BYTES: usize = 256 << 20;
+/// Each takes the leader some hundreds of bytes, however short it is. Routes reach `FILE_BYTES` first.
+const FILE_OBJECTS: usize = 6_000_000;
 
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 type Answer<T> = Result<Response<Replies<T>>, Status>;
@@ -111,14 +113,28 @@ impl Peer {
     }
 }
 
-/// Checks the size of a file that is judged at once.
-pub(crate) fn check_file(lines: usize, bytes: usize) -> Result<(), Status> {
-    if lines > FILE_LINES || bytes > FILE_BYTES {
-        let mib = FILE_BYTES >> 20;
-        let problem = format!("the changes are over {FILE_LINES} lines or {mib} MiB; split them");
-        return Err(Status::out_of_range(problem));
+/// The size of a file that is judged at once, as far as it has been read.
+#[derive(Default)]
+pub(crate) struct FileSize {
+    lines: usize,
+    pub bytes: usize,
+    objects: usize,
+}
+
+impl FileSize {
+    pub fn add(&mut self, line: &[u8]) -> Result<(), Status> {
+        self.lines += 1;
+        self.bytes += line.len();
+        self.objects += memchr::memchr_iter(b'{', line).count();
+        if self.lines > FILE_LINES || self.bytes > FILE_BYTES || self.objects > FILE_OBJECTS {
+            let mib = FILE_BYTES >> 20;
+            let problem = format!(
+                "the changes are over {FILE_LINES} lines or {mib} MiB, or have over {FILE_OBJECTS} JSON objects; split them"
+            );
+            return Err(Status::out_of_range(problem));
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 #[tonic::async_trait]
@@ -155,16 +171,15 @@ impl Hopcheck for Service {
 
     async fn propose(&self, request: Request<Streaming<ProposeRequest>>) -> Answer<SubmitResponse> {
         let (peer, mut requests) = (peer(&request), request.into_inner());
-        let (mut options, mut changes, mut bytes) = (None, Vec::new(), 0);
+        let (mut options, mut changes, mut size) = (None, Vec::new(), FileSize::default());
         loop {
             let unfinished = || Status::invalid_argument("no request said `complete`");
             let request = requests.try_next().await?.ok_or_else(unfinished)?;
             let first = options.get_or_insert_with(|| request.options.clone().unwrap_or_default());
             check_options(first, request.options.as_ref())?;
-            bytes += request.changes.iter().map(|change| change.json.len()).sum::<usize>();
+            request.changes.iter().try_for_each(|change| size.add(&change.json))?;
             peer.upload.add_entries(request.changes.len())?;
             changes.extend(request.changes);
-            check_file(changes.len(), bytes)?;
             if request.complete {
                 break;
             }

@@ -47,7 +47,8 @@ pub(super) fn altered(
         let mut undelivered = gained(bdd, &after.tunnel_ends, &before.tunnel_ends);
         bdd.grow_by(&mut undelivered, new_ends);
         bdd.grow_by_excess(&mut undelivered, before.delivered, after.delivered);
-        let mut unlike = bdd.minus(after.denied, before.denied);
+        let mut unlike = new_ends;
+        bdd.grow_by_excess(&mut unlike, after.denied, before.denied);
         bdd.grow_by_excess(&mut unlike, after.delivered, before.delivered);
         let [looping, lost, undelivered, unlike] = [
             (looping, loops),

@@ -18,7 +18,7 @@ use tonic::Status;
 use super::{Answer, JSON_LINES, Nothing, Problem, Query, Shared, lines, object};
 use crate::call;
 use crate::core::{LineVerdict, Mode, Settings};
-use crate::grpc::check_file;
+use crate::grpc::FileSize;
 use crate::questions::json;
 use crate::server::Peer;
 
@@ -207,13 +207,12 @@ pub(super) async fn split(body: Bytes, peer: &Peer) -> Result<Vec<Change>, Statu
             return Ok(vec![Change { id: 1, json: body }]);
         }
         let unreadable = |error| Status::invalid_argument(format!("{error}"));
-        let (mut changes, mut bytes, packed) = (Vec::<Change>::new(), 0, body.len());
+        let (mut changes, mut size, packed) = (Vec::<Change>::new(), FileSize::default(), body.len());
         for line in Input::new("the body", Cursor::new(body)).map_err(unreadable)? {
             let line = line.map_err(unreadable)?;
-            bytes += line.bytes.len();
+            size.add(&line.bytes)?;
             changes.push(Change { id: line.number, json: line.bytes.into() });
-            check_file(changes.len(), bytes)?;
-            upload.count(bytes.max(packed))?;
+            upload.count(size.bytes.max(packed))?;
         }
         upload.add_entries(changes.len())?;
         let is_unfinished = |it: &Change| {

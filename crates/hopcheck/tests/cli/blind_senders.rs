@@ -81,9 +81,12 @@ fn a_blind_switch_could_use_a_new_tunnel_end() {
     let cluster = chain(&proposal("mid", end, json!("discard")));
     both_exit(&cluster, &proposal("mid", end, json!("decap")), 3);
     both_exit(&cluster, &proposal("mid", end, json!({"ports": ["far"]})), 3);
-    let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": end}}]});
     let ends = [json!({"op": "set_route", "dst": end, "action": "decap"})];
-    both_exit(&cluster, &line("mid", meant, &ends), 0);
+    // It also delivers what is in no tunnel, which leaf1 may deny on another path.
+    for (kinds, code) in [(&["black_hole"][..], 3), (&["black_hole", "inconsistent"], 0)] {
+        let expect = kinds.iter().map(|it| json!({"kind": it, "match": {"dst": end}}));
+        both_exit(&cluster, &line("mid", json!({"expect": Value::from_iter(expect)}), &ends), code);
+    }
 }
 
 #[test]

@@ -66,10 +66,12 @@ fn in_a_line_of_json() {
 }
 
 #[test]
-fn in_a_waiver_a_vouch_or_intents() {
+fn in_a_waiver_a_vouch_intents_or_a_plan() {
     let cluster = Cluster::fabric(&[]);
     let intent = |id| format!(r#"{{"id":"{id}","must":"reach","except":{}}}"#, list("{}", 100_000));
+    let clears = format!(r#"{{"switch":"tor1","ops":{}}}"#, list(r#"{"op":"clear"}"#, 1_000_000));
     for (path, body, problem) in [
+        ("POST /v1/plan", (clears + "\n").repeat(6), "over 6000000 JSON objects"),
         (
             "POST /v1/waivers",
             format!(r#"{{"reason":"a","seconds":5,"expect":{}}}"#, list("{}", 9 << 20)),
