@@ -17,6 +17,8 @@ import pytest
 
 from hopcheck import Change, Client
 
+pytest_plugins = ["browser"]
+
 ROOT = Path(__file__).parents[2]
 HOPCHECK = os.environ.get("HOPCHECK_BIN", str(ROOT / "target/debug/hopcheck"))
 # Only there to end a test that hangs. Nothing is measured against it.

@@ -1,103 +1,20 @@
 """The web console, in headless Chromium."""
 
 import json
-import os
 import shutil
 import signal
 import time
-from collections.abc import Iterator
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
+from browser import Page, flapping, idle, seconds_ago
 from conftest import ODD_SPINE, Cluster, eventually, healthy_base, route
-from selenium.webdriver import ActionChains, Chrome, ChromeOptions, ChromeService
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
-from selenium.webdriver.support.select import Select
 
-from hopcheck import Change, Client, Op
-
-QUIET = ["gpu", "quic", "background-networking", "component-update", "sync", "dev-shm-usage"]
-
-
-class Page:
-    def __init__(self, browser: Chrome) -> None:
-        self.browser = browser
-
-    def texts(self, selector: str) -> list[str]:
-        """Read in one go, since the page replaces its elements as it refreshes."""
-        script = "return [...document.querySelectorAll(arguments[0])].map(it => it.textContent)"
-        texts: list[str] = self.browser.execute_script(script, selector)
-        return texts
-
-    def shows(self, selector: str, text: str) -> None:
-        eventually(lambda: any(text in it for it in self.texts(selector)))
-
-    def click(self, selector: str) -> None:
-        self.browser.execute_script("document.querySelector(arguments[0]).click()", selector)
-
-    def type(self, form: str = "trace", **fields: str) -> None:
-        for name, text in fields.items():
-            field = self.browser.find_element(By.CSS_SELECTOR, f"#{form} [name={name}]")
-            field.clear()
-            field.send_keys(text)
-
-    def choose(self, selector: str, index: int) -> None:
-        Select(self.browser.find_element(By.CSS_SELECTOR, selector)).select_by_index(index)
-
-    def run(self, script: str) -> Any:
-        return self.browser.execute_script(script)
-
-    def facts(self) -> dict[str, str]:
-        texts = self.texts(".facts > *")
-        return dict(zip(texts[::2], texts[1::2], strict=True))
-
-    def count(self, selector: str, text: str) -> int:
-        return sum(text in it for it in self.texts(selector))
-
-    def open(self, cluster: Cluster) -> None:
-        self.browser.get(f"http://{cluster.gateways[0]}/")
-
-    def follow(self, link: str) -> None:
-        """As someone does who was sent it."""
-        self.browser.get("about:blank")
-        self.browser.get(link)
-
-
-@pytest.fixture
-def blank_page(tmp_path: Path) -> Iterator[Page]:
-    chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
-    if not chromium or not driver:
-        pytest.skip("this test needs chromium and chromedriver on the PATH")
-    options = ChromeOptions()
-    options.binary_location = chromium
-    for flag in ["headless", "no-first-run", *(f"disable-{it}" for it in QUIET)]:
-        options.add_argument(f"--{flag}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with Chrome(options, ChromeService(driver)) as browser:
-        browser.set_window_size(1400, 1200)
-        yield Page(browser)
-        browser.save_screenshot(tmp_path / "last.png")
-        problems = browser.execute("getLog", {"type": "browser"})["value"]
-        assert [it for it in problems if it["source"] != "network"] == []
-
-
-@pytest.fixture
-def page(cluster: Cluster, blank_page: Page) -> Page:
-    blank_page.open(cluster)
-    return blank_page
-
-
-def flapping(first_seq: int, count: int) -> list[Change]:
-    """spine1 breaks rack 2's route at each odd `seq`, and mends it at each even one."""
-    seqs = range(first_seq, first_seq + count)
-    return [route("spine1", seq, 2, "nowhere" if seq % 2 else "t2") for seq in seqs]
-
-
-def idle(switch: str, first_seq: int, count: int) -> list[Change]:
-    return [{"switch": switch, "seq": first_seq + n, "ops": []} for n in range(count)]
+from hopcheck import Client, Op
 
 
 def test_a_verdict_appears_and_its_witness_is_drawn(page: Page, client: Client) -> None:
@@ -187,7 +104,7 @@ def test_every_unsafe_verdict_of_a_past_wave_is_listed_and_found(
     page = blank_page
     page.open(cluster)
     eventually(lambda: page.count("#feed .badge", "unsafe") == 603)
-    page.shows("#feed li", "late findings aren't listed")
+    page.shows("#feed li", "safe verdicts aren't listed")
     page.choose("#history [name=result]", 2)
     page.type("history", switch="spine1", prefix="10.1.2.9", **{"from": "1h ago\n"})
     for listed in [200, 400, 600]:
@@ -210,6 +127,7 @@ def test_unsafe_rows_outlast_safe_ones_and_a_hidden_tab(page: Page, client: Clie
     assert len(page.texts("#feed .safe")) == 100
 
     hide = "Object.defineProperty(document, 'hidden', {value: %s, configurable: true})"
+    hide += "; document.dispatchEvent(new Event('visibilitychange'))"
     page.run(hide % "true")
     client.submit(flapping(3, 2))
     client.submit(idle("tor2", 1, 2000))
@@ -547,10 +465,6 @@ def test_the_overview_follows_an_edit(page: Page, cluster: Cluster) -> None:
     eventually(lambda: page.run("return !!document.querySelector('#switches [value=new]')"))
 
 
-def seconds_ago(change: Change, seconds: float) -> Change:
-    return {**change, "time_us": int(time.time_ns() // 1000 - seconds * 1e6)}
-
-
 def test_an_expired_suspicion_is_not_green(blank_page: Page, tmp_path: Path) -> None:
     page, cluster = blank_page, Cluster(tmp_path)
     with cluster.running("--rewind-s", "4"), Client(cluster.server) as client:
@@ -595,16 +509,6 @@ def test_no_faults_are_claimed_where_that_is_not_known(
     finally:
         for name in stopped:
             cluster.signal(name, signal.SIGCONT)
-
-
-def test_a_trace_says_when_it_is_not_of_the_state_that_had_the_fault(
-    page: Page, client: Client
-) -> None:
-    client.submit([route("spine1", 1, 2, "t1")], if_safe=True)
-    page.run("location.hash = 'show=verdict&turned_down=1'")
-    page.shows("#drawing .end", "loop")
-    page.click("#retrace")
-    page.shows("#witness-title .badge.doubt", "another state")
 
 
 def test_reports_too_old_to_check_are_all_listed_and_not_blamed(page: Page, client: Client) -> None:

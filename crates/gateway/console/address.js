@@ -1,6 +1,6 @@
 // What the panel shows is named in the page's address, so that it can be reloaded and shared.
 
-import { onWitnessChosen, showProblem } from "./panel.js";
+import { clearPanel, onWitnessChosen, showProblem } from "./panel.js";
 
 const openers = new Map();
 let [openings, log, onKnown] = [0, null, null];
@@ -26,7 +26,7 @@ function restoresOf(names) {
 }
 
 /** Neither log need descend from the other: a second restore may be of a backup from before the first. */
-async function mustBeKept(name, { position, turned_down, time, pinned, at }) {
+async function mustBeKept(name, { position, turned_down, late_finding, time, pinned, at }) {
   await logIsKnown;
   const [founded, ...names] = name.split(".");
   if (founded !== `${log.founded_us}`) throw new Error("This link is of another cluster, or of an earlier one here.");
@@ -36,7 +36,7 @@ async function mustBeKept(name, { position, turned_down, time, pinned, at }) {
   if (turned_down && !time && apart.length) {
     throw new Error("This link names a turned-down change, which a restore may since have lost.");
   }
-  const named = Number(pinned ?? at ?? position);
+  const named = Number(pinned ?? at ?? late_finding ?? position);
   if (apart.some((it) => Number(it.split("-")[1]) < named)) {
     throw new Error(`This link names position ${named}, which a restore has since lost.`);
   }
@@ -56,6 +56,7 @@ export function showAddressed() {
   const { show, log: name, witness, ...fields } = Object.fromEntries(addressed());
   const opening = ++openings;
   const isWanted = () => opening === openings;
+  clearPanel(openers.has(show));
   const open = async () => {
     if (name) await mustBeKept(name, fields);
     if (isWanted()) await openers.get(show)?.(fields, isWanted);

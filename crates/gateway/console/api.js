@@ -26,6 +26,7 @@ export async function search(query) {
 export async function keep(pauseMs, work, onError = () => {}) {
   for (;;) {
     if (!document.hidden) await work().catch(onError);
-    await sleep(pauseMs);
+    const shown = (resolve) => document.addEventListener("visibilitychange", resolve, { once: true });
+    await (document.hidden ? new Promise(shown) : sleep(pauseMs));
   }
 }

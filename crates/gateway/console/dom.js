@@ -53,6 +53,9 @@ export function localTime(time) {
   return new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 19).replace("T", " ");
 }
 
+/** The same to the microsecond, of a time as the cluster writes it. That names a change, as a second doesn't. */
+export const exactTime = (time) => localTime(time) + (time.match(/\.\d+/)?.[0] ?? ".000000");
+
 /**
  * A position or a time as the API takes it, from one as the page prints it. A time with no zone is
  * local. As the end of a span, a day, a minute or a second includes all of itself.
@@ -60,9 +63,9 @@ export function localTime(time) {
 export function asPlace(text, isEnd = false) {
   if (/^\d{1,3}(,\d{3})+$/.test(text)) return text.replaceAll(",", "");
   const [, day, minute, second, part] = text.match(/^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(:\d\d)?(\.\d+)?)?$/) ?? [];
-  const rest = isEnd ? ["23:59", ":59", ".999"] : ["00:00", ":00", ""];
-  const local = new Date(`${day}T${minute ?? rest[0]}${second ?? rest[1]}${part ?? rest[2]}`);
-  return day && !isNaN(local) ? local.toISOString().replace("Z", isEnd ? "999Z" : "Z") : text;
+  const rest = isEnd ? ["23:59", ":59", ".999999"] : ["00:00", ":00", ""];
+  const local = new Date(`${day}T${minute ?? rest[0]}${second ?? rest[1]}`);
+  return day && !isNaN(local) ? local.toISOString().replace(".000", part ?? rest[2]) : text;
 }
 
 /** A list stands still while someone is about to choose from it. */

@@ -8,7 +8,7 @@ const MOST_STUBS = 7;
 /** A long path through a mesh is folded into lines of this many switches. */
 const LINE = 7;
 
-const toneOf = (end) => (end === "delivered" ? "good" : end === "denied" ? "doubt" : "bad");
+export const toneOf = (end) => (end === "delivered" ? "good" : end === "denied" ? "doubt" : "bad");
 
 function layOut(paths, network) {
   const names = [...new Set(paths.flatMap((path) => path.hops.map((hop) => hop.switch)))];

@@ -3,7 +3,7 @@
 import { onShow, pin, show } from "./address.js";
 import { get, keep, search, sleep } from "./api.js";
 import { badge, byId, count, html, isInUse, listRow, localTime, words } from "./dom.js";
-import { whyFaultsAreUnknown } from "./health.js";
+import { notePaging, whyFaultsAreUnknown } from "./health.js";
 import { showHeading, showWitnesses } from "./panel.js";
 
 const PAGE = 500;
@@ -25,9 +25,9 @@ function gapsIn(lines) {
   return lines.filter((line) => line.incomplete).map(why).join(", and ");
 }
 
-function row({ id, kind, expected, opened, cause }) {
-  const label = badge(words(kind), expected ? "doubt" : "bad");
-  return listRow(label, cause, opened.unix_ms ? age(opened.unix_ms) : "", () => show("fault", { id, at: opened.position }));
+function row({ id, kind, expected, pages, opened, cause }) {
+  const label = badge(words(kind), expected && !pages ? "doubt" : "bad");
+  return listRow(label, pages ? `Paging: ${cause}` : cause, opened.unix_ms ? age(opened.unix_ms) : "", () => show("fault", { id, at: opened.position }));
 }
 
 function when({ position, or_before, unsure, unix_ms, meta, ...change }) {
@@ -43,7 +43,7 @@ function linkTo({ id, opened }) {
   return button;
 }
 
-function heading({ id, cause, opened, cleared, blast, waiver, expected }, state, next) {
+function heading({ id, cause, opened, cleared, blast, waiver, expected, pages }, state, next, gaps) {
   const { switch: name, seq, unsure } = opened;
   const radius = blast && [
     `prefixes: ${count(blast.prefixes)}`,
@@ -54,6 +54,8 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected }, state,
     ["Id", id],
     ["Opened", when(opened) + (expected ? ", as expected" : "")],
     ["Cleared", cleared && when(cleared)],
+    ["Not sure", gaps && `It may stand, since ${gaps}.`],
+    ["Paging", pages && !cleared && "yes"],
     ["Came back", next && linkTo(next)],
     ["Blast radius", radius?.join(", ")],
     ["Waiver", waiver],
@@ -62,9 +64,15 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected }, state,
 
 /** Every time that a fault has been open, the latest first. In this order, one that clears meanwhile isn't missed. */
 async function livesOf(id) {
-  const lives = [];
-  for (const cleared of [false, true]) lives.push(...(await get("faults", { quick: true, cleared, id }, 8000)));
-  return lives.filter((it) => it.id);
+  const lines = [];
+  for (const cleared of [false, true]) lines.push(...(await get("faults", { quick: true, cleared, id }, 8000)));
+  return { lives: lines.filter((it) => it.id), gaps: gapsIn(lines) };
+}
+
+/** A fault is shown as cleared only on the cluster's sure word, from a list that lacks nothing. */
+function stateOf(fault, gaps) {
+  if (fault && !fault.cleared) return ["open", "bad"];
+  return fault && !gaps && !fault.cleared.unsure ? ["cleared", "good"] : ["can't tell", "doubt"];
 }
 
 /** An audit may move an opening back, so a life is named by any position in it. */
@@ -86,27 +94,28 @@ const withoutSeqs = (key, value) => (key === "seq" ? undefined : value);
 onShow("fault", async ({ id, at }, isWanted) => {
   let [last, follows, drawn, drawnPaths] = [null, at === undefined, "", ""];
   while (isWanted()) {
-    const lives = await livesOf(id).catch((error) => {
+    const { lives, gaps } = await livesOf(id).catch((error) => {
       if (!last) throw error;
+      return {};
     });
     const fault = follows ? lives?.[0] : lives?.find(stoodAt(Number(at)));
     if (!isWanted()) return;
     if (!fault && !last) {
       const since = at === undefined ? "" : ` from position ${at}`;
-      throw new Error(`No fault ${id}${since} is open, or among the last that cleared.`);
+      throw new Error(`No fault ${id}${since} is open, or among the last that cleared.${gaps ? ` It may be, since ${gaps}.` : ""}`);
     }
-    const state = !lives ? ["out of date", "doubt"] : fault && !fault.cleared ? ["open", "bad"] : ["cleared", "good"];
+    const state = lives ? stateOf(fault, gaps) : ["out of date", "doubt"];
     const next = fault && lives[0].opened.position > fault.opened.position && lives[0];
     // Drawing the same text again would undo a selection in it.
-    const drawing = JSON.stringify([fault, state, next && next.opened]);
+    const drawing = JSON.stringify([fault, state, gaps, next && next.opened]);
     const shown = fault && [fault.opened.position, fault.header, fault.addresses, fault.blame, fault.paths];
     const paths = JSON.stringify(shown, withoutSeqs);
     const isNewLife = fault && fault.opened.position !== last?.opened.position;
     const witnesses = (isNewLife || (fault?.paths.length && paths !== drawnPaths)) && (await witnessesOf(fault));
     if (!isWanted()) return;
-    if (drawing !== drawn) heading(fault ?? last, state, next);
+    if (drawing !== drawn) heading(fault ?? last, state, next, state[0] !== "open" && gaps);
     if (isNewLife) pin("fault", { id, at: fault.opened.position });
-    if (witnesses) showWitnesses(witnesses, fault.cleared && fault.opened.position, !last);
+    if (witnesses) showWitnesses(witnesses, fault.cleared && { position: fault.opened.position }, !last);
     [last, drawn, drawnPaths] = [fault ?? last, drawing, witnesses ? paths : drawnPaths];
     follows ||= !last.cleared;
     do await sleep(REFRESH_MS);
@@ -118,7 +127,7 @@ export function startFaults(latestStatus) {
   const [list, note] = [byId("faults"), byId("faults-note")];
   let [limit, lines, problem, listed] = [PAGE, null, "", ""];
   const isFault = (line) => !line.incomplete;
-  const drawn = () => JSON.stringify([limit, lines.filter(isFault).map((it) => [it.id, it.opened.position])]);
+  const drawn = () => JSON.stringify([limit, lines.filter(isFault).map((it) => [it.id, it.opened.position, it.pages])]);
   const annotate = async () => {
     if (!lines) return;
     const gaps = [whyFaultsAreUnknown(latestStatus()), gapsIn(lines)].filter(Boolean).join(", and ");
@@ -129,6 +138,7 @@ export function startFaults(latestStatus) {
       listed !== drawn() && "Paused while in use, and out of date.",
     ].filter(Boolean).join(" ");
     list.dataset.empty = note.textContent || hasSome ? "" : "None.";
+    notePaging(lines.filter((it) => it.pages).length);
   };
   const refresh = async (isAsked) => {
     [lines, problem] = [await get("faults", { quick: true, limit: limit + 1 }), ""];

@@ -16,7 +16,34 @@ let othersKept = OTHERS_KEPT;
 function row(entry) {
   const item = verdictRow(entry);
   item.dataset.position = entry.position;
+  if (entry.result && !entry.turned_down) item.dataset.change = nameOf(entry);
   return item;
+}
+
+const nameOf = (entry) => JSON.stringify(entry.switch ? [entry.switch, entry.seq] : (entry.edit ?? entry.position));
+
+/** A notice may alter how its change stands, which the cluster is asked again. */
+async function review(list, notices) {
+  const names = new Set(notices.map(nameOf));
+  for (const item of [...list.children].filter((it) => names.has(it.dataset.change))) {
+    const { position, change } = item.dataset;
+    item.classList.remove("safe");
+    item.querySelector(".badge").replaceWith(badge("see notice", "doubt"));
+    const { found } = await search({ from: position, until: position, limit: 10_000 });
+    item.replaceWith(...found.filter((it) => nameOf(it) === change).map(row));
+  }
+}
+
+/** They take no position, so no watch has them. Each goes above the position that it was judged on. Returns the last one's number. */
+async function addTurnedDown(list, seen, through) {
+  const { found } = await search({ turned_down: true, from: seen + 1, limit: ALL_SHOWN });
+  for (const entry of found.reverse()) {
+    if (entry.position > through) break;
+    const below = [...list.children].find((it) => !(Number(it.dataset.position) > entry.position));
+    list.insertBefore(row(entry), below ?? null);
+    seen = entry.turned_down;
+  }
+  return seen;
 }
 
 function gapRow(from, until, cursor) {
@@ -25,9 +52,9 @@ function gapRow(from, until, cursor) {
     button.disabled = true;
     try {
       const { found, next } = await search({ from, until, cursor, result: "unsafe,unknown", limit: PAGE });
-      const note = `From ${span}, safe verdicts and late findings aren't listed`;
+      const note = `From ${span}, safe verdicts aren't listed`;
       const last = next ? gapRow(from, until, next) : listRow(badge("gap", "doubt"), note, "");
-      item.replaceWith(...found.filter((it) => it.result !== "safe").map(row), last);
+      item.replaceWith(...found.map(row), last);
     } finally {
       button.disabled = false;
     }
@@ -53,12 +80,8 @@ function trim(list) {
 export function startFeed(latestStatus) {
   const list = byId("feed");
   byId("hide-safe").onchange = (event) => list.classList.toggle("hide-safe", event.target.checked);
-  let [through, noticesSeen, used] = [null, 0, null];
-  keep(100, async () => {
-    const status = latestStatus();
-    byId("feed-paused").hidden = !isInUse(list);
-    if (status === used || isInUse(list)) return;
-    used = status;
+  let [through, noticesSeen, turnedDown, used] = [null, 0, 0, null];
+  const advance = async (status) => {
     const { stored, retained_from } = status;
     const shown = through ?? retained_from;
     const behind = through === null ? RECENT_POSITIONS : MOST_BEHIND;
@@ -75,6 +98,17 @@ export function startFeed(latestStatus) {
     if (gap) list.prepend(gap);
     for (const entry of fresh) list.prepend(row(entry));
     trim(list);
+    await review(list, fresh.filter((it) => !it.result));
     if (gap) await gap.fill();
+  };
+  keep(100, async () => {
+    const status = latestStatus();
+    byId("feed-paused").hidden = !isInUse(list);
+    const isKnown = status && !document.body.classList.contains("out-of-date");
+    list.dataset.empty = isKnown && !status.position ? "No verdict yet." : "Not known.";
+    if (status === used || isInUse(list)) return;
+    used = status;
+    await advance(status);
+    turnedDown = await addTurnedDown(list, turnedDown, status.stored);
   });
 }

@@ -8,6 +8,11 @@ const LISTED = 8;
 /** With no answer for this long, what the page shows is marked as out of date. */
 const FRESH_MS = 3000;
 
+let paging = 0;
+
+/** How many of the listed faults page. */
+export const notePaging = (count) => (paging = count);
+
 function showHealth(text, tone) {
   byId("health").textContent = text;
   byId("health").className = `badge ${tone}`;
@@ -17,6 +22,7 @@ function summarise(status) {
   const down = status.nodes.filter((node) => !node.up).map((node) => node.name);
   if (status.base === "loading") return ["Loading a base", "doubt"];
   if (!status.ready) return ["Not ready", "bad"];
+  if (paging) return [`Ready, and paging for ${count(paging)} ${paging > 1 ? "faults" : "fault"}`, "bad"];
   if (down.length) return [`Ready, with ${down.join(", ")} down`, "doubt"];
   if (status.webhooks.some((it) => it.failure && !it.former)) return ["Ready, but a webhook isn't taking alerts", "bad"];
   return status.redundant ? ["Healthy", "good"] : ["Ready, short of replicas", "doubt"];
@@ -58,12 +64,13 @@ function doubts(status) {
 /** Why faults may stand that the cluster doesn't list, by its status alone. */
 export function whyFaultsAreUnknown(status) {
   if (!status || document.body.classList.contains("out-of-date")) return "the cluster doesn't answer";
-  return status.ready ? "" : "the cluster isn't ready to judge changes";
+  if (!status.ready) return "the cluster isn't ready to judge changes";
+  return status.faults_may_be_missing ? "not everything has been audited" : "";
 }
 
 function openFaults(status) {
   const { open_faults: open, blind_spots: blind, unmodelled_switches: unmodelled } = status;
-  const isWhole = !whyFaultsAreUnknown(status) && !blind.length && !unmodelled && !status.faults_may_be_missing;
+  const isWhole = !whyFaultsAreUnknown(status) && !blind.length && !unmodelled;
   return open !== null && isWhole ? count(open) : open ? `${count(open)} or more` : "not known";
 }
 
@@ -110,8 +117,11 @@ export function startHealth() {
     byId("doubts").replaceChildren(...doubts(status).map((line) => html("li", {}, line)));
   };
   keep(1000, refresh, (error) => showHealth(`No answer: ${(problem = error.message)}`, "bad"));
+  // A hidden page asks nothing, so the cluster's time to answer starts when it is shown again.
+  let shownMs = 0;
+  document.addEventListener("visibilitychange", () => (shownMs = performance.now()));
   keep(250, async () => {
-    if (last && (problem || performance.now() - last.ms > FRESH_MS)) markOutOfDate(last.time, problem);
+    if (last && (problem || performance.now() - Math.max(last.ms, shownMs) > FRESH_MS)) markOutOfDate(last.time, problem);
   });
   return () => last?.status ?? null;
 }

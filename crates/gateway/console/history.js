@@ -1,7 +1,7 @@
 // The form that searches the history.
 
 import { search } from "./api.js";
-import { asPlace, badge, byId, count, fieldsOf, listRow, localTime } from "./dom.js";
+import { asPlace, badge, byId, count, exactTime, fieldsOf, listRow } from "./dom.js";
 import { foundRows } from "./verdicts.js";
 
 const PAGE = 200;
@@ -14,7 +14,7 @@ export function startHistory() {
     const page = await search(query).catch((error) => ({ error }));
     if (own !== searches) return;
     if (page.error) return (note.textContent = page.error.message);
-    const when = (entry) => (entry.time ? localTime(entry.time) : "");
+    const when = (entry) => (entry.time ? exactTime(entry.time) : "");
     list.querySelector(".more")?.remove();
     const found = page.found.filter(isAsked);
     listed += found.length;

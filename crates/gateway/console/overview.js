@@ -1,6 +1,7 @@
 // Shows where paths lie in the whole network: every switch is a dot in its tier's band.
 
-import { count } from "./dom.js";
+import { count, html } from "./dom.js";
+import { toneOf } from "./drawing.js";
 
 const [HEIGHT, MARGIN] = [170, 10];
 /** With more links than this, drawing them shows nothing. */
@@ -16,6 +17,14 @@ function locator({ tiers }, width) {
     const spread = ((place % lines) - (lines - 1) / 2) * Math.min(4, (0.8 * band) / lines);
     return [x, HEIGHT - MARGIN - (tier + 0.5) * band + spread];
   };
+}
+
+/** A canvas can't use a class of the style sheet. */
+function colourOf(tone) {
+  const sample = document.body.appendChild(html("i", { class: tone }));
+  const { color } = getComputedStyle(sample);
+  sample.remove();
+  return color;
 }
 
 /** Returns a caption. */
@@ -43,10 +52,9 @@ export function drawOverview(canvas, paths, network) {
     dot(it, isSmall ? 4 : 1.2);
     if (isSmall) it.neighbours.forEach((other) => line([it, other]));
   }
-  // A canvas can't use a CSS variable, so the style sheet passes its second colour this way.
-  pen.fillStyle = pen.strokeStyle = style.caretColor;
   [pen.globalAlpha, pen.lineWidth] = [1, 2];
   for (const path of paths) {
+    pen.fillStyle = pen.strokeStyle = colourOf(toneOf(path.end));
     const switches = path.hops.map((hop) => network.switches.get(hop.switch)).filter(Boolean);
     line(switches);
     switches.forEach((it) => dot(it, 4));

@@ -7,6 +7,7 @@ import { topology } from "./topology.js";
 
 /** More choices than this go in a menu. */
 const MOST_BUTTONS = 8;
+const PROMPT = byId("witness-title").textContent;
 
 let [showings, retrace, chosen, noteChosen] = [0, null, null, null];
 
@@ -40,7 +41,7 @@ function hopRows(paths) {
   });
 }
 
-async function showWitness(witness, position) {
+async function showWitness(witness, state) {
   const showing = ++showings;
   const { kind, intent, finding, header, addresses, blame, paths } = witness;
   const what = [kind && words(kind), intent, finding === "cuts_off" && "the entry is cut off"];
@@ -52,7 +53,7 @@ async function showWitness(witness, position) {
   ]);
   const [first] = paths[0].hops;
   byId("retrace").hidden = !kind;
-  byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, position, ends: paths.at(-1).end });
+  byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, ...state, intent, ends: paths.at(-1).end });
   const columns = ["Hop", "Switch", "Seq", "In", "Rewritten to", "Rule", "Out", "End"];
   fillTable(byId("hops"), columns, hopRows(paths));
   const network = await topology();
@@ -85,10 +86,10 @@ export function showHeading(title, [word, tone], facts = []) {
   fillFacts(byId("facts"), facts);
 }
 
-/** Shows the witness that the address names, or else the first, and offers the others. `position` is where to trace them again. */
-export function showWitnesses(all, position, mayScroll = true) {
+/** Shows the witness that the address names, or else the first, and offers the others. `state` says where to trace them again. */
+export function showWitnesses(all, state, mayScroll = true) {
   const witnesses = all.filter((it) => it.paths.length);
-  const choose = (index) => showWitness(witnesses[index], position).catch(() => {});
+  const choose = (index) => showWitness(witnesses[index], state).catch(() => {});
   const names = witnesses.map((it) => it.name ?? [words(it.kind), it.intent].filter(Boolean).join(" "));
   const first = witnesses[chosen()] ? chosen() : 0;
   const onChoose = (index) => {
@@ -102,6 +103,14 @@ export function showWitnesses(all, position, mayScroll = true) {
   if (witnesses.length) choose(first);
   const { top } = byId("witness").getBoundingClientRect();
   if (mayScroll && (top < 0 || top > innerHeight / 2)) byId("witness").scrollIntoView();
+}
+
+/** Nothing of the last item may stand for the next. */
+export function clearPanel(isLoading) {
+  if (isLoading) showHeading("", ["loading", "doubt"]);
+  else byId("witness-title").replaceChildren(PROMPT);
+  byId("facts").replaceChildren();
+  showWitnesses([], null, false);
 }
 
 export function showProblem(error) {

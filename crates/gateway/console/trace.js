@@ -8,8 +8,10 @@ import { topology } from "./topology.js";
 
 /** Up to this many paths can be told apart in one drawing. */
 const DRAWN_TOGETHER = 4;
+/** Such a time takes in the changes of that second. */
+const NAMES_A_SECOND = /:\d\d:\d\d$/;
 
-function showTrace({ position, header, complete, too_complex: tooComplex, paths, unmodelled = [], blind_spots: blind = [] }, from, ends) {
+function showTrace({ position, header, complete, too_complex: tooComplex, paths, unmodelled = [], blind_spots: blind = [] }, asked) {
   const delivered = paths.filter((path) => path.end === "delivered");
   const failed = paths.filter((path) => path.end !== "delivered");
   const choices = [...failed, ...delivered].map((path, index) => {
@@ -20,14 +22,17 @@ function showTrace({ position, header, complete, too_complex: tooComplex, paths,
     choices.unshift({ header, paths, name: "all" });
   }
   const found = `${complete ? "" : "the first "}${count(paths.length)}`;
-  // A turned-down change, a late finding and a fault that has cleared are of states that no cut may have.
+  const { switch: from, ends, intent, turned_down, late_finding } = asked;
+  // A fault's witness may be older or newer than the cut that is traced.
   const isOther = ends && !paths.some((path) => path.end === ends);
-  const tone = failed.length ? "bad" : isOther ? "doubt" : "good";
+  const tone = failed.length ? "bad" : isOther || intent ? "doubt" : "good";
+  const where = turned_down ? "with the turned-down change, on" : late_finding ? "on the cut of the late finding at" : "at";
   const [summary, state] = unmodelled.length || blind.length || tooComplex
     ? ["the real paths may differ from these", ["unknown", "doubt"]]
     : [`${count(delivered.length)} of ${found} paths delivered`, [isOther ? "another state" : "trace", tone]];
-  showHeading(`${from} to ${header.dst} at position ${count(position)}: ${summary}`, state, [
+  showHeading(`${from} to ${header.dst} ${where} position ${count(position)}: ${summary}`, state, [
     ["State", isOther && `This isn't the state that had the fault: no path ends as its witness did (${words(ends)}).`],
+    ["Intent", intent && `This is the witness of ${intent}. Paths that are delivered can break an intent.`],
     ["Unmodelled rules", unmodelled.join("; ")],
     ["Blind switches", blind.join("; ")],
     ["Paths", tooComplex ? "There are more, through too many tunnels or rewrites to say how they end."
@@ -46,10 +51,10 @@ export function startTrace() {
   form.onsubmit = (event) => {
     event.preventDefault();
     const fields = fieldsOf(form);
-    show("trace", { ...fields, position: asPlace(fields.position) });
+    show("trace", { ...fields, position: asPlace(fields.position, NAMES_A_SECOND.test(fields.position)) });
   };
   onRetrace((fields) => show("trace", fields));
-  onShow("trace", async ({ pinned, blind, ends, ...query }, isWanted) => {
+  onShow("trace", async ({ pinned, blind, ends, intent, ...query }, isWanted) => {
     for (const input of form.querySelectorAll("input")) input.value = query[input.name] ?? "";
     problem.textContent = "";
     const [trace] = await get("trace", { ...query, position: pinned ?? query.position }).catch((error) => {
@@ -60,7 +65,9 @@ export function startTrace() {
     // The address names this very cut, while the form goes on asking for the latest, or for "5s ago".
     // Only a trace of the present knows of blind switches, so the address carries them too.
     if (blind) trace.blind_spots = [blind];
-    pin("trace", { ...query, ends, pinned: trace.position, blind: trace.blind_spots?.join("; ") });
-    showTrace(trace, query.switch, ends);
+    const isOfACut = !query.turned_down && !query.late_finding;
+    const asked = { ...query, ends, intent };
+    pin("trace", { ...asked, pinned: isOfACut ? trace.position : null, blind: trace.blind_spots?.join("; ") });
+    showTrace(trace, asked);
   });
 }

@@ -2,20 +2,29 @@
 
 import { onShow, show } from "./address.js";
 import { get, search } from "./api.js";
-import { badge, count, html, listRow, localTime, words } from "./dom.js";
+import { badge, count, exactTime, html, listRow, words } from "./dom.js";
 import { showHeading, showWitnesses } from "./panel.js";
+
+const TONES = { safe: "good", expected: "doubt", unknown: "doubt", unsafe: "bad" };
+
+/** A line of the history has the cluster's word on its verdict and all its notices. One of a watch is only a verdict. */
+function standingOf({ standing, result, expected, unchecked }) {
+  const isAlarm = result === "unsafe" && !expected;
+  return standing ?? (isAlarm ? "unsafe" : unchecked ? "unknown" : expected ? "expected" : result);
+}
 
 function label(entry) {
   if (entry.audit) return ["touches a fault", entry.expected ? "doubt" : "bad"];
   if (entry.late) return ["late finding", entry.expected ? "doubt" : "bad"];
   if (entry.withdrawn) return entry.expired ? ["expired", "doubt"] : ["withdrawn", "good"];
+  if (!entry.result) return ["unchecked", "doubt"];
   if (entry.turned_down) return ["turned down", "bad"];
-  if (entry.unchecked && (entry.result !== "unsafe" || entry.expected)) return ["unchecked", "doubt"];
-  if (entry.expected) return ["expected", "doubt"];
-  return [entry.result, { safe: "good", unsafe: "bad" }[entry.result] ?? "doubt"];
+  const standing = standingOf(entry);
+  const word = standing === entry.result ? standing : { unsafe: "unsafe later", unknown: "unchecked" }[standing];
+  return [word ?? standing, TONES[standing]];
 }
 
-const nameOf = (entry) => (entry.switch ? `${entry.switch} seq ${entry.seq}` : "An edit");
+const nameOf = (entry) => (entry.switch ? `${entry.switch}${entry.seq ? ` seq ${entry.seq}` : ""}` : "An edit");
 
 /** One change may have notices of several sorts at one position. */
 const sortOf = (entry) => (entry.result ? undefined : entry.late ? "late" : entry.withdrawn ? "withdrawn" : "unchecked");
@@ -25,43 +34,69 @@ const witnessesOf = (entry) => [
   ...(entry.suspected ?? []).map((it) => ({ ...it, suspected: true })),
 ];
 
+function open(entry) {
+  const { position, turned_down, time, seq } = entry;
+  const at = turned_down ? { turned_down, time } : { position };
+  show(entry.result ? "verdict" : "notice", { ...at, switch: entry.switch, seq, sort: sortOf(entry) });
+}
+
 export function verdictRow(entry, note = count(entry.position)) {
   const kinds = [...new Set(witnessesOf(entry).map((it) => words(it.kind)))].join(", ");
   const what = [nameOf(entry), entry.reason && words(entry.reason), kinds].filter(Boolean).join(": ");
   const [word, tone] = label(entry);
-  const { position, turned_down, time, seq } = entry;
-  const at = turned_down ? { turned_down, time } : { position };
-  const choose = () => show(entry.result ? "verdict" : "notice", { ...at, switch: entry.switch, seq, sort: sortOf(entry) });
-  const item = listRow(badge(word, tone), what, note, choose);
+  const item = listRow(badge(word, tone), what, note, () => open(entry));
   item.classList.toggle("safe", word === "safe");
   return item;
 }
 
-/** A change that a search has found, and then its late findings. */
-export function foundRows(entry, note) {
-  const late = (entry.late_findings ?? []).map((it) => ({ ...it, late: true, switch: entry.switch, seq: entry.seq }));
-  return [entry, ...late].map((it) => verdictRow(it, note));
+/** A found change's late findings and other notices, as a watch has them. */
+function noticesOf({ late_findings = [], notices = [], switch: name, seq }) {
+  const all = [...late_findings.map((it) => ({ ...it, late: true })), ...notices];
+  return all.map((it) => ({ ...it, switch: name, seq }));
+}
+
+/** A change that a search has found, and then its notices. */
+export const foundRows = (entry, note) => [entry, ...noticesOf(entry)].map((it) => verdictRow(it, note));
+
+function noticeLinks(entry) {
+  const link = (notice) => {
+    const button = html("button", {}, `${label(notice)[0]}, at position ${count(notice.position)}`);
+    button.onclick = () => open(notice);
+    return button;
+  };
+  const links = noticesOf(entry).map(link);
+  return links.length && html("span", { id: "notices", class: "controls" }, ...links);
+}
+
+function titleOf(entry) {
+  const where = entry.turned_down ? ", judged on position" : entry.result ? " at position" : ", told at position";
+  return `${nameOf(entry)}${where} ${count(entry.position)}`;
+}
+
+/** The fields of a trace of the very state that had the entry's witnesses. */
+function stateOf({ turned_down, late, audit, position }) {
+  return turned_down ? { turned_down } : late && !audit ? { late_finding: position } : { position };
 }
 
 function showEntry(entry) {
   if (!entry) throw new Error("The cluster doesn't have this, or no longer does.");
-  const { position, turned_down, left_out } = entry;
+  const { left_out } = entry;
   const listed = [...(entry.edits ?? []), ...(entry.ops ?? [])].map((it) => JSON.stringify(it));
-  const title = turned_down ? nameOf(entry) : `${nameOf(entry)} at position ${count(position)}`;
-  showHeading(title, label(entry), [
-    ["Time", entry.time && `${localTime(entry.time)} (${entry.time})`],
+  const [word, tone] = label(entry);
+  showHeading(titleOf(entry), [word, tone], [
+    ["Time", entry.time && `${exactTime(entry.time)} (${entry.time})`],
     ["Sender", entry.sender],
-    ["Result", (turned_down || entry.unchecked) && entry.result],
+    ["Result", word !== entry.result && entry.result],
     ["Reason", [entry.reason && words(entry.reason), entry.detail].filter(Boolean).join(": ")],
     [entry.expired ? "Neither shown nor ruled out" : "Withdrawn", entry.withdrawn?.map(words).join(", ")],
     ["Cause", entry.audit && "The change couldn't be judged in its place, so the fault may have another cause."],
-    ["Late findings", entry.late_findings?.map((it) => `at position ${count(it.position)}`).join(", ")],
+    ["Since then", noticeLinks(entry)],
     ["Meta", "meta" in entry && JSON.stringify(entry.meta)],
     ["Intents", entry.sets_intents && "replaced"],
     ["Operations", listed.length && html("pre", {}, listed.join("\n"))],
     ["Left out", left_out && `${count(left_out)} operations or witnesses`],
   ]);
-  showWitnesses(witnessesOf(entry), entry.result && !turned_down ? position : null);
+  showWitnesses(witnessesOf(entry), stateOf(entry));
 }
 
 const isOf = (fields) => (entry) => !fields.seq || (entry.switch === fields.switch && `${entry.seq}` === fields.seq);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use hopcheck_api::trust_request::Term;
 use hopcheck_api::{self as api, BATCH_BYTES, TablesResponse};
+use hopcheck_messages::TraceOf;
 use hopcheck_messages::{AlertSettings, Destination, Inquiry, Reply, Request, WaiverOrder};
 use hopcheck_messages::{TrustOrder, TrustTerm};
 use hopcheck_model::json::Json;
@@ -44,8 +45,19 @@ impl Questions {
 
     pub async fn trace(&self, request: api::TraceRequest) -> Lines {
         check_size(&request)?;
+        let of = match [request.position, request.turned_down, request.late_finding]
+            .map(|it| it.map(Position))
+        {
+            [at, None, None] => at.map(TraceOf::Cut),
+            [None, number, None] => number.map(TraceOf::TurnedDown),
+            [None, None, at] => at.map(TraceOf::LateFinding),
+            _ => {
+                let problem = "give only one of `position`, `turned_down` and `late_finding`";
+                return Err(Status::invalid_argument(problem));
+            }
+        };
         self.inquire(Inquiry::Trace {
-            at: request.position.map(Position),
+            of,
             switch: request.switch.into(),
             port: name(request.port),
             header: request.header,

@@ -39,7 +39,7 @@ pub use head::{Base, Head, Progress, Setup};
 pub use history::{Noted, Steps, Verdicts};
 pub use hopcheck_model::Senders;
 use hopcheck_model::rules;
-pub use late::LateFinding;
+pub use late::StepNotice;
 pub use ledger::{HeldHistory, Ledger, Usage};
 pub use machine::LedgerMachine;
 pub use placings::Placement;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_log::{Index, Machine, SnapshotWriter};
-use hopcheck_model::{Judgement, Position, Scope, Seq, SwitchId, Targets};
+use hopcheck_model::{Judgement, Outcome, Position, Scope, Seq, SwitchId, Targets};
 use parking_lot::MutexGuard;
 
 use crate::background::Background;
@@ -349,6 +349,9 @@ impl Unsealed {
             page_bytes,
         );
         self.bytes += origin.len();
+        if stamp.is_some_and(|it| it.unchecked) {
+            state.open.results.push((position, Outcome::Unknown));
+        }
         (state.head.position, state.head.last_stamp) = (position, stamp);
         Ok(())
     }

@@ -18,7 +18,7 @@ use crate::rules::Dst;
 use crate::run::Erasure;
 use crate::store::{self, Store};
 use crate::terms::Directory;
-use crate::{Error, LateFinding, Rules, Setup, shelves};
+use crate::{Error, Rules, Setup, StepNotice, shelves};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
@@ -118,8 +118,8 @@ impl PartWriter {
         let path = self.store.dir.join(self.summary.file_name());
         self.summary.bytes = self.file.finish(root, &path)?;
         let Self { summary, store, index, .. } = self;
-        let ((checked, late_findings), shelves) = (Default::default(), index.shelves.into());
-        Ok(Arc::new(Part { summary, path, root, store, checked, late_findings, shelves }))
+        let ((checked, step_notices), shelves) = (Default::default(), index.shelves.into());
+        Ok(Arc::new(Part { summary, path, root, store, checked, step_notices, shelves }))
     }
 }
 
@@ -132,7 +132,7 @@ pub(crate) struct Part {
     /// All its blocks have been read back, or the log has vouched for it.
     checked: AtomicBool,
     /// Those among its notices, once a search has needed them.
-    pub late_findings: OnceLock<Vec<LateFinding>>,
+    pub step_notices: OnceLock<Vec<StepNotice>>,
     /// From the index, which is too large to read for each look-up.
     shelves: OnceLock<Option<Block>>,
 }
@@ -150,9 +150,9 @@ impl Part {
             return Err(Error::damaged(&from, "it isn't the file that the manifest names"));
         }
         store::link(&from, &path)?;
-        let (store, checked, (late_findings, shelves)) =
+        let (store, checked, (step_notices, shelves)) =
             (store.clone(), true.into(), Default::default());
-        Ok(Arc::new(Self { summary, path, root, store, checked, late_findings, shelves }))
+        Ok(Arc::new(Self { summary, path, root, store, checked, step_notices, shelves }))
     }
 
     /// Puts the file in a snapshot. The log's checksum would pass off earlier damage as the truth,

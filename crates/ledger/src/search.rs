@@ -3,7 +3,7 @@
 //! Each segment's index says which of its records may match, and only their pages are read. Every
 //! record is then checked against the query itself, so a segment with no index is only slower.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
@@ -35,8 +35,8 @@ pub struct Query {
     pub sender: Option<Name>,
     /// Any of these. Empty for any at all.
     pub results: Vec<Outcome>,
-    /// These steps meet `results` whatever their verdicts.
-    pub also: BTreeSet<Position>,
+    /// The results that notices give these steps beside their verdicts'. Such a step isn't `Safe`.
+    pub also: BTreeMap<Position, Vec<Outcome>>,
 }
 
 impl Default for Query {
@@ -50,7 +50,7 @@ impl Default for Query {
             exact: false,
             sender: None,
             results: Vec::new(),
-            also: BTreeSet::new(),
+            also: BTreeMap::new(),
         }
     }
 }
@@ -64,6 +64,15 @@ impl Query {
     pub fn picks(&self, change: &Change) -> bool {
         self.switch.is_none_or(|it| it == change.switch)
             && (self.prefix.is_none() || change.ops.iter().any(|op| self.picks_op(op)))
+    }
+
+    fn picks_result(&self, position: Position, record: &Record) -> bool {
+        let unchecked = record.stamp.is_some_and(|it| it.unchecked).then_some(Outcome::Unknown);
+        let noticed = self.also.get(&position).into_iter().flatten().copied();
+        let mut all = Vec::from_iter(noticed.chain(unchecked));
+        let own = record.verdict.as_ref().map(|it| it.result);
+        all.extend(own.filter(|&it| it != Outcome::Safe || all.is_empty()));
+        self.results.is_empty() || all.iter().any(|it| self.results.contains(it))
     }
 
     /// All but the result.
@@ -173,7 +182,7 @@ impl Ledger {
             not_safe.map(|_| search.recent_results.iter().map(|it| it.0).collect());
         for (_, page) in recent.iter().rev() {
             let may_match = |at| {
-                not_safe.as_ref().is_none_or(|it| it.contains(&at) || query.also.contains(&at))
+                not_safe.as_ref().is_none_or(|it| it.contains(&at) || query.also.contains_key(&at))
             };
             if let Some(reached) = search.page(page, may_match)? {
                 return Ok(Some(reached));
@@ -281,12 +290,13 @@ impl<F: FnMut(Position, Record) -> ControlFlow<()>> Search<'_, F> {
         wanted: &[RangeInclusive<Term>],
         report: &mut dyn FnMut(RangeInclusive<Position>),
     ) -> Result<(), Error> {
-        self.query.also.range(span.clone()).for_each(|&it| report(it..=it));
+        self.query.also.range(span.clone()).for_each(|(&it, _)| report(it..=it));
         let recent = self.recent_results.iter().filter(|(at, _)| span.contains(at));
         recent.filter(|it| self.query.results.contains(&it.1)).for_each(|it| report(it.0..=it.0));
         for segment in self.segments {
-            if !segment.summary.spans[Stream::Exceptions as usize].is_some_and(|it| it.meets(span))
-            {
+            let spans =
+                [Stream::Exceptions, Stream::Steps].map(|it| segment.summary.spans[it as usize]);
+            if !spans.into_iter().flatten().any(|it| it.meets(span)) {
                 continue;
             }
             let index = segment.index()?;
@@ -323,10 +333,7 @@ impl<F: FnMut(Position, Record) -> ControlFlow<()>> Search<'_, F> {
                         judged => judged?.map(|it| Verdict::of_step(position, it)),
                     };
                 }
-                let result = record.verdict.as_ref().map(|it| it.result);
-                let is_wanted = query.results.is_empty()
-                    || query.also.contains(&position)
-                    || result.is_some_and(|it| query.results.contains(&it));
+                let is_wanted = query.picks_result(position, &record);
                 if is_wanted && (self.visit)(position, record).is_break() {
                     return Ok(Some(position));
                 }

@@ -20,7 +20,8 @@ pub enum Inquiry {
         sender: Option<Name>,
     },
     Trace {
-        at: Option<Position>,
+        /// `None` is the network as it is now.
+        of: Option<TraceOf>,
         switch: Name,
         port: Option<Name>,
         header: String,
@@ -128,4 +129,14 @@ pub enum TrustTerm {
     Withdrawn,
     /// They need no agent.
     Agentless,
+}
+
+/// Whose tables a trace follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TraceOf {
+    Cut(Position),
+    /// By its number.
+    TurnedDown(Position),
+    /// By where it stands.
+    LateFinding(Position),
 }

@@ -207,7 +207,8 @@ pub(super) async fn split(body: Bytes, peer: &Peer) -> Result<Vec<Change>, Statu
             return Ok(vec![Change { id: 1, json: body }]);
         }
         let unreadable = |error| Status::invalid_argument(format!("{error}"));
-        let (mut changes, mut size, packed) = (Vec::<Change>::new(), FileSize::default(), body.len());
+        let (mut changes, mut size, packed) =
+            (Vec::<Change>::new(), FileSize::default(), body.len());
         for line in Input::new("the body", Cursor::new(body)).map_err(unreadable)? {
             let line = line.map_err(unreadable)?;
             size.add(&line.bytes)?;

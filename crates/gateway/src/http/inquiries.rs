@@ -80,6 +80,10 @@ pub(super) struct Packet {
     port: String,
     #[serde(skip_serializing)]
     position: Option<At>,
+    #[serde(skip_serializing)]
+    turned_down: Option<u64>,
+    #[serde(skip_serializing)]
+    late_finding: Option<u64>,
     #[serde(skip_serializing, default)]
     most_paths: u32,
     dst: String,
@@ -99,9 +103,10 @@ pub(super) struct Packet {
 
 pub(super) async fn trace(State(gateway): Shared, Query(packet): Query<Packet>) -> Answer {
     let header = json(&packet);
-    let Packet { switch, port, position, most_paths, .. } = packet;
+    let Packet { switch, port, position, turned_down, late_finding, most_paths, .. } = packet;
     let position = gateway.locate(position).await?;
-    let request = TraceRequest { position, switch, port, header, most_paths };
+    let request =
+        TraceRequest { position, switch, port, header, most_paths, turned_down, late_finding };
     Ok(object(gateway.patiently(gateway.questions.trace(request)).await?.concat()))
 }
 

@@ -77,6 +77,7 @@ fn query(random: &mut Generator) -> Query {
         also: (0..=last)
             .map(Position)
             .filter(|_| !turned_down && rng.random_ratio(1, 30))
+            .map(|it| (it, vec![[Outcome::Unsafe, Outcome::Unknown][it.0 as usize % 2]]))
             .collect(),
     }
 }
@@ -90,9 +91,15 @@ fn matches(query: &Query, (position, record): &(Position, Record)) -> bool {
         query.switch.is_none_or(|it| it == change.switch)
             && query.prefix.is_none_or(|it| has_prefix(change, it))
     });
-    let has_result = record.verdict.as_ref().is_some_and(|it| query.results.contains(&it.result));
+    let noticed = query.also.get(position).map(|it| it[0]);
+    let is_unchecked = record.stamp.is_some_and(|it| it.unchecked);
+    let own = record.verdict.as_ref().map(|it| it.result);
+    let has_result = query.results.iter().any(|&wanted| match wanted {
+        Outcome::Safe => own == Some(wanted) && noticed.is_none() && !is_unchecked,
+        _ => [own, noticed].contains(&Some(wanted)) || wanted == Outcome::Unknown && is_unchecked,
+    });
     (has_change || (query.switch, query.prefix) == (None, None))
-        && (has_result || query.results.is_empty() || query.also.contains(position))
+        && (has_result || query.results.is_empty())
         && query.positions.contains(position)
         && query.unix_us.as_ref().is_none_or(|it| it.contains(&record.unix_us.unwrap()))
         && query.sender.as_ref().is_none_or(|it| Some(it) == record.sender.as_ref())
@@ -161,14 +168,12 @@ fn late_findings_are_found_by_their_steps_in_files_and_in_memory() {
         }
         node.apply(&Entry::Notices(vec![notice.clone()]));
         node.apply(&random.entry());
-        due.extend(notice.late.then_some((*position, notice)));
+        due.push((*position, notice));
     }
     for _ in 0..2 {
         let (ledger, mut found) = (node.ledger(), Vec::new());
-        for (step, all) in ledger.late_findings(&(due[1].0..=due[due.len() - 2].0)).unwrap() {
-            found.extend(
-                all.iter().map(|&it| (step, ledger.read_late_finding(it).unwrap().unwrap())),
-            );
+        for (step, all) in ledger.notices_about(&(due[1].0..=due[due.len() - 2].0)).unwrap() {
+            found.extend(all.iter().map(|&it| (step, ledger.read_notice(it).unwrap().unwrap())));
         }
         assert_eq!(found, due[1..due.len() - 1]);
         drop(ledger);

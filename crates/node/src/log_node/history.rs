@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_cluster::message::{Ancestry, Search};
-use hopcheck_ledger::{Error, LateFinding, Ledger, Query, Record};
+use hopcheck_ledger::{Error, Ledger, Query, Record, StepNotice};
 use hopcheck_model::json::Json;
-use hopcheck_model::{At, Change, Name, Network, Notice, Outcome, Position, Verdict, Violation};
+use hopcheck_model::{
+    At, Change, Kind, Name, Network, Notice, Outcome, Position, Verdict, Violation,
+};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
@@ -30,8 +32,11 @@ struct Line<'a> {
     sender: Option<&'a Name>,
     #[serde(flatten)]
     verdict: Verdict,
+    standing: Standing,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     late_findings: Vec<Late>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    notices: Vec<OtherNotice>,
     #[serde(skip_serializing_if = "Option::is_none")]
     turned_down: Option<Position>,
     ops: Vec<Box<RawValue>>,
@@ -55,6 +60,43 @@ struct Late {
     audit: bool,
     #[serde(skip_serializing_if = "Not::not")]
     unsure_cycle: bool,
+}
+
+/// A withdrawal or an `unchecked` line of `watch`, less the change.
+#[derive(Serialize)]
+struct OtherNotice {
+    position: Position,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    withdrawn: Vec<Kind>,
+    #[serde(skip_serializing_if = "Not::not")]
+    expired: bool,
+    #[serde(skip_serializing_if = "Not::not")]
+    unchecked: bool,
+}
+
+/// What is known of a change by now: the gravest of its verdict and its notices.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Standing {
+    Safe,
+    Expected,
+    Unknown,
+    Unsafe,
+}
+
+impl Standing {
+    fn of_verdict(verdict: &Verdict) -> Self {
+        let own = match verdict.result {
+            Outcome::Safe => Self::Safe,
+            Outcome::Unsafe => Self::of_finding(verdict.expected),
+            _ => Self::Unknown,
+        };
+        own.max(if verdict.unchecked { Self::Unknown } else { Self::Safe })
+    }
+
+    fn of_finding(is_expected: bool) -> Self {
+        if is_expected { Self::Expected } else { Self::Unsafe }
+    }
 }
 
 /// For steps whose verdicts aren't stored, the ones that the leader has given out.
@@ -127,11 +169,12 @@ fn page(
     }
     let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
     let mut query = query_of(search, &network, latest)?;
-    let late = match search.turned_down {
+    let notices = match search.turned_down {
         true => BTreeMap::new(),
-        false => ledger.late_findings(&query.positions)?,
+        false => ledger.notices_about(&query.positions)?,
     };
-    query.also.extend(late.keys().filter(|_| search.results.contains(&Outcome::Unsafe)));
+    let results = |own: &[StepNotice]| Vec::from_iter(own.iter().filter_map(|it| it.counts_as));
+    query.also.extend(notices.iter().map(|(&step, own)| (step, results(own))));
     let (mut unknown, mut failure) = (Vec::new(), Ok(()));
     let (mut lines, mut bytes, mut next, mut named) = (Vec::new(), 0, None, None);
     let reached = ledger.search(&query, |position, mut record| {
@@ -153,7 +196,7 @@ fn page(
                 return ControlFlow::Break(());
             }
             let mut found = describe(network, &query, position, &record, change);
-            failure = add_late_findings(&mut found, ledger, late.get(&position));
+            failure = add_notices(&mut found, ledger, notices.get(&position));
             if failure.is_err() {
                 return ControlFlow::Break(());
             }
@@ -244,8 +287,10 @@ fn describe<'a>(
     Line {
         time: record.unix_us.map(At::Time),
         sender: record.sender.as_ref(),
+        standing: Standing::of_verdict(&verdict),
         verdict,
         late_findings: Vec::new(),
+        notices: Vec::new(),
         turned_down: query.turned_down.then_some(position),
         ops,
         edits,
@@ -254,13 +299,25 @@ fn describe<'a>(
     }
 }
 
-fn add_late_findings(
+fn add_notices(
     line: &mut Line,
     ledger: &Ledger,
-    late: Option<&Vec<LateFinding>>,
+    notices: Option<&Vec<StepNotice>>,
 ) -> Result<(), Error> {
-    for &finding in late.into_iter().flatten() {
-        let Some(notice) = ledger.read_late_finding(finding)? else { continue };
+    for &notice in notices.into_iter().flatten() {
+        let Some(notice) = ledger.read_notice(notice)? else { continue };
+        if !notice.late {
+            let Notice { position, withdrawn, expired, unchecked, .. } = notice;
+            if expired || unchecked {
+                line.standing = line.standing.max(Standing::Unknown);
+            }
+            line.notices.push(OtherNotice { position, withdrawn, expired, unchecked });
+            continue;
+        }
+        // What an audit finds may have another cause.
+        let own =
+            if notice.audit { Standing::Unknown } else { Standing::of_finding(notice.expected) };
+        line.standing = line.standing.max(own);
         let Notice { position, mut violations, expected, audit, unsure_cycle, .. } = notice;
         let earlier = line.late_findings.iter().flat_map(|it| &it.violations);
         let kept = fitting(earlier.clone().chain(&violations)).len() - earlier.count();

@@ -12,9 +12,11 @@ use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Intent, Name, Network, Position, Scope};
 use serde::Serialize;
 
+use super::past::Traced;
 use super::requests::{Serving, Stop};
 use super::{history, past};
 use crate::process::in_background;
+use hopcheck_cluster::message::TraceOf;
 
 const INCOMPLETE: &str = r#"{"incomplete":true}"#;
 const NO_INTENTS: &str = "there are no intents here; to remove them all, set allow_empty";
@@ -53,14 +55,21 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Declare { attempt, allow_empty, file, sender } => {
             declare(serving, attempt, (file, allow_empty), sender).await?
         }
-        Inquiry::Trace { at, switch, port, header, most_paths } => {
-            let trace_at = |at| {
+        Inquiry::Trace { of, switch, port, header, most_paths } => {
+            let trace = |of| {
                 let (start, header) = ((switch.clone(), port.clone()), header.clone());
-                work(serving, move |it| past::trace(it, at, start, &header, most_paths))
+                work(serving, move |ledger| {
+                    let traced = match of {
+                        TraceOf::Cut(at) => Traced::at(ledger, at),
+                        TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
+                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, &header),
+                    };
+                    past::trace(ledger, traced?, start, &header, most_paths)
+                })
             };
-            vec![line(&match at {
-                Some(at) => trace_at(at).await?,
-                None => serving.trace_now(trace_at).await?,
+            vec![line(&match of {
+                Some(of) => trace(of).await?,
+                None => serving.trace_now(|at| trace(TraceOf::Cut(at))).await?,
             })]
         }
         Inquiry::Diff { from, to, proposed, within } => {

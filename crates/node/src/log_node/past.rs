@@ -1,13 +1,15 @@
 //! Questions about any retained cut. They are answered from the ledger, so no shard is held up.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
 use hopcheck_cluster::message::{Destination, Reply};
 use hopcheck_cluster::reads;
 use hopcheck_engine::Diff;
-use hopcheck_ledger::{Error, Ledger};
+use hopcheck_ledger::{Error, Ledger, Placement, Query};
 use hopcheck_model::{
-    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, Trace, json,
+    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, Trace, Violation,
+    json,
 };
 use hopcheck_oracle::Oracle;
 
@@ -20,9 +22,63 @@ const MOST_OPS: usize = 3_000_000;
 const PARTS: usize = 16;
 const RULES_IN_ONE_PART: u64 = 2_000_000;
 
+/// The tables that a trace follows: those at one position, with some later changes on top.
+pub struct Traced {
+    base: Position,
+    /// The position that the trace names. No later step counts.
+    at: Position,
+    /// The changes after `base` count as far as this has them.
+    seqs: Vec<Seq>,
+    /// It was never recorded.
+    last: Step,
+}
+
+impl Traced {
+    pub fn at(ledger: &Ledger, at: Position) -> Result<Self, Stop> {
+        Ok(Self { base: at, at, seqs: ledger.cut(at)?, last: Step::default() })
+    }
+
+    /// What a turned-down change would have made of the cut that it was judged on.
+    pub fn turned_down(ledger: &Ledger, number: Position) -> Result<Self, Stop> {
+        let (query, mut found) =
+            (Query { turned_down: true, positions: number..=number, ..Query::default() }, None);
+        ledger.search(&query, |_, record| {
+            found = record.verdict.and_then(|it| it.position).zip(Some(record.step));
+            ControlFlow::Break(())
+        })?;
+        let (at, last) = found.ok_or(format!("no turned-down change {number} is retained"))?;
+        let mut traced = Self::at(ledger, at)?;
+        raise_seqs(&mut traced.seqs, &last);
+        Ok(Self { last, ..traced })
+    }
+
+    /// The cut of the last late finding that stands at a position and has this header as a witness.
+    pub fn late_finding(ledger: &Ledger, at: Position, header: &str) -> Result<Self, Stop> {
+        let network = network_at(ledger, at)?;
+        let header =
+            json::parse_header(&network, header.as_bytes()).map_err(|it| it.to_string())?;
+        let shows = |it: &Violation| it.header.resolve(&network) == Some(header);
+        let notices = ledger.notices_at(at)?.into_iter();
+        let finding = notices.rev().find(|it| it.late && it.violations.iter().any(shows));
+        let finding = finding.ok_or(format!("no late finding at position {at} has this packet"))?;
+        let mut traced = Self::at(ledger, at)?;
+        for (switch, seq) in (0..).map(SwitchId).zip(&mut traced.seqs) {
+            let judged = finding.seqs.get(network.switch_name(switch)).copied().unwrap_or_default();
+            if judged < *seq {
+                let before = match ledger.find(switch, judged.next())? {
+                    Placement::Placed { position, .. } => Position(position.0 - 1),
+                    _ => ledger.oldest(),
+                };
+                (traced.base, *seq) = (traced.base.min(before), judged);
+            }
+        }
+        Ok(traced)
+    }
+}
+
 pub fn trace(
     ledger: &Ledger,
-    at: Position,
+    Traced { base, at, seqs, last }: Traced,
     (switch, port): (Name, Option<Name>),
     header: &str,
     most_paths: u32,
@@ -33,19 +89,31 @@ pub fn trace(
     let mut scope = Scope::from(KeyRange { first: Key::of(&header), last: Key::of(&header) });
     // A rewrite sends the packet on by another destination's routes, which are then fetched too.
     loop {
-        let mut checker = Oracle::new(network.clone());
-        for rules in ledger.tables(&scope, at)? {
+        let mut checker = Oracle::new(network_at(ledger, base)?);
+        for rules in ledger.tables(&scope, base)? {
             rules?.for_each(|switch, op| checker.load(switch, std::slice::from_ref(op)));
         }
+        let mut later = joined(ledger, (base, at), &last, &scope)?;
+        later.changes.retain(|it| seqs.get(it.switch.index()).is_some_and(|&seq| it.seq <= seq));
+        checker.apply(&later);
         let (mut trace, needed) =
             checker.trace(&header, start.clone(), most_paths.min(MOST_PATHS) as usize);
         let wider: Scope = scope.ranges().iter().chain(needed.ranges()).copied().collect();
         if wider == scope {
             trace.position = Some(at);
-            fill_seqs(&mut trace.paths, &network, &ledger.cut(at)?);
+            fill_seqs(&mut trace.paths, &network, &seqs);
             return Ok(trace);
         }
         scope = wider;
+    }
+}
+
+fn raise_seqs(cut: &mut Vec<Seq>, step: &Step) {
+    for change in &step.changes {
+        // A cut ends at the last switch that has had a change.
+        let index = change.switch.index();
+        cut.resize(cut.len().max(index + 1), Seq(0));
+        cut[index] = change.seq.max(cut[index]);
     }
 }
 
@@ -110,9 +178,7 @@ pub fn diff(
     });
     let mut diff = Diff::default();
     diffs?.into_iter().for_each(|own| diff.merge(own));
-    for change in &last.changes {
-        cuts[1].get_mut(change.switch.index()).into_iter().for_each(|it| *it = change.seq.max(*it));
-    }
+    raise_seqs(&mut cuts[1], &last);
     let is_complete = diff.is_complete();
     let lines = diff.into_shifts().into_iter().map(|mut shift| {
         fill_seqs(shift.before.as_mut_slice(), &network, &cuts[0]);

@@ -22,7 +22,7 @@ pub struct Args {
     /// Leave out the prefixes that cover --prefix or lie inside it
     #[arg(long, requires = "prefix")]
     exact: bool,
-    /// Only these results, with commas between. A change with a late finding counts as unsafe too
+    /// Only these results, with commas between. A change with a late finding counts as unsafe, and one that is unchecked as unknown
     #[arg(long, value_delimiter = ',', value_parser = ["safe", "unsafe", "unknown"])]
     result: Vec<String>,
     /// Only those sent with the credential of this name
@@ -49,6 +49,7 @@ struct Line {
     time: Option<String>,
     sender: Option<String>,
     late_findings: Vec<Notice>,
+    notices: Vec<Notice>,
     ops: Vec<Box<RawValue>>,
     edits: Vec<Box<RawValue>>,
     sets_intents: bool,
@@ -111,12 +112,12 @@ fn plain(verdict: &Verdict, line: &Line) -> String {
     let mut text = line.time.as_deref().unwrap_or("at an unrecorded time").to_owned();
     text.extend(line.sender.iter().map(|it| format!(", from {}", Escaped(it))));
     text += &format!(": {}", Plain(verdict));
-    for finding in &line.late_findings {
+    let late = line.late_findings.iter().map(|it| (it, true));
+    for (notice, late) in late.chain(line.notices.iter().map(|it| (it, false))) {
         let (switch, seq) =
             (verdict.switch.clone().unwrap_or_default(), verdict.seq.unwrap_or_default());
         let edit = verdict.position.filter(|_| verdict.switch.is_none());
-        text +=
-            &format!("\n{}", Plain(&Notice { late: true, switch, seq, edit, ..finding.clone() }));
+        text += &format!("\n{}", Plain(&Notice { late, switch, seq, edit, ..notice.clone() }));
     }
     let listed = line.edits.iter().chain(&line.ops);
     text.extend(listed.clone().take(SHOWN).map(|it| format!("\n  {}", Escaped(it.get()))));

@@ -69,8 +69,14 @@ impl Args {
                 let client = server.connect()?;
                 let position = client.locate(self.at).await?;
                 let (switch, port) = (self.from, self.port.unwrap_or_default());
-                let request =
-                    TraceRequest { position, switch, port, header, most_paths: self.most_paths };
+                let request = TraceRequest {
+                    position,
+                    switch,
+                    port,
+                    header,
+                    most_paths: self.most_paths,
+                    ..TraceRequest::default()
+                };
                 let call =
                     async |mut stub: hopcheck_client::Stub| stub.trace(request.clone()).await;
                 Ok(serde_json::from_str(&client.lines(call).await?.concat())?)

@@ -1,0 +1,101 @@
+"""The web console in headless Chromium, and changes to show in it."""
+
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import Cluster, eventually, route
+from selenium.webdriver import Chrome, ChromeOptions, ChromeService
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
+
+from hopcheck import Change
+
+QUIET = ["gpu", "quic", "background-networking", "component-update", "sync", "dev-shm-usage"]
+
+
+class Page:
+    def __init__(self, browser: Chrome) -> None:
+        self.browser = browser
+
+    def texts(self, selector: str) -> list[str]:
+        """Read in one go, since the page replaces its elements as it refreshes."""
+        script = "return [...document.querySelectorAll(arguments[0])].map(it => it.textContent)"
+        texts: list[str] = self.browser.execute_script(script, selector)
+        return texts
+
+    def shows(self, selector: str, text: str) -> None:
+        eventually(lambda: any(text in it for it in self.texts(selector)))
+
+    def click(self, selector: str) -> None:
+        self.browser.execute_script("document.querySelector(arguments[0]).click()", selector)
+
+    def type(self, form: str = "trace", **fields: str) -> None:
+        for name, text in fields.items():
+            field = self.browser.find_element(By.CSS_SELECTOR, f"#{form} [name={name}]")
+            field.clear()
+            field.send_keys(text)
+
+    def choose(self, selector: str, index: int) -> None:
+        Select(self.browser.find_element(By.CSS_SELECTOR, selector)).select_by_index(index)
+
+    def run(self, script: str) -> Any:
+        return self.browser.execute_script(script)
+
+    def facts(self) -> dict[str, str]:
+        texts = self.texts(".facts > *")
+        return dict(zip(texts[::2], texts[1::2], strict=True))
+
+    def count(self, selector: str, text: str) -> int:
+        return sum(text in it for it in self.texts(selector))
+
+    def open(self, cluster: Cluster) -> None:
+        self.browser.get(f"http://{cluster.gateways[0]}/")
+
+    def follow(self, link: str) -> None:
+        """As someone does who was sent it."""
+        self.browser.get("about:blank")
+        self.browser.get(link)
+
+
+@pytest.fixture
+def blank_page(tmp_path: Path) -> Iterator[Page]:
+    chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
+    if not chromium or not driver:
+        pytest.skip("this test needs chromium and chromedriver on the PATH")
+    options = ChromeOptions()
+    options.binary_location = chromium
+    for flag in ["headless", "no-first-run", *(f"disable-{it}" for it in QUIET)]:
+        options.add_argument(f"--{flag}")
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    with Chrome(options, ChromeService(driver)) as browser:
+        browser.set_window_size(1400, 1200)
+        yield Page(browser)
+        browser.save_screenshot(tmp_path / "last.png")
+        problems = browser.execute("getLog", {"type": "browser"})["value"]
+        assert [it for it in problems if it["source"] != "network"] == []
+
+
+@pytest.fixture
+def page(cluster: Cluster, blank_page: Page) -> Page:
+    blank_page.open(cluster)
+    return blank_page
+
+
+def flapping(first_seq: int, count: int) -> list[Change]:
+    """spine1 breaks rack 2's route at each odd `seq`, and mends it at each even one."""
+    seqs = range(first_seq, first_seq + count)
+    return [route("spine1", seq, 2, "nowhere" if seq % 2 else "t2") for seq in seqs]
+
+
+def idle(switch: str, first_seq: int, count: int) -> list[Change]:
+    return [{"switch": switch, "seq": first_seq + n, "ops": []} for n in range(count)]
+
+
+def seconds_ago(change: Change, seconds: float) -> Change:
+    return {**change, "time_us": int(time.time_ns() // 1000 - seconds * 1e6)}
