@@ -29,7 +29,7 @@ pub struct Device {
     pub unmodelled: Vec<Unmodelled>,
     /// The same, each for one port. They don't count if it turns out to be for management.
     pub port_doubts: Vec<(Name, Unmodelled)>,
-    /// The ports whose states its groups, or their far ends' rules, were worked out from.
+    /// The ports whose states its groups, its backup routes or their far ends' rules, were worked out from.
     pub watched_ports: BTreeSet<Name>,
     /// The ports of its static multipath routes, each with their family.
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
@@ -62,6 +62,8 @@ pub struct Interface {
     /// For a subinterface, the interface that carries it.
     pub parent: Option<Name>,
     pub vlan: Option<u16>,
+    /// It is a subinterface whose VLAN no dump gives, and whose name doesn't tell.
+    pub has_unknown_vlan: bool,
     /// It takes its parent's untagged frames that are for its own address, as a macvlan does.
     pub shares_parent: bool,
     /// The bond or bridge that it is a member of. It then routes nothing itself.
@@ -310,6 +312,10 @@ impl Interface {
         self.aliases.iter().map(|it| octets(it)).find(|it| it.len() == 6)
     }
 
+    pub fn is_for_data(&self) -> bool {
+        self.kind == InterfaceKind::Port
+    }
+
     /// Whether routed packets come and go by it.
     pub fn is_port(&self) -> bool {
         matches!(self.kind, InterfaceKind::Port | InterfaceKind::Management)
@@ -355,6 +361,18 @@ impl Device {
             }
         }
         self.routes.push(route);
+    }
+
+    /// For a route whose backup takes over once these next hops are all down. It watches one that is up,
+    /// so that a change which shuts it is in doubt. Returns whether there is any.
+    pub fn watch_a_primary(&mut self, primaries: &[NextHop]) -> bool {
+        let live = primaries.iter().map(|it| &it.interface).filter(|it| self.is_up(it));
+        let port = live.max_by_key(|it| self.watched_ports.contains(*it)).cloned();
+        port.map(|it| self.watched_ports.insert(it)).is_some()
+    }
+
+    pub fn is_up(&self, interface: &str) -> bool {
+        self.interfaces.get(interface).is_none_or(|it| !it.is_down)
     }
 
     /// Declares that packets may do anything at this hook.

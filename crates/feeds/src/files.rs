@@ -8,6 +8,7 @@ use anyhow::Context;
 use hopcheck_model::Match;
 use hopcheck_model::input::Input;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::device::Device;
 
@@ -107,6 +108,22 @@ pub fn add_unread(device: &mut Device, dump: &str, part: &str) {
 
 pub fn json<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {
     Ok(serde_json::from_str(text)?)
+}
+
+/// Fails on a field that is set, and isn't known to be harmless.
+pub fn unknown_field<'a>(
+    fields: impl IntoIterator<Item = (&'a String, &'a Value)>,
+    harmless: &[&str],
+) -> Result<(), String> {
+    let is_set = |value: &Value| match value {
+        Value::Null | Value::Bool(false) => false,
+        Value::String(text) => !text.is_empty(),
+        Value::Array(all) => !all.is_empty(),
+        Value::Object(all) => !all.is_empty(),
+        Value::Bool(true) | Value::Number(_) => true,
+    };
+    let mut unknown = fields.into_iter().filter(|it| !harmless.contains(&it.0.as_str()));
+    unknown.find(|it| is_set(it.1)).map_or(Ok(()), |(name, _)| Err(format!("it has {name:?}")))
 }
 
 impl Dumps {

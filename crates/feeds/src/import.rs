@@ -71,9 +71,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             let mut ops = last[switch].ops_to_reach(tables);
             restate_inner_premises(tables, &mut ops);
             restate_lowered(tables, &mut ops);
-            if matches!(format, Format::Ovs | Format::Linux | Format::Frr) {
-                end_premises_of_repaired_ports(tables, &mut ops);
-            }
+            end_premises_of_repaired_ports(tables, &mut ops);
             if !ops.is_empty() {
                 let seq: &mut Seq = seqs.entry(*switch).or_default();
                 *seq = seq.next();

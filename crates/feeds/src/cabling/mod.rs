@@ -7,6 +7,7 @@ mod declared;
 mod lldp;
 mod management;
 mod segments;
+mod subinterfaces;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -28,12 +29,14 @@ pub type End = (Name, Name);
 struct Links {
     links: BTreeSet<[End; 2]>,
     used: BTreeSet<End>,
+    /// The pairs that share a cable but no VLAN, whatever their addresses say.
+    apart: BTreeSet<[End; 2]>,
 }
 
 impl Links {
     fn add(&mut self, mut ends: [End; 2]) {
         ends.sort();
-        if !ends.iter().any(|end| self.used.contains(end)) {
+        if !ends.iter().any(|end| self.used.contains(end)) && !self.apart.contains(&ends) {
             self.used.extend(ends.clone());
             self.links.insert(ends);
         }
@@ -81,7 +84,7 @@ pub fn links(
         for cable in cables {
             let Some([a, b]) = plug(devices, &cable, notes) else { continue };
             adjacent.extend([(a.0.clone(), b.0.clone()), (b.0.clone(), a.0.clone())]);
-            pairs.extend(routed_over(devices, [a, b]));
+            pairs.extend(routed_over(devices, [a, b], &mut links.apart));
         }
         links.add_unrivalled(pairs);
     }
@@ -169,7 +172,11 @@ fn plug(devices: &mut Devices, cable: &[End; 2], notes: &mut BTreeSet<String>) -
 }
 
 /// The pairs of routed interfaces that a cable joins.
-fn routed_over(devices: &Devices, cable: [End; 2]) -> Vec<[End; 2]> {
+fn routed_over(
+    devices: &mut Devices,
+    cable: [End; 2],
+    apart: &mut BTreeSet<[End; 2]>,
+) -> Vec<[End; 2]> {
     let [a, b] = cable.map(|(name, port)| {
         let master = devices[&name].interfaces[&port].master.clone();
         (name, master.unwrap_or(port))
@@ -181,14 +188,6 @@ fn routed_over(devices: &Devices, cable: [End; 2]) -> Vec<[End; 2]> {
             |it: &crate::Interface| it.is_bridge == Some(true) && device.members(port).count() > 1;
         device.interfaces.get(port).is_some_and(|it| it.is_port() && !is_shared(it))
     };
-    let tags = |end: &End| {
-        if is_routed(end) { subinterfaces(&devices[&end.0], &end.1) } else { BTreeMap::new() }
-    };
-    let theirs = tags(&b);
-    let pair = |(tag, port): (u16, Name)| {
-        Some([(a.0.clone(), port), (b.0.clone(), theirs.get(&tag)?.clone())])
-    };
-    let mut pairs = Vec::from_iter(tags(&a).into_iter().filter_map(pair));
     // Likewise, only addresses show whether a frame is for a port or for one of its macvlans.
     let is_whole = |end: &End| {
         let takes_some = |it: &crate::Interface| {
@@ -196,7 +195,10 @@ fn routed_over(devices: &Devices, cable: [End; 2]) -> Vec<[End; 2]> {
         };
         is_routed(end) && !devices[&end.0].interfaces.values().any(takes_some)
     };
-    pairs.extend((is_whole(&a) && is_whole(&b)).then(|| [a.clone(), b.clone()]));
+    let mut pairs = Vec::from_iter((is_whole(&a) && is_whole(&b)).then(|| [a.clone(), b.clone()]));
+    if is_routed(&a) && is_routed(&b) {
+        pairs.extend(subinterfaces::pair(devices, [a, b], apart));
+    }
     pairs
 }
 
@@ -207,14 +209,4 @@ fn lead_outside(device: &mut Device, port: &Name) {
     for (name, interface) in &mut device.interfaces {
         interface.leads_outside |= name == carrier || interface.parent.as_ref() == Some(carrier);
     }
-}
-
-/// By VLAN. Where the dump doesn't give it, it follows the dot in the name.
-fn subinterfaces(device: &Device, parent: &Name) -> BTreeMap<u16, Name> {
-    let children = device.ports().filter(|(_, it)| it.parent.as_ref() == Some(parent));
-    children
-        .filter_map(|(name, it)| {
-            Some((it.vlan.or_else(|| name.rsplit_once('.')?.1.parse().ok())?, name.clone()))
-        })
-        .collect()
 }

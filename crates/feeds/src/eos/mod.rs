@@ -1,4 +1,4 @@
-//! Arista EOS: `show ip route vrf all | json` and `show interfaces | json`.
+//! Arista EOS: `show ip route vrf all | json`, `show interfaces | json` and `show running-config`.
 
 mod config;
 
@@ -8,18 +8,19 @@ use std::net::IpAddr;
 use anyhow::Context;
 use hopcheck_model::{Family, Name, Prefix};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde_json::Value;
 use serde_json::value::RawValue;
 
+use self::config::Config;
 use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
-use crate::device::{dead_port, gateway};
-use crate::files::{self, Dumps};
+use crate::device::{dead_port, gateway, is_link_local};
+use crate::files::{self, Dumps, unknown_field};
 
-/// These say how a route was chosen, or what would take its place.
-const HARMLESS_IN_ROUTE: [&str; 6] =
-    ["directlyConnected", "kernelProgrammed", "metric", "preference", "backupVias", "tag"];
-const HARMLESS_IN_VIA: [&str; 5] =
-    ["routerMac", "localInterface", "interfaceDescription", "vrf", "weight"];
+/// These say how a route was chosen, and where else it is.
+const HARMLESS_IN_ROUTE: &[&str] =
+    &["directlyConnected", "kernelProgrammed", "metric", "preference", "tag"];
+const HARMLESS_IN_VIA: &[&str] =
+    &["routerMac", "localInterface", "interfaceDescription", "vrf", "weight"];
 
 /// Without `vrf all`, the IPv6 command prints the default VRF's object alone.
 #[derive(Deserialize)]
@@ -42,8 +43,11 @@ struct EosRoute {
     hardware_programmed: Option<bool>,
     #[serde(default)]
     vias: Vec<Via>,
+    /// They take over once the others are down.
+    #[serde(default)]
+    backup_vias: Vec<Value>,
     #[serde(flatten)]
-    others: BTreeMap<String, IgnoredAny>,
+    others: BTreeMap<String, Value>,
 }
 
 #[derive(Default, Deserialize)]
@@ -55,7 +59,7 @@ struct Via {
     vni: Option<u32>,
     /// Labels, tunnel descriptors and whatever else a later release adds.
     #[serde(flatten)]
-    others: BTreeMap<String, IgnoredAny>,
+    others: BTreeMap<String, Value>,
 }
 
 #[derive(Deserialize)]
@@ -108,12 +112,21 @@ struct Ip {
 }
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
-    dumps.each(&["interfaces.json"], |text| {
-        let interfaces = files::json::<Interfaces>(text)?.interfaces;
-        interfaces.into_iter().for_each(|(name, it)| add_interface(device, &name, it));
+    let mut text = None;
+    dumps.each(&["config.txt"], |it| {
+        text = Some(it.to_owned());
         Ok(())
     })?;
-    let (mut disabled, mut users, mut any) = (BTreeSet::new(), BTreeMap::new(), false);
+    let config = text.as_deref().map(Config::parse).transpose().context("config.txt")?;
+    dumps.each(&["interfaces.json"], |text| {
+        for (name, mut dump) in files::json::<Interfaces>(text)?.interfaces {
+            dump.udp_port = dump.udp_port.or_else(|| config.as_ref()?.vxlan_port(&name));
+            add_interface(device, &name, dump);
+        }
+        Ok(())
+    })?;
+    // For each family and VRF that was dumped, whether it routes.
+    let (mut routing, mut users, mut any) = (BTreeMap::new(), BTreeMap::new(), false);
     for (name, family) in [("routes.json", Family::V4), ("routes6.json", Family::V6)] {
         any |= dumps.each(&[name], |text| {
             let mut dump: Routes = serde_json::from_str(text)?;
@@ -121,7 +134,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
                 let routes = table.routes.context("it is not `show ip route vrf all | json`")?;
                 let family =
                     routes.keys().find_map(|it| it.parse().ok()).map_or(family, Prefix::family);
-                disabled.extend(table.routing_disabled.then(|| (vrf.clone(), family)));
+                routing.insert((family, vrf.clone()), !table.routing_disabled);
                 routes
                     .into_iter()
                     .for_each(|(dst, route)| add_route(device, &vrf, &dst, route, &mut users));
@@ -130,7 +143,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         })?;
     }
     anyhow::ensure!(any, "it has no routes.json or routes6.json");
-    // Only routes tell which VRF an interface is in: its own subnet's, or else those of all that use it.
+    // Without the configuration, only routes tell which VRF an interface is in: its own subnet's, or else those of all that use it.
     for (name, vrfs) in users {
         let best =
             Vec::from_iter(vrfs.iter().filter(|it| Some(it.0) == vrfs.last().map(|it| it.0)));
@@ -138,12 +151,31 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
             interface.vrf = Some(vrf.clone());
         }
     }
+    config.iter().for_each(|it| it.describe_interfaces(device));
     for interface in device.interfaces.values_mut() {
         let vrf = interface.vrf();
-        interface.does_not_forward.extend(disabled.iter().filter(|it| it.0 == vrf).map(|it| it.1));
+        let is_off = |it: &Family| routing.get(&(*it, vrf.clone())) == Some(&false);
+        interface.does_not_forward.extend(Family::ALL.into_iter().filter(is_off));
     }
+    doubt_undumped_vrfs(device, &routing);
     device.add_own_addresses();
-    dumps.each(&["config.txt"], |text| config::add_policies(device, text)).map(drop)
+    config.iter().for_each(|it| it.add_effects(device));
+    Ok(())
+}
+
+/// A family's routes may have been dumped without `vrf all`.
+fn doubt_undumped_vrfs(device: &mut Device, dumped: &BTreeMap<(Family, Name), bool>) {
+    let ports = device.ports().map(|it| it.1).filter(|it| it.is_for_data() && !it.is_down);
+    let in_use = BTreeSet::from_iter(ports.flat_map(|port| {
+        let addresses = port.addresses.iter().filter(|it| !is_link_local(it.ip));
+        addresses.map(|it| (it.subnet.family(), port.vrf()))
+    }));
+    for (family, vrf) in in_use.into_iter().filter(|it| !dumped.contains_key(it)) {
+        if dumped.keys().any(|it| it.0 == family) {
+            let target = Target::unmodelled("the dump lacks this VRF; add `vrf all`");
+            device.add_route(Route::new(vrf, Prefix::all(family), target));
+        }
+    }
 }
 
 /// `users` has the VRFs whose own routes use each interface, and whether by a connected route.
@@ -156,8 +188,7 @@ fn add_route(
 ) {
     let Ok(dst) = dst.parse() else { return files::add_unread(device, "routes", dst) };
     let route = files::json::<EosRoute>(route.get()).ok();
-    let target =
-        route.as_ref().map_or(Target::unmodelled("it can't be read"), |it| target(device, it));
+    let target = route.as_ref().ok_or("it can't be read".into()).and_then(|it| target(device, it));
     for route in route.iter().filter(|it| !it.route_leaked) {
         for interface in route
             .vias
@@ -171,7 +202,7 @@ fn add_route(
                 .insert((route.route_type == "connected", vrf.clone()));
         }
     }
-    device.add_route(Route::new(vrf.clone(), dst, target));
+    device.add_route(Route::new(vrf.clone(), dst, target.unwrap_or_else(Target::Unmodelled)));
 }
 
 fn add_interface(device: &mut Device, name: &str, dump: EosInterface) {
@@ -197,6 +228,7 @@ fn add_interface(device: &mut Device, name: &str, dump: EosInterface) {
     let interface = device.interface(name);
     interface.is_down = !matches!(dump.line_protocol_status.as_str(), "up" | "");
     interface.parent = name.split_once('.').map(|(parent, _)| parent.into());
+    interface.has_unknown_vlan = interface.parent.is_some();
     interface.aliases.push(dump.physical_address.into());
     let bridge = (dump.forwarding_model == "bridged").then_some("the bridge");
     interface.master =
@@ -219,26 +251,14 @@ fn add_interface(device: &mut Device, name: &str, dump: EosInterface) {
 }
 
 /// `directlyConnected` is no guide: it is also true of aggregates and unnumbered neighbours.
-fn target(device: &Device, route: &EosRoute) -> Target {
-    let in_vias = route
-        .vias
-        .iter()
-        .flat_map(|via| via.others.keys())
-        .filter(|key| !HARMLESS_IN_VIA.contains(&key.as_str()));
-    if let Some(key) = route
-        .others
-        .keys()
-        .filter(|key| !HARMLESS_IN_ROUTE.contains(&key.as_str()))
-        .chain(in_vias)
-        .next()
-    {
-        return Target::Unmodelled(format!("it has {key:?}"));
-    }
+fn target(device: &mut Device, route: &EosRoute) -> Result<Target, String> {
+    unknown_field(&route.others, HARMLESS_IN_ROUTE)?;
+    unknown_field(route.vias.iter().flat_map(|via| &via.others), HARMLESS_IN_VIA)?;
     let is_management = |via: &Via| {
         via.interface.as_deref().map(InterfaceKind::by_name) == Some(InterfaceKind::Management)
     };
     if route.hardware_programmed == Some(false) && !route.vias.iter().any(is_management) {
-        return Target::unmodelled("it isn't programmed in hardware");
+        return Err("it isn't programmed in hardware".into());
     }
     let hop = |via: &Via| {
         let interface = via.interface.clone().filter(|_| via.vtep_addr.is_none())?;
@@ -247,7 +267,11 @@ fn target(device: &Device, route: &EosRoute) -> Target {
     };
     let hops: Option<Vec<NextHop>> = route.vias.iter().map(hop).collect();
     let ends: Option<Vec<IpAddr>> = route.vias.iter().map(|via| via.vtep_addr).collect();
-    match (route.route_action.as_str(), hops, ends) {
+    let is_protected = !route.backup_vias.is_empty();
+    if is_protected && hops.as_ref().is_some_and(|it| !device.watch_a_primary(it)) {
+        return Err("its next hops are down, so its backup may be in use".into());
+    }
+    Ok(match (route.route_action.as_str(), hops, ends) {
         ("drop", ..) => Target::Discard,
         ("forward", Some(hops), _) => match &hops[..] {
             [] => Target::unmodelled("it has no next hop"),
@@ -267,5 +291,5 @@ fn target(device: &Device, route: &EosRoute) -> Target {
         }
         ("forward", ..) => Target::unmodelled("it mixes tunnels and interfaces"),
         (action, ..) => Target::Unmodelled(format!("its action is {action:?}")),
-    }
+    })
 }

@@ -56,13 +56,23 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.used.borrow_mut().extend(has_config.then(|| CONFIG_DB.into()));
     let members = &add_interfaces(device, &applied, &configured);
     add_tunnels(device, &applied);
-    // APPL_DB is nearer to the hardware than FRR is, but a file that is neither is still an error.
-    let mut unused = Device::default();
-    let from_frr = if applied.0.contains_key("ROUTE_TABLE") { &mut unused } else { &mut *device };
-    ribs.into_iter().try_for_each(|path| {
-        dumps.read(path, |text| frr::add_routes(from_frr, &Links::default(), text))
-    })?;
-    routes::add(device, &applied);
+    let add_ribs = |device: &mut Device| {
+        let mut paths = ribs.iter();
+        paths.try_for_each(|it| {
+            dumps.read(it, |text| frr::add_routes(device, &Links::default(), text))
+        })
+    };
+    // APPL_DB is nearer to the hardware than FRR is, but only FRR hears what the chip has refused.
+    if applied.0.contains_key("ROUTE_TABLE") {
+        let mut frrs = Device::default();
+        add_ribs(&mut frrs)?;
+        routes::add(device, &applied);
+        routes::doubt_refused(device, frrs.routes);
+    } else {
+        add_ribs(device)?;
+        routes::drop_skipped(device);
+    }
+    routes::add_neighbours(device, &applied);
     device.interfaces.entry("eth0".into()).and_modify(|it| it.kind = InterfaceKind::Management);
     device.add_own_addresses();
     let mut orders = acl::orders(&Layers { device, members }, &applied, &configured);

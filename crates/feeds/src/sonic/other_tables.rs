@@ -32,7 +32,7 @@ const READ: [&str; 18] = [
 ];
 
 /// How the names of APPL_DB's tables begin that have no say in where a routed packet goes.
-const HARMLESS: [&str; 47] = [
+const HARMLESS: [&str; 48] = [
     // Bridging within a VLAN.
     "FDB_",
     "STP_",
@@ -73,7 +73,8 @@ const HARMLESS: [&str; 47] = [
     "WARM_RESTART",
     "DHCP_",
     "VRRP_",
-    // These act only through a route or a table that is unmodelled.
+    // These act only through a route, or through a table that is unmodelled.
+    "STATIC_ROUTE",
     "LABEL_ROUTE",
     "SRV6_SID_LIST",
     "PIC_CONTEXT",

@@ -3,8 +3,10 @@
 mod by_hand;
 mod cabling;
 mod discovery;
+mod eos;
 mod firewall;
 mod formats;
+mod frr;
 mod gateways;
 mod kernel;
 mod multipath;
@@ -18,6 +20,7 @@ mod patience;
 mod ports;
 mod reports;
 mod settings;
+mod sonic;
 mod tunnels;
 mod unread;
 mod vendors;
@@ -45,6 +48,12 @@ fn folder(files: &[(impl AsRef<str>, impl AsRef<str>)]) -> tempfile::TempDir {
     dir
 }
 
+/// A JSON object with some more fields.
+fn with(mut object: Value, more: Value) -> Value {
+    object.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    object
+}
+
 impl Model {
     fn of_folder(format: Format, dir: &Path) -> anyhow::Result<Model> {
         Ok(Model::of(import(format, &[dir])?))
@@ -62,6 +71,13 @@ impl Model {
 
     fn new(format: Format, files: &[(&str, &str)]) -> Model {
         Model::try_new(format, files).unwrap()
+    }
+
+    /// After a change by hand.
+    fn with_port_down(mut self, switch: &str, port: &str) -> Model {
+        let switch = self.import.network.switch_id(switch).unwrap();
+        self.import.base.get_mut(&switch).unwrap().down.insert(port.into());
+        Model::of(self.import)
     }
 
     /// `packet` has `from`, perhaps `port`, and some fields of a header.

@@ -9,11 +9,21 @@ use crate::Model;
 #[needs("../shared/imports")]
 #[test]
 fn every_reported_case_is_read_rightly() {
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/imports");
+    check_cases("imports", 19);
+}
+
+#[needs("../shared/wrong-answers/imports")]
+#[test]
+fn every_case_that_an_earlier_release_got_wrong_is_read_rightly() {
+    check_cases("wrong-answers/imports", 7);
+}
+
+fn check_cases(folder: &str, fewest: usize) {
+    let folder = format!("{}/../../../shared/{folder}", env!("CARGO_MANIFEST_DIR"));
     let cases = Vec::from_iter(
         std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_dir()),
     );
-    assert!(cases.len() >= 11);
+    assert!(cases.len() >= fewest);
     let mut wrong = Vec::new();
     for case in cases {
         let wanted: Value =

@@ -3,7 +3,7 @@
 use hopcheck_feeds::Format;
 use serde_json::{Value, json};
 
-use crate::Model;
+use crate::{Model, with};
 
 #[test]
 fn an_frr_entry_that_may_not_be_what_the_kernel_holds_is_unmodelled() {
@@ -119,10 +119,6 @@ fn eos_forwards_nothing_with_routing_disabled_or_by_its_management_port() {
 
 /// A table on Ethernet0, whose one rule drops. Each gets the fields that are given, too.
 fn sonic_acl(table: Value, rule: Value, mut more: Value) -> Model {
-    let with = |mut row: Value, own: Value| {
-        row.as_object_mut().unwrap().extend(own.as_object().unwrap().clone());
-        row
-    };
     more["ACL_TABLE|T"] = with(json!({"type": "L3", "ports": ["Ethernet0"]}), table);
     more["ACL_RULE|T|r"] = with(json!({"PRIORITY": "9", "PACKET_ACTION": "DROP"}), rule);
     sonic(json!({}), more)

@@ -133,14 +133,18 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
         device.uses_without_carrier(port)
             || peer.is_used_without_carrier && tables.down.contains(*port)
     });
-    let why = match device.is_openflow {
-        true => "its groups were worked out for another state of this port",
-        false => {
-            "a static multipath route uses this link even with no carrier, and was read for another state of it"
-        }
-    };
     for port in Vec::from_iter(shared.map(|it| it.0).chain(&device.watched_ports)) {
-        let claim = Claim::Port { port: port.clone(), up: !tables.down.contains(port) };
+        let up = !tables.down.contains(port);
+        let why = match () {
+            () if device.is_openflow => "its groups were worked out for another state of this port",
+            () if up && !device.uses_without_carrier(port) => {
+                "a route's backup may take over once this port is down"
+            }
+            () => {
+                "a static multipath route uses this link even with no carrier, and was read for another state of it"
+            }
+        };
+        let claim = Claim::Port { port: port.clone(), up };
         let premise = Premise { id: id_of(port), claim, why: why.into() };
         tables.apply(&Op::SetPremise(premise.into()));
     }

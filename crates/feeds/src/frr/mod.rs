@@ -1,0 +1,142 @@
+//! FRR's `show ip route json`, as on Cumulus and SONiC too.
+//!
+//! It is a RIB, and FRR's belief about the kernel. Where the kernel's own dump exists, prefer that.
+
+mod entry;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Match, Prefix};
+use serde_json::value::RawValue;
+
+use self::entry::{Entry, Rivals};
+pub use self::entry::{NOT_INSTALLED, REFUSED};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Route, RuleAction, Table, Target};
+use crate::files::{self, Dumps};
+use crate::linux::{self, Links};
+
+pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
+    let links = linux::read_interfaces(device, dumps)?;
+    let names = ["routes.json", "routes6.json", "frr-route4.json", "frr-route6.json"];
+    dumps.require(&names, |text| add_routes(device, &links, text))?;
+    device.add_own_addresses();
+    linux::read_policy(device, &links, dumps)?;
+    doubt_undumped_tables(device);
+    Ok(())
+}
+
+/// FRR lists only the VRFs' own tables, unless it is asked for others. So one with no routes needn't be empty.
+fn doubt_undumped_tables(device: &mut Device) {
+    for (family, rules) in &mut device.route_rules {
+        for rule in rules {
+            let RuleAction::Lookup { table: table @ Table::Other(name), .. } = &rule.action else {
+                continue;
+            };
+            let is_in_it = |it: &Route| it.table == *table && it.dst.family() == *family;
+            if !matches!(name.as_str(), "local" | "default") && !device.routes.iter().any(is_in_it)
+            {
+                let why =
+                    format!("FRR's dump lacks its table, {name}; import the router as `linux`");
+                rule.action = RuleAction::Unmodelled(why);
+            }
+        }
+    }
+}
+
+/// With `vrf all`, old releases print one document for each VRF, and new ones nest them.
+fn entries(text: &str, unread: &mut Vec<String>) -> anyhow::Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for document in
+        serde_json::Deserializer::from_str(text).into_iter::<BTreeMap<String, &RawValue>>()
+    {
+        for (key, value) in document? {
+            match value.get().as_bytes()[0] {
+                b'{' => entries.extend(self::entries(value.get(), unread)?),
+                _ => match files::json::<Vec<Entry>>(value.get()) {
+                    Ok(own) => entries.extend(own),
+                    Err(_) => unread.push(key),
+                },
+            }
+        }
+    }
+    Ok(entries)
+}
+
+pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Result<()> {
+    let mut unread = Vec::new();
+    let entries = entries(text, &mut unread)?;
+    anyhow::ensure!(
+        !entries.is_empty() || unread.is_empty(),
+        "it is not FRR's `show ip route json`"
+    );
+    // Old releases name a VRF only by the index of its device.
+    let hops = entries.iter().flat_map(|entry| {
+        entry.nexthops.iter().filter(|hop| entry.vrf_id != 0 && hop.interface_index == entry.vrf_id)
+    });
+    let devices = links.0.values().filter(|it| device.kind_of(&it.ifname) == InterfaceKind::Vrf);
+    let mut vrfs =
+        BTreeMap::from_iter(devices.map(|it| (i64::from(it.ifindex), it.ifname.clone())));
+    vrfs.extend(hops.filter_map(|hop| Some((hop.interface_index, hop.interface_name.clone()?))));
+    vrfs.insert(0, DEFAULT_VRF);
+    vrfs.extend(
+        entries
+            .iter()
+            .filter_map(|it| Some((it.vrf_id, it.vrf_name.clone()?)))
+            .filter(|it| it.0 != 0),
+    );
+    for vrf in vrfs.values().filter(|it| **it != DEFAULT_VRF) {
+        let interface = device.interface(vrf);
+        (interface.kind, interface.vrf) = (InterfaceKind::Vrf, Some(vrf.clone()));
+    }
+    let mut by_key = BTreeMap::<(Table, Prefix, Option<&str>), Vec<&Entry>>::new();
+    for entry in &entries {
+        let vrf = entry.vrf_name.clone().or_else(|| vrfs.get(&entry.vrf_id).cloned());
+        let table =
+            match (vrf.unwrap_or_else(|| format!("vrf{}", entry.vrf_id).into()), entry.table) {
+                (vrf, Some(table @ 1..)) if vrf == DEFAULT_VRF => links.table(&table.to_string()),
+                (vrf, _) => Table::Vrf(vrf),
+            };
+        let (dst, from) = entry
+            .prefix
+            .split_once(" from ")
+            .map_or((&*entry.prefix, None), |(dst, from)| (dst, Some(from)));
+        match dst.parse() {
+            Ok(dst) => by_key.entry((table, dst, from)).or_default().push(entry),
+            Err(_) => unread.push(entry.prefix.clone()),
+        }
+    }
+    let (says_installed, mut routes) = (entries.iter().any(Entry::shows_its_status), Vec::new());
+    for ((table, dst, from), entries) in by_key {
+        let rivals = Rivals { entries, family: dst.family(), says_installed };
+        let Some((entry, target)) = rivals.resolve(device) else { continue };
+        let target = from.map_or(target, |from| {
+            Target::Selective(vec![Match { src: from.parse().ok(), ..Match::ANY }])
+        });
+        let ports = BTreeSet::from_iter(target.interfaces());
+        let hops = if let Target::Forward(hops) = &target { &hops[..] } else { &[] };
+        for hop in hops.iter().filter(|it| crate::lower::needs_arp(it.gateway)) {
+            let is_static = entry.is_the_kernels() || entry.protocol == "static";
+            *device.daemon_hops.entry(hop.interface.clone()).or_default() +=
+                usize::from(!is_static);
+        }
+        if entry.protocol == "kernel" && ports.len() > 1 {
+            device.static_choices.extend(ports.into_iter().map(|it| (it.clone(), dst.family())));
+        }
+        // Where nothing else does, an interface's own subnet shows its VRF. A leaked route doesn't.
+        routes.push((entry.protocol != "connected", Route { table, dst, metric: 0, target }));
+    }
+    routes.sort_by_key(|it| it.0);
+    routes.into_iter().for_each(|(_, route)| device.add_route(route));
+    for key in unread {
+        match key.parse::<Prefix>() {
+            Ok(dst) => device.add_unmodelled(
+                format!("route {dst}"),
+                Match { dst: Some(dst.into()), ..Match::ANY },
+                None,
+                "it can't be read",
+            ),
+            Err(_) => files::add_unread(device, "routes", &key),
+        }
+    }
+    Ok(())
+}

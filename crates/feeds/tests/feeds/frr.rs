@@ -1,0 +1,98 @@
+//! FRR's flags: followed where they agree, and doubted where they don't.
+
+use hopcheck_feeds::Format;
+use serde_json::{Value, json};
+
+use crate::{Model, with};
+
+const INTERFACES: &str = "Interface a is up, line protocol is up
+Interface b is up, line protocol is up
+Interface c is down\n";
+const BY_A: &str = "delivered r:a";
+const BY_B: &str = "delivered r:b";
+
+fn hop(port: &str, more: Value) -> Value {
+    let ip = format!("192.0.2.{}", port.as_bytes()[0]);
+    with(json!({"ip": ip, "interfaceName": port, "fib": true, "active": true}), more)
+}
+
+/// A daemon's route by `b`, unless `more` says otherwise.
+fn entry(more: Value) -> Value {
+    let hops = [hop("b", json!({}))];
+    let entry = json!({"prefix": "10.1.0.0/16", "protocol": "bgp", "distance": 20, "nexthops": hops,
+        "selected": true, "destSelected": true, "installed": true});
+    with(entry, more)
+}
+
+fn loser(more: Value) -> Value {
+    let hops = [hop("a", json!({}))];
+    entry(with(json!({"selected": false, "destSelected": false, "nexthops": hops}), more))
+}
+
+/// The default route is by `a`.
+pub(crate) fn rib(entries: &[Value]) -> String {
+    let default = entry(json!({"prefix": "0.0.0.0/0", "nexthops": [hop("a", json!({}))]}));
+    json!({"0.0.0.0/0": [default], "10.1.0.0/16": entries}).to_string()
+}
+
+pub(crate) fn rib_with(more: Value) -> String {
+    rib(&[entry(more)])
+}
+
+#[track_caller]
+fn expect(entries: &[Value], wanted: &str) {
+    let files = [("r/routes.json", &*rib(entries)), ("r/interfaces.txt", INTERFACES)];
+    Model::new(Format::Frr, &files).expect(&[("r 10.1.0.1", wanted), ("r 10.2.0.1", BY_A)]);
+}
+
+#[test]
+fn a_route_that_the_chip_or_the_kernel_may_lack_is_unmodelled() {
+    expect(&[entry(json!({"offloaded": true, "internalFlags": 0x108}))], BY_B);
+    expect(&[entry(json!({"trapped": true}))], BY_B);
+    expect(&[entry(json!({"offloaded": false}))], "unknown");
+    expect(&[entry(json!({"internalFlags": 0x208}))], "unknown");
+    expect(&[entry(json!({"internalFlags": 0x408}))], "unknown");
+    // FRR 6's bits for a selected iBGP route of EVPN.
+    expect(&[entry(json!({"internalFlags": 0x418}))], BY_B);
+}
+
+#[test]
+fn a_next_hop_counts_if_it_is_both_active_and_in_the_fib() {
+    let beside = |other: Value| [entry(json!({"nexthops": [hop("b", json!({})), other]}))];
+    expect(&beside(hop("a", json!({}))), "delivered r:a, delivered r:b");
+    expect(&beside(hop("a", json!({"fib": false}))), "unknown");
+    expect(&beside(hop("a", json!({"active": false}))), "unknown");
+    expect(&beside(hop("a", json!({"fib": false, "active": false}))), BY_B);
+    expect(&beside(hop("c", json!({"active": false}))), BY_B);
+    expect(&beside(hop("b", json!({"fib": false, "duplicate": true}))), BY_B);
+    expect(&beside(hop("a", json!({"fib": false, "duplicate": true}))), "unknown");
+    expect(&beside(json!({"ip": "10.9.0.1", "active": true, "recursive": true})), BY_B);
+    let stale = hop("b", json!({"active": false, "flags": 2}));
+    expect(&[entry(json!({"nexthops": [stale]}))], "unknown");
+}
+
+#[test]
+fn the_entry_that_forwards_is_the_one_that_the_kernel_prefers() {
+    let kernels = |distance: u32| loser(json!({"protocol": "kernel", "distance": distance}));
+    expect(&[entry(json!({})), kernels(210)], BY_B);
+    expect(&[entry(json!({})), loser(json!({}))], BY_B);
+    expect(&[entry(json!({})), kernels(0)], "unknown");
+    expect(&[entry(json!({"protocol": "kernel", "distance": 0})), kernels(0)], "unknown");
+    let backup = entry(json!({"protocol": "kernel", "distance": 0, "metric": 100}));
+    expect(&[backup.clone(), loser(json!({"installed": false}))], BY_B);
+    expect(&[backup, loser(json!({}))], "unknown");
+    let overridden = loser(json!({"selected": true, "installed": false}));
+    expect(&[overridden, entry(json!({"selected": false}))], BY_B);
+    expect(&[entry(json!({"selected": false, "destSelected": false}))], "unknown");
+    expect(&[loser(json!({"installed": false}))], BY_A);
+}
+
+#[test]
+fn a_field_with_no_effect_leaves_its_route_firm() {
+    let resolved =
+        json!({"resolvedVia": 7, "resolvedPrefix": "192.0.2.0", "resolvedPrefixLen": 24});
+    expect(&[entry(json!({"nexthops": [hop("b", resolved)]}))], BY_B);
+    expect(&[entry(json!({"picNexthopId": 9, "opaque": "x", "novel": false, "more": []}))], BY_B);
+    expect(&[entry(json!({"backupNexthops": [hop("a", json!({"fib": false}))]}))], BY_B);
+    expect(&[entry(json!({"backupNexthops": [hop("a", json!({}))]}))], "unknown");
+}
