@@ -59,6 +59,10 @@ impl Dumps {
             dumps.texts.push((name, output(command)?));
         }
         dumps.texts.push(("tc-filters.txt", tc_filters(dumps.text("qdisc.txt"))?));
+        if dumps.text("nft.json").contains(r#""rule":"#) {
+            let bytecode = output("nft --debug=netlink list ruleset")?;
+            dumps.texts.push(("nftables-bytecode.txt", bytecode));
+        }
         // nft lists only the names of iptables's extensions, so without these they are unmodelled.
         for (name, command, family) in [
             ("iptables.txt", "iptables-nft-save", r#""family": "ip""#),

@@ -47,8 +47,8 @@ pub struct Device {
     pub lists_interfaces: bool,
     /// Its IPv4 addresses that have lost their `local` routes, and for which it so answers no ARP.
     pub unanswered: BTreeSet<IpAddr>,
-    /// The dumps that it lacks, of those whose commands always print something.
-    pub lacking: BTreeSet<&'static str>,
+    /// The names of the files that it was imported from.
+    pub(crate) dumps: BTreeSet<String>,
     /// An OpenFlow switch originates nothing, and never sends a packet back where it came from.
     pub is_openflow: bool,
 }
@@ -118,6 +118,8 @@ pub enum Arp {
 pub enum Resolution {
     /// It was asked, and didn't answer.
     Failed,
+    /// It hasn't been asked since this happened to it.
+    MayBeCutOff(&'static str),
     /// It doesn't follow the neighbour.
     Fixed {
         mac: Vec<u8>,

@@ -38,7 +38,7 @@ pub fn name(path: &Path) -> &str {
     path.file_name().and_then(|name| name.to_str()).unwrap_or_default().trim_end_matches(".gz")
 }
 
-/// The dumps whose commands print nothing when there is nothing to list.
+/// The dumps whose commands print nothing when there is nothing to list, or that a kernel may lack.
 const MAY_BE_EMPTY: &[&str] = &[
     "lldp.txt",
     "lldp.json",
@@ -46,6 +46,11 @@ const MAY_BE_EMPTY: &[&str] = &[
     "stp.txt",
     "routes6.txt",
     "xfrm.txt",
+    "xfrm-default.txt",
+    "bpf.txt",
+    "ipvs.txt",
+    "ethtool.txt",
+    "bytecode.txt",
     "tables.txt",
     "tables-legacy.txt",
 ];
@@ -56,7 +61,7 @@ pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> any
     // Read as an empty table, it would make a switch that filters or forwards nothing.
     anyhow::ensure!(
         !bytes.trim_ascii().is_empty() || MAY_BE_EMPTY.iter().any(|it| name(path).ends_with(it)),
-        "{} is empty; run its command again, or delete it if there is nothing to list",
+        "{} is empty; run its command again, or delete it",
         path.display()
     );
     // The readers of text pass over lines that they don't know, as a coloured one would be.

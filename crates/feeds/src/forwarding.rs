@@ -102,9 +102,7 @@ impl ForwardingEntries {
         mac: &[u8],
         end: IpAddr,
     ) -> bool {
-        let fits = |own: &Option<u16>| own.zip(vlan).is_none_or(|(own, vlan)| own == vlan);
-        let is_chosen = |it: &&&str| self.vlans(it, mac).is_some_and(|it| it.iter().any(fits));
-        let chosen = Vec::from_iter(devices.iter().filter(is_chosen));
+        let chosen = Vec::from_iter(devices.iter().filter(|it| self.is_bridged_to(it, mac, vlan)));
         // With no entry the bridge floods them, but not to a device of another VLAN.
         let mut flooded =
             devices.iter().filter(|it| devices.len() == 1 || self.vlans(it, mac).is_none());
@@ -113,6 +111,12 @@ impl ForwardingEntries {
                 true => flooded.any(|it| self.lead_to(it, mac, end)),
                 false => chosen.iter().all(|it| self.lead_to(it, mac, end)),
             }
+    }
+
+    /// Whether a bridge hands this member the frames for a link-layer address.
+    pub(crate) fn is_bridged_to(&self, member: &str, mac: &[u8], vlan: Option<u16>) -> bool {
+        let fits = |own: &Option<u16>| own.zip(vlan).is_none_or(|(own, vlan)| own == vlan);
+        self.vlans(member, mac).is_some_and(|it| it.iter().any(fits))
     }
 
     /// Whether a device sends frames for this link-layer address to this tunnel end, with its own VNI

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hopcheck_model::{Change, Edit, Match, Name, Network, Role, Seq, SwitchId, Tables};
+use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::cabling::{self, End};
@@ -14,7 +14,7 @@ use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Declarations, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
-use crate::{eos, frr, linux, ovs, sonic};
+use crate::{eos, frr, linux, missing, ovs, sonic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -31,6 +31,8 @@ pub struct Import {
     pub base: BTreeMap<SwitchId, Tables>,
     /// A change for each switch that differs from one folder to the next.
     pub changes: Vec<Change>,
+    /// How many of those lead to each later folder. Nothing shows in which order they were made.
+    pub step_sizes: Vec<usize>,
     /// What the user should know: files passed over, neighbours with no dump, unmodelled rules.
     pub notes: BTreeSet<String>,
 }
@@ -46,7 +48,8 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     for (dir, devices) in dirs.iter().zip(&mut dumps) {
         links.extend(cabling::links(dir, devices, &mut notes)?);
     }
-    doubt_dropped_dumps(&mut dumps);
+    dumps.iter_mut().for_each(|devices| cabling::doubt_gateways(devices, &links));
+    missing::doubt(format, &mut dumps, &mut notes);
     if format == Format::Ovs {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
     }
@@ -64,7 +67,9 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let mut base = states.next().context("no folder was given")?;
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
+    let mut step_sizes = Vec::new();
     for mut state in states {
+        let earlier = changes.len();
         ensure!(state.keys().eq(last.keys()), "the folders must have dumps of the same switches");
         for (switch, tables) in &mut state {
             tables.local = last[switch].local.clone();
@@ -79,6 +84,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
                 changes.push(Change { expect, ..Change::new(*switch, *seq, ops) });
             }
         }
+        step_sizes.push(changes.len() - earlier);
         last = state;
     }
     note_some(
@@ -86,7 +92,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         unannounced,
         &mut notes,
     );
-    Ok(Import { network: Arc::unwrap_or_clone(network), base, changes, notes })
+    Ok(Import { network: Arc::unwrap_or_clone(network), base, changes, step_sizes, notes })
 }
 
 /// Neighbour entries expire, and a host that any folder has heard shows that its segment is no link.
@@ -99,25 +105,6 @@ fn share_answers(dumps: &mut [Devices]) {
     }
     for device in dumps.iter_mut().flat_map(Devices::values_mut) {
         device.answers = all.get(&device.name).cloned().unwrap_or_default();
-    }
-}
-
-/// Otherwise a dump that was collected on one day alone would seem to come or go with all its rules.
-fn doubt_dropped_dumps(dumps: &mut [Devices]) {
-    let mut counts = BTreeMap::<(Name, &str), usize>::new();
-    for device in dumps.iter().flat_map(Devices::values) {
-        device
-            .lacking
-            .iter()
-            .for_each(|it| *counts.entry((device.name.clone(), it)).or_default() += 1);
-    }
-    counts.retain(|_, count| *count < dumps.len());
-    for device in dumps.iter_mut().flat_map(Devices::values_mut) {
-        for dump in std::mem::take(&mut device.lacking) {
-            if counts.contains_key(&(device.name.clone(), dump)) {
-                device.add_unmodelled(dump, Match::ANY, None, "only other folders have this dump");
-            }
-        }
     }
 }
 
@@ -164,60 +151,21 @@ fn read_devices(
         read(&mut device, &dumps)
             .and_then(|()| cabling::read_lldp(&mut device, &dumps))
             .with_context(|| format!("can't import the switch {name:?} from {}", dir.display()))?;
-        Ok(((name, device), dumps))
+        Ok((device, dumps))
     };
     let read: Vec<_> = dumps.into_par_iter().map(read).collect::<anyhow::Result<_>>()?;
-    let (mut devices, dumps): (Devices, Vec<Dumps>) = read.into_iter().unzip();
-    note_files(format, &mut devices, &dumps, notes);
+    let (mut devices, mut unused) = (Devices::new(), BTreeSet::new());
+    for (mut device, Dumps { paths, used, .. }) in read {
+        device.dumps = used.into_inner();
+        let names = paths.iter().map(|it| files::name(it).to_owned());
+        unused.extend(names.filter(|it| !device.dumps.contains(it)));
+        devices.insert(device.name.clone(), device);
+    }
+    note_some("files were passed over", unused, notes);
     Ok(devices)
 }
 
-/// A dump that is misnamed or missing leaves a switch without those rules, and nothing else shows it.
-fn note_files(
-    format: Format,
-    devices: &mut Devices,
-    dumps: &[Dumps],
-    notes: &mut BTreeSet<String>,
-) {
-    let mut unused = BTreeSet::new();
-    for Dumps { paths, used, .. } in dumps {
-        unused.extend(
-            paths.iter().map(|it| files::name(it)).filter(|it| !used.borrow().contains(*it)),
-        );
-    }
-    note_some("files were passed over", unused, notes);
-    let kernel = matches!(format, Format::Linux | Format::Frr);
-    for (applies, names, meaning) in [
-        (kernel, &["nft.json"][..], "they filter nothing"),
-        (kernel, &["iptables-legacy.txt", "iptables.txt"], "they have no `iptables-legacy` rules"),
-        (kernel, &["xfrm.txt"], "they have no IPsec policies"),
-        (kernel, &["rule4.json", "rules.txt"], "they have the standard `ip rule`s"),
-        (kernel, &["qdisc.txt"], "`tc` does nothing there"),
-        (kernel, &["netconf.json"], "they forward, and check no reverse path"),
-        (format == Format::Sonic, &[sonic::CONFIG_DB], "they have none of its ACLs"),
-        (format == Format::Eos, &["config.txt"], "they have no ACLs"),
-        (format == Format::Ovs, &[ovs::SPANNING_TREE], "spanning tree blocks no port"),
-    ] {
-        let lacks =
-            |dumps: &Dumps| applies && !names.iter().any(|it| dumps.used.borrow().contains(*it));
-        // A file may be left out if there is nothing to list.
-        let is_never_empty =
-            !matches!(names[0], "iptables-legacy.txt" | "xfrm.txt" | ovs::SPANNING_TREE);
-        for (device, _) in
-            devices.values_mut().zip(dumps).filter(|it| is_never_empty && lacks(it.1))
-        {
-            device.lacking.insert(names[0]);
-        }
-        let lacking = devices.keys().zip(dumps).filter(|(_, it)| lacks(it));
-        note_some(
-            &format!("switches have no {}, so {meaning}", names[0]),
-            lacking.map(|it| it.0),
-            notes,
-        );
-    }
-}
-
-fn note_some(
+pub(crate) fn note_some(
     what: &str,
     names: impl IntoIterator<Item = impl ToString>,
     notes: &mut BTreeSet<String>,

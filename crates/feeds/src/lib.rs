@@ -15,6 +15,7 @@ pub mod linux;
 mod listed;
 mod local;
 mod lower;
+mod missing;
 mod ovs;
 mod policy;
 mod sonic;

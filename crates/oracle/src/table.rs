@@ -20,6 +20,8 @@ pub(crate) struct Table {
     /// They alter no path, and are kept only to be named.
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
     pub premises: Arc<hopcheck_model::Premises>,
+    /// Only a trace reads them.
+    pub interfaces: Arc<[hopcheck_model::Interface]>,
 }
 
 #[derive(Clone, Default)]
@@ -56,12 +58,12 @@ impl Table {
                 Op::SetPort { port, up: true } => _ = self.down.remove(port),
                 Op::SetPort { port, up: false } => _ = self.down.insert(port.clone()),
                 Op::Clear => {
-                    let Table { down, local, .. } = std::mem::take(self);
-                    *self = Table { down, local, ..Table::default() };
+                    let Table { down, local, interfaces, .. } = std::mem::take(self);
+                    *self = Table { down, local, interfaces, ..Table::default() };
                 }
                 Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local.clone())),
                 Op::DeleteLocal { id } => drop(self.local.remove(id)),
-                Op::SetInterfaces(_) => {}
+                Op::SetInterfaces(all) => self.interfaces = all.clone(),
                 Op::SetPremise(it) => _ = Arc::make_mut(&mut self.premises).put(&it.id, Some(it)),
                 Op::DeletePremise { id } => _ = Arc::make_mut(&mut self.premises).put(id, None),
                 Op::SetUnmodelled(rule) => {

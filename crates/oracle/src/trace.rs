@@ -30,6 +30,8 @@ struct States {
     came_by: Vec<Option<Choice>>,
     looked_up: Vec<Key>,
     unmodelled: BTreeSet<String>,
+    /// The switches that it comes to from outside with their own address as its source.
+    forged_at: BTreeSet<Name>,
     shut_peers: Vec<Name>,
     too_complex: bool,
     /// Whether the farthest states have been given no steps.
@@ -63,8 +65,11 @@ impl Oracle {
             ways = chosen;
         }
         let paths = ways.iter().map(|way| states.path(way)).collect();
-        let (header, unmodelled) =
-            (header.named(self.network()), Vec::from_iter(states.unmodelled));
+        let forged = states.forged_at.iter().map(|switch| {
+            format!("{switch}: its own address (a router may drop a packet that arrives with that source)")
+        });
+        let unmodelled = Vec::from_iter(states.unmodelled.into_iter().chain(forged));
+        let header = header.named(self.network());
         let trace = Trace {
             position: None,
             header,
@@ -99,6 +104,7 @@ impl States {
             came_by: vec![None],
             looked_up: Vec::new(),
             unmodelled: BTreeSet::new(),
+            forged_at: BTreeSet::new(),
             shut_peers: Vec::new(),
             too_complex: false,
             is_cut_off: false,
@@ -141,6 +147,9 @@ impl States {
             states
                 .unmodelled
                 .extend(met.map(|it| format!("{}: {} ({})", hop.switch, it.id, it.why)));
+            if state.arrival.port().is_some() && has_source_of(cut, state.switch, &outer) {
+                states.forged_at.insert(hop.switch.clone());
+            }
             let mut steps = Vec::new();
             for way in moves {
                 let denying = way.out.filter(|_| way.to == Err(End::Denied));
@@ -229,6 +238,13 @@ impl States {
         };
         Path { end, hops }
     }
+}
+
+/// Whether a switch has declared the packet's source as its own address, in the packet's VRF.
+fn has_source_of(cut: &Cut, switch: SwitchId, header: &Header) -> bool {
+    let (vrf, src) = (cut.network.vrf_name(header.vrf), header.family.address(header.src));
+    let mut interfaces = cut.table(switch).interfaces.iter();
+    interfaces.any(|it| it.vrf == *vrf && it.addresses.iter().any(|it| it.ip == src))
 }
 
 fn is_among(port: Option<&str>, ports: &Option<PortSet>) -> bool {

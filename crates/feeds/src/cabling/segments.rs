@@ -2,7 +2,7 @@
 //!
 //! Two interfaces that alone share a subnet, and use no other gateway there, are the ends of a link,
 //! unless it has room for hosts and neither routes across it, as on a LAN with two routers.
-//! On a segment with more on it, such as a host that has answered either, each interface stays an edge port. It also gets a port for each
+//! On a segment with more on it, such as a host that has answered either or a switch with no dump, each interface stays an edge port. It also gets a port for each
 //! neighbour that a next hop joins it to.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,9 +69,8 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
         let has_heard_a_host = |(device, port): &End| {
             devices[device].answers.get(port).is_some_and(|it| it.iter().any(is_a_hosts))
         };
-        if !is_point_to_point
-            && (members.len() > 2 || members.iter().any(|it| has_heard_a_host(it.0)))
-        {
+        let shows_more = |end: &End| has_heard_a_host(end) || interface(end).leads_outside;
+        if !is_point_to_point && (members.len() > 2 || members.iter().any(|it| shows_more(it.0))) {
             crowded.extend(members.iter().map(|it| it.0));
         }
         // Where several pairs reuse one point-to-point subnet, cables tell which go together.

@@ -14,6 +14,10 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         objects = nft::objects(text)?;
         Ok(())
     })?;
+    dumps.each(&["nftables-bytecode.txt"], |text| {
+        nft::restore_conditions(&mut objects, text);
+        Ok(())
+    })?;
     let mut saved = iptables::Saved::default();
     for (name, family, is_legacy) in [
         ("iptables.txt", "ip", false),

@@ -165,7 +165,10 @@ fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
 
 /// Each listing of `ethtool -n` follows a line such as `dev eth1`.
 pub fn filtering_nics(text: &str) -> anyhow::Result<BTreeSet<Name>> {
-    anyhow::ensure!(text.starts_with("dev "), "it must begin with a line like `dev eth1`");
+    anyhow::ensure!(
+        text.trim().is_empty() || text.starts_with("dev "),
+        "it must begin with a line like `dev eth1`"
+    );
     let (mut filtering, mut name) = (BTreeSet::new(), "");
     for line in text.lines().map(str::trim) {
         name = line.strip_prefix("dev ").unwrap_or(name);

@@ -19,7 +19,7 @@ use super::lookup::{CHOICE, Lookup, reverse_path_rules};
 use super::next_hops::has_spare_addresses;
 use super::outer_headers::doubt_filters;
 use super::premises::{self, Leaving};
-use super::{Surroundings, emit, is_forwarded};
+use super::{Surroundings, emit, is_forwarded, nat};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
 use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
 use crate::policy::{
@@ -48,7 +48,10 @@ pub(super) fn install(
             lookups,
             leaving,
         };
-        let [mut arriving, leaving] = filters.lists()?;
+        let [arriving, leaving] = filters.lists()?;
+        let mut second_passes = nat::SecondPasses::new(device, around, fibs);
+        let mut arriving = second_passes.doubt(arriving);
+        follows_routes.set(follows_routes.get() || second_passes.follow_routes);
         if around.has_decap_link() && !arriving.is_empty() {
             let arrivals = Arrivals::new(device, around);
             follows_routes.set(follows_routes.get() || arrivals.follow_routes);
@@ -62,6 +65,7 @@ pub(super) fn install(
         let why = "its rules are too many, or jump too deep, to put in one list";
         ([unknown(&"policy".into(), &Condition::default(), why), Vec::new()], BTreeMap::new())
     });
+    nat::doubt_targets(&arriving, tables);
     emit::doubts_of_tunnels(device, around, &arriving, tables);
     emit::filters(device, Stage::In, arriving, tables);
     emit::filters(device, Stage::Out, leaving, tables);

@@ -14,6 +14,7 @@ mod emit;
 mod fib;
 mod filters;
 mod lookup;
+mod nat;
 mod next_hops;
 mod outer_headers;
 mod ports;

@@ -295,6 +295,9 @@ impl<'a> NextHops<'a> {
             Some(Resolution::Failed) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
             }
+            Some(Resolution::MayBeCutOff(how)) => {
+                return Err(format!("its gateway, {gateway}, {how}"));
+            }
             Some(Resolution::Fixed { mac, .. })
                 if live.is_some_and(|it| it.asks_nobody && it.mac().as_ref() == Some(mac)) => {}
             Some(Resolution::Fixed { mac, is_by_hand })
@@ -378,7 +381,7 @@ impl<'a> NextHops<'a> {
                 all.is_none_or(|all| all.carry((&Vec::from_iter(own), vlan), mac, end))
             };
             let lacks = entries.iter().find_map(|it| match it {
-                Resolution::Failed => Some("neighbour entry"),
+                Resolution::Failed | Resolution::MayBeCutOff(_) => Some("neighbour entry"),
                 Resolution::Fixed { mac, .. } => {
                     (!is_sent(mac)).then_some("forwarding entry with its VNI and UDP port")
                 }

@@ -168,16 +168,17 @@ fn misnamed_and_missing_dumps_are_named() {
         read(Format::Linux, &cabled).notes.contains("a cable ends at r's a, which its dumps lack")
     );
     let wanted = [
+        "s: nft.json is unmodelled: the import has this dump elsewhere; collect it here too, even if it lists nothing",
         "these files were passed over: nftables.json",
         "these switches have no iptables-legacy.txt, so they have no `iptables-legacy` rules: r, s",
         "these switches have no link, so their cabling may be missing: r, s",
         "these switches have no netconf.json, so they forward, and check no reverse path: r, s",
-        "these switches have no nft.json, so they filter nothing: s",
         "these switches have no qdisc.txt, so `tc` does nothing there: r, s",
         "these switches have no rule4.json, so they have the standard `ip rule`s: r, s",
         "these switches have no xfrm.txt, so they have no IPsec policies: r, s",
     ];
-    assert_eq!(Vec::from_iter(read(Format::Linux, &files).notes), wanted);
+    let import = hopcheck_feeds::import(Format::Linux, &[crate::folder_of_just(&files).path()]);
+    assert_eq!(Vec::from_iter(import.unwrap().notes), wanted);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use hopcheck_feeds::Format;
 use hopcheck_feeds::linux::{IpNextHop, IpRoute};
 use hopcheck_model::{Action, Op, VrfId};
+use serde_json::json;
 
 use crate::Model;
 
@@ -412,31 +413,30 @@ fn a_second_subnet_excuses_a_shared_address_only_if_that_is_anycast() {
 }
 
 /// a's end of the link is a bridge, with the cable's member in this state, and one more.
-fn bridged(cable: &str, state: &str) -> Model {
+fn bridged(cable: &str, state: &str, member_with_entry: &str) -> Model {
     let bridge = format!("/30\n bridge\n3: p: <{cable}> master up\n4: vm: <UP,LOWER_UP> master up");
-    let entry = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["{state}"]}}]"#);
+    let mac = "02:00:00:00:00:02";
+    let entry = json!([{"dst": LINK, "dev": "up", "lladdr": mac, "state": [state]}]);
+    let fdb = json!([{"mac": mac, "ifname": member_with_entry, "master": "up"}]);
     edited(
         &[["a/interfaces.txt", "/30", &bridge], ["cabling.json", r#"["a", "up", "b", "up"]"#, ""]],
-        &[("a/neigh.json", &entry)],
+        &[("a/neigh.json", &entry.to_string()), ("a/fdb.json", &fdb.to_string())],
     )
 }
 
+/// A pulled cable and an idle member give the same dumps, but for the bridge's own entries.
 #[test]
-fn a_failed_entry_counts_on_a_bridge_with_a_member_that_is_down() {
-    for (cable, state, wanted) in [
-        ("NO-CARRIER,UP", "FAILED", "unknown"),
-        ("NO-CARRIER,UP", "REACHABLE", "delivered b:lan"),
-        ("UP,LOWER_UP", "FAILED", "unknown"),
+fn a_gateway_on_a_bridge_with_a_dead_member_needs_an_entry_on_a_live_one() {
+    for (cable, state, member, wanted) in [
+        ("NO-CARRIER,UP", "FAILED", "vm", "unknown"),
+        ("NO-CARRIER,UP", "STALE", "vm", "delivered b:lan"),
+        ("NO-CARRIER,UP", "STALE", "p", "unknown"),
+        ("NO-CARRIER,UP", "REACHABLE", "gone", "unknown"),
+        ("UP,LOWER_UP", "STALE", "gone", "delivered b:lan"),
+        ("UP,LOWER_UP", "FAILED", "p", "unknown"),
     ] {
-        bridged(cable, state).expect(&[(ACROSS, wanted)]);
+        bridged(cable, state, member).expect(&[(ACROSS, wanted)]);
     }
-}
-
-/// No packet has been sent since the cable was pulled. An idle member gives the same dumps.
-#[test]
-#[should_panic(expected = "left: \"delivered b:lan\"")]
-fn known_issue_a_pulled_cable_between_bridges_counts_before_the_entry_has_failed() {
-    bridged("NO-CARRIER,UP", "STALE").expect(&[(ACROSS, "unknown")]);
 }
 
 /// a then asks from its loopback's address, which b has no route to.
@@ -465,8 +465,7 @@ fn a_check_of_sources_meets_arp_from_a_port_with_no_address() {
 
 /// a keeps its carrier, since a layer-2 switch lies between, and goes on sending b its share.
 #[test]
-#[should_panic(expected = "left: \"delivered a:wan\"")]
-fn known_issue_a_far_end_that_is_down_draws_packets_before_its_entry_has_failed() {
+fn a_far_end_that_is_down_draws_packets_before_its_entry_has_failed() {
     let edits = [
         ["a/interfaces.txt", "2: up", "3: wan: <UP,LOWER_UP>\n inet 10.4.0.1/24\n2: up"],
         ["a/routes.txt", "/16 via", "/16 nexthop via 10.4.0.9 dev wan nexthop via"],
@@ -475,4 +474,7 @@ fn known_issue_a_far_end_that_is_down_draws_packets_before_its_entry_has_failed(
     let failed = format!(r#"[{{"dst": "{LINK}", "dev": "up", "state": ["FAILED"]}}]"#);
     edited(&edits, &[("a/neigh.json", &failed)]).expect(&[(ACROSS, "unknown")]);
     edited(&edits, &[]).expect(&[(ACROSS, "unknown")]);
+    // With no other next hop, the packet is surely lost.
+    edited(&edits[2..], &[]).expect(&[(ACROSS, "no_live_port a")]);
+    edited(&edits[..2], &[]).expect(&[(ACROSS, "delivered a:wan, delivered b:lan")]);
 }

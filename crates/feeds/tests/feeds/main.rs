@@ -9,7 +9,9 @@ mod formats;
 mod frr;
 mod gateways;
 mod kernel;
+mod missing;
 mod multipath;
+mod nat;
 mod nftables;
 mod odd_text;
 mod open_bugs;
@@ -22,6 +24,7 @@ mod reports;
 mod settings;
 mod sonic;
 mod tunnels;
+mod unasked;
 mod unread;
 mod vendors;
 
@@ -38,7 +41,35 @@ struct Model {
     oracle: Oracle,
 }
 
+/// What these dumps are on a router with nothing to list.
+const IDLE_DUMPS: [(&str, &str); 12] = [
+    ("neigh.json", "[]"),
+    ("fdb.json", "[]"),
+    ("netconf.json", r#"[{"family": "inet", "interface": "all", "forwarding": true}]"#),
+    ("sysctl4.txt", "net.ipv4.conf.all.arp_ignore = 0"),
+    ("sysctl6.txt", "net.ipv6.conf.all.disable_ipv6 = 0"),
+    (
+        "rules.txt",
+        "0: from all lookup local\n32766: from all lookup main\n32767: from all lookup default",
+    ),
+    ("nft.json", r#"{"nftables": []}"#),
+    ("iptables.txt", ""),
+    ("ip6tables.txt", ""),
+    ("iptables-legacy.txt", ""),
+    ("ip6tables-legacy.txt", ""),
+    ("xfrm.txt", ""),
+];
+
+/// A test need give a dump only for the router on which it lists something.
 fn folder(files: &[(impl AsRef<str>, impl AsRef<str>)]) -> tempfile::TempDir {
+    let given = Vec::from_iter(files.iter().map(|it| (it.0.as_ref(), it.1.as_ref())));
+    let places = || given.iter().filter_map(|it| it.0.split_once('/'));
+    let idle = IDLE_DUMPS.iter().filter(|dump| places().any(|it| it.1 == dump.0));
+    let idle = idle.flat_map(|dump| places().map(|it| (format!("{}/{}", it.0, dump.0), dump.1)));
+    folder_of_just(&Vec::from_iter(idle.chain(given.iter().map(|it| (it.0.into(), it.1)))))
+}
+
+fn folder_of_just(files: &[(impl AsRef<str>, impl AsRef<str>)]) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     for (name, text) in files {
         let path = dir.path().join(name.as_ref());

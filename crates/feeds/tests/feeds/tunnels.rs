@@ -276,7 +276,7 @@ fn a_bridge_that_checks_sources_passes_one_that_is_routed_back_by_it() {
         ("b:lan 10.9.1.7 src=10.9.2.7", "delivered a:lan"),
         ("a:lan 10.9.2.7 src=10.9.2.8", "denied b"),
         ("a:lan 10.9.2.7 src=192.0.2.1", "denied b"),
-        ("a:lan 10.0.0.2 src=10.2.0.1", "delivered b"),
+        ("a 10.0.0.2 src=10.2.0.1", "delivered b"),
     ]);
     assert_eq!(model.oracle.unmodelled_switches(), 0);
     model

@@ -9,7 +9,9 @@ use hopcheck_model::{Action, Family, Match, Name, Prefix, Stage};
 use serde_json::Value;
 
 use super::matching::Comparison;
-use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Ruleset, UNTRACKED, in_order, one_or_many};
+use super::{
+    CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Reading, Ruleset, UNTRACKED, in_order, one_or_many,
+};
 use crate::device::{Address, Device, Interface, InterfaceKind, host};
 use crate::policy::{Case, Condition, Exit, OWN, Packet, Rule, Step, Test, Walk};
 
@@ -23,6 +25,19 @@ pub(super) struct Message {
 }
 
 impl Message {
+    pub(super) fn new(family: Family, is_question: bool) -> Message {
+        Message { family, is_question }
+    }
+
+    /// The headers of those that the hosts of a subnet send each other.
+    pub(super) fn between_hosts(subnet: Prefix) -> Match {
+        let hosts = Some(subnet.into());
+        match subnet.family() {
+            Family::V4 => Match { src: hosts, dst: hosts, ..Match::ANY },
+            Family::V6 => Match { src: hosts, ..Case::protocol(ICMPV6).condition.matching },
+        }
+    }
+
     /// Whether it comes to the chains of this family of tables.
     pub(super) fn meets(self, tables: &str) -> bool {
         let own: &[&str] = if self.family == Family::V4 { &["arp"] } else { &["ip6", "inet"] };
@@ -159,7 +174,7 @@ fn dropping(
     message: Message,
     last: &[Rule],
 ) -> anyhow::Result<Vec<(Name, Name)>> {
-    let (mut bases, chains) = Ruleset::read(device, objects, Some(message))?;
+    let (mut bases, chains) = Ruleset::read(device, objects, Reading::Discovery(message))?;
     if bases.is_empty() {
         return Ok(Vec::new());
     }

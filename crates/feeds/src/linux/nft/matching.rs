@@ -4,7 +4,9 @@ use hopcheck_model::{Family, Masked, Match, Name, Prefix};
 use serde_json::Value;
 
 use super::values::{self, Type};
-use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Ruleset, UNTRACKED, one_or_many};
+use super::{
+    CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Reading, Ruleset, UNTRACKED, one_or_many,
+};
 use crate::device::{Device, LOCAL_TABLE, Route, Target, host};
 use crate::lower::is_forwarded;
 use crate::policy::ranges::{self, Number, holds};
@@ -92,7 +94,7 @@ impl Ruleset<'_> {
         let Some((kind, body)) = expression.as_object().and_then(|it| it.iter().next()) else {
             return vec![Case::default()];
         };
-        if let Some(has_it) = self.message.and_then(|it| it.has(kind, body)) {
+        if let Some(has_it) = self.reading.message().and_then(|it| it.has(kind, body)) {
             return Vec::from_iter(has_it.then(Case::default));
         }
         let (key, has_field) = (
@@ -146,7 +148,7 @@ impl Ruleset<'_> {
 
     /// Less the conditions that the left side implies.
     pub(super) fn compare(&self, comparison: &Comparison, hook: Hook) -> Vec<Case> {
-        if let Some(passes) = self.message.and_then(|it| it.passes(comparison, hook)) {
+        if let Some(passes) = self.reading.message().and_then(|it| it.passes(comparison, hook)) {
             return Vec::from_iter(passes.then(Case::default));
         }
         let cases = match comparison.left["meta"]["key"].as_str() {
@@ -155,7 +157,7 @@ impl Ruleset<'_> {
             }
             _ if comparison.left.get("fib").is_some() => by_address_type(self.device, comparison),
             _ if !tracks_as_routed(hook) && comparison.left.to_string().contains("\"ct\"") => None,
-            _ => by_number(comparison),
+            _ => by_number(comparison, self.reading),
         };
         cases.unwrap_or_else(|| {
             vec![Case::maybe(format!(
@@ -166,7 +168,10 @@ impl Ruleset<'_> {
     }
 }
 
-fn by_number(&Comparison { left, op, members, is_set }: &Comparison) -> Option<Vec<Case>> {
+fn by_number(
+    &Comparison { left, op, members, is_set }: &Comparison,
+    reading: Reading,
+) -> Option<Vec<Case>> {
     let (field, kind) = field(left.get("&").map_or(left, |it| &it[0]))?;
     let (tested, ranges) = kind.compared(op, members, is_set)?;
     let mask = tested & left.get("&").map_or(Some(u128::MAX), |it| kind.number(&it[1]))?;
@@ -181,7 +186,10 @@ fn by_number(&Comparison { left, op, members, is_set }: &Comparison) -> Option<V
             .collect(),
         Field::Variable(variable) => vec![Test { variable, mask, ranges }.into()],
         Field::State => {
-            let states = [0, NEW, UNTRACKED].into_iter().filter(|&it| passes(it.max(1)));
+            // In every reading, the variable has `NEW` for a packet that is tracked.
+            let tracked = if let Reading::Later(state) = reading { state } else { NEW };
+            let states = [(0, 1), (NEW, tracked), (UNTRACKED, UNTRACKED)].into_iter();
+            let states = states.filter(|it| passes(it.1)).map(|it| it.0);
             let ranges = Vec::from_iter(states.map(|it| (it, it)));
             Vec::from_iter(
                 (!ranges.is_empty())
@@ -233,10 +241,15 @@ fn by_interface(
     let passes = |name: &str| patterns.iter().any(|it| fits(it, name)) != is_negated;
     let is_bridged = matches!(
         hook,
-        Hook::BridgePrerouting | Hook::BridgeInput | Hook::BridgeOutput | Hook::BridgePostrouting
+        Hook::BridgePrerouting
+            | Hook::BridgeInput
+            | Hook::BridgeForward
+            | Hook::BridgeOutput
+            | Hook::BridgePostrouting
     );
     match (is_arrival, hook) {
         (true, Hook::Output) => return Some(Vec::from_iter(is_negated.then(Case::default))),
+        (_, Hook::BridgeForward) => {}
         // Kernels differ in whether they still know it.
         (true, _) if hook > Hook::Forward => return None,
         (false, _) if hook < Hook::Forward => {

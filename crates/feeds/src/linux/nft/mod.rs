@@ -3,12 +3,14 @@
 //! Rules are read as they act on the first packet of a flow. Chains on the `input` and `output`
 //! hooks guard the router's own services. Forwarding needs two of those: tunnels, and `discovery`.
 
+mod bytecode;
 mod discovery;
 mod mangle;
 mod matching;
 mod nat;
 mod sets;
 mod statements;
+mod unasked;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +19,7 @@ use anyhow::Context;
 use hopcheck_model::{Action, Family, Interval, Match, Name};
 use serde_json::Value;
 
+pub(super) use self::bytecode::restore_conditions;
 use self::discovery::Message;
 pub(super) use self::discovery::{discovery_headers, marking_discovery};
 use crate::device::{Device, host};
@@ -51,6 +54,8 @@ enum Hook {
     Forward,
     Output,
     Postrouting,
+    /// Only for frames that aren't routed.
+    BridgeForward,
     BridgeOutput,
     BridgePostrouting,
     Egress,
@@ -67,12 +72,33 @@ fn one_or_many(value: &Value) -> &[Value] {
     value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
 }
 
+/// Which packets the chains are read for.
+#[derive(Clone, Copy)]
+enum Reading {
+    /// A flow's first.
+    Routed,
+    /// Those that follow it, in this `ct state`.
+    Later(u128),
+    Discovery(Message),
+    /// Those that a bridge passes from one member to another, or else these messages among them.
+    Bridged(Option<Message>),
+}
+
+impl Reading {
+    fn message(self) -> Option<Message> {
+        match self {
+            Reading::Discovery(message) => Some(message),
+            Reading::Bridged(message) => message,
+            Reading::Routed | Reading::Later(_) => None,
+        }
+    }
+}
+
 /// What a rule is read against.
 struct Ruleset<'a> {
     device: &'a Device,
     objects: &'a [Value],
-    /// What it is read for, if not for routed packets.
-    message: Option<Message>,
+    reading: Reading,
     rules: BTreeMap<Key<'a>, Vec<&'a Value>>,
     /// Maps too.
     sets: BTreeMap<Key<'a>, &'a Value>,
@@ -92,7 +118,7 @@ pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
 }
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
-    let (bases, chains) = Ruleset::read(device, objects, None)?;
+    let (bases, chains) = Ruleset::read(device, objects, Reading::Routed)?;
     let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
     // Chains of one priority run in the reverse of the order that they were added in, which isn't listed.
     if order_matters(&bases, &policy.chains) {
@@ -100,6 +126,8 @@ pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Res
     }
     device.policy = policy.into();
     nat::doubt_ranges(device, objects);
+    unasked::doubt_bridged(device, objects)?;
+    unasked::doubt_later_packets(device, objects)?;
     discovery::doubt_ports(device, objects)
 }
 
@@ -184,11 +212,11 @@ impl<'a> Ruleset<'a> {
     fn read(
         device: &'a Device,
         objects: &'a [Value],
-        message: Option<Message>,
+        reading: Reading,
     ) -> anyhow::Result<(Vec<Base>, Vec<Vec<Rule>>)> {
         let (rules, sets, dynamic, numbers, unread) = Default::default();
         let mut ruleset =
-            Ruleset { device, objects, message, rules, sets, dynamic, numbers, unread };
+            Ruleset { device, objects, reading, rules, sets, dynamic, numbers, unread };
         ruleset.rules = ruleset.all("chain").map(|it| (key(it, &it["name"]), Vec::new())).collect();
         for rule in ruleset.all("rule") {
             ruleset
@@ -232,10 +260,15 @@ impl<'a> Ruleset<'a> {
     /// `None` if no routed packet comes to it.
     fn base_chain(&mut self, chain: &'a Value) -> Option<Base> {
         let own @ [family, table, name] = key(chain, &chain["name"]);
+        let is_bridged = matches!(self.reading, Reading::Bridged(_));
         let hook = match (family, chain["hook"].as_str()?) {
-            _ if !self.message.map_or(family != "arp", |it| it.meets(family)) => return None,
-            _ if self.message.is_some() && chain["type"] == "nat" => return None,
+            _ if !self.reading.message().map_or(family != "arp", |it| it.meets(family)) => {
+                return None;
+            }
+            _ if self.reading.message().is_some() && chain["type"] == "nat" => return None,
+            ("bridge", "forward") if is_bridged => Hook::BridgeForward,
             ("bridge", "forward") => return None,
+            _ if is_bridged => return None,
             ("bridge", "prerouting") => Hook::BridgePrerouting,
             ("bridge", "input") => Hook::BridgeInput,
             ("bridge", "output") => Hook::BridgeOutput,
@@ -344,7 +377,9 @@ impl<'a> Ruleset<'a> {
             }
         };
         match hook {
-            Hook::Input | Hook::Output if self.message.is_none() => return self.tunnelled(hook),
+            Hook::Input | Hook::Output if self.reading.message().is_none() => {
+                return self.tunnelled(hook);
+            }
             _ if (Hook::Prerouting..=Hook::Postrouting).contains(&hook) => {
                 return vec![Case::default()];
             }

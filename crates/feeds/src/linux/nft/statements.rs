@@ -196,7 +196,7 @@ impl<'a> Ruleset<'a> {
             "mangle" => self.mangle(body, place),
             "snat" | "dnat" | "masquerade" | "redirect" => self.nat(word, body, place),
             // Such messages are few.
-            "limit" if self.message.is_some() => {
+            "limit" if self.reading.message().is_some() => {
                 Statement::Select(Vec::from_iter((body["inv"] != true).then(Case::default)))
             }
             "limit" | "quota" | "meter" | "ct count" | "ct expectation" => {
@@ -224,9 +224,11 @@ impl<'a> Ruleset<'a> {
         let name = body["name"].as_str().unwrap_or("?");
         match (body["type"].as_str(), name) {
             (Some("match"), "comment") => always([]),
-            (Some("match"), "limit") if self.message.is_some() => always([]),
+            (Some("match"), "limit") if self.reading.message().is_some() => always([]),
             (Some("match"), "rt") => Statement::Select(Vec::new()),
-            (Some("match"), "frag" | "hbh" | "dst" | "ah" | "mh") if self.message.is_some() => {
+            (Some("match"), "frag" | "hbh" | "dst" | "ah" | "mh")
+                if self.reading.message().is_some() =>
+            {
                 Statement::Select(Vec::new())
             }
             (Some("match"), _) => maybe(format!("it has iptables's match {name:?}")),

@@ -182,6 +182,7 @@ fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, Stri
     ];
     let both = [
         ("nft.json", "nft -j list ruleset"),
+        ("nftables-bytecode.txt", "nft --debug=netlink list ruleset"),
         ("netconf.json", "ip -j netconf"),
         ("iptables.txt", "iptables-nft-save"),
         ("ip6tables.txt", "ip6tables-nft-save -c"),
@@ -197,16 +198,14 @@ fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, Stri
 type Configuration = fn(&mut Draw, usize) -> Vec<String>;
 
 fn try_seed(seed: u64, configuration: Configuration, tally: &mut Tally) {
-    if let Err((disagreement, dumps)) = compare(seed, configuration, false, tally) {
+    if let Err((disagreement, dumps)) = compare(seed, configuration, tally) {
         panic!("{disagreement}, dumped in {}", dumps.keep().display());
     }
 }
 
-/// `with_returns` also sends the packets that come back to a router with filters.
 fn compare(
     seed: u64,
     configuration: Configuration,
-    with_returns: bool,
     tally: &mut Tally,
 ) -> Result<(), (String, TempDir)> {
     let (draw, routers, outside) =
@@ -245,7 +244,7 @@ fn compare(
             }
             _ => {}
         }
-        // A packet that comes back to a router isn't its flow's first there. Nor is one forwarded that a router sends to itself.
+        // A router's own packet isn't forwarded if it is for that router, and looks forged if it comes back.
         let is_unfit = |path: &Path| {
             let crossings = path
                 .hops
@@ -255,11 +254,7 @@ fn compare(
             let is_to_itself = probe.port.is_none()
                 && path.hops.iter().all(|it| it.out.is_none())
                 && path.end == End::Delivered;
-            is_to_itself
-                || crossings > 1
-                    && (probe.port.is_none()
-                        || !with_returns
-                            && (installed.contains("nft") || installed.contains("tables")))
+            is_to_itself || crossings > 1 && probe.port.is_none()
         };
         if model.trace(&probe.packet()).paths.iter().any(is_unfit) {
             tally.unsent += 1;
@@ -310,24 +305,28 @@ fn default_route(router: usize, port: &str) -> String {
     format!("ip route add default via {} dev {port}", addresses(router, port, false).2)
 }
 
-/// Expected to fail: nft 1.0.6 lists this rule, which matches nothing, without its `meta protocol`.
+/// nft 1.0.6 lists these rules without their `meta protocol`.
 #[needs("root", "ip", "nft", "iptables-legacy")]
 #[test]
-#[should_panic = "but the model has"]
-fn known_issue_so_it_should_where_a_meta_protocol_contradicts_its_rule() {
+fn so_it_does_where_a_meta_protocol_contradicts_its_rule() {
     let configuration = |_: &mut Draw, router| {
         let rules = "add table ip t; add chain ip t c { type filter hook forward priority 0; }; \
-            add rule ip t c meta protocol ip6 ip daddr 10.0.0.0/8 drop";
+            add rule ip t c meta protocol ip6 ip daddr 10.0.0.0/8 drop; \
+            add rule ip t c meta protocol ip ip daddr 10.1.0.0/16 drop; \
+            add table inet t; add chain inet t c { type filter hook forward priority 0; }; \
+            add rule inet t c meta protocol ip6 reject with icmp type host-unreachable; \
+            add rule inet t c meta protocol ip6 tcp dport 22 reject with tcp reset";
         vec![default_route(router, "e1"), format!("nft '{rules}'")]
     };
-    compare(0, configuration, false, &mut Tally::default()).unwrap();
+    let mut tally = Tally::default();
+    compare(0, configuration, &mut tally).unwrap();
+    assert!(tally.delivered > 100 && tally.dropped > 100 && tally.unknown < 10);
 }
 
-/// Expected to fail: NAT's rules see only a flow's first pass, and the model applies them to each.
+/// NAT's rules see only a flow's first pass.
 #[needs("root", "ip", "nft", "iptables-legacy")]
 #[test]
-#[should_panic = "but the model has"]
-fn known_issue_so_it_should_for_a_packet_that_comes_back_to_a_router() {
+fn so_it_does_for_a_packet_that_comes_back_to_a_router() {
     let configuration = |_: &mut Draw, router| {
         if router == 1 {
             return vec![default_route(1, "l1")];
@@ -342,5 +341,7 @@ fn known_issue_so_it_should_for_a_packet_that_comes_back_to_a_router() {
             format!("nft '{rules}'"),
         ]
     };
-    compare(0, configuration, true, &mut Tally::default()).unwrap();
+    let mut tally = Tally::default();
+    compare(0, configuration, &mut tally).unwrap();
+    assert!(tally.delivered > 100 && tally.unknown < 50);
 }

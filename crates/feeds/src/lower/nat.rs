@@ -1,0 +1,163 @@
+//! What the filters for NAT can't show, since the model applies them to every packet that matches, and to no other.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Family, Fields, Hook, Interval, Match, Name, Prefix, Stage};
+use hopcheck_model::{Tables, Unmodelled};
+
+use super::fib::{Exits, Fibs};
+use super::{Surroundings, add_unmodelled};
+use crate::device::{Device, TO, host};
+use crate::policy::list::{self, Doubt, Entry, Outcomes};
+use crate::policy::{Case, Condition};
+
+/// What an action writes into the addresses and ports.
+fn translation(action: &Option<Action>) -> Option<Fields> {
+    let Some(Action::Rewrite(rewrite)) = action else { return None };
+    Some(Fields { vrf: None, dscp: None, ..rewrite.set }).filter(|it| *it != Fields::default())
+}
+
+/// Nothing follows the packets that a rule only may translate, as when it picks a target at random. So what
+/// happens to each target is in doubt too. A packet that another rule surely sends there is still followed.
+pub(super) fn doubt_targets(arriving: &Outcomes, tables: &mut Tables) {
+    let target = |entry: &Entry<Option<Action>>| {
+        let (set, own) = (translation(&entry.then)?, entry.condition.matching);
+        let (dst, dport) =
+            (Some(host(set.dst?).into()), set.dport.map_or(own.dport, Interval::only));
+        let packets = Match { dst, dport, proto: own.proto, ..Match::ANY };
+        Some((entry.doubt.as_ref()?.rule.clone(), packets))
+    };
+    for (rule, matching) in BTreeSet::from_iter(arriving.iter().filter_map(target)) {
+        let hook = Some(Hook::Filter { stage: Stage::In, priority: i64::MAX, ports: None });
+        let (id, why) = (format!("{rule}, its target").into(), "NAT may send packets there".into());
+        add_unmodelled(tables, Unmodelled { id, matching, hook, why });
+    }
+}
+
+/// The kernel asks NAT's rules only at a flow's first pass. A packet that left untranslated, and comes back
+/// by a link, stays as it is.
+pub(super) struct SecondPasses<'a> {
+    device: &'a Device,
+    fibs: &'a Fibs<'a>,
+    /// The interfaces that lead to other switches.
+    links: Arc<BTreeSet<Name>>,
+    /// Whether the result turned on where some route leads.
+    pub follow_routes: bool,
+}
+
+impl<'a> SecondPasses<'a> {
+    pub fn new(device: &'a Device, around: &Surroundings, fibs: &'a Fibs) -> Self {
+        let whole = |port: &Name| port.split_once(TO).map_or(port.clone(), |it| it.0.into());
+        let links = around.peers.keys().filter(|_| !device.is_openflow).map(whole).collect();
+        SecondPasses { device, fibs, links: Arc::new(links), follow_routes: false }
+    }
+
+    /// Puts a doubt above each translation that such a packet would meet.
+    pub fn doubt(&mut self, arriving: Outcomes) -> Outcomes {
+        let is_for_all = |it: &Condition| {
+            it.arrivals.as_ref().is_none_or(|all| self.device.ports().all(|it| all.contains(it.0)))
+        };
+        let by_port = Vec::from_iter(arriving.iter().filter(|it| !is_for_all(&it.condition)));
+        let by_link = Condition { matching: Match::ANY, arrivals: Some(self.links.clone()) };
+        let mut all = Vec::new();
+        for (place, entry) in arriving.iter().enumerate() {
+            let returning = translation(&entry.then)
+                .filter(|_| {
+                    entry.doubt.is_none() && !self.is_for_the_router(&entry.condition.matching)
+                })
+                .and_then(|_| entry.condition.and(&by_link))
+                // Unless some rule tells ports apart, each packet is translated at its first pass.
+                .filter(|own| {
+                    by_port.iter().any(|it| it.condition.matching.overlaps(&own.matching))
+                });
+            if let Some(returning) = returning {
+                let untranslated = self.untranslated(&arriving, place, &returning);
+                all.extend(
+                    untranslated.into_iter().flat_map(|it| self.doubted(entry, &returning, it)),
+                );
+            }
+            all.push(entry.clone());
+        }
+        all
+    }
+
+    fn is_for_the_router(&self, packets: &Match) -> bool {
+        self.device.addresses().any(|it| packets.dst == Some(host(it).into()))
+    }
+
+    /// Of the packets that the entry at this place takes from a link, those that can leave by one as they came.
+    fn untranslated(
+        &mut self,
+        list: &Outcomes,
+        place: usize,
+        returning: &Condition,
+    ) -> BTreeSet<Match> {
+        let mut all = BTreeSet::new();
+        for (port, _) in self.device.ports().filter(|it| it.1.part_of.is_none()) {
+            let packets = Condition {
+                matching: returning.matching,
+                ..Case::arriving([port.clone()]).condition
+            };
+            let mut own = list::within(list, &packets);
+            if !own.last().is_some_and(|it| it.doubt.is_none() && it.condition.covers(&packets)) {
+                own.push(Entry::new("", packets, Some(Action::Permit)));
+            }
+            for Entry { condition: Condition { matching, .. }, then, .. } in own {
+                let again = Condition { matching, ..returning.clone() };
+                let is_taken_earlier = || {
+                    list[..place].iter().any(|it| it.doubt.is_none() && it.condition.covers(&again))
+                };
+                let is_stopped =
+                    matches!(then, Some(Action::Deny | Action::Discard | Action::Deliver));
+                if is_stopped || translation(&then).is_some() || is_taken_earlier() {
+                    continue;
+                }
+                self.follow_routes = true;
+                let may_leave = match then.as_ref().map(Action::forwarding) {
+                    Some(Action::Ports(ports)) => ports.iter().any(|it| self.is_a_link(it)),
+                    _ => self.is_routed_to_a_link(&matching),
+                };
+                all.extend(may_leave.then_some(matching));
+            }
+        }
+        all
+    }
+
+    fn is_a_link(&self, port: &str) -> bool {
+        self.links.contains(port) || port.contains(TO)
+    }
+
+    fn is_routed_to_a_link(&self, packets: &Match) -> bool {
+        let leads_to_one = |exits: &Exits| match exits {
+            Exits::None | Exits::Local => false,
+            Exits::By(ports) => ports.iter().any(|it| self.is_a_link(it)),
+            Exits::Any => true,
+        };
+        let family = packets.dst.or(packets.src).map(|it| it.family);
+        let mut fibs = self.fibs.merged().iter();
+        fibs.any(|(&(_, own), fib): (&(_, Family), _)| {
+            let dst = packets.dst.map_or(Prefix::all(own), |it| it.enclosing());
+            let inside = fib.routes.range(dst..).take_while(|it| dst.covers(*it.0)).map(|it| it.1);
+            family.is_none_or(|it| it == own)
+                && fib.matcher()(dst).into_iter().chain(inside).any(|it| leads_to_one(&it.exits))
+        })
+    }
+
+    /// A packet for the router's own address has never left it, so a plain port forward stays firm.
+    fn doubted(
+        &self,
+        entry: &Entry<Option<Action>>,
+        returning: &Condition,
+        matching: Match,
+    ) -> Outcomes {
+        let condition = Condition { matching, ..returning.clone() };
+        let own = BTreeSet::from_iter(self.device.addresses().map(host));
+        let own = own.into_iter().filter_map(|it| condition.and(&Case::from(it).condition));
+        let mut all = Vec::from_iter(own.map(|condition| Entry { condition, ..entry.clone() }));
+        let why = "it doesn't translate a packet that has passed this router before".into();
+        let doubt = Some(Doubt { rule: entry.id.clone(), why });
+        all.push(Entry { condition, doubt, then: Some(Action::Permit), ..entry.clone() });
+        all
+    }
+}

@@ -1,0 +1,133 @@
+//! Dumps that a switch lacks.
+//!
+//! Nothing shows what such a dump would hold. If no switch of the import has it, the user is taken not
+//! to use that feature, and a note says so. Otherwise it was missed, and what it could hold is unmodelled.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::{Family, Match, Prefix};
+
+use crate::device::Device;
+use crate::import::{Devices, Format, note_some};
+use crate::{ovs, sonic};
+
+/// What a dump could have a say in.
+#[derive(Clone, Copy)]
+enum Reach {
+    Everything,
+    Family(Family),
+    Tunnels,
+    Bridges,
+}
+
+struct Dump {
+    /// Those of its forms, the usual one first.
+    names: &'static [&'static str],
+    /// Other dumps that have all that it would.
+    or: &'static [&'static str],
+    reach: Reach,
+    /// What is assumed of switches where none has it, if that is worth a note.
+    assumed: Option<&'static str>,
+}
+
+const fn dump(names: &'static [&'static str], reach: Reach) -> Dump {
+    Dump { names, or: &[], reach, assumed: None }
+}
+
+impl Dump {
+    const fn or(self, or: &'static [&'static str]) -> Dump {
+        Dump { or, ..self }
+    }
+
+    const fn assuming(self, assumed: &'static str) -> Dump {
+        Dump { assumed: Some(assumed), ..self }
+    }
+
+    fn is_lacked_by(&self, device: &Device) -> bool {
+        !self.names.iter().chain(self.or).any(|it| device.dumps.contains(*it))
+    }
+}
+
+const ALL: Reach = Reach::Everything;
+const V4: Reach = Reach::Family(Family::V4);
+const V6: Reach = Reach::Family(Family::V6);
+
+/// `ip route show table all` lists both families.
+const LINUX: &[Dump] = &[
+    dump(&["route4.json", "route.json", "routes.txt"], V4),
+    dump(&["route6.json", "route-6.json", "routes6.txt"], V6).or(&["routes.txt"]),
+];
+const FRR: &[Dump] = &[
+    dump(&["routes.json", "frr-route4.json"], V4),
+    dump(&["routes6.json", "frr-route6.json"], V6),
+];
+/// `iptables-save` says so if there are legacy rules beside its own, and `nft` lists its own too.
+const KERNEL: &[Dump] = &[
+    dump(&["addr.json", "interfaces.txt", "link.json"], ALL),
+    dump(&["rule4.json", "rules.txt"], V4).assuming("they have the standard `ip rule`s"),
+    dump(&["rule6.json", "rules6.txt"], V6),
+    dump(&["neigh.json"], ALL),
+    dump(&["fdb.json"], Reach::Tunnels),
+    dump(&["netconf.json"], ALL).assuming("they forward, and check no reverse path"),
+    dump(&["sysctl4.txt"], V4),
+    dump(&["sysctl6.txt"], V6),
+    dump(&["nft.json"], ALL).assuming("they filter nothing"),
+    dump(&["nftables-bytecode.txt"], ALL),
+    dump(&["iptables.txt"], V4).or(&["nft.json"]),
+    dump(&["ip6tables.txt"], V6).or(&["nft.json"]),
+    dump(&["iptables-legacy.txt"], V4)
+        .or(&["iptables.txt"])
+        .assuming("they have no `iptables-legacy` rules"),
+    dump(&["ip6tables-legacy.txt"], V6).or(&["ip6tables.txt"]),
+    dump(&["ebtables-legacy.txt"], Reach::Bridges),
+    dump(&["arptables-legacy.txt"], V4),
+    dump(&["xfrm.txt"], ALL).assuming("they have no IPsec policies"),
+    dump(&["xfrm-default.txt"], ALL),
+    dump(&["qdisc.txt"], ALL).assuming("`tc` does nothing there"),
+    dump(&["bpf.txt"], ALL),
+    dump(&["ipvs.txt"], ALL),
+    dump(&["ethtool.txt"], ALL),
+];
+const EOS: &[Dump] = &[
+    dump(&["routes.json"], V4),
+    dump(&["routes6.json"], V6),
+    dump(&["interfaces.json"], ALL),
+    dump(&["config.txt"], ALL).assuming("they have no ACLs, policies or NAT"),
+];
+const SONIC: &[Dump] = &[dump(&[sonic::CONFIG_DB], ALL).assuming("they have none of its ACLs")];
+const OVS: &[Dump] = &[dump(&[ovs::SPANNING_TREE], ALL).assuming("spanning tree blocks no port")];
+
+/// Looks at all folders at once. Otherwise a dump that was collected on one day alone would seem to
+/// come or go with all its rules.
+pub fn doubt(format: Format, folders: &mut [Devices], notes: &mut BTreeSet<String>) {
+    let wanted: &[&[Dump]] = match format {
+        Format::Linux => &[LINUX, KERNEL],
+        Format::Frr => &[FRR, KERNEL],
+        Format::Eos => &[EOS],
+        Format::Sonic => &[SONIC],
+        Format::Ovs => &[OVS],
+    };
+    for dump in wanted.iter().copied().flatten() {
+        let has_it = |device: &Device| dump.names.iter().any(|it| device.dumps.contains(*it));
+        let is_collected = folders.iter().flat_map(Devices::values).any(has_it);
+        let devices = folders.iter_mut().flat_map(Devices::values_mut);
+        let lacking = devices.filter(|it| dump.is_lacked_by(it));
+        if is_collected {
+            lacking.for_each(|device| doubt_reach(device, dump));
+        } else if let Some(assumed) = dump.assumed {
+            let what = format!("switches have no {}, so {assumed}", dump.names[0]);
+            note_some(&what, BTreeSet::from_iter(lacking.map(|it| it.name.clone())), notes);
+        }
+    }
+}
+
+fn doubt_reach(device: &mut Device, dump: &Dump) {
+    let dst = match dump.reach {
+        Reach::Family(family) => Some(Prefix::all(family).into()),
+        Reach::Tunnels if device.tunnels.is_empty() => return,
+        Reach::Bridges if device.interfaces.values().all(|it| it.master.is_none()) => return,
+        Reach::Everything | Reach::Tunnels | Reach::Bridges => None,
+    };
+    let why = "the import has this dump elsewhere; collect it here too, even if it lists nothing";
+    device.add_unmodelled(dump.names[0], Match { dst, ..Match::ANY }, None, why);
+}
