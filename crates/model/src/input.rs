@@ -65,6 +65,7 @@ pub struct Input {
     progress: Progress,
     lines_read: u64,
     failed: bool,
+    peeked: Option<Line>,
 }
 
 impl Input {
@@ -101,7 +102,14 @@ impl Input {
             .strip_bom(true)
             .build(plain);
         let reader = BufReader::with_capacity(BUFFER_BYTES, Box::new(text) as _);
-        Ok(Input { name: name.into(), reader, progress, lines_read: 0, failed: false })
+        Ok(Input {
+            name: name.into(),
+            reader,
+            progress,
+            lines_read: 0,
+            failed: false,
+            peeked: None,
+        })
     }
 
     /// The name to use in messages.
@@ -111,6 +119,12 @@ impl Input {
 
     pub fn progress(&self) -> Progress {
         self.progress.clone()
+    }
+
+    /// The next line, which is still to be taken.
+    pub fn peek(&mut self) -> Result<Option<&Line>, ReadError> {
+        self.peeked = self.next().transpose()?;
+        Ok(self.peeked.as_ref())
     }
 
     /// The whole of a file that is one document.
@@ -205,8 +219,8 @@ impl Iterator for Input {
     type Item = Result<Line, ReadError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.failed {
-            return None;
+        if self.failed || self.peeked.is_some() {
+            return self.peeked.take().map(Ok);
         }
         self.read_line().map_err(|error| self.fail(error)).transpose()
     }

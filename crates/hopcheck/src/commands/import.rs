@@ -3,7 +3,7 @@
 use crate::output::{Escaped, Folder, Printer, progress};
 use hopcheck_feeds::Import;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Change, Seq};
+use hopcheck_model::{Change, Network, Seq};
 use std::path::{Path, PathBuf};
 
 const OPS_PER_LINE: usize = 1000;
@@ -25,7 +25,8 @@ enum Format {
 
 /// Turn dumps of real switches into network.json and base.jsonl
 ///
-/// With several folders, the first is the base, and changes.jsonl leads from each to the next.
+/// With several folders, the first is the base, and changes.jsonl leads from each to the next, in one
+/// step for each.
 #[derive(clap::Args)]
 pub struct Args {
     format: Format,
@@ -35,6 +36,9 @@ pub struct Args {
     /// The folder to write to. An earlier run's files are replaced, unless they were edited
     #[arg(long)]
     out: PathBuf,
+    /// The switches in the order in which they change, so that each is judged by itself
+    #[arg(long, value_name = "SWITCH,...", value_delimiter = ',')]
+    order: Vec<String>,
 }
 
 impl Args {
@@ -48,7 +52,9 @@ impl Args {
         };
         let spinner = progress::spinner("importing");
         let dirs: Vec<&Path> = self.dirs.iter().map(PathBuf::as_path).collect();
-        let Import { network, base, changes, notes } = hopcheck_feeds::import(format, &dirs)?;
+        let Import { network, base, changes, step_sizes, notes } =
+            hopcheck_feeds::import(format, &dirs)?;
+        let changes = change_lines(&network, changes, &step_sizes, &self.order)?;
         let mut lines = Vec::new();
         for (&switch, tables) in &base {
             lines.extend(
@@ -66,7 +72,7 @@ impl Args {
         )?;
         out.write("base.jsonl", lines.iter().map(line))?;
         if dirs.len() > 1 {
-            out.write("changes.jsonl", changes.iter().map(line))?;
+            out.write("changes.jsonl", changes.iter().map(|it| format!("{it}\n")))?;
         }
         drop(spinner);
         notes.iter().for_each(|note| eprintln!("note: {}", Escaped(note)));
@@ -80,4 +86,35 @@ impl Args {
         );
         Ok(printer.either(&json, plain)?)
     }
+}
+
+/// Two dumps don't show in which order the switches changed, and a guess would make states that never
+/// stood. So unless the user gives an `order`, the lines of each difference are marked as one step.
+fn change_lines(
+    network: &Network,
+    mut changes: Vec<Change>,
+    step_sizes: &[usize],
+    order: &[String],
+) -> anyhow::Result<Vec<String>> {
+    if let Some(name) = order.iter().find(|it| network.switch_id(it).is_none()) {
+        anyhow::bail!("--order names {name:?}, which has no dumps");
+    }
+    let name = |change: &Change| network.switch_name(change.switch);
+    let rank = |change: &Change| order.iter().position(|it| name(change) == it.as_str());
+    if let Some(change) = changes.iter().find(|it| !order.is_empty() && rank(it).is_none()) {
+        anyhow::bail!("{} has changed too; add it to --order", name(change));
+    }
+    let has_steps = order.is_empty() && step_sizes.iter().any(|&it| it > 1);
+    let (mut rest, mut lines) = (&mut changes[..], Vec::new());
+    for &size in step_sizes {
+        let step = rest.split_off_mut(..size).expect("the sizes add up");
+        step.sort_by_key(rank);
+        // A count would merge the steps of two imports whose files are joined.
+        let number = step.iter().fold(0u32, |sum, it| sum.rotate_left(1) ^ it.ops_digest() as u32);
+        lines.extend(step.iter().map(|change| {
+            let line = Json(network, change).to_string();
+            if has_steps { line.replacen('{', &format!(r#"{{"step":{number},"#), 1) } else { line }
+        }));
+    }
+    Ok(lines)
 }

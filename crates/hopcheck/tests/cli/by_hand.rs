@@ -217,7 +217,7 @@ fn a_link_under_a_group_is_unknown_if_shut_by_hand_and_firm_from_a_second_dump()
     let changes = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
     assert_eq!(
         offline(dir.path(), "check", &changes).verdicts(),
-        ["a 1 unsafe black_hole", "b 1 safe", "a 2 safe", "b 2 safe"]
+        ["a 1 unsafe black_hole", "b 1 unsafe black_hole", "a 2 safe", "b 2 safe"]
     );
 }
 
@@ -280,7 +280,10 @@ fn each_days_dump_against_the_day_before_leaves_no_premise_behind() {
     let changes = String::from_iter(lines.iter().map(|it| format!("{it}\n")));
     let verdicts = offline(dir.path(), "check", &changes).verdicts();
     // What comes in by the spare port can't go back out of it.
-    assert_eq!(verdicts, ["a 1 unsafe black_hole", "b 1 safe", "a 2 safe", "b 2 safe"]);
+    assert_eq!(
+        verdicts,
+        ["a 1 unsafe black_hole", "b 1 unsafe black_hole", "a 2 safe", "b 2 safe"]
+    );
     let faults = offline(dir.path(), "audit", &changes).exits(1).json();
     assert!(faults.iter().all(|it| it["kind"] == "black_hole"), "{faults:?}");
 }

@@ -108,7 +108,7 @@ fn two_dumps_give_the_changes_between_them() {
     let lab = shared("real/frr-lab");
     let (out, _) = import("linux", &[&lab.join("healthy"), &lab.join("static-loop")]);
     let run = Run::new(out.path(), &[&["check"], &FILES[..], &["changes.jsonl"]].concat(), "");
-    assert_eq!(run.exits(1).verdicts(), ["leaf1 1 safe", "spine1 1 unsafe loop"]);
+    assert_eq!(run.exits(1).verdicts(), ["leaf1 1 unsafe loop", "spine1 1 unsafe loop"]);
 }
 
 #[needs("../shared/real")]

@@ -18,6 +18,7 @@ mod grpc_options;
 mod harness;
 mod held_lines;
 mod import;
+mod import_steps;
 mod intents;
 mod late_copies;
 mod loads;

@@ -97,6 +97,17 @@ struct RawChange<'a> {
     at_us: Field<u64>,
 }
 
+/// A line's `step`. Lines that follow each other with the same one are to be judged together.
+pub fn step_of(line: &[u8]) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct HasStep {
+        step: u64,
+    }
+    // Few lines have one, and this is far quicker than parsing.
+    str::from_utf8(line).ok().filter(|it| it.contains(r#""step""#))?;
+    parse_line::<HasStep>(line).ok().map(|it| it.step)
+}
+
 #[derive(Clone, Copy, Deserialize)]
 #[serde(field_identifier, rename_all = "snake_case")]
 enum Key {
@@ -109,11 +120,12 @@ enum Key {
     Expect,
     Meta,
     AtUs,
+    Step,
 }
 
 impl Key {
-    const NAMES: [&str; 9] =
-        ["switch", "seq", "ops", "after", "time_us", "resync", "expect", "meta", "at_us"];
+    const NAMES: [&str; 10] =
+        ["switch", "seq", "ops", "after", "time_us", "resync", "expect", "meta", "at_us", "step"];
 }
 
 /// Reads a [`RawChange`], with these names of switches and VRFs.
@@ -158,6 +170,8 @@ impl<'de, N: Names> de::Visitor<'de> for &ChangeReader<'_, N> {
                 }
                 Key::Meta => raw.meta = map.next_value()?,
                 Key::AtUs => raw.at_us = map.next_value()?,
+                // It is no part of the change. See `step_of`.
+                Key::Step => _ = map.next_value::<u64>()?,
             }
         }
         Ok(raw)

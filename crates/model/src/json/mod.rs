@@ -15,7 +15,7 @@ mod write;
 
 pub use change::{
     Refusal, parse_base_line, parse_change, parse_expect, parse_line_of_changes, parse_proposal,
-    refusal_anywhere,
+    refusal_anywhere, step_of,
 };
 pub use edit::{EditLine, is_edit_line, parse_edit_line};
 pub use identity::{identity_of, reporters_of};

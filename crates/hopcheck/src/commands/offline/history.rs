@@ -18,13 +18,27 @@ struct Placed {
     position: Position,
 }
 
+/// The line that a change came on.
+#[derive(Clone, Copy)]
+struct Origin {
+    line: u64,
+    step: Option<u64>,
+}
+
+/// The changes so far of a step of several lines.
+struct OpenStep {
+    number: u64,
+    position: Position,
+    step: Step,
+}
+
 /// `J` applies each step as it gets its position, and says what it brought.
 pub struct History<J> {
     file: String,
     network: Arc<Network>,
     judge: J,
-    /// Its tags are line numbers.
-    sequencer: Sequencer<u64>,
+    sequencer: Sequencer<Origin>,
+    open: Option<OpenStep>,
     /// For each switch, in `seq` order.
     placed: HashMap<SwitchId, Vec<Placed>>,
     not_safe: HashMap<Position, Judgement>,
@@ -37,6 +51,7 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         History {
             file: file.into(),
             sequencer: Sequencer::without_clock(seqs, Position(0)),
+            open: None,
             network,
             judge,
             placed: HashMap::default(),
@@ -55,12 +70,18 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         let first = self.network.clone();
         let network = first.clone();
         let batches = input.map_batches(move |lines| {
-            let parse = |line: Line| (json::parse_change(&network, &line.bytes).ok(), line);
+            let parse = |line: Line| {
+                (json::parse_change(&network, &line.bytes).ok(), json::step_of(&line.bytes), line)
+            };
             lines.into_iter().map(parse).collect::<Vec<_>>()
         });
         for batch in batches {
-            for (change, line) in batch? {
-                self.handle_line(&line, change.filter(|_| Arc::ptr_eq(&first, &self.network)));
+            for (change, step, line) in batch? {
+                self.handle_line(
+                    &line,
+                    step,
+                    change.filter(|_| Arc::ptr_eq(&first, &self.network)),
+                );
             }
             answer(&self.answers)?;
             self.answers.clear();
@@ -78,26 +99,56 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
     }
 
     /// `parsed` is the line's change, if it has been read already with the present network.
-    fn handle_line(&mut self, line: &Line, parsed: Option<Change>) {
+    fn handle_line(&mut self, line: &Line, step: Option<u64>, parsed: Option<Change>) {
+        let origin = Origin { line: line.number, step };
         match parsed.map_or_else(|| json::parse_change(&self.network, &line.bytes), Ok) {
-            Ok(change) => _ = self.sequencer.handle_change(change, line.number, 0),
+            Ok(change) => _ = self.sequencer.handle_change(change, origin, 0),
             Err(_) if json::is_edit_line(&line.bytes) => self.handle_edit_line(line),
             Err(refusal) => self.answers.push(refusal.verdict(self.place(line.number))),
         }
         while let Some(event) = self.sequencer.poll(0) {
             let verdict = match event {
-                Event::Placed { position, change, .. } => self.judge_change(position, change),
-                Event::Repeat { change, tag } => self.repeat(&change, tag),
-                Event::Refused { change, refusal, tag } => self.refuse(&change, refusal, tag),
+                Event::Placed {
+                    position, change, tag: Origin { step: Some(number), .. }, ..
+                } => {
+                    self.add_to_step(number, position, change);
+                    continue;
+                }
+                Event::Placed { position, change, .. } => {
+                    self.close_step();
+                    self.judge_changes(position, Step::from(change));
+                    continue;
+                }
+                Event::Repeat { change, tag } => {
+                    self.close_step();
+                    self.repeat(&change, tag.line)
+                }
+                Event::Refused { change, refusal, tag } => self.refuse(&change, refusal, tag.line),
             };
             self.answers.push(verdict);
         }
     }
 
+    fn add_to_step(&mut self, number: u64, position: Position, change: Change) {
+        if self.open.as_ref().is_some_and(|it| it.number != number) {
+            self.close_step();
+        }
+        let open = self.open.get_or_insert(OpenStep { number, position, step: Step::default() });
+        open.position = position;
+        open.step.changes.push(change);
+    }
+
+    fn close_step(&mut self) {
+        if let Some(OpenStep { position, step, .. }) = self.open.take() {
+            self.judge_changes(position, step);
+        }
+    }
+
     /// At the end of the file, answers the changes that are still held.
     fn handle_end(&mut self) {
+        self.close_step();
         let mut held: Vec<_> = self.sequencer.held().collect();
-        held.sort_by_key(|(_, line, _)| **line);
+        held.sort_by_key(|(_, origin, _)| origin.line);
         for (change, _, wait) in held {
             let switch = self.network.switch_name(change.switch).clone();
             self.answers.push(Verdict {
@@ -115,6 +166,7 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
     }
 
     fn handle_edit_line(&mut self, line: &Line) {
+        self.close_step();
         let verdict = match json::parse_edit_line(&self.network, &line.bytes) {
             Ok(edits) => {
                 let (position, _) =
@@ -132,15 +184,19 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         self.answers.push(verdict);
     }
 
-    fn judge_change(&mut self, position: Position, change: Change) -> Verdict {
-        let placed = Placed { seq: change.seq, ops_digest: change.ops_digest(), position };
-        self.placed.entry(change.switch).or_default().push(placed);
-        let step = Step::from(change);
-        let judgement = self.judge_step(&step);
-        if !judgement.is_safe() {
-            self.not_safe.insert(position, judgement.clone());
+    /// Each gets the step's verdict.
+    fn judge_changes(&mut self, position: Position, step: Step) {
+        for change in &step.changes {
+            let placed = Placed { seq: change.seq, ops_digest: change.ops_digest(), position };
+            self.placed.entry(change.switch).or_default().push(placed);
         }
-        self.verdict(&step.changes[0], position, judgement)
+        let judgement = self.judge_step(&step);
+        for change in &step.changes {
+            self.answers.push(self.verdict(change, position, judgement.clone()));
+        }
+        if !judgement.is_safe() {
+            self.not_safe.insert(position, judgement);
+        }
     }
 
     fn judge_step(&mut self, step: &Step) -> Judgement {

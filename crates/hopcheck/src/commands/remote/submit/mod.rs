@@ -1,5 +1,7 @@
 //! `hopcheck submit`.
 
+mod steps;
+
 use super::{Server, locate};
 use crate::output::{Escaped, Printer, ReportFiles, progress};
 use hopcheck_client::{Client, Event, Key, Proposal, Session, SessionOptions};
@@ -49,12 +51,15 @@ pub struct Args {
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let client = self.server.connect()?;
-        let input = Input::open(&self.changes)?;
+        let mut input = Input::open(&self.changes)?;
         printer.report_to(&self.reports)?;
         let deadline = self.deadline_ms.map(Duration::from_millis);
         let Self { dry_run, if_safe, atomic, .. } = self;
         let key = self.key.as_deref().map(Key::new);
-        if dry_run || atomic {
+        if !atomic && steps::begin(&mut input)? {
+            let proposal = Proposal { dry_run, atomic: true, deadline, key };
+            steps::submit(&client, proposal, if_safe, input, printer).await?;
+        } else if dry_run || atomic {
             propose(&client, Proposal { dry_run, atomic, deadline, key }, input, printer).await?;
         } else {
             let options = SessionOptions { if_safe, deadline, key, ..SessionOptions::default() };
