@@ -45,7 +45,7 @@ A backup needs a premise that a primary is up. One port is enough, so shutting a
 
 | dumps | unmodelled rules before | after |
 |---|---|---|
-| The 19 earlier cases from bug reports | 13 | 13 |
+| The 19 earlier cases from bug reports | 12 | 12, and 2 for [a random NAT's targets](packets-that-no-question-names.md) |
 | Captures: two EOS networks (one also with its configurations), two of Cumulus, 14 imports of the FRR lab and 4 of the Open vSwitch lab | 0 | 0 |
 | SONiC's fixtures | 19 | 19 |
 
