@@ -184,6 +184,20 @@ def test_a_source_is_waited_for_from_its_first_report_until_it_signs_off(client:
     assert (status["sources"], status["stale"], status["blind_spots"]) == (0, [], [])
 
 
+@pytest.mark.filterwarnings("ignore:round trips take too long")
+def test_a_source_with_a_wrong_clock_reports_by_the_clusters(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    true_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: true_ns() + 3600 * 10**9)
+    assert abs(client.now_us() - true_ns() // 1000) < 10**6
+    client.progress({"tor1": 0})
+    status = client.status()
+    assert (status["sources"], status["wrong_clocks"]) == (1, [])
+    client.sign_off({"tor1": 0})
+    assert client.status()["sources"] == 0
+
+
 def test_a_silent_source_is_blind_unless_it_is_vouched_for_or_retired(client: Client) -> None:
     def blind() -> list[str]:
         return [it["switch"] for it in client.status()["blind_spots"]]

@@ -43,6 +43,7 @@ def test_every_described_call_answers_as_described(cluster: Cluster) -> None:
     check("get", "/v1/watch?from=0&until=2")
     check("post", "/v1/progress", {"switch": "tor2", "time_us": 1, "seq": 0, "sign_off": True})
     check("post", "/v1/progress", {"switch": "tor9", "time_us": 1, "seq": 0}, status=400)
+    check("get", "/v1/clock")
     check("get", "/v1/history?limit=1")
     check("get", "/v1/history?result=fine", status=400)
     check("get", "/v1/history?switch=tor9", status=409)

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hopcheck_api::unix_us;
-use hopcheck_client::Client;
+use hopcheck_client::{Client, ClockOffset};
 
 /// A quartz clock drifts by up to half a millisecond in this time.
 pub const MEASURE_EVERY: Duration = Duration::from_secs(10);
@@ -18,7 +18,9 @@ pub struct Clock {
 
 impl Clock {
     pub async fn measure(client: &Client) -> Result<Self, hopcheck_client::Error> {
-        let (offset_us, error_us) = client.clock_offset_us().await?;
+        let offset = client.measure_clock().await?;
+        offset.warning().inspect(|warning| tracing::warn!("{warning}"));
+        let ClockOffset { offset_us, error_us, .. } = offset;
         Ok(Self { at: Instant::now(), time_us: unix_us() + offset_us, error_us })
     }
 

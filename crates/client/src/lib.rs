@@ -7,6 +7,7 @@
 mod alter;
 mod amend;
 mod bare;
+mod clock;
 mod error;
 mod gateways;
 mod lease;
@@ -20,6 +21,7 @@ mod target;
 
 use std::sync::Arc;
 
+pub use clock::ClockOffset;
 pub use error::Error;
 pub use gateways::Stub;
 pub use hopcheck_api::Key;

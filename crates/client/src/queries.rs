@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hopcheck_api::{AuditRequest, ClockRequest, CutRequest, JsonLines, NetworkRequest, Outcome};
-use hopcheck_api::{StatusRequest, WatchRequest, unix_us};
+use hopcheck_api::{AuditRequest, CutRequest, JsonLines, NetworkRequest, Outcome};
+use hopcheck_api::{StatusRequest, WatchRequest};
 use hopcheck_model::{At, Fault, InterfacesHeading, Notice, Position, SwitchInterfaces, Verdict};
 use tonic::{Response, Status, Streaming};
 
@@ -13,7 +13,6 @@ use crate::{Client, Error, Stub};
 
 /// A question fails when the cluster has been out of reach for this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
-const CLOCK_SAMPLES: usize = 16;
 
 /// One entry of [`Client::watch`].
 #[derive(Debug)]
@@ -126,24 +125,6 @@ impl Client {
                 }
             }
             Ok::<_, Failure>(())
-        };
-        self.gateways.persist(None, attempt).await
-    }
-
-    /// How far the first working gateway's clock is ahead of this machine's, and the most by which
-    /// that can be wrong. An offset within its own error counts as none.
-    pub async fn clock_offset_us(&self) -> Result<(i64, i64), Error> {
-        self.gateways.surveyed().await;
-        let attempt = async |mut route: Route| {
-            let mut best = (i64::MAX, 0);
-            for _ in 0..CLOCK_SAMPLES {
-                let sent = unix_us();
-                let theirs = route.stub.clock(ClockRequest {}).await?.into_inner().unix_us;
-                let error = (unix_us() - sent + 1) / 2;
-                best = best.min((error, theirs - sent - error));
-            }
-            let (error, offset) = best;
-            Ok(if offset.abs() <= error { (0, offset.abs() + error) } else { (offset, error) })
         };
         self.gateways.persist(None, attempt).await
     }

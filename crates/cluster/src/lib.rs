@@ -14,7 +14,6 @@ pub mod message;
 mod old_repeats;
 mod outdated;
 mod parts;
-mod readings;
 pub mod reads;
 mod replica;
 mod touched;
@@ -32,6 +31,5 @@ pub use leader::{
 };
 pub use map::ShardId;
 pub use outdated::outdated;
-pub use readings::Readings;
 pub use replica::{Clock, Lack, Replica, Totals};
 pub use unmodelled::{Standing, UnmodelledIndex};

@@ -37,7 +37,7 @@ pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
         seqs,
         turned_down: ledger.turned_down(),
         shelf_filters: ledger.shelf_filters().clone(),
-        old_clock_us: 0,
+        lead_us: None,
         head,
     })
 }

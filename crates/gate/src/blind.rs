@@ -223,7 +223,7 @@ impl BlindSpots {
             let spot = Spot {
                 cause: BlindCause::Restored,
                 seq: None,
-                since_us: sequencer.now_us(),
+                since_us: sequencer.reached_us(),
                 known_us: 0,
             };
             all.insert(SwitchId(switch), spot);
@@ -264,8 +264,8 @@ impl BlindSpots {
     /// The stale switches, and those that lack an agent. No gated change mends either.
     fn silent<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
         let stale =
-            sequencer.maybe_stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
-                let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
+            sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
+                let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.reached_us());
                 (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
             });
         let mut all: BTreeMap<_, _> = stale.collect();

@@ -3,22 +3,24 @@
 //! A question is about the network at the moment that it was asked. So a stale switch stands in its
 //! way only until it has reported past that moment, however far behind the present it still is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopcheck_messages::{BlindCause, BlindSpot};
 use hopcheck_model::{Judgement, Network, Reason, Step, SwitchId, Violation};
-use hopcheck_order::{LONGEST_STALL_US, Sequencer};
+use hopcheck_order::Sequencer;
 
 use crate::View;
 use crate::trial::passes;
 
 /// How long a question waits for a held report, or for a switch that isn't known to be just stalling.
 const BRIEF_US: u64 = 1_000_000;
+/// Nobody waits for a source that is this far behind.
+const LONGEST_STALL_US: u64 = 15_000_000;
 
 /// When a question was asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
-    /// By the switches' clocks.
+    /// By the cluster's time.
     pub(crate) time_us: u64,
     /// By the leader's.
     pub(crate) wall_us: u64,
@@ -26,7 +28,7 @@ pub struct Moment {
 
 impl Moment {
     pub fn new<T>(sequencer: &Sequencer<T>, now_us: u64) -> Self {
-        Self { time_us: sequencer.latest_us().max(1), wall_us: now_us }
+        Self { time_us: sequencer.present_us().max(1), wall_us: now_us }
     }
 
     pub(crate) fn of<T>(view: &View<T>) -> Self {
@@ -106,13 +108,9 @@ impl Spots {
         Some(BlindSpot { switch, why: spot.why(), cause: spot.cause, since_us: spot.since_us })
     }
 
-    /// For `status` and alerts. It leaves out the switches that are only waited for in case it is
-    /// later than their clocks say.
-    pub fn statuses<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Vec<BlindSpot> {
-        let stale = BTreeSet::from_iter(sequencer.stale().map(|it| it.0));
-        let all =
-            self.0.iter().filter(|it| it.1.cause != BlindCause::Stale || stale.contains(it.0));
-        all.filter_map(|(&switch, _)| self.status(switch, network)).collect()
+    /// For `status` and alerts.
+    pub fn statuses(&self, network: &Network) -> Vec<BlindSpot> {
+        self.0.keys().filter_map(|&switch| self.status(switch, network)).collect()
     }
 
     /// For a trial of steps that were asked about up to this time, each switch with its `known_us`.

@@ -54,6 +54,7 @@ function doubts(status) {
     status.blind_spots.map((it) => `${it.switch}: ${it.why}`),
     status.trusted.map((it) => `${it.switch} is ${it.trust.until_us ? "vouched for" : "retired"}: ${it.trust.reason}`),
     status.agentless.map((it) => `${it.switch} needs no agent: ${it.trust.reason}`),
+    status.nodes.filter((it) => it.clock_ahead_us).map((it) => `The node ${it.name} has a wrong clock`),
     status.wrong_clocks.map((it) => `${it.switch} has a wrong clock`),
   ].flatMap((lines) => {
     const more = lines.length - LISTED;

@@ -345,6 +345,6 @@ impl Hopcheck for Service {
     }
 
     async fn clock(&self, _: Request<ClockRequest>) -> Result<Response<ClockResponse>, Status> {
-        Ok(Response::new(ClockResponse { unix_us: unix_us() }))
+        Ok(Response::new(self.0.read_clock().await?))
     }
 }

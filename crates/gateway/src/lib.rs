@@ -8,6 +8,7 @@ mod amend;
 mod bare;
 mod bound_log;
 mod call;
+mod clock;
 pub mod core;
 mod datagrams;
 mod grpc;
@@ -41,6 +42,7 @@ struct Gateway {
     questions: Questions,
     connections: Connections,
     standing: StandingLinks,
+    clock_error_us: u64,
 }
 
 impl Gateway {
@@ -74,7 +76,8 @@ pub async fn run(config: Config, name: &str) -> anyhow::Result<()> {
         });
     let questions = Questions::new(workers[0].directory.clone());
     let standing = StandingLinks::new(workers[0].directory.clone());
-    let gateway = Gateway { workers, questions, standing, connections: Connections::new() };
+    let (connections, clock_error_us) = (Connections::new(), config.time.clock_error_us);
+    let gateway = Gateway { workers, questions, standing, connections, clock_error_us };
     tracing::info!(address = node.address, threads = count, "gateway listening");
     server::accept(listener, node, &transport, Arc::new(gateway)).await
 }

@@ -1,7 +1,7 @@
 //! The state of a cluster as its leader sees it. As JSON, this is what `hopcheck status` prints.
 
 use hopcheck_model::{Name, Position, Seq};
-use hopcheck_order::{OpenCase, StaleSwitch, TrustedSwitch, WrongClock};
+use hopcheck_order::{ClusterTime, OpenCase, StaleSwitch, TrustedSwitch, WrongClock};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub struct Status {
     #[serde(default)]
     pub agentless: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
+    #[serde(default)]
+    pub time: ClusterTime,
     /// How far back a late report has the past judged again.
     #[serde(default)]
     pub rewind_us: u64,
@@ -108,6 +110,9 @@ pub struct NodeStatus {
     pub caught_up: bool,
     /// Resident memory, of the leader and of verifiers.
     pub memory_bytes: Option<u64>,
+    /// How far its clock is ahead of most machines', if it is off by more than the clock error.
+    #[serde(default)]
+    pub clock_ahead_us: Option<i64>,
     /// Anything else that an operator should know.
     pub note: Option<String>,
 }

@@ -127,6 +127,12 @@ pub struct Node {
 }
 
 impl Node {
+    /// Where it runs.
+    pub fn machine(&self) -> &str {
+        let host = self.address.rsplit_once(':').map_or(self.address.as_str(), |(host, _)| host);
+        self.machine.as_deref().unwrap_or(host)
+    }
+
     pub fn new(name: impl Into<String>, role: Role, address: impl Into<String>) -> Self {
         Self {
             name: name.into(),

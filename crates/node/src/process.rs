@@ -1,6 +1,6 @@
 //! What a node asks of its operating system, or of a simulation that stands in for it.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
@@ -9,7 +9,6 @@ use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinError;
-use tokio::time::Instant;
 
 /// It gets a tenth of a core that another thread wants too.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -140,38 +139,4 @@ pub fn thread_time() -> Duration {
 /// doesn't tell.
 pub fn machine_ticks() -> [u64; 2] {
     if simulation::is_active() { [0; 2] } else { hopcheck_monitor::machine_ticks() }
-}
-
-/// What the machine's clock shows, in Unix time.
-pub fn unix_us() -> u64 {
-    let real_us = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    simulation::current().map_or_else(real_us, |it| it.unix_us())
-}
-
-/// Unix time that is read once and then only counted on, so that it never steps.
-#[derive(Clone, Copy)]
-pub struct Clock {
-    start: Instant,
-    start_us: u64,
-}
-
-impl Clock {
-    pub fn start() -> Self {
-        Self { start_us: unix_us(), start: Instant::now() }
-    }
-
-    /// How far it is from the machine's clock, at the least. That may have been set since, or the
-    /// machine suspended.
-    pub fn error(&self) -> Duration {
-        let (before_us, true_us, after_us) = (self.now_us(), unix_us(), self.now_us());
-        Duration::from_micros(true_us.abs_diff(true_us.clamp(before_us, after_us)))
-    }
-
-    pub fn now_us(&self) -> u64 {
-        self.start_us + self.start.elapsed().as_micros() as u64
-    }
-
-    pub fn instant(&self, at_us: u64) -> Instant {
-        self.start + Duration::from_micros(at_us.saturating_sub(self.start_us))
-    }
 }

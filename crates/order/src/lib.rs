@@ -16,7 +16,7 @@ mod stamp;
 mod stamper;
 mod status;
 
-pub use clock::LONGEST_STALL_US;
+pub use clock::REMEASURED_US;
 pub use progress::{Marks, Progress};
 pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};
@@ -24,5 +24,6 @@ pub use sequencer::{Event, Sequencer};
 pub use settings::Settings;
 pub use stamp::{Stamp, Timing};
 pub use status::{
-    ClockFault, HeldChange, OpenCase, StaleSwitch, Status, TrustedSwitch, Wait, WrongClock,
+    ClockFault, ClusterTime, HeldChange, OpenCase, StaleSwitch, Status, TrustedSwitch, Wait,
+    WrongClock,
 };

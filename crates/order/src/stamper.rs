@@ -14,6 +14,8 @@ pub(crate) struct Stamper {
     frontier_us: u64,
     /// The time of the last step that can't be taken back.
     history_begins_us: u64,
+    /// No untimed step is dated later.
+    untimed_us: u64,
     recent: Recent,
     /// An earlier leader's frontier, until its recent stamps have been read back.
     unrecalled_us: u64,
@@ -40,12 +42,20 @@ impl Recent {
 impl Stamper {
     pub fn new(settings: Settings) -> Self {
         let recent = Recent::default();
-        Self { settings, frontier_us: 0, history_begins_us: 0, recent, unrecalled_us: 0 }
+        Self {
+            settings,
+            frontier_us: 0,
+            history_begins_us: 0,
+            untimed_us: 0,
+            recent,
+            unrecalled_us: 0,
+        }
     }
 
     /// Carries on after the last stamp of an earlier leader.
     pub fn resume(&mut self, last: Stamp) {
         (self.frontier_us, self.unrecalled_us) = (last.as_of_us(), last.as_of_us());
+        self.untimed_us = last.as_of_us();
     }
 
     /// An earlier leader's last step had no stamp, so it may have been as late as this.
@@ -74,7 +84,9 @@ impl Stamper {
     /// Nor can any earlier report be put in order with the steps so far.
     pub fn take_back(&mut self, sources: &Sources) {
         if self.frontier_us > sources.horizon_us() {
-            (self.frontier_us, self.history_begins_us) = (sources.now_us(), sources.now_us());
+            (self.frontier_us, self.history_begins_us) =
+                (sources.clock.reached_us(), sources.clock.reached_us());
+            self.untimed_us = self.untimed_us.min(self.frontier_us);
             self.recent.take_back(self.frontier_us);
         }
     }
@@ -99,7 +111,7 @@ impl Stamper {
         placed_until_us: u64,
         sources: &Sources,
     ) -> Option<Stamp> {
-        let now_us = sources.now_us();
+        let now_us = sources.clock.reached_us();
         if !sources.is_active() {
             self.recent.0.clear();
             (self.frontier_us, self.history_begins_us, self.unrecalled_us) = (now_us, now_us, 0);
@@ -112,8 +124,11 @@ impl Stamper {
                 .time_us
                 .map_or(0, |time_us| now_us.saturating_sub(time_us.max(0).unsigned_abs()));
             let behind_us = self.frontier_us.saturating_sub(at_us);
-            let timing =
-                if at_us < self.history_begins_us { Timing::BeforeHistory } else { moment.timing };
+            let timing = match moment.timing {
+                _ if at_us < self.history_begins_us => Timing::BeforeHistory,
+                _ if at_us < self.untimed_us && sources.clock.may_be_fast() => Timing::Lagging,
+                timing => timing,
+            };
             Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us }
         } else {
             // Sources that have all fallen silent or behind stop the watermark, but not the time.
@@ -121,7 +136,8 @@ impl Stamper {
             let at_us = self
                 .frontier_us
                 .max(placed_until_us)
-                .max(sources.prompt_us().saturating_sub(lag_us));
+                .max(sources.clock.present_us().saturating_sub(lag_us));
+            self.untimed_us = at_us;
             Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false }
         };
         self.frontier_us = self.frontier_us.max(stamp.at_us);

@@ -43,6 +43,17 @@ pub struct StaleSwitch {
     pub behind_us: Option<u64>,
 }
 
+/// Where the cluster's time stands between the nodes' clocks and the sources'.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterTime {
+    /// How far most sources are ahead of the nodes. The time is theirs.
+    pub lead_us: u64,
+    /// How far nearly all sources are behind, if that makes them stale.
+    pub lag_us: u64,
+    /// Most sources neither measure their clocks nor have been abreast, so a lag may be the clocks' fault.
+    pub may_be_fast: bool,
+}
+
 /// A step whose past has yet to be judged again, or whose suspicion is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenCase {

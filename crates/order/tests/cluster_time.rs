@@ -1,5 +1,5 @@
-//! Once most sources have been heard, the time is theirs: whatever the leader's clock says, and
-//! whichever of them then fall silent or behind.
+//! The present is the nodes' time, or that of most sources if they are ahead, whichever of them then
+//! fall silent or behind.
 
 use hopcheck_model::{Change, Position, Seq, SwitchId};
 use hopcheck_order::{Event, Progress, Roster, Sequencer, Settings, Stamp, Timing};
@@ -16,6 +16,8 @@ const TICK_US: u64 = 20_000;
 #[derive(Clone, Copy, Debug, Default)]
 struct Switch {
     skew_us: i64,
+    /// It goes by the time that it is told instead of true time, and is `skew_us` off that.
+    measures: bool,
     /// How long its reports take. `None` while it is silent.
     delay_us: Option<u64>,
     last_delay_us: u64,
@@ -25,17 +27,22 @@ struct Switch {
 struct Scene {
     sequencer: Sequencer<()>,
     switches: Vec<Switch>,
-    leader_skew_us: i64,
-    /// That of the cluster's other nodes, if the leader hears of their clocks.
-    others_skew_us: Option<i64>,
+    nodes_skew_us: i64,
     true_us: u64,
-    /// What the log had of the nodes' lead when this leader began.
-    lead_us: Option<i64>,
 }
 
 impl Scene {
+    fn new(switches: Vec<Switch>, nodes_skew_us: i64, true_us: u64, is_heir: bool) -> Self {
+        let count = switches.len();
+        let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
+        let mut scene = Self { sequencer, switches, nodes_skew_us, true_us };
+        let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
+        scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
+        scene
+    }
+
     fn wall_us(&self) -> u64 {
-        self.true_us.saturating_add_signed(self.leader_skew_us)
+        self.true_us.saturating_add_signed(self.nodes_skew_us)
     }
 
     /// Returns the stamp of the last change that was placed meanwhile.
@@ -44,16 +51,16 @@ impl Scene {
         for _ in 0..us / TICK_US {
             self.true_us += TICK_US;
             let wall_us = self.wall_us();
-            if let Some(skew_us) = self.others_skew_us {
-                self.sequencer.handle_other_clocks(Some(skew_us - self.leader_skew_us));
-            }
+            let told_us = wall_us + self.sequencer.told_lead_us();
             for (switch, it) in (0..).map(SwitchId).zip(&mut self.switches) {
                 let Some(delay_us) = it.delay_us else { continue };
+                let clock_us = if it.measures { told_us } else { self.true_us };
                 // A report that is held up comes after the one before it.
-                let time_us = (self.true_us - delay_us).saturating_add_signed(it.skew_us);
+                let time_us = (clock_us - delay_us).saturating_add_signed(it.skew_us);
                 (it.claimed_us, it.last_delay_us) = (time_us.max(it.claimed_us + 1), delay_us);
-                let last_seq = self.sequencer.received_seq(switch);
-                let report = Progress::new(switch, it.claimed_us, last_seq);
+                let plain =
+                    Progress::new(switch, it.claimed_us, self.sequencer.received_seq(switch));
+                let report = Progress { is_measured: it.measures, ..plain };
                 self.sequencer.handle_progress(&[report], wall_us);
             }
             while let Some(event) = self.sequencer.poll(wall_us) {
@@ -64,21 +71,39 @@ impl Scene {
         last
     }
 
-    /// Switch 0 has a right clock.
+    fn delay_all(&mut self, delay_us: u64) {
+        self.switches.iter_mut().for_each(|it| it.delay_us = Some(delay_us));
+    }
+
+    /// Questions and untimed steps go by true time.
     fn check(&mut self) -> Result<(), String> {
         let (_, stamp) = self.sequencer.place(&[], self.wall_us()).unwrap();
         let off_us = stamp.unwrap().at_us as i64 - self.true_us as i64;
-        if !(-(Settings::default().patience_us() as i64)..=0).contains(&off_us) {
+        // A lead allows for a little drift.
+        let (settings, drift_us) = (Settings::default(), 1000);
+        if !(-(settings.patience_us() as i64) - drift_us..=0).contains(&off_us) {
             return Err(format!("an untimed step is dated {off_us} µs off"));
+        } else if !(0..=drift_us)
+            .contains(&(self.true_us as i64 - self.sequencer.present_us() as i64))
+        {
+            return Err("the present is off".into());
         }
-        let off_us = self.sequencer.now_us() as i64 - self.true_us as i64;
-        if off_us > 0 || off_us < 0 && self.switches.iter().all(|it| it.last_delay_us == 0) {
-            return Err(format!("the time is {off_us} µs off"));
+        let off_us = self.sequencer.reached_us() as i64 - self.true_us as i64;
+        if off_us > 0 || off_us < -drift_us && self.switches.iter().all(|it| it.last_delay_us == 0)
+        {
+            return Err(format!("the time reached is {off_us} µs off"));
         }
         Ok(())
     }
 
-    /// Switch 0 comes back with a change that it has only just installed.
+    fn check_for(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.check().unwrap();
+            self.pass(SECOND_US);
+        }
+    }
+
+    /// Switch 0 has a right clock, and comes back with a change that it has only just installed.
     fn check_prompt_change(&mut self) -> Result<(), String> {
         self.pass(TICK_US);
         let (switch, time_us) = (SwitchId(0), self.true_us + 1);
@@ -97,37 +122,23 @@ impl Scene {
     }
 }
 
-fn play(seed: u64, others_skew_us: Option<i64>) -> Result<(), String> {
+fn play(seed: u64) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let skews_us = [0, 300_000, -300_000, 8_000_000, -8_000_000, HOUR_US, -HOUR_US];
-    let (count, leader_skew_us) = (rng.random_range(3..=12), *skews_us.choose(&mut rng).unwrap());
+    let (count, nodes_skew_us) = (rng.random_range(3..=12), *skews_us.choose(&mut rng).unwrap());
     let mut switches = vec![Switch::default(); count];
-    // Fewer than half are dead from the start, and with the leader's, fewer than half the clocks are wrong.
+    // Fewer than half are dead from the start, and with the nodes', fewer than half the clocks are wrong.
     let dead = rng.random_range(0..count.div_ceil(2));
     let wrong = rng.random_range(0..count.div_ceil(2) - dead).min((count - dead - 2) / 2);
-    for switch in &mut switches[1..=wrong] {
-        let skew_us = *skews_us.choose(&mut rng).unwrap();
-        // A fast leader and a fast switch look just like right ones beside slow connections.
-        switch.skew_us = if leader_skew_us > 0 { -skew_us.abs() } else { skew_us };
-    }
-    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
-    let mut scene = Scene {
-        sequencer,
-        switches,
-        leader_skew_us,
-        others_skew_us,
-        true_us: START_US,
-        lead_us: None,
-    };
+    switches[1..=wrong].iter_mut().for_each(|it| it.skew_us = *skews_us.choose(&mut rng).unwrap());
     let (live, is_heir) = (count - dead, dead > 0 || rng.random());
-    let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
-    scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
+    let mut scene = Scene::new(switches, nodes_skew_us.min(0), START_US, is_heir);
     for index in 0..live {
         scene.switches[index].delay_us = Some(0);
         scene.pass(rng.random_range(0..400_000));
     }
     scene.pass(3 * SECOND_US);
-    let mut story = format!("seed {seed}: leader {leader_skew_us}, {:?}", scene.switches);
+    let mut story = format!("seed {seed}: nodes {}, {:?}", scene.nodes_skew_us, scene.switches);
     scene.check().map_err(|it| format!("{it} at first; {story}"))?;
     for _ in 0..4 {
         let [silent, behind] = [(); 2].map(|()| *[0.0, 0.3, 0.7, 1.0].choose(&mut rng).unwrap());
@@ -138,7 +149,6 @@ fn play(seed: u64, others_skew_us: Option<i64>) -> Result<(), String> {
         }
         story +=
             &format!(", then {:?}", Vec::from_iter(scene.switches.iter().map(|it| it.delay_us)));
-        // No silence is too long, but a backlog that goes on is taken for slow clocks.
         let step_us = if silent == 1.0 { 15 * SECOND_US } else { 900_000 };
         for _ in 0..8 {
             scene.pass(step_us);
@@ -151,8 +161,7 @@ fn play(seed: u64, others_skew_us: Option<i64>) -> Result<(), String> {
 
 #[test]
 fn the_time_is_that_of_most_sources_through_silences_and_backlogs() {
-    let plays = (0..2000).flat_map(|seed| [None, Some(0)].map(|others| play(seed, others)));
-    let failures = Vec::from_iter(plays.filter_map(Result::err));
+    let failures = Vec::from_iter((0..2000).map(play).filter_map(Result::err));
     assert!(
         failures.is_empty(),
         "{} fail: {:#?}",
@@ -162,84 +171,53 @@ fn the_time_is_that_of_most_sources_through_silences_and_backlogs() {
 }
 
 /// A new leader, which has heard its sources for a fifth of a second.
-fn takeover(sources: u32, delay_us: u64, [leader_skew_us, others_skew_us]: [i64; 2]) -> Scene {
-    let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; sources as usize];
-    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); switches.len()], Position(0));
-    let others_skew_us = Some(others_skew_us);
-    let mut scene = Scene {
-        sequencer,
-        switches,
-        leader_skew_us,
-        others_skew_us,
-        true_us: START_US,
-        lead_us: None,
-    };
-    scene.sequencer.resume(Roster::new((0..sources).map(SwitchId), []), None, scene.wall_us());
+fn takeover(sources: usize, delay_us: u64, nodes_skew_us: i64) -> Scene {
+    let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; sources];
+    let mut scene = Scene::new(switches, nodes_skew_us, START_US, true);
     scene.pass(SECOND_US / 5);
     scene
 }
 
-fn check_for_two_minutes(mut scene: Scene) {
-    for _ in 0..120 {
-        scene.check().unwrap();
-        scene.pass(SECOND_US);
+/// The leader changes, and reports are then so late.
+fn hand_over(old: Scene, delay_us: u64) -> Scene {
+    let switches = old.switches.iter().map(|&it| Switch { claimed_us: 0, ..it }).collect();
+    let mut scene = Scene::new(switches, old.nodes_skew_us, old.true_us, true);
+    old.sequencer.proven_lead_us().inspect(|it| scene.sequencer.resume_lead(it.cast_signed()));
+    scene.delay_all(delay_us);
+    scene.pass(SECOND_US / 5);
+    scene
+}
+
+#[test]
+fn no_backlog_that_a_leader_inherits_is_taken_for_the_present() {
+    for (sources, delay_us) in [(2, LONGEST_DELAY_US), (5, LONGEST_DELAY_US), (5, HOUR_US as u64)] {
+        let mut scene = takeover(sources, delay_us, 0);
+        scene.check_for(120);
+        assert_eq!(scene.sequencer.stale().count(), sources);
     }
 }
 
 #[test]
-fn a_fast_leader_dates_no_untimed_step_ahead_however_few_the_sources() {
-    [1, 2, 5].into_iter().for_each(|it| check_for_two_minutes(takeover(it, 0, [8_000_000, 0])));
+fn nor_is_one_that_grows_for_an_hour() {
+    let mut scene = takeover(3, 0, 0);
+    for delay_us in (0..1800).map(|it| it * SECOND_US) {
+        scene.delay_all(delay_us);
+        scene.pass(2 * SECOND_US);
+        assert_eq!(scene.sequencer.present_us(), scene.true_us);
+    }
+    assert_eq!(scene.sequencer.stale().count(), 3);
 }
 
 #[test]
-fn a_few_sources_that_are_behind_set_the_time_back_no_further_than_the_other_nodes() {
-    check_for_two_minutes(takeover(2, LONGEST_DELAY_US, [0, 0]));
-    check_for_two_minutes(takeover(2, LONGEST_DELAY_US, [8_000_000, 0]));
-}
-
-#[test]
-fn slow_clocks_of_the_other_nodes_do_not_move_the_time() {
-    [1, 2, 5].into_iter().for_each(|it| check_for_two_minutes(takeover(it, 0, [0, -HOUR_US])));
-}
-
-#[test]
-fn the_first_leader_after_an_upgrade_allows_for_a_backlog_too() {
-    let mut scene = takeover(5, LONGEST_DELAY_US, [0, 0]);
-    scene.sequencer.resume_lead(None);
-    scene.pass(10 * SECOND_US);
-    scene.check().unwrap();
-}
-
-/// The leader changes, and the nodes' clocks and the reports' delay are then as given.
-fn hand_over(old: Scene, delay_us: u64, skews_us: [i64; 2]) -> Scene {
-    hand_over_with(Settings::default(), old, delay_us, skews_us)
-}
-
-fn hand_over_with(settings: Settings, mut old: Scene, delay_us: u64, skews_us: [i64; 2]) -> Scene {
-    let [leader_skew_us, others_skew_us] = skews_us;
-    let lead_us = old.sequencer.poll_lead().or(old.lead_us);
-    let (count, others_skew_us) = (old.switches.len(), Some(others_skew_us));
-    let switches = vec![Switch { delay_us: Some(delay_us), ..Switch::default() }; count];
-    let sequencer = Sequencer::new(settings, vec![Seq(0); count], Position(0));
-    let mut scene = Scene { sequencer, switches, leader_skew_us, others_skew_us, lead_us, ..old };
-    scene.sequencer.resume(Roster::new((0..count as u32).map(SwitchId), []), None, scene.wall_us());
-    scene.sequencer.resume_lead(lead_us);
-    scene.pass(SECOND_US / 5);
-    scene
-}
-
-#[test]
-fn slow_nodes_date_no_untimed_step_back_in_an_inherited_backlog() {
-    let skews_us = [[-4_000_000; 2], [-4_000_000, 0], [0, -4_000_000], [0, 0]];
-    for before in skews_us {
-        for (leader_skew_us, delay_us) in [(-4_000_000, 3), (-4_000_000, 5), (0, 5)] {
-            let mut scene = takeover(5, 0, before);
-            for _ in 0..2 {
-                scene = hand_over(scene, delay_us * SECOND_US, [leader_skew_us, before[1]]);
-                scene.pass(10 * SECOND_US);
-                scene.check().unwrap();
-                assert_eq!(scene.sequencer.stale().count(), 5);
-            }
+fn slow_nodes_hide_no_backlog_even_if_it_equals_their_error() {
+    for delay_s in [3, 4, 5] {
+        let mut scene = takeover(5, 0, -4_000_000);
+        scene.delay_all(delay_s * SECOND_US);
+        for _ in 0..3 {
+            scene.pass(10 * SECOND_US);
+            scene.check_for(120);
+            assert_eq!(scene.sequencer.stale().count(), 5);
+            scene = hand_over(scene, delay_s * SECOND_US);
         }
     }
 }
@@ -247,135 +225,81 @@ fn slow_nodes_date_no_untimed_step_back_in_an_inherited_backlog() {
 #[test]
 fn nodes_that_are_put_right_make_no_source_stale() {
     for skew_us in [-HOUR_US, -4_000_000, 4_000_000, HOUR_US] {
-        let mut scene = takeover(5, 0, [skew_us; 2]);
+        let mut scene = takeover(5, 0, skew_us);
         scene.pass(100 * SECOND_US);
-        let scene = hand_over(scene, 0, [0, 0]);
-        assert_eq!(scene.sequencer.maybe_stale().count(), 0);
-        check_for_two_minutes(scene);
-    }
-}
-
-#[test]
-fn nor_do_they_or_fast_verifiers_if_reports_take_as_long_as_they_may() {
-    let settings = Settings { max_wait_us: 400_000, ..Settings::default() };
-    for (before, after) in [([0, 0], [0, 30_000_000]), ([-30_000_000; 2], [0, 0])] {
-        for delay_us in [150_000, 350_000] {
-            let mut scene = hand_over_with(settings, takeover(5, 0, before), delay_us, after);
-            for _ in 0..120 {
-                scene.pass(SECOND_US);
-                let (_, stamp) = scene.sequencer.place(&[], scene.wall_us()).unwrap();
-                assert!(stamp.unwrap().at_us <= scene.true_us, "an untimed step is dated ahead");
-                assert_eq!(scene.sequencer.latest_us(), scene.true_us);
-                assert_eq!(scene.sequencer.maybe_stale().count(), 0);
-            }
-        }
-    }
-}
-
-#[test]
-fn nor_do_nodes_that_are_a_little_fast_after_a_reboot() {
-    let mut scene = hand_over(takeover(5, 0, [0, 0]), 0, [300_000; 2]);
-    for _ in 0..120 {
+        scene.sequencer.handle_nodes_time(-skew_us);
+        scene.pass(3 * SECOND_US);
         assert_eq!(scene.sequencer.stale().count(), 0);
-        assert_eq!(scene.sequencer.latest_us(), scene.wall_us(), "it may be a backlog");
+        scene.check_for(10);
+        scene.nodes_skew_us = 0;
+        hand_over(scene, 0).check_for(120);
+    }
+}
+
+/// Five sources have been an hour ahead, and are right from now on.
+fn put_right() -> Scene {
+    let mut scene = takeover(5, 0, 0);
+    scene.switches.iter_mut().for_each(|it| it.skew_us = HOUR_US);
+    scene.pass(3 * SECOND_US);
+    assert_eq!(scene.sequencer.cluster_time().lead_us, HOUR_US as u64);
+    scene.switches.iter_mut().for_each(|it| (it.skew_us, it.claimed_us) = (0, 0));
+    scene
+}
+
+#[test]
+fn sources_that_step_back_end_their_lead_at_once() {
+    let mut scene = put_right();
+    scene.pass(SECOND_US / 5);
+    scene.check_for(10);
+}
+
+#[test]
+fn if_no_leader_saw_that_it_ends_once_they_have_long_been_level_with_the_nodes() {
+    let mut scene = hand_over(put_right(), 0);
+    scene.pass(590 * SECOND_US);
+    assert_eq!(scene.sequencer.stale().count(), 5);
+    scene.pass(20 * SECOND_US);
+    scene.check_for(10);
+}
+
+#[test]
+fn a_lead_follows_clocks_that_drift_back() {
+    let mut scene = takeover(5, 0, -4_000_000);
+    for _ in 0..600 {
+        scene.switches.iter_mut().for_each(|it| it.skew_us -= 400);
         scene.pass(SECOND_US);
     }
+    assert_eq!(scene.sequencer.stale().count(), 0);
 }
 
 #[test]
-fn no_question_waits_for_a_fast_leader_or_for_nodes_that_are_far_off() {
-    for skews_us in [[8_000_000, 0], [0, 8_000_000], [HOUR_US; 2]] {
-        let mut scene = takeover(5, 0, skews_us);
-        scene.pass(100 * SECOND_US);
-        assert_eq!(scene.sequencer.latest_us(), scene.true_us, "{skews_us:?}");
-    }
-}
-
-#[test]
-fn a_backlog_that_grows_for_an_hour_is_never_taken_for_the_present() {
-    let mut scene = takeover(3, 0, [0, 0]);
-    for delay_us in (0..1800).map(|it| it * SECOND_US) {
-        scene.switches.iter_mut().for_each(|it| it.delay_us = Some(delay_us));
-        scene.pass(2 * SECOND_US);
-        assert_eq!(scene.sequencer.latest_us(), scene.true_us);
-    }
-    assert_eq!(scene.sequencer.stale().count(), 3);
-}
-
-/// Nodes that are all 8 s fast hear just what right ones do from a backlog of 8 s.
-#[test]
-#[should_panic = "an untimed step is dated"]
-fn known_issue_nodes_that_are_all_fast_date_untimed_steps_ahead() {
-    takeover(5, 0, [8_000_000; 2]).check().unwrap();
-}
-
-/// Nodes that are all an hour fast hear the same, and must not shut the gate for good.
-#[test]
-#[should_panic = "questions go by old tables"]
-fn known_issue_questions_wait_for_an_inherited_backlog_of_an_hour() {
-    let mut scene = takeover(5, HOUR_US as u64, [0, 0]);
-    scene.pass(100 * SECOND_US);
-    assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
-}
-
-/// Nodes that have just been put right hear the same.
-#[test]
-#[should_panic = "questions go by old tables"]
-fn known_issue_and_for_one_that_makes_up_for_slow_nodes() {
-    let skews_us = [-4_000_000; 2];
-    let scene = hand_over(takeover(5, 0, skews_us), 4 * SECOND_US, skews_us);
-    assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
-}
-
-/// Slow nodes that have been set forward by as much hear the same.
-#[test]
-#[should_panic = "questions go by old tables"]
-fn known_issue_and_for_one_that_outlasts_90_s_on_slow_nodes() {
-    let mut scene = takeover(5, 0, [-8_000_000; 2]);
-    scene.pass(3 * SECOND_US);
-    scene.switches.iter_mut().for_each(|it| it.delay_us = Some(LONGEST_DELAY_US));
+fn sources_that_measure_never_push_the_time_on() {
+    let mut scene = takeover(5, 0, 0);
+    scene.switches.iter_mut().for_each(|it| (it.measures, it.skew_us) = (true, 5000));
     scene.pass(60 * SECOND_US);
-    assert_eq!(scene.sequencer.latest_us(), scene.true_us);
-    scene.pass(40 * SECOND_US);
-    assert_eq!(scene.sequencer.latest_us(), scene.true_us, "questions go by old tables");
+    assert_eq!(scene.sequencer.present_us(), scene.true_us + 5000);
 }
 
-/// No leader has heard a prompt report, so none knows how slow the nodes are.
 #[test]
-#[should_panic = "an untimed step is dated -"]
-fn known_issue_slow_nodes_that_begin_in_a_backlog_date_no_untimed_step_back() {
-    let mut scene = takeover(5, LONGEST_DELAY_US, [-4_000_000; 2]);
-    scene.sequencer.resume_lead(None);
-    scene.pass(10 * SECOND_US);
-    scene.check().unwrap();
+fn fast_nodes_make_only_the_sources_stale_that_do_not_measure() {
+    for skew_us in [300_000, 8_000_000, HOUR_US] {
+        let mut scene = takeover(5, 0, skew_us);
+        scene.pass(700 * SECOND_US);
+        let time = scene.sequencer.cluster_time();
+        assert_eq!((time.lag_us, time.may_be_fast), (skew_us as u64, true));
+        assert_eq!(scene.sequencer.stale().count(), 5);
+        scene.switches.iter_mut().for_each(|it| it.measures = true);
+        scene.pass(SECOND_US);
+        assert_eq!(scene.sequencer.cluster_time(), Default::default());
+        assert_eq!(scene.sequencer.stale().count(), 0);
+    }
 }
 
-/// A leader that is 30 s slow hears the same from right verifiers and a backlog of 35 s.
 #[test]
-#[should_panic = "an untimed step is dated"]
-fn known_issue_newly_fast_verifiers_date_no_untimed_step_ahead_in_a_backlog() {
-    hand_over(takeover(5, 0, [0, 0]), LONGEST_DELAY_US, [0, 30_000_000]).check().unwrap();
-}
-
-/// What questions wait for, in a backlog that has lasted 100 s, is this far behind.
-fn questions_lag_us(skews_us: [i64; 2]) -> u64 {
-    let mut scene = takeover(5, 0, skews_us);
-    scene.pass(100 * SECOND_US);
-    scene.switches.iter_mut().for_each(|it| it.delay_us = Some(LONGEST_DELAY_US));
-    scene.pass(100 * SECOND_US);
-    scene.true_us - scene.sequencer.latest_us()
-}
-
-/// The reports and clocks are by then those of fast verifiers with no backlog.
-#[test]
-#[should_panic = "questions go by old tables"]
-fn known_issue_questions_wait_for_a_long_backlog_under_a_slow_leader() {
-    assert_eq!(questions_lag_us([-10_000_000, 0]), 0, "questions go by old tables");
-}
-
-/// Likewise, those of a fast leader.
-#[test]
-#[should_panic = "questions go by old tables"]
-fn known_issue_and_beside_slow_verifiers() {
-    assert_eq!(questions_lag_us([0, -10_000_000]), 0, "questions go by old tables");
+fn no_change_waits_for_a_time_that_the_nodes_had_wrong() {
+    let mut scene = takeover(20, 0, HOUR_US);
+    scene.sequencer.place(&[], scene.wall_us()).unwrap();
+    scene.sequencer.handle_nodes_time(-HOUR_US);
+    scene.pass(SECOND_US);
+    scene.check_prompt_change().unwrap();
 }

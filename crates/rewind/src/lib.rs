@@ -17,6 +17,7 @@ mod doubts;
 mod gather;
 mod history;
 mod inert;
+mod lagging;
 mod leads;
 mod net;
 mod piece;

@@ -12,6 +12,7 @@ use crate::budget::Budget;
 use crate::gather::gather;
 use crate::history::History;
 use crate::inert::{Mix, Stirred};
+use crate::lagging::Lagging;
 use crate::plan::{Asked, Ground, Job, Planner};
 use crate::reach::Reach;
 use crate::replay::{Order, Replay, keep_switch_order};
@@ -113,7 +114,9 @@ impl Piece {
         (mix.stirred, mix.stirred_earlier) =
             (std::mem::take(&mut self.stirred), Some(&history.stirred));
         let (network, within, asked) = (engine.network(), &self.within, &mut self.asked);
-        let mut planner = Planner { network, review, within, mix: &mut mix, asked, budget };
+        let lagging = Lagging::among(&steps);
+        let mut planner =
+            Planner { network, review, within, mix: &mut mix, asked, budget, lagging };
         let flow = loop {
             if let Some(Named { position, ground, only, .. }) = self.named.pop_front() {
                 let own = places.get(&position).into_iter();

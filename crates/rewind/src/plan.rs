@@ -14,6 +14,7 @@ use crate::budget::Budget;
 use crate::doubts::{follows, overtakers};
 use crate::history::Past;
 use crate::inert::Mix;
+use crate::lagging::Lagging;
 use crate::reach::{self, Part};
 
 /// What is still to be done for one step.
@@ -71,6 +72,7 @@ pub(crate) struct Planner<'a, 'm> {
     pub mix: &'m mut Mix<'a>,
     pub asked: &'m mut Asked,
     pub budget: &'m Budget,
+    pub lagging: Lagging<'a>,
 }
 
 impl<'a> Planner<'a, '_> {
@@ -131,6 +133,9 @@ impl<'a> Planner<'a, '_> {
 
     /// `None` if there is nothing to do.
     pub fn job(&mut self, own: &'a Past, ground: Ground, parts: Vec<Part>) -> Option<Job> {
+        if self.lagging.blurs(own) {
+            return Some(Job { is_crowded: true, ..Job::default() });
+        }
         let (at_us, near_us) = (own.stamp.at_us, self.review.near_us);
         let (mut job, mut stirring) = (Job::default(), Vec::new());
         for part in reach::outermost(parts) {

@@ -4,6 +4,7 @@
 //! office, with no search and no timeout on the old one. A link serves at most one term: a node
 //! that stops leading closes it. Nothing said in one term can therefore be read in another.
 
+mod clocks;
 mod lineage;
 mod presence;
 
@@ -24,8 +25,9 @@ use tokio::time::{sleep, timeout};
 
 use lineage::{held_by, is_same_node};
 
+pub use clocks::{Reading, Steady, unix_us};
 pub use lineage::{Lead, Lineage, Reached};
-pub use presence::{PRESENCE_SERVICE, Presence};
+pub use presence::{PRESENCE_SERVICE, Presence, Timekeeper};
 
 /// How often a log node says that it is there.
 pub const BEAT: Duration = Duration::from_millis(40);
@@ -88,7 +90,7 @@ pub struct Uplink<Up, Down> {
     transport: Transport,
     service: &'static str,
     /// `None` for a process that is not in the cluster file.
-    role: Option<Role>,
+    own: Option<Node>,
     answered: presence::Heard,
     nodes: Vec<Node>,
     /// Not tasks of their own: on a busy thread, each hand-over between tasks waits a whole round.
@@ -111,7 +113,7 @@ where
     pub fn open(transport: Transport, config: &Config, service: &'static str) -> Self {
         let (tell, heard) = mpsc::channel(QUEUED_MESSAGES);
         let mut uplink = Self {
-            role: config.node(transport.name()).ok().map(|node| node.role),
+            own: config.node(transport.name()).ok().cloned(),
             answered: presence::Heard::default(),
             transport,
             service,
@@ -245,9 +247,9 @@ where
                     whereabouts: self.whereabouts.clone(),
                 };
                 self.dialers.push(dialer.run().boxed());
-                if let Some(role) = self.role {
+                if let Some(own) = self.own.clone() {
                     let (answered, transport) = (self.answered.clone(), self.transport.clone());
-                    self.dialers.push(answered.answer(transport, node.clone(), role).boxed());
+                    self.dialers.push(answered.answer(transport, node.clone(), own).boxed());
                 }
                 self.nodes.push(node.clone());
             }
@@ -373,6 +375,11 @@ impl Directory {
     /// The leader, if one is being followed.
     pub fn leader(&self) -> Option<Node> {
         self.whereabouts.borrow().leader.clone()
+    }
+
+    /// The cluster's time, once the leader that is being followed has told it.
+    pub fn read_clock(&self) -> Option<Reading> {
+        self.answered.read_clock(&self.leader()?.name)
     }
 
     /// Why a log node last couldn't be used, other than an outage, since a leader was last found.

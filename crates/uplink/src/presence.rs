@@ -1,71 +1,175 @@
-//! Who can reach whom. Each gateway and verifier answers every log node's pings, on a link that
-//! carries nothing else, so that neither a backlog nor back-pressure looks like a cut.
+//! Who can reach whom, and what their clocks show. Each node answers every log node's pings, on a
+//! link that carries nothing else, so that neither a backlog nor back-pressure looks like a cut.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use hopcheck_net::{Link, LinkError, Node, Role, Transport};
+use futures::future::join_all;
+use hopcheck_net::{Config, Link, LinkError, Node, Role, Transport};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::clocks::{Offset, Reading, Steady, Survey, unix_us};
 use crate::{BEAT, REDIAL, SILENCE};
 
 pub const PRESENCE_SERVICE: &str = "presence";
 /// A peer is out of reach after this many beats without a word.
 const MISSED_BEATS: u32 = 5;
 const MISSED: Duration = BEAT.saturating_mul(MISSED_BEATS);
+/// A log node that has just started gives the others this long to be measured.
+const FIRST_SURVEY: Duration = Duration::from_millis(500);
 
-/// When an uplink last heard each log node. Clones share it.
+/// A leader's ping says when, by the cluster's time, the last was answered.
+#[derive(Serialize, Deserialize)]
+struct Told {
+    answered_us: RangeInclusive<u64>,
+    /// How far the sources' time is ahead of the nodes', if that is known.
+    lead_us: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pong {
+    role: Role,
+    machine: String,
+    unix_us: u64,
+}
+
+/// Answers one log node's pings for ever. Each goes to `heard`, with the cluster's time and the
+/// sources' lead if it tells them.
+async fn answer(
+    transport: &Transport,
+    (own, node): (&Node, &Node),
+    steady: Steady,
+    heard: impl Fn(Option<(Offset, Option<u64>)>),
+) {
+    let echo = async || -> Result<(), LinkError> {
+        let mut link = transport.connect(node, PRESENCE_SERVICE).await?;
+        let mut answered_us = 0;
+        loop {
+            let ping = timeout(SILENCE, link.receiver.recv::<Option<Told>>()).await;
+            let ours = answered_us..=answered_us;
+            let told = ping.map_err(std::io::Error::from)??;
+            heard(told.map(|it| (Offset::of(it.answered_us, ours), it.lead_us)));
+            answered_us = steady.now_us();
+            let pong = Pong { role: own.role, machine: own.machine().into(), unix_us: unix_us() };
+            link.sender.send(&pong).await?;
+        }
+    };
+    loop {
+        let is_outage = matches!(echo().await, Err(LinkError::Closed | LinkError::Io(_)));
+        sleep(if is_outage { REDIAL } else { SILENCE }).await;
+    }
+}
+
+/// What an uplink hears of each log node. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Heard(Arc<Mutex<BTreeMap<String, Instant>>>);
+pub(crate) struct Heard {
+    steady: Steady,
+    nodes: Arc<Mutex<BTreeMap<String, LastPing>>>,
+}
+
+#[derive(Clone, Copy)]
+struct LastPing {
+    at: Instant,
+    /// The cluster's time, if the node leads.
+    time: Option<Offset>,
+}
 
 impl Heard {
     /// Silence is measured against the other nodes, so that a stall of our own is none.
     pub fn is_silent(&self, name: &str) -> bool {
-        let heard = self.0.lock();
-        let latest = heard.values().max();
-        heard.get(name).zip(latest).is_some_and(|(own, latest)| *latest - *own > MISSED)
+        let nodes = self.nodes.lock();
+        let latest = nodes.values().map(|it| it.at).max();
+        nodes.get(name).zip(latest).is_some_and(|(own, latest)| latest - own.at > MISSED)
+    }
+
+    /// The cluster's time, if this leader has told it.
+    pub fn read_clock(&self, leader: &str) -> Option<Reading> {
+        let offset = self.nodes.lock().get(leader)?.time?;
+        let (own_us, now_us) = (self.steady.measure_machine().estimate_us(0), self.steady.now_us());
+        let estimate_us = offset.estimate_us(own_us);
+        let error_us = offset.as_of(now_us).error_us(estimate_us);
+        Some(Reading { unix_us: now_us.saturating_add_signed(estimate_us), error_us })
     }
 
     /// Answers one log node's pings for ever.
-    pub async fn answer(self, transport: Transport, node: Node, role: Role) {
-        let note = || self.0.lock().insert(node.name.clone(), Instant::now());
-        note();
-        let echo = async || -> Result<(), LinkError> {
-            let mut link = transport.connect(&node, PRESENCE_SERVICE).await?;
-            loop {
-                let ping = timeout(SILENCE, link.receiver.recv::<()>()).await;
-                ping.map_err(std::io::Error::from)??;
-                note();
-                link.sender.send(&role).await?;
-            }
+    pub async fn answer(self, transport: Transport, node: Node, own: Node) {
+        let note = |told: Option<(Offset, Option<u64>)>| {
+            let mut nodes = self.nodes.lock();
+            let known = nodes.get(&node.name).and_then(|it| it.time);
+            let time = told.map(|(new, _)| known.map_or(new, |it| new.narrowed_by(it)));
+            nodes.insert(node.name.clone(), LastPing { at: Instant::now(), time });
         };
-        loop {
-            let is_outage = matches!(echo().await, Err(LinkError::Closed | LinkError::Io(_)));
-            sleep(if is_outage { REDIAL } else { SILENCE }).await;
-        }
+        note(None);
+        answer(&transport, (&own, &node), self.steady, note).await;
     }
 }
 
-/// What a log node hears of the gateways and verifiers.
-#[derive(Default)]
+/// What a log node hears of the other nodes.
 pub struct Presence {
+    own: Node,
+    config: Config,
     /// For how many more beats the last answer of each role counts. Beats are counted rather than
     /// time, since they slow down when this node does.
     gateways: AtomicU32,
     verifiers: AtomicU32,
+    steady: Steady,
+    started: Instant,
+    clocks: Mutex<Clocks>,
+}
+
+/// Offsets from the steady clock.
+#[derive(Default)]
+struct Clocks {
+    survey: Survey,
+    own_us: i64,
+    nodes_us: i64,
+    /// The cluster's time, if the last leader knew that the sources keep up with it.
+    sources_us: Option<i64>,
+    /// How far the time that this node tells is ahead of the nodes'. `None` until a new leader has said.
+    told_lead_us: Option<u64>,
+    /// An old term's may outlive the start of the next.
+    timekeepers: usize,
+}
+
+impl Clocks {
+    fn lead_us(&self) -> Option<i64> {
+        Some(self.sources_us?.saturating_sub(self.nodes_us))
+    }
+
+    fn set_lead(&mut self, lead_us: Option<u64>) {
+        self.sources_us = lead_us.map(|it| self.nodes_us.saturating_add_unsigned(it));
+    }
 }
 
 impl Presence {
+    pub fn new(config: &Config, own: &Node) -> Self {
+        let (gateways, verifiers, steady, clocks) = Default::default();
+        let (own, config, started) = (own.clone(), config.clone(), Instant::now());
+        Self { own, config, gateways, verifiers, steady, started, clocks }
+    }
+
     /// Serves a link for [`PRESENCE_SERVICE`]. Only an answer to a ping counts, so that a cut in
     /// either direction shows.
     pub async fn ping(&self, mut link: Link) -> Result<(), LinkError> {
+        let mut last_trip = None;
         loop {
             let next = sleep(BEAT);
-            link.sender.send(&()).await?;
-            match timeout(SILENCE, link.receiver.recv()).await.map_err(std::io::Error::from)?? {
+            let told = last_trip.and_then(|it| self.tell(it));
+            let sent_us = self.steady.now_us();
+            link.sender.send(&told).await?;
+            let pong = timeout(SILENCE, link.receiver.recv()).await;
+            let Pong { role, machine, unix_us } = pong.map_err(std::io::Error::from)??;
+            let trip = sent_us..=self.steady.now_us();
+            let offset = Offset::of(unix_us..=unix_us, trip.clone());
+            self.clocks.lock().survey.insert(&link.peer, &machine, offset);
+            last_trip = Some(trip);
+            match role {
                 Role::Gateway => self.gateways.store(MISSED_BEATS, Relaxed),
                 Role::Verifier => self.verifiers.store(MISSED_BEATS, Relaxed),
                 Role::Log => {}
@@ -74,12 +178,103 @@ impl Presence {
         }
     }
 
+    /// Answers the other log nodes' pings.
+    pub async fn answer_peers(&self, transport: &Transport) -> Infallible {
+        let heard = |told: Option<(Offset, Option<u64>)>| {
+            let mut clocks = self.clocks.lock();
+            told.filter(|_| clocks.timekeepers == 0)
+                .into_iter()
+                .for_each(|it| clocks.set_lead(it.1));
+        };
+        let peers = self.config.nodes_with(Role::Log).filter(|it| it.name != self.own.name);
+        join_all(peers.map(|peer| answer(transport, (&self.own, peer), self.steady, heard))).await;
+        std::future::pending().await
+    }
+
     /// Waits a beat, and says whether a gateway and a verifier are both within reach.
     pub async fn next_beat(&self) -> bool {
         sleep(BEAT).await;
+        self.survey();
         let count_down = |left: &AtomicU32| {
             left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
         };
         count_down(&self.gateways) & count_down(&self.verifiers)
+    }
+
+    /// The nodes' time.
+    pub fn now_us(&self) -> u64 {
+        self.steady.now_us().saturating_add_signed(self.clocks.lock().nodes_us)
+    }
+
+    /// How far a node's clock is ahead of that, if it is by more than the clock error.
+    pub fn wrong_by_us(&self, name: &str) -> Option<i64> {
+        let clocks = self.clocks.lock();
+        clocks.survey.wrong_by_us(name, clocks.nodes_us, self.config.time.clock_error_us)
+    }
+
+    /// For a new leader. It waits until most nodes have been measured, unless they have had their chance.
+    pub async fn keep_time(self: &Arc<Self>) -> Timekeeper {
+        while 2 * self.survey() <= self.config.nodes.len() && self.started.elapsed() < FIRST_SURVEY
+        {
+            sleep(REDIAL).await;
+        }
+        let mut clocks = self.clocks.lock();
+        (clocks.timekeepers, clocks.told_lead_us) = (clocks.timekeepers + 1, None);
+        Timekeeper { presence: self.clone(), began_us: clocks.nodes_us }
+    }
+
+    /// Brings the nodes' time up to date, and says how many clocks went into it.
+    fn survey(&self) -> usize {
+        let (own, mut clocks) = (self.steady.measure_machine(), self.clocks.lock());
+        clocks.own_us = own.estimate_us(clocks.own_us);
+        clocks.survey.insert(&self.own.name, self.own.machine(), own);
+        clocks.survey.forget_silent(self.steady.now_us());
+        clocks.nodes_us = clocks.survey.median_us(clocks.own_us);
+        clocks.survey.count()
+    }
+
+    fn tell(&self, trip: RangeInclusive<u64>) -> Option<Told> {
+        let clocks = self.clocks.lock();
+        let lead_us = clocks.lead_us().map(|it| it.max(0).unsigned_abs());
+        let ahead_us = clocks.nodes_us.saturating_add_unsigned(clocks.told_lead_us?);
+        let time_us = |it: &u64| it.saturating_add_signed(ahead_us);
+        let answered_us = time_us(trip.start())..=time_us(trip.end());
+        (clocks.timekeepers > 0).then_some(Told { answered_us, lead_us })
+    }
+}
+
+/// While it lives, its node's pings tell the cluster's time.
+pub struct Timekeeper {
+    presence: Arc<Presence>,
+    began_us: i64,
+}
+
+impl Timekeeper {
+    /// It began at the nodes' time.
+    pub fn clock(&self) -> Steady {
+        self.presence.steady.shifted(self.began_us)
+    }
+
+    /// How far the nodes' time has since moved ahead of that clock.
+    pub fn nodes_ahead_us(&self) -> i64 {
+        self.presence.clocks.lock().nodes_us.saturating_sub(self.began_us)
+    }
+
+    /// How far the sources' time is ahead of the nodes'. At first, as the last leader knew it.
+    pub fn lead_us(&self) -> Option<i64> {
+        self.presence.clocks.lock().lead_us()
+    }
+
+    /// Takes how far ahead of the nodes' the time is that gateways are to tell, and that of the sources.
+    pub fn set_leads(&self, told_us: u64, proven_us: Option<u64>) {
+        let mut clocks = self.presence.clocks.lock();
+        clocks.told_lead_us = Some(told_us);
+        clocks.set_lead(proven_us);
+    }
+}
+
+impl Drop for Timekeeper {
+    fn drop(&mut self) {
+        self.presence.clocks.lock().timekeepers -= 1;
     }
 }

@@ -12,6 +12,7 @@ from typing import Any, Literal, Self
 from urllib.parse import parse_qs, urlencode
 
 from hopcheck._changes import Change, Expect, Op
+from hopcheck._clock import Clock
 from hopcheck._errors import Error, Incomplete, NoPlan, Unreachable
 from hopcheck._gateways import Gateways, Interrupted, lines_of
 from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violation
@@ -102,6 +103,7 @@ class Client:
             raise ValueError("name the cluster's gateways, here or in HOPCHECK_SERVER")
         self._gateways = Gateways(servers, credential or os.environ.get("HOPCHECK_CREDENTIAL"))
         self._timeout_s = timeout_s
+        self._clock = Clock(self._read_clock)
 
     def close(self) -> None:
         self._gateways.close()
@@ -187,21 +189,33 @@ class Client:
         ordered = iter(lines[0]["changes"])
         return [[next(ordered) for _ in numbers] for numbers in lines[0]["rounds"]]
 
-    def progress(self, seqs: Mapping[str, int], time_us: int) -> None:
+    def now_us(self) -> int:
+        """The cluster's time, for a change's `time_us`. This machine's clock has no part in it."""
+        return self._clock.now_us()
+
+    def progress(self, seqs: Mapping[str, int], time_us: int | None = None) -> None:
         """Says that each of these switches had installed nothing past its `seq` by `time_us`.
 
         That makes them sources: timed changes wait for their next reports, so send one every 10 to
         20 ms until `sign_off`. A source that falls silent is stale, and a blind spot.
+
+        If the changes' times come from `now_us`, leave `time_us` out. It is then this call's time.
         """
-        self._report(seqs, time_us=time_us)
+        is_measured = time_us is None
+        time_us = self.now_us() if time_us is None else time_us
+        self._report(seqs, time_us=time_us, is_measured=is_measured)
 
     def sign_off(self, seqs: Mapping[str, int]) -> None:
         """Ends these sources, each after its last `seq`."""
-        self._report(seqs, time_us=time.time_ns() // 1000, sign_off=True)
+        time_us = self.now_us() if self._clock.is_in_use else time.time_ns() // 1000
+        self._report(seqs, time_us=time_us, sign_off=True)
 
     def _report(self, seqs: Mapping[str, int], **fields: int) -> None:
         reports = ({"switch": switch, "seq": seq, **fields} for switch, seq in seqs.items())
         self._lines("POST", _path("progress"), _body(reports), self._timeout_s)
+
+    def _read_clock(self) -> Json:
+        return self._lines("GET", _path("clock"), None, self._timeout_s)[0]
 
     def history(
         self,

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use self::insist::Insister;
 use self::pacer::{Pacer, Switch};
 pub use self::trace::{NoTime, Share, Trace};
-use crate::{Client, Error, Event, Session, SessionOptions};
+use crate::{Client, ClockOffset, Error, Event, Session, SessionOptions};
 
 /// After the trace, lines that stay held for this long with nothing else happening are given up.
 /// An outage doesn't count, since another process's line that they wait for can't get in during one.
@@ -89,8 +89,7 @@ pub struct Replay {
     reporter: Option<Session>,
     drivers: JoinSet<Result<(), Error>>,
     events: mpsc::UnboundedReceiver<(Instant, Event)>,
-    offset_us: i64,
-    offset_error_us: i64,
+    offset: ClockOffset,
 }
 
 impl Replay {
@@ -100,8 +99,8 @@ impl Replay {
         options: ReplayOptions,
     ) -> Result<Self, Error> {
         let patience = options.deadline.map_or(Duration::MAX, |_| SETUP_PATIENCE);
-        let offset = timeout(patience, client.clock_offset_us()).await.ok().transpose()?;
-        let (offset_us, offset_error_us) = offset.unwrap_or_default();
+        let offset = timeout(patience, client.measure_clock()).await.ok().transpose()?;
+        let (is_measured, offset) = (offset.is_some(), offset.unwrap_or_default());
         let (tell, events) = mpsc::unbounded_channel();
         let (mut switches, mut drivers) = (Vec::new(), JoinSet::new());
         let reports = trace.switches.len() as f64 / options.report_every.as_secs_f64();
@@ -123,12 +122,12 @@ impl Replay {
             drivers.spawn(driver);
             let source = trace.switches[index].clone().filter(|_| trace.is_timed);
             let mut switch = Switch::new(session, reporter.clone(), source, earliest_us);
-            switch.is_gated = if_safe;
+            (switch.is_gated, switch.is_measured) = (if_safe, is_measured);
             // The start is not before now, so no line has a time that this report covers.
-            switch.report(unix_us() + offset_us, -1);
+            switch.report(unix_us() + offset.offset_us, -1);
             switches.push(switch);
         }
-        if offset.is_some() {
+        if is_measured {
             let sessions = switches.iter().map(|it| &it.session).chain(&reporter);
             let synced = futures::future::join_all(sessions.map(Session::sync));
             tokio::select! {
@@ -138,17 +137,7 @@ impl Replay {
             }
         }
         let client = client.clone();
-        Ok(Self {
-            client,
-            trace,
-            options,
-            switches,
-            reporter,
-            drivers,
-            events,
-            offset_us,
-            offset_error_us,
-        })
+        Ok(Self { client, trace, options, switches, reporter, drivers, events, offset })
     }
 
     /// Whether the progress reports travel together.
@@ -158,12 +147,11 @@ impl Replay {
 
     /// The service's clock, in microseconds since 1970. A start is given by this clock.
     pub fn service_time_us(&self) -> i64 {
-        unix_us() + self.offset_us
+        unix_us() + self.offset.offset_us
     }
 
-    /// How far the service's clock is ahead of this machine's, and the most by which that is wrong.
-    pub fn clock_offset_us(&self) -> (i64, i64) {
-        (self.offset_us, self.offset_error_us)
+    pub fn clock_offset(&self) -> ClockOffset {
+        self.offset
     }
 
     /// Replays the trace from `start_us`, which should be a little ahead: a tenth of a second lets

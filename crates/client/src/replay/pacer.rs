@@ -31,6 +31,7 @@ pub(super) struct Switch {
     name: Option<Name>,
     /// It installs nothing before the gate has recorded it, so its reports wait for no change.
     pub is_gated: bool,
+    pub is_measured: bool,
     seq: Seq,
     /// The earliest `time_us` of the lines not yet sent, which no report may reach.
     unsent_us: i64,
@@ -50,6 +51,7 @@ impl Switch {
             reporter,
             name,
             is_gated: false,
+            is_measured: false,
             seq: Seq(0),
             unsent_us,
             reported_us: i64::MIN,
@@ -70,7 +72,7 @@ impl Switch {
         let time_us = start_us.saturating_add(now_us.min(self.unsent_us.saturating_sub(1)));
         let switch = self.name.clone().filter(|_| time_us > self.reported_us)?;
         self.reported_us = time_us;
-        Some(Mark::new(switch, time_us, self.seq))
+        Some(Mark { is_measured: self.is_measured, ..Mark::new(switch, time_us, self.seq) })
     }
 }
 

@@ -95,12 +95,12 @@ impl Leader {
 
     /// Those of them that an operator is told of.
     pub fn blind_statuses(&self) -> Vec<hopcheck_messages::BlindSpot> {
-        self.blind_spots().statuses(&self.sequencer, &self.network)
+        self.blind_spots().statuses(&self.network)
     }
 
     /// The switches whose progress has been reported in the last second.
     pub fn reporting(&self) -> Vec<hopcheck_model::Name> {
-        let since_us = self.sequencer.now_us().saturating_sub(1_000_000);
+        let since_us = self.sequencer.reached_us().saturating_sub(1_000_000);
         let live =
             self.sequencer.reporting_after(since_us).filter(|&it| self.network.has_switch(it));
         live.map(|it| self.network.switch_name(it).clone()).collect()

@@ -93,8 +93,8 @@ pub struct Inheritance {
     pub turned_down: u64,
     /// They go on following the ledger.
     pub shelf_filters: ShelfFilters,
-    /// The least that the last leader's clock reads by now, by the node's [`Readings`](crate::Readings).
-    pub old_clock_us: u64,
+    /// How far the sources' time is ahead of the nodes', if the last leader knew and told this node.
+    pub lead_us: Option<i64>,
 }
 
 /// What a leader must know of a base before it places a step.
@@ -152,7 +152,7 @@ impl Leader {
             unstored,
             turned_down,
             shelf_filters,
-            old_clock_us,
+            lead_us,
         } = inherited;
         let map = head.blobs.get(MAP_BLOB).and_then(|bytes| ShardMap::decode(bytes));
         let load = base::load_of(head.base);
@@ -198,7 +198,7 @@ impl Leader {
         if is_restored {
             leader.fleet.handle_restored();
         }
-        leader.resume_time(&head, memory, is_restored, old_clock_us);
+        leader.resume_time(&head, memory, is_restored, lead_us);
         leader.advance_gate();
         leader.route_inherited();
         leader

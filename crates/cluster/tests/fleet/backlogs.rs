@@ -7,7 +7,6 @@ use hopcheck_cluster::message::ToLeader;
 use hopcheck_model::{Kind, Outcome, Position, Seq, SwitchId};
 use hopcheck_order::{Progress, Settings};
 
-use crate::THREE;
 use crate::gate_queue::ring_world;
 use crate::lines::out_of;
 use crate::world::{GATEWAY, World};
@@ -24,11 +23,10 @@ fn report(world: &mut World, switches: Range<u32>, delay_us: u64, for_us: u64) {
 }
 
 /// How far back an untimed step is dated, 8 s after a change of leader.
-fn dated_back_us(before: impl FnOnce(&mut World)) -> u64 {
+fn dated_back_us() -> u64 {
     let mut world = ring_world();
     world.stop_for(Duration::from_secs(60));
     report(&mut world, 0..4, DELAY_US, 1_000_000);
-    before(&mut world);
     world.replace_leader();
     report(&mut world, 0..4, DELAY_US, 8_000_000);
     assert_eq!(world.leader.status().sources, 4);
@@ -41,38 +39,8 @@ fn dated_back_us(before: impl FnOnce(&mut World)) -> u64 {
 
 #[test]
 fn a_backlog_dates_no_untimed_step_back_across_a_change_of_leader() {
-    let back_us = dated_back_us(|_| {});
+    let back_us = dated_back_us();
     assert!(back_us <= Settings::default().patience_us(), "it is dated {back_us} µs back");
-}
-
-#[test]
-fn a_new_leader_that_is_ahead_of_the_verifiers_too_goes_by_the_sources() {
-    let lag =
-        |world: &mut World| world.verifiers.values_mut().for_each(|it| it.behind_us = DELAY_US);
-    assert!(dated_back_us(lag) >= DELAY_US - 100_000);
-}
-
-#[test]
-fn verifiers_that_are_down_have_no_say_on_the_leaders_clock() {
-    for down in [&["b", "c"][..], &["a", "b", "c"]] {
-        let back_us = dated_back_us(|world| down.iter().for_each(|it| world.kill_verifier(it)));
-        assert!(back_us <= Settings::default().patience_us(), "it is dated {back_us} µs back");
-    }
-}
-
-#[test]
-fn verifiers_that_find_a_fast_leader_only_after_a_while_still_have_theirs() {
-    let mut world = ring_world();
-    world.stop_for(Duration::from_secs(60));
-    report(&mut world, 0..4, DELAY_US, 1_000_000);
-    THREE.iter().for_each(|it| world.kill_verifier(it.0));
-    world.replace_leader();
-    report(&mut world, 0..4, DELAY_US, 300_000);
-    THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
-    world.verifiers.values_mut().for_each(|it| it.behind_us = DELAY_US);
-    report(&mut world, 0..4, DELAY_US, 700_000);
-    let stale = world.leader.status().stale;
-    assert!(stale.iter().all(|it| it.behind_us < Some(DELAY_US / 10)), "{stale:?}");
 }
 
 const PREFIX: &str = "10.0.0.128/25";
@@ -140,14 +108,14 @@ fn and_if_they_have_from_the_first() {
 }
 
 #[test]
-fn fast_nodes_delay_a_harmless_change_but_have_no_blind_spots() {
+fn a_steady_lag_delays_a_harmless_change_and_shows() {
     let mut world = with_two_owners();
     report(&mut world, 0..4, DELAY_US, 4_000_000);
     let ticket = gate_the_other_half_of_a_loop(&mut world);
     report(&mut world, 0..4, DELAY_US, DELAY_US + 200_000);
     assert_eq!(world.verdict(ticket).result, Outcome::Safe);
     (0..4).for_each(|it| world.report_progress(it, world.leader.now_us() - DELAY_US));
-    assert_eq!(world.leader.status().blind_spots, []);
+    assert_eq!(world.leader.status().blind_spots.len(), 4);
 }
 
 #[test]
@@ -204,19 +172,6 @@ fn most_behind_us(world: &World) -> u64 {
 }
 
 #[test]
-fn a_new_leader_knows_that_all_the_nodes_clocks_are_fast() {
-    let mut world = with_two_owners();
-    report(&mut world, 0..4, DELAY_US, 4_000_000);
-    world.replace_leader();
-    report(&mut world, 0..4, DELAY_US, 1_000_000);
-    assert!(most_behind_us(&world) < 50_000);
-    report(&mut world, 0..0, 0, DELAY_US);
-    world.replace_leader();
-    report(&mut world, 0..4, 2 * DELAY_US, 4_000_000);
-    assert!(most_behind_us(&world).abs_diff(DELAY_US) < 50_000, "a backlog still shows");
-}
-
-#[test]
 fn fast_switches_that_are_put_right_are_not_stale_for_it() {
     let mut world = with_two_owners();
     for _ in 0..30 {
@@ -228,18 +183,15 @@ fn fast_switches_that_are_put_right_are_not_stale_for_it() {
     assert!(most_behind_us(&world) < 50_000);
 }
 
-/// In `status`, that is. Nodes that are all 5 s fast hear the same.
 #[test]
-#[should_panic = "the backlog doesn't show"]
-fn known_issue_a_backlog_shows_although_no_prompt_report_came_before_it() {
+fn a_backlog_shows_although_no_prompt_report_came_before_it() {
     let mut world = with_two_owners();
     report(&mut world, 0..4, DELAY_US, 4_000_000);
     assert!(most_behind_us(&world) > DELAY_US / 2, "the backlog doesn't show");
 }
 
 #[test]
-#[should_panic = "the backlog doesn't show"]
-fn known_issue_and_for_as_long_as_it_lasts() {
+fn and_for_as_long_as_it_lasts() {
     let mut world = with_two_owners();
     report(&mut world, 0..4, 0, 3_000_000);
     report(&mut world, 0..0, 0, DELAY_US);

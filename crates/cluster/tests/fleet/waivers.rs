@@ -125,40 +125,16 @@ fn a_waiver_lasts_its_length_under_one_slow_leader_after_another() {
 
 #[test]
 fn the_time_with_no_leader_counts_once() {
-    for behind in [Duration::ZERO, LENGTH / 5, HOUR] {
-        for (outage, holds) in [(LENGTH / 4, true), (LENGTH * 5 / 8, false)] {
-            let [waiver, vouch] = [waived(), vouched()].map(|mut world| {
-                pass(&mut world, LENGTH / 4);
-                world.replace_leader_after_an_outage(outage, behind);
-                world.ticks(10);
-                world.replace_leader_after_an_outage(Duration::ZERO, Duration::ZERO);
-                pass(&mut world, LENGTH / 4);
-                world
-            });
-            let fates = [gate_a_loop(&mut { waiver }), gate_at_s0(&mut { vouch })];
-            assert_eq!(fates.map(|it| it.is_ok()), [holds; 2], "{behind:?}, {outage:?}");
-        }
+    for (outage, holds) in [(LENGTH / 4, true), (LENGTH * 5 / 8, false)] {
+        let [waiver, vouch] = [waived(), vouched()].map(|mut world| {
+            pass(&mut world, LENGTH / 4);
+            world.stop_for(outage);
+            world.ticks(10);
+            world.replace_leader();
+            pass(&mut world, LENGTH / 4);
+            world
+        });
+        let fates = [gate_a_loop(&mut { waiver }), gate_at_s0(&mut { vouch })];
+        assert_eq!(fates.map(|it| it.is_ok()), [holds; 2], "{outage:?}");
     }
-}
-
-/// It reads the same as a right one after an outage, and then the waiver must have ended.
-#[test]
-#[should_panic = "the waiver was cut short"]
-fn known_issue_a_waiver_holds_under_a_fast_leader() {
-    let mut world = waived();
-    world.stop_for(HOUR);
-    assert_eq!(gate_a_loop(&mut world), Ok(1), "the waiver was cut short");
-}
-
-/// The slow leader's node has just started, so it reads the same as one that is a little less slow, and
-/// comes at once.
-#[test]
-#[should_panic = "the vouch has run over"]
-fn known_issue_the_time_with_no_leader_counts_for_a_node_that_was_down_too() {
-    let mut world = vouched();
-    pass(&mut world, LENGTH / 4);
-    let (leaderless, skew) = (LENGTH, HOUR);
-    world.replace_leader_by_a_slow_one(skew - leaderless);
-    pass(&mut world, LENGTH / 4);
-    assert!(gate_at_s0(&mut world).is_err(), "the vouch has run over");
 }

@@ -35,8 +35,6 @@ pub struct Verifier {
     /// How many ticks it takes over a question, in which it goes on reporting.
     pub question_ticks: u64,
     ticks_at_question: u64,
-    /// How far its clock is behind the leader's.
-    pub behind_us: u64,
     started_us: u64,
     settings: hopcheck_engine::Settings,
     link: LinkId,
@@ -170,7 +168,6 @@ impl World {
             is_slow: false,
             question_ticks: 0,
             ticks_at_question: 0,
-            behind_us: 0,
             settings: hopcheck_engine::Settings {
                 quick_visits: self.quick_visits,
                 work_limit: self.work_limit,
@@ -200,17 +197,13 @@ impl World {
     }
 
     pub fn replace_leader_after(&mut self, kept: usize) {
-        self.hand_over(kept, 0);
-    }
-
-    fn hand_over(&mut self, kept: usize, old_clock_us: u64) {
         for entry in std::mem::take(&mut self.uncommitted).into_iter().take(kept) {
             self.machine.apply(0, entry).unwrap();
         }
         self.settings.term += 1;
         self.filters_read = None;
         let mut inherited = reads::inheritance(&self.ledger).unwrap();
-        inherited.old_clock_us = old_clock_us;
+        inherited.lead_us = self.leader.proven_lead_us().map(u64::cast_signed);
         self.leader = Leader::new(&self.settings, inherited, self.now_us);
         self.leader.handle_gateway_connected(GATEWAY, "gateway".into());
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));
@@ -228,19 +221,6 @@ impl World {
     pub fn replace_leader_by_a_slow_one(&mut self, behind: std::time::Duration) {
         self.now_us -= behind.as_micros() as u64;
         self.replace_leader_after(self.uncommitted.len());
-    }
-
-    /// The same after so long with no leader, through which the new one's node has run.
-    pub fn replace_leader_after_an_outage(
-        &mut self,
-        outage: std::time::Duration,
-        behind: std::time::Duration,
-    ) {
-        let (mut readings, outage_us) =
-            (hopcheck_cluster::Readings::default(), outage.as_micros() as u64);
-        readings.look_at(&self.ledger, || 0);
-        self.now_us = self.now_us + outage_us - behind.as_micros() as u64;
-        self.hand_over(self.uncommitted.len(), readings.reckon_us(outage_us));
     }
 
     /// Goes on as a restored log would, from what is committed.
@@ -422,7 +402,7 @@ impl World {
 
 impl Verifier {
     fn report(&self, now_us: u64) -> Report {
-        let sent_us = now_us - self.behind_us;
+        let sent_us = now_us;
         let (machine, started_us) = (self.machine.clone(), self.started_us);
         Report { machine, threads: 2, busy: self.busy, started_us, sent_us, ..Report::default() }
     }

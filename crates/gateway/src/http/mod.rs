@@ -39,6 +39,7 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
         .route("/v1/tables", get(reads::tables))
         .route("/v1/inverse", get(reads::inverse))
         .route("/v1/status", get(reads::status))
+        .route("/v1/clock", get(reads::clock))
         .route("/v1/waits", get(reads::waits))
         .route("/v1/network", get(reads::network))
         .route("/v1/cut", get(reads::cut))

@@ -59,6 +59,14 @@ pub(super) async fn audit(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(lines(gateway.patiently(gateway.questions.audit()).await?))
 }
 
+pub(super) async fn clock(State(gateway): Shared, _: Query<Nothing>) -> Answer {
+    let hopcheck_api::ClockResponse { unix_us, error_us, allowed_error_us } =
+        gateway.read_clock().await?;
+    let reading =
+        json!({"unix_us": unix_us, "error_us": error_us, "allowed_error_us": allowed_error_us});
+    Ok(object(reading.to_string()))
+}
+
 pub(super) async fn waits(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(object(json!({"bounds_us": WAIT_BOUNDS_US, "counts": gateway.stats().waits}).to_string()))
 }

@@ -143,8 +143,8 @@ async fn await_verdicts(
 }
 
 /// Which position a time names isn't known until it has come.
-pub async fn await_time(unix_us: u64) -> Result<(), Stop> {
-    let now_us = crate::process::unix_us();
+pub async fn await_time(serving: &Serving<'_>, unix_us: u64) -> Result<(), Stop> {
+    let now_us = serving.node.presence.now_us();
     if unix_us > now_us + CLOCKS_DIFFER_US {
         let (time, now) = (At::Time(unix_us), At::Time(now_us));
         return Err(

@@ -84,7 +84,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         }
         Inquiry::History(search) => history::serve(serving, search, latest).await?,
         Inquiry::Locate { unix_us } => {
-            history::await_time(unix_us).await?;
+            history::await_time(serving, unix_us).await?;
             work(serving, move |it| Ok(vec![it.position_at(unix_us)?.to_string()])).await?
         }
         Inquiry::Plan { changes, effort } => {

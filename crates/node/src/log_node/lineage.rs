@@ -4,7 +4,7 @@ use hopcheck_ledger::Entry;
 use hopcheck_uplink::Lineage;
 
 use super::LogNode;
-use crate::process::unix_us;
+use hopcheck_uplink::unix_us;
 
 const BLOB: &str = "founded";
 const FORMAT_VERSION: u8 = 1;

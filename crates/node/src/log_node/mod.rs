@@ -15,7 +15,6 @@ mod load;
 mod lost;
 mod metrics;
 mod office;
-mod old_clock;
 mod past;
 mod plan;
 mod requests;
@@ -26,6 +25,7 @@ mod room;
 mod status;
 mod supply;
 mod term;
+mod timekeeping;
 mod waivers;
 mod watch;
 
@@ -58,12 +58,11 @@ struct LogNode {
     ledger: Ledger,
     transport: Transport,
     data_dir: PathBuf,
-    presence: Presence,
+    presence: Arc<Presence>,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
     hub: Hub,
     room: room::Room,
-    old_clock: old_clock::OldClock,
     /// Held while the record of a restore is read and written again.
     noting_loss: tokio::sync::Mutex<()>,
 }
@@ -100,7 +99,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let node = Arc::new(LogNode {
         transport: transport.clone(),
         data_dir,
-        presence: Presence::default(),
+        presence: Presence::new(&config, own).into(),
         config,
         name: name.into(),
         log,
@@ -108,7 +107,6 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         office,
         hub,
         room,
-        old_clock: old_clock::OldClock::new(),
         noting_loss: Default::default(),
     });
 
@@ -130,7 +128,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         () = accept => Ok(()),
         () = watch_presence => Ok(()),
         never = revocations::follow(&node) => match never {},
-        never = node.old_clock.follow(&node.ledger) => match never {},
+        never = node.presence.answer_peers(&transport) => match never {},
         never = alerts::lost::follow(&node, &transport) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
         ended = node.hub.leader().spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,

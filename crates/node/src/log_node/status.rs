@@ -31,6 +31,7 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
             up: member.reachable,
             caught_up: member.caught_up,
             memory_bytes: leads.then(memory_bytes),
+            clock_ahead_us: None,
             note: match (leads, member.voter) {
                 (true, _) => log.disk_trouble.clone(),
                 (false, true) => None,
@@ -51,5 +52,6 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
             }),
         }
     }
+    status.nodes.iter_mut().for_each(|it| it.clock_ahead_us = node.presence.wrong_by_us(&it.name));
     Ok(status)
 }

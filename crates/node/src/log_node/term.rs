@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::FutureExt;
@@ -17,10 +16,11 @@ use hopcheck_net::{Frame, Role};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::LogNode;
 use super::office::{Call, Event, Office};
-use crate::process::{Clock, blocking};
+use super::{LogNode, timekeeping};
+use crate::process::blocking;
 
 const QUEUED_EVENTS: usize = 4096;
 /// Few, since a change that waits here can't be overtaken by one from a quieter gateway.
@@ -28,8 +28,6 @@ const QUEUED_MESSAGES: usize = 64;
 /// A round ends after this many changes, so that a storm doesn't keep answers waiting.
 const CHANGES_PER_ROUND: usize = 2048;
 const ROUND_US: u64 = 1000;
-/// The leader's time never steps, so it takes a new term to follow a clock that has.
-const MOST_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
 type Repeats = Vec<(Tag, Change)>;
 
@@ -86,10 +84,11 @@ impl<'a> Driver<'a> {
         let ledger = node.ledger.clone();
         let inherited = blocking(move || reads::inheritance(&ledger)).await;
         let mut inherited = inherited.map_err(|_| Deposed)??;
-        inherited.old_clock_us = node.old_clock.reckon_us(&node.ledger);
+        let keeper = node.presence.keep_time().await;
+        inherited.lead_us = keeper.lead_us();
         let (position, unstored) = (inherited.head.position.0, inherited.unstored.len());
         tracing::info!(term = term.0, position, unstored, "leading");
-        let clock = Clock::start();
+        let clock = keeper.clock();
         let (events, mut queued_events) = mpsc::channel(QUEUED_EVENTS);
         let (changes, mut queued_changes) = mpsc::channel(QUEUED_MESSAGES);
         let office = Office { term, desk: Arc::default(), events, changes };
@@ -107,6 +106,11 @@ impl<'a> Driver<'a> {
             calls: Vec::new(),
         };
         node.office.send_replace(Some(driver.office.clone()));
+        let _timekeeping = AbortOnDropHandle::new(tokio::spawn(timekeeping::follow(
+            keeper,
+            driver.office.clone(),
+            node.log.clone(),
+        )));
 
         let mut wake_us = clock.now_us();
         let mut wake = std::pin::pin!(sleep_until(clock.instant(wake_us)));
@@ -140,9 +144,6 @@ impl<'a> Driver<'a> {
             });
             let taken = round.await?;
             driver.finish_round();
-            if clock.error() > MOST_CLOCK_ERROR {
-                node.log.end_term(term);
-            }
             let next_us = driver.leader.next_wake_us();
             if next_us < wake_us || wake.is_elapsed() {
                 wake_us = next_us;

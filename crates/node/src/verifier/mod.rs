@@ -19,7 +19,7 @@ use std::time::Duration;
 use hopcheck_cluster::ShardId;
 use hopcheck_cluster::message::{Assignment, FromVerifier, Report, ToVerifier, VERIFIER_SERVICE};
 use hopcheck_net::{Config, Node, Role, Transport};
-use hopcheck_uplink::{Event, Uplink};
+use hopcheck_uplink::{Event, Uplink, unix_us};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -28,7 +28,7 @@ use self::fetch::Fetcher;
 use self::metrics::Vitals;
 pub use self::retire::retire;
 use self::worker::{Order, Worker};
-use crate::process::{memory_bytes, stop_signal, unix_us};
+use crate::process::{memory_bytes, stop_signal};
 
 /// Often, because a replica's partner takes over its work when these stop.
 const REPORT: Duration = Duration::from_millis(15);
@@ -51,7 +51,7 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
     let verifier = Verifier {
         report: Report {
             address: own.address.clone(),
-            machine: machine(own).into(),
+            machine: own.machine().into(),
             threads,
             started_us: unix_us(),
             ..Report::default()
@@ -157,15 +157,10 @@ impl Verifier {
     }
 }
 
-fn machine(node: &Node) -> &str {
-    let host = node.address.rsplit_once(':').map_or(node.address.as_str(), |(host, _)| host);
-    node.machine.as_deref().unwrap_or(host)
-}
-
 /// An equal share of the machine's cores, even if other roles run there too: replicas are mostly
 /// idle, but a broad step keeps one of each shard busy, and for less time the more shards there are.
 fn default_threads(config: &Config, own: &Node) -> usize {
-    let here = config.nodes_with(Role::Verifier).filter(|node| machine(node) == machine(own));
+    let here = config.nodes_with(Role::Verifier).filter(|node| node.machine() == own.machine());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     cores.div_ceil(here.count().max(1)).clamp(1, DEFAULT_MOST_THREADS)
 }

@@ -87,8 +87,9 @@ impl Recall {
         judgement: Option<&Judgement>,
     ) {
         stamp.inspect(|it| self.take_back(it.as_of_us()));
-        let is_marked =
-            stamp.is_some_and(|it| matches!(it.timing, Timing::AfterGap | Timing::UntimedAfterGap));
+        // A lagging stamp has no room to say whether there was a gap.
+        let marks = [Timing::AfterGap, Timing::UntimedAfterGap, Timing::Lagging];
+        let is_marked = stamp.is_some_and(|it| marks.contains(&it.timing));
         let resyncs = step.changes.iter().filter(|it| it.resync);
         let resyncs = Vec::from_iter(resyncs.filter(|it| is_marked || self.timeline.skips(it)));
         self.timeline.push(position, step, stamp);

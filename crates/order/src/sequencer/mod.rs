@@ -135,21 +135,15 @@ impl<T> Sequencer<T> {
         }
     }
 
-    /// The cluster's other clocks are at least so far ahead of the caller's. No backlog of the sources
-    /// delays those, so they tell one from a fast clock of the caller's. `None` while none has been heard.
-    pub fn handle_other_clocks(&mut self, ahead_us: Option<i64>) {
-        self.sources.handle_other_clocks(ahead_us);
+    /// The nodes' time is so far ahead of the `now_us` that the caller hands in.
+    pub fn handle_nodes_time(&mut self, ahead_us: i64) {
+        self.sources.clock.handle_nodes_time(ahead_us);
     }
 
-    /// Call this after [`Self::resume`], with the last that an earlier leader had from [`Self::poll_lead`].
-    pub fn resume_lead(&mut self, lead_us: Option<i64>) {
+    /// Call this after [`Self::resume`], with the last leader's [`Self::proven_lead_us`], less any move
+    /// of the nodes' time since.
+    pub fn resume_lead(&mut self, lead_us: i64) {
         self.sources.resume_lead(lead_us);
-    }
-
-    /// How far the cluster's other clocks are ahead of the sources', if that is news. It is to be stored,
-    /// so that the next leader neither takes it for a backlog nor lets it hide one.
-    pub fn poll_lead(&mut self) -> Option<i64> {
-        self.sources.poll_lead()
     }
 
     /// The log's last step has no stamp, so it may be as late as this. [`Self::handle_recall`] will tell.
@@ -413,7 +407,7 @@ impl<T> Sequencer<T> {
             self.parked.extend(self.timed.pop());
         }
         let Reverse(turn) = self.timed.peek()?;
-        let steady_us = self.sources.steady_us();
+        let steady_us = self.sources.clock.steady_us();
         let count = if self.burst.0 == steady_us { self.burst.1 } else { 0 };
         let is_full = self.sources.backlog.is_deaf && self.holds.len() > MOST_AT_ONCE;
         let own = Some((turn.switch, turn.time_us));
@@ -429,10 +423,10 @@ impl<T> Sequencer<T> {
     /// Takes back the stamps and turns of a time that we had wrong, once most sources say so or a
     /// change would wait for it.
     fn take_back_time(&mut self) {
-        let (now_us, horizon_us) = (self.sources.now_us(), self.sources.horizon_us());
+        let (now_us, horizon_us) = (self.sources.clock.reached_us(), self.sources.horizon_us());
         let has_waiters = std::mem::take(&mut self.sources.was_time_wrong)
             && self.timed.iter().any(|it| it.0.at_us > horizon_us);
-        if has_waiters || self.sources.is_time_confirmed() {
+        if has_waiters || self.sources.clock.is_confirmed {
             self.stamper.take_back(&self.sources);
         }
         if !has_waiters {

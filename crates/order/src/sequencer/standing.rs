@@ -3,7 +3,7 @@
 use hopcheck_model::{Change, Network, Seq, SwitchId};
 
 use super::Sequencer;
-use crate::{HeldChange, StaleSwitch, Status, TrustedSwitch, Wait, WrongClock};
+use crate::{ClusterTime, HeldChange, StaleSwitch, Status, TrustedSwitch, Wait, WrongClock};
 
 /// How many of one switch's held changes `status` lists, and how many in all.
 const LISTED_PER_SWITCH: usize = 100;
@@ -96,17 +96,8 @@ impl<T> Sequencer<T> {
     /// The switches that are too far behind to be waited for, each with its `known_until_us`. One whose
     /// late report has come is stale until that has a position, even if it has signed off.
     pub fn stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
-        self.stale_at(self.sources.stale_behind_us())
-    }
-
-    /// Those, and the ones that are stale if it is [as late as it may be](Self::latest_us).
-    pub fn maybe_stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
-        self.stale_at(self.latest_us())
-    }
-
-    fn stale_at(&self, now_us: u64) -> impl Iterator<Item = (SwitchId, u64)> {
         let patience_us = self.settings.unwrap_or_default().patience_us();
-        let due_us = now_us.saturating_sub(patience_us);
+        let due_us = self.present_us().saturating_sub(patience_us);
         // A prompt change is on its way for up to that long, and may then wait as long for the others.
         let is_prompt = move |switch, known_us: u64| {
             self.holds.next_awaits_its_time(switch)
@@ -160,20 +151,31 @@ impl<T> Sequencer<T> {
         self.sources.is_held = is_held && self.is_stamping();
     }
 
-    /// The time by the switches' clocks, as of the last call that was told the time.
-    pub fn now_us(&self) -> u64 {
-        self.sources.now_us()
+    /// The time that the sources have reached, as of the last call that was told the time.
+    pub fn reached_us(&self) -> u64 {
+        self.sources.clock.reached_us()
     }
 
-    /// The same, but reports that all run late don't set it back.
+    /// The cluster's time. A question about the network as it is now waits for this.
     pub fn present_us(&self) -> u64 {
-        self.sources.present_us()
+        self.sources.clock.present_us()
     }
 
-    /// The latest that it may be, since reports that have always run late look like slow clocks. A
-    /// question about the network as it is now waits for this.
-    pub fn latest_us(&self) -> u64 {
-        self.sources.latest_us()
+    /// How far the present is ahead of the nodes' time, if the sources' clocks are known to keep up with it.
+    pub fn proven_lead_us(&self) -> Option<u64> {
+        self.sources.clock.are_in_step?.then(|| self.sources.clock.lead_us())
+    }
+
+    /// How far the time that sources measure their clocks against is ahead of the nodes'.
+    pub fn told_lead_us(&self) -> u64 {
+        self.sources.clock.told_lead_us()
+    }
+
+    pub fn cluster_time(&self) -> ClusterTime {
+        let clock = &self.sources.clock;
+        let is_late = |lag_us: &u64| *lag_us > self.settings.unwrap_or_default().patience_us();
+        let lag_us = Some(clock.lag_us()).filter(is_late).unwrap_or(0);
+        ClusterTime { lead_us: clock.lead_us(), lag_us, may_be_fast: clock.may_be_fast() }
     }
 
     /// The latest time that has been stamped, and not taken back.
@@ -188,12 +190,12 @@ impl<T> Sequencer<T> {
 
     /// The time on a clock that never steps back.
     pub(crate) fn steady_us(&self) -> u64 {
-        self.sources.steady_us()
+        self.sources.clock.steady_us()
     }
 
     pub fn status(&self, network: &Network) -> Status {
         let name = |switch| network.switch_name(switch).clone();
-        let now_us = self.sources.stale_behind_us();
+        let now_us = self.sources.clock.present_us();
         let mut stale = Vec::from_iter(self.stale().map(|it| (self.stale_since_us(it.0), it.0)));
         stale.sort_unstable();
         let (sources, rewind_us) = (self.sources.count(), self.sources.rewind_us());

@@ -48,7 +48,7 @@ struct Source {
 #[derive(Debug)]
 pub(crate) struct Sources {
     settings: Settings,
-    clock: Clock,
+    pub clock: Clock,
     /// For each switch, the time up to which all its changes have arrived. Kept apart from
     /// `sources` so that the scan for the watermark reads nothing else.
     reported_us: Vec<u64>,
@@ -81,7 +81,7 @@ impl Sources {
     pub fn new(settings: Settings) -> Self {
         Self {
             settings,
-            clock: Clock::default(),
+            clock: Clock::new(settings),
             reported_us: Vec::new(),
             sources: Vec::new(),
             count: 0,
@@ -106,9 +106,6 @@ impl Sources {
     pub fn resume(&mut self, roster: Roster, now_us: u64) {
         self.clock.sources = roster.sources().count();
         self.clock.handle_wall_time(now_us);
-        if self.clock.sources > 0 {
-            self.clock.handle_takeover();
-        }
         for switch in roster.sources() {
             self.add(switch);
             self.sources[switch.index()].is_inherited = true;
@@ -143,7 +140,7 @@ impl Sources {
         }
         self.add(progress.switch);
         let before_us = std::mem::replace(&mut self.sources[index].claimed_us, progress.time_us);
-        self.clock.handle_report(index, progress.time_us, before_us);
+        self.clock.handle_report(&progress, before_us);
         let moment = self.read_clock(index, progress.time_us);
         self.sources[index].guessed = moment.timing == Timing::Guessed;
         progress.time_us = moment.time_us;
@@ -168,7 +165,7 @@ impl Sources {
         let mut moment = self.read_clock(index, time_us);
         if moment.time_us + self.settings.near_us() < promised_us {
             self.note_fault(index, ClockFault::SteppedBack { by_us: promised_us - moment.time_us });
-            let time_us = self.clock.now_us().max(promised_us);
+            let time_us = self.clock.reached_us().max(promised_us);
             self.handle_wait(time_us);
             if seq <= received.next() {
                 self.sources[index].stepped_back_us = time_us.saturating_sub(1);
@@ -228,7 +225,7 @@ impl Sources {
         let early = self.sources.get(switch.index()).into_iter().flat_map(|it| it.early).flatten();
         let last_seq = early.map(|it| it.last_seq).fold(received, Seq::max);
         let sign_off =
-            Progress { sign_off: true, ..Progress::new(switch, self.now_us(), last_seq) };
+            Progress { sign_off: true, ..Progress::new(switch, self.clock.reached_us(), last_seq) };
         self.roster.dismiss(sign_off);
         self.remove(switch);
     }
@@ -236,7 +233,7 @@ impl Sources {
     pub fn set_trust(&mut self, switch: SwitchId, trust: Option<Trust>) {
         self.roster.set_trust(switch, trust);
         if let Some(source) = self.sources.get_mut(switch.index()) {
-            source.trusted_until_us = self.clock.now_us();
+            source.trusted_until_us = self.clock.reached_us();
         }
     }
 
@@ -300,7 +297,8 @@ impl Sources {
             self.reported_us.resize(index + 1, NOT_A_SOURCE);
         }
         if self.reported_us[index] == NOT_A_SOURCE {
-            (self.reported_us[index], self.sources[index].trusted_until_us) = (0, self.now_us());
+            (self.reported_us[index], self.sources[index].trusted_until_us) =
+                (0, self.clock.reached_us());
             self.count += 1;
             self.moved = true;
         }
@@ -336,7 +334,7 @@ impl Sources {
     /// Drops what has expired, and takes back what a wrong idea of the time let through.
     fn sweep(&mut self) {
         let expired_us = self.clock.steady_us().saturating_sub(self.settings.rewind_us);
-        let (now_us, horizon_us) = (self.clock.now_us(), self.horizon_us());
+        let (now_us, horizon_us) = (self.clock.reached_us(), self.horizon_us());
         let take_back = |time_us: &mut u64| {
             if *time_us > horizon_us && *time_us != NOT_A_SOURCE {
                 *time_us = now_us;

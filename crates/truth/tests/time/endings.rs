@@ -12,10 +12,10 @@ use crate::random::seeds;
 use crate::scripts::{told, trace};
 use crate::service::{Log, Trace};
 
-const SWITCHES: [&str; 4] = ["in", "a", "b", "out"];
+pub const SWITCHES: [&str; 4] = ["in", "a", "b", "out"];
 const IDLE: SwitchId = SwitchId(4);
 
-fn random_route(switch: &str, rng: &mut ChaCha8Rng) -> &'static str {
+pub fn random_route(switch: &str, rng: &mut ChaCha8Rng) -> &'static str {
     let routes: &[&str] = match switch {
         "in" => &["a", "b", "a,b"],
         "a" => &["b", "out", "in", "deny", "b,out", "in,out", "b,in", "discard"],
@@ -64,10 +64,15 @@ fn notices_of<'a>(trace: &Trace, log: &'a Log, index: usize) -> Vec<&'a Notice> 
     log.notices.iter().map(|it| &it.0).filter(|it| (&it.switch, it.seq) == id).collect()
 }
 
-/// What is wrong with how the trace's doubts ended, if anything.
-fn flaw(trace: &Trace, log: &Log) -> Option<&'static str> {
+/// Whether a change's fault is missed, and no line says that the change is unproved.
+pub fn has_silent_miss(trace: &Trace, log: &Log) -> bool {
     let is_unproved = |it: &&Notice| it.unchecked || it.expired;
     let is_silent = |index| !notices_of(trace, log, index).iter().any(is_unproved);
+    trace.tally(log, 1000).missed.iter().any(|it| is_silent(it.0))
+}
+
+/// What is wrong with how the trace's doubts ended, if anything.
+fn flaw(trace: &Trace, log: &Log) -> Option<&'static str> {
     let is_too_soon = |index| {
         let notices = notices_of(trace, log, index);
         (0..notices.len()).filter(|&at| !notices[at].expired).any(|at| {
@@ -75,7 +80,7 @@ fn flaw(trace: &Trace, log: &Log) -> Option<&'static str> {
             later.any(|it| notices[at].withdrawn.contains(&it.kind))
         })
     };
-    if trace.tally(log, 1000).missed.iter().any(|it| is_silent(it.0)) {
+    if has_silent_miss(trace, log) {
         Some("a miss has no line")
     } else {
         (0..trace.changes.len()).any(is_too_soon).then_some("a withdrawal came too soon")

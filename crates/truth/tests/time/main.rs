@@ -1,5 +1,6 @@
 //! Time order, doubts and rewinds together, held against what really happened.
 
+mod clocks;
 mod crowds;
 mod detour;
 mod edits;

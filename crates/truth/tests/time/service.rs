@@ -67,6 +67,18 @@ pub struct Trace {
     pub first_rewind_us: Option<u64>,
     /// A new leader takes this long to read its predecessor's steps back.
     pub recall_us: u64,
+    /// From each of these times on, the nodes' clocks are so far ahead.
+    pub nodes_skews_us: Vec<(u64, i64)>,
+    /// The sources have set their clocks by the nodes' at the start, and say so.
+    pub measures: bool,
+    pub backlog: Backlog,
+}
+
+/// From this time on, every progress report is so late.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    pub from_us: i64,
+    pub delay_us: u64,
 }
 
 pub struct Placed {
@@ -88,6 +100,8 @@ pub struct Log {
     pub notices: Vec<(Notice, u64)>,
     memory: Memory,
     roster: Roster,
+    /// How far the sources' time is known to be ahead of true time. The other log nodes hear of it.
+    sources_skew_us: Option<i64>,
     edits: usize,
     /// Taken every 100 ms.
     pub statuses: Vec<Status>,
@@ -124,6 +138,8 @@ impl Placed {
 
 struct Service<'a> {
     trace: &'a Trace,
+    /// How far the leader's clock is ahead. It began at the nodes' time.
+    skew_us: i64,
     sequencer: Sequencer<()>,
     reviewer: Reviewer,
     shards: Vec<(Engine, History)>,
@@ -150,7 +166,10 @@ impl<'a> Service<'a> {
             (log.cut(&trace.network, log.steps.len()), Position(log.steps.len() as u64));
         let mut sequencer = Sequencer::new(settings, seqs.clone(), position);
         let last = log.steps.last().and_then(|it| it.stamp).filter(|_| log.memory.floor.is_some());
-        sequencer.resume(log.roster.clone(), last, now_us);
+        let skew_us = trace.nodes_skew_us(now_us);
+        let wall_us = now_us.saturating_add_signed(skew_us);
+        sequencer.resume(log.roster.clone(), last, wall_us);
+        log.sources_skew_us.inspect(|it| sequencer.resume_lead(it - skew_us));
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
         if trace.is_busy {
             (reviewer.cheap_steps, reviewer.most_unreviewed) = (0, 0);
@@ -159,7 +178,7 @@ impl<'a> Service<'a> {
         let inherited = (1..).map(Position).zip(&log.steps).skip(fed);
         inherited.for_each(|(position, it)| reviewer.note_timing(position, it.stamp));
         if last.is_none() && position > Position(0) {
-            sequencer.resume_unstamped(now_us);
+            sequencer.resume_unstamped(wall_us);
         }
         let recall = log.memory.floor.map(|_| {
             let notices = log.notices.iter().map(|(notice, _)| notice.clone()).collect();
@@ -190,6 +209,7 @@ impl<'a> Service<'a> {
         });
         let mut service = Self {
             trace,
+            skew_us,
             recall,
             sequencer,
             reviewer,
@@ -203,6 +223,10 @@ impl<'a> Service<'a> {
         service
     }
 
+    fn wall_us(&self, now_us: u64) -> u64 {
+        now_us.saturating_add_signed(self.skew_us)
+    }
+
     fn recall_by(&mut self, now_us: u64) {
         if let Some((mut recall, _)) = self.recall.take_if(|it| it.1 <= now_us) {
             self.sequencer.handle_recall(&mut recall);
@@ -212,7 +236,8 @@ impl<'a> Service<'a> {
 
     fn advance(&mut self, log: &mut Log, now_us: u64) {
         self.recall_by(now_us);
-        while let Some(event) = self.sequencer.poll(now_us) {
+        let wall_us = self.wall_us(now_us);
+        while let Some(event) = self.sequencer.poll(wall_us) {
             if let Event::Placed { position, change, stamp, .. } = event {
                 let step = Step::from(change);
                 self.reviewer.handle_step(position, &step, stamp, &self.sequencer);
@@ -222,7 +247,7 @@ impl<'a> Service<'a> {
         while let Some((step, at_us)) = self.trace.edits.get(log.edits)
             && START_US + at_us <= now_us
         {
-            let (position, stamp) = self.sequencer.place(&[], now_us).expect("it has no changes");
+            let (position, stamp) = self.sequencer.place(&[], wall_us).expect("it has no changes");
             self.reviewer.handle_step(position, step, stamp, &self.sequencer);
             let step = step.clone();
             log.steps.push(Placed { position, placed_us: now_us, step, stamp, answer: None });
@@ -319,6 +344,8 @@ impl<'a> Service<'a> {
         while let Some((page, switches)) = self.sequencer.poll_roster() {
             log.roster.insert_page(page, switches);
         }
+        let lead_us = self.sequencer.proven_lead_us().map(u64::cast_signed);
+        log.sources_skew_us = lead_us.map(|it| it + self.trace.nodes_skew_us(now_us));
         log.crowded = log.crowded.max(self.reviewer.crowded());
         let floor = self.reviewer.history_floor().unwrap_or_default();
         self.shards.iter_mut().for_each(|(_, history)| history.trim(floor));
@@ -340,6 +367,11 @@ impl<'a> Service<'a> {
 }
 
 impl Trace {
+    fn nodes_skew_us(&self, now_us: u64) -> i64 {
+        let begun = self.nodes_skews_us.iter().rfind(|it| it.0 <= now_us.saturating_sub(START_US));
+        begun.map_or(0, |it| it.1)
+    }
+
     fn engine(&self, range: KeyRange) -> Engine {
         let mut engine = Engine::with_settings(self.network.clone(), range.into(), self.sizes);
         self.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
@@ -374,12 +406,16 @@ impl Trace {
             .map(|it| it.1.end)
             .chain([self.away_us.end, self.unstored_us.end]);
         end_us = ends_us.fold(end_us, |end_us, it| end_us.max(START_US + it + 1_200_000));
+        // The sources must get past the last untimed change.
+        let fast_us = self.nodes_skews_us.iter().map(|it| it.1.unsigned_abs()).max().unwrap_or(0);
+        end_us += fast_us + self.backlog.delay_us;
         let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
         if self.sign_off_us.is_some() {
             end_us = end_us.max(START_US + self.short_handed_us.end + 1_200_000);
         }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
+        let measured_us = if self.measures { self.nodes_skew_us(START_US) } else { 0 };
         let rewind_us = self.first_rewind_us.unwrap_or(settings.rewind_us);
         let mut service = Service::start(
             self,
@@ -398,24 +434,28 @@ impl Trace {
             {
                 (service, first_unheard) = (Service::start(self, settings, &log, now_us), 0);
             }
+            let wall_us = service.wall_us(now_us);
+            if self.nodes_skew_us(now_us) != self.nodes_skew_us(now_us - TICK_US) {
+                service.sequencer.handle_nodes_time(self.nodes_skew_us(now_us) - service.skew_us);
+            }
             while let Some(change) =
                 unsent.pop_front_if(|change| START_US + change.at_us.unwrap() <= now_us)
             {
                 lanes[change.switch.index()].pop_front();
                 last_seqs[change.switch.index()] = change.seq;
                 sent.push(Change {
-                    time_us: change.time_us.map(|time_us| time_us + START_US as i64),
+                    time_us: change.time_us.map(|time_us| time_us + START_US as i64 + measured_us),
                     ..change.clone()
                 });
             }
-            sent[first_unheard..]
-                .iter()
-                .for_each(|change| _ = service.sequencer.handle_change(change.clone(), (), now_us));
+            sent[first_unheard..].iter().for_each(|change| {
+                _ = service.sequencer.handle_change(change.clone(), (), wall_us)
+            });
             for change in
                 sent[first_unheard..].iter().filter(|it| self.without_progress.contains(&it.switch))
             {
                 let end = Progress::end_of_input(change.switch, change.seq);
-                service.sequencer.handle_progress(&[end], now_us);
+                service.sequencer.handle_progress(&[end], wall_us);
             }
             let trace_us = now_us.saturating_sub(START_US);
             let is_silent = |index: usize| {
@@ -433,20 +473,25 @@ impl Trace {
                 let is_skewed = (self.skews_begin_us..self.skews_end_us.unwrap_or(u64::MAX))
                     .contains(&trace_us);
                 let skew_us = self.skews_us.get(&switch).filter(|_| is_skewed);
-                let clock_us = now_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
+                let Backlog { from_us, delay_us } = self.backlog;
+                let made_us =
+                    START_US.saturating_add_signed(from_us).clamp(now_us - delay_us, now_us);
+                let clock_us = made_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
                 let unsent_us =
                     lanes[index].iter().take(LOOK_AHEAD).filter_map(|change| change.time_us).min();
                 let time_us = unsent_us.map_or(clock_us, |unsent_us| {
                     let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))
                 });
+                let time_us = time_us.saturating_add_signed(measured_us);
                 let has_lost_one = self.lost_us.get(&switch).is_some_and(|&it| it <= trace_us);
                 Progress {
                     sign_off: now_us >= sign_off_us,
+                    is_measured: self.measures,
                     ..Progress::new(switch, time_us, last_seqs[index].max(Seq(has_lost_one.into())))
                 }
             };
-            service.sequencer.handle_progress(&due.map(mark).collect::<Vec<_>>(), now_us);
+            service.sequencer.handle_progress(&due.map(mark).collect::<Vec<_>>(), wall_us);
             service.advance(&mut log, now_us);
             if now_us.is_multiple_of(100_000) {
                 log.oldest_cases.push(service.reviewer.oldest_case(&service.sequencer));

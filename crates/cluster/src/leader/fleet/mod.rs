@@ -33,7 +33,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hopcheck_model::{Footprint, Judgement, Name, Position};
-use smallvec::SmallVec;
 
 use self::cursor::Cursor;
 pub use self::lanes::Lane;
@@ -64,8 +63,6 @@ struct Verifier {
     link: Option<LinkId>,
     report: Report,
     heard_us: u64,
-    /// How far its last report was ahead of the leader's clock on arrival, if one has come.
-    ahead_us: Option<i64>,
     /// Against that of the average verifier.
     speed: f32,
     /// What it was last told to run.
@@ -165,7 +162,6 @@ impl Fleet {
                 link: None,
                 report: Report::default(),
                 heard_us: now_us,
-                ahead_us: None,
                 speed: 1.0,
                 assigned: None,
             };
@@ -173,15 +169,6 @@ impl Fleet {
         }
         fleet.reindex();
         fleet
-    }
-
-    /// How far ahead of the leader's clock most of the verifiers that it has heard are. One that
-    /// is down says nothing against it.
-    pub fn clocks_ahead_us(&self) -> Option<i64> {
-        let mut heard: SmallVec<[i64; 32]> =
-            self.verifiers.values().filter_map(|it| it.ahead_us).collect();
-        let last = heard.len().checked_sub(1)?;
-        Some(*heard.select_nth_unstable(last / 2).1)
     }
 
     /// Whether steps can be routed.
@@ -230,10 +217,7 @@ impl Fleet {
         let verifier = self.verifiers.get_mut(name).expect("a link has its verifier");
         verifier.heard_us = self.now_us;
         let (id, message) = match message {
-            FromVerifier::Report(report) => {
-                verifier.ahead_us = report.sent_us.checked_signed_diff(self.now_us);
-                return verifier.report = report;
-            }
+            FromVerifier::Report(report) => return verifier.report = report,
             FromVerifier::Replica(id, message) => (id, message),
         };
         let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) else { return };
@@ -283,7 +267,6 @@ impl Fleet {
         self.links.insert(link, name.clone());
         let verifier = Verifier {
             link: Some(link),
-            ahead_us: None,
             report,
             heard_us: self.now_us,
             speed: 1.0,

@@ -1,14 +1,15 @@
-//! How long waivers and vouches last under leaders whose clocks differ.
+//! Keeps waivers and vouches from running over when most machines' clocks are set back.
 //!
 //! While any such grant runs, the leader logs its clock now and then. Time doesn't go back, so a new
-//! leader whose clock is behind that reading, plus the time that its node has counted since, moves
-//! every grant back by as much. What was left of each is then left still.
+//! leader whose clock is behind that reading moves every grant back by as much. What was left of each
+//! is then left still.
 
 use hopcheck_ledger::{Entry, Head};
 
 use crate::leader::Leader;
-use crate::readings::{FORMAT, READING};
 
+const READING: &str = "time.reading";
+const FORMAT: u8 = 1;
 /// The clock is logged so many times in the length of the shortest grant, within these bounds.
 const READINGS: u64 = 100;
 const SHORTEST_GAP_US: u64 = 100_000;
@@ -16,8 +17,8 @@ const LONGEST_GAP_US: u64 = 60_000_000;
 
 impl Leader {
     /// It is one entry, so that no later leader moves a grant a second time.
-    pub(super) fn resume_grants(&mut self, head: &Head, old_clock_us: u64) {
-        let reading_us = old_clock_us.max(head.value(READING, FORMAT).unwrap_or(0));
+    pub(super) fn resume_grants(&mut self, head: &Head) {
+        let reading_us = head.value(READING, FORMAT).unwrap_or(0u64);
         let now_us = self.now_us;
         // A grant's start is a reading too.
         let move_back = |since_us: &mut u64, until_us: &mut u64| {

@@ -34,23 +34,38 @@ impl Leader {
         self.reviewer.handle_recall(recall);
     }
 
+    /// The nodes' time has moved so far ahead of the one that is handed in.
+    pub fn handle_nodes_time(&mut self, ahead_us: i64) {
+        self.sequencer.handle_nodes_time(ahead_us);
+    }
+
+    /// How far the cluster's time is ahead of the nodes', if the sources are known to keep up with it.
+    pub fn proven_lead_us(&self) -> Option<u64> {
+        self.sequencer.proven_lead_us()
+    }
+
+    /// How far the time that gateways tell is to be ahead of the nodes'.
+    pub fn told_lead_us(&self) -> u64 {
+        self.sequencer.told_lead_us()
+    }
+
     pub(super) fn resume_time(
         &mut self,
         head: &Head,
         memory: Memory,
         is_restored: bool,
-        old_clock_us: u64,
+        lead_us: Option<i64>,
     ) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
-        self.sequencer.resume_lead(stored::lead_in(head));
+        lead_us.inspect(|&it| self.sequencer.resume_lead(it));
         self.sequencer.handle_network(&self.network);
         // They spoke of tables that the log may have lost.
         if is_restored {
             self.sequencer.end_vouches();
         }
         self.log_roster();
-        self.resume_grants(head, old_clock_us);
+        self.resume_grants(head);
         stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
         if last.is_none() && head.position > Position(0) {
             self.sequencer.resume_unstamped(self.now_us);
@@ -63,10 +78,6 @@ impl Leader {
     /// Call this once the sequencer has nothing more to give.
     pub(super) fn review(&mut self) {
         self.sequencer.set_has_room(self.wants_changes());
-        self.sequencer.handle_other_clocks(self.fleet.clocks_ahead_us());
-        if let Some(lead_us) = self.sequencer.poll_lead() {
-            self.log(&stored::lead_entry(lead_us));
-        }
         self.log_roster();
         if !self.can_place() {
             return;
@@ -132,6 +143,7 @@ impl Leader {
         status.stale = std::mem::take(&mut order.stale);
         status.trusted = std::mem::take(&mut order.trusted);
         status.wrong_clocks = std::mem::take(&mut order.wrong_clocks);
+        status.time = self.sequencer.cluster_time();
         status.rewind_us = order.rewind_us;
         status.crowded_changes = self.reviewer.crowded();
         status.oldest_case = self.reviewer.oldest_case(&self.sequencer);

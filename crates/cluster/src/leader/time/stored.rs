@@ -12,9 +12,8 @@ const FORMAT: u8 = 1;
 const MEMORY: &str = "time.memory";
 /// A page's number follows.
 const ROSTER: &str = "time.roster.";
-/// How far the nodes' clocks are ahead of the sources'. Format 1 had no sign.
-const LEAD: &str = "time.lead";
-const LEAD_FORMAT: u8 = 2;
+/// Releases up to 0.6.0 stored a guess at the nodes' clocks, which are now measured.
+const OLD_LEAD: &str = "time.lead";
 /// Release 0.4.0 stored these, with no format: the sources with the memory, and the sign-offs.
 const OLD_BLOBS: [&str; 2] = ["time", "sign-offs"];
 
@@ -36,22 +35,11 @@ pub fn read(head: &Head) -> Result<(Memory, Roster), Error> {
     Ok((memory, roster))
 }
 
-/// Drops release 0.4.0's blobs, if there are any. Log the roster first.
+/// Drops earlier releases' blobs, if there are any. Log the roster first.
 pub fn migration(head: &Head, memory: &Memory) -> Vec<Entry> {
-    let old = OLD_BLOBS.into_iter().filter(|&name| head.blobs.contains_key(name));
+    let old = OLD_BLOBS.into_iter().chain([OLD_LEAD]).filter(|&it| head.blobs.contains_key(it));
     old.flat_map(|name| [memory_entry(memory), Entry::Blob { name: name.into(), value: None }])
         .collect()
-}
-
-pub fn lead_in(head: &Head) -> Option<i64> {
-    match head.version_of(LEAD)? {
-        1 => head.value::<u64>(LEAD, 1)?.try_into().ok(),
-        _ => head.value(LEAD, LEAD_FORMAT),
-    }
-}
-
-pub fn lead_entry(lead_us: i64) -> Entry {
-    Entry::value(LEAD, LEAD_FORMAT, &lead_us)
 }
 
 pub fn memory_entry(memory: &Memory) -> Entry {
@@ -116,12 +104,13 @@ mod tests {
     }
 
     #[test]
-    fn a_lead_of_either_format_is_read() {
+    fn that_of_0_6_0_loses_only_its_lead() {
+        let memory = Memory { floor: Some(Position(7)), resume_from: Position(9) };
         let mut head = Head::default();
-        apply(&mut head, Entry::value(LEAD, 1, &300_001u64));
-        assert_eq!(lead_in(&head), Some(300_001));
-        apply(&mut head, lead_entry(-4_000_000));
-        assert_eq!(lead_in(&head), Some(-4_000_000));
+        apply(&mut head, memory_entry(&memory));
+        apply(&mut head, Entry::value(OLD_LEAD, 2, &-4_000_000i64));
+        migration(&head, &read(&head).unwrap().0).into_iter().for_each(|it| apply(&mut head, it));
+        assert_eq!((read(&head).unwrap().0, head.blobs.len()), (memory, 1));
     }
 
     #[test]

@@ -84,6 +84,7 @@ impl Display for Overview<'_> {
         writeln!(f, "\n{}", table(columns, shards))?;
         super::decisions::write(f, self.0)?;
         self.alerts(f)?;
+        self.clocks(f)?;
         self.switches(f)
     }
 }
@@ -94,6 +95,28 @@ impl Overview<'_> {
         write!(f, "\nAlerts are {}.", if is_on { "on" } else { "off" })?;
         let mut troubled = (1..).zip(&self.0.webhooks).filter(|(_, it)| it.failure.is_some());
         troubled.try_for_each(|(number, it)| write!(f, "\n  webhook {number} {}", Plain(it)))
+    }
+
+    fn clocks(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (time, seconds) = (self.0.time, |us: u64| us as f64 / 1e6);
+        for NodeStatus { name, clock_ahead_us, .. } in &self.0.nodes {
+            let Some(ahead_us) = clock_ahead_us else { continue };
+            let (name, by_s) = (Escaped(name), seconds(ahead_us.unsigned_abs()));
+            let way = if *ahead_us > 0 { "ahead" } else { "behind" };
+            write!(f, "\nThe clock of {name} is {by_s:.3} s {way}. It is corrected for.")?;
+        }
+        if time.lead_us > 0 {
+            let lead_s = seconds(time.lead_us);
+            write!(f, "\nThe time is that of most sources, {lead_s:.3} s ahead of the nodes.")?;
+        }
+        if time.lag_us > 0 {
+            let cause = match time.may_be_fast {
+                true => "Their reports are late, or their clocks are behind the nodes'.",
+                false => "Their reports are late.",
+            };
+            write!(f, "\nMost sources are {:.3} s behind. {cause}", seconds(time.lag_us))?;
+        }
+        Ok(())
     }
 
     fn switches(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -32,7 +32,7 @@ impl Reviewer {
 
     pub(super) fn audit<T>(&mut self, step: Position, origin: Position, sequencer: &Sequencer<T>) {
         if let Some(step) = self.timeline.get(step) {
-            self.cases.audit(step, origin, sequencer.now_us());
+            self.cases.audit(step, origin, sequencer.reached_us());
         }
     }
 

@@ -277,7 +277,8 @@ impl Reviewer {
     pub fn oldest_case<T>(&self, sequencer: &Sequencer<T>) -> Option<OpenCase> {
         let needs = self.cases.needs().chain(self.passes.iter().map(|pass| pass.needs));
         let position = needs.map(|it| it.0).min()?;
-        let age_us = sequencer.now_us().saturating_sub(self.timeline.get(position)?.frontier_us);
+        let age_us =
+            sequencer.present_us().saturating_sub(self.timeline.get(position)?.frontier_us);
         Some(OpenCase { position, age_us })
     }
 
@@ -303,7 +304,7 @@ impl Reviewer {
     /// Reports from before this time are no longer waited for. A new leader can't tell who had caught
     /// up, so a source that it has yet to hear has the whole window to say so.
     fn expired_us<T>(&self, sequencer: &Sequencer<T>) -> u64 {
-        let expired_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
+        let expired_us = sequencer.reached_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
         if sequencer.unheard_since_us() < expired_us { expired_us } else { 0 }
     }
 
@@ -365,7 +366,7 @@ impl Reviewer {
             self.cases.needs().chain(drafts).chain(self.passes.iter().map(|pass| pass.needs));
         let (resume_from, earliest_us) =
             needs.fold((unruled, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
-        let window_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
+        let window_us = sequencer.reached_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
         let before_us = look_back_us(self.settings.near_us()) + self.settings.max_wait_us;
         let kept_us = earliest_us.min(window_us).saturating_sub(before_us);
         self.timeline.trim(kept_us, resume_from);

@@ -123,7 +123,8 @@ impl Reviewer {
 
     /// Gives up the steps that rewinds have fallen too far behind.
     pub(super) fn shed<T>(&mut self, sequencer: &Sequencer<T>) {
-        let old_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + LONGEST_WAIT_US);
+        let old_us =
+            sequencer.reached_us().saturating_sub(self.settings.rewind_us + LONGEST_WAIT_US);
         let far = Position(sequencer.position().0.saturating_sub(self.most_unreviewed));
         let Cases { late, fresh, .. } = &mut self.cases;
         let mut shed =
@@ -198,7 +199,9 @@ impl Reviewer {
         // Sources that have all gone quiet never settle a time. They are then stale for it.
         let overdue_us = match sequencer.has_backlog() {
             true => 0,
-            false => sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + ahead_us),
+            false => {
+                sequencer.reached_us().saturating_sub(2 * self.settings.patience_us() + ahead_us)
+            }
         };
         let is_past =
             |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
@@ -221,7 +224,7 @@ impl Reviewer {
         let (first, earliest_us, latest_us) =
             spans.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.min(b.1), a.2.max(b.2)))?;
         self.reviewed =
-            (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.now_us()));
+            (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.reached_us()));
         let late = late.into_iter().map(|(position, _)| position).collect();
         Some((
             Task::Rewind { late, again, searched, fresh, is_quick: lane == Lane::Quick },
@@ -237,7 +240,7 @@ impl Reviewer {
         sequencer: &Sequencer<T>,
         is_past: impl Fn(u64) -> bool,
     ) -> (Vec<Position>, Vec<Position>) {
-        let (mut again, mut searched, now_us) = (Vec::new(), Vec::new(), sequencer.now_us());
+        let (mut again, mut searched, now_us) = (Vec::new(), Vec::new(), sequencer.reached_us());
         let expired_us =
             if self.cases.suspicions.is_empty() { 0 } else { self.expired_us(sequencer) };
         for (&position, suspicion) in &mut self.cases.suspicions {

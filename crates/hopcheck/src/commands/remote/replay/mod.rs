@@ -139,10 +139,14 @@ impl Args {
         if replay.pools_reports() && (parent.is_none() || self.share.index == 0) {
             eprintln!("note: progress reports share one connection, to spare this machine's cores");
         }
+        if let Some(warning) = replay.clock_offset().warning() {
+            eprintln!("warning: {warning}");
+        }
         let soonest_us = replay.service_time_us() + LEAD_US;
         let start_us = match (self.start_at_us, parent) {
             (Some(start_us), _) => {
-                let (offset_us, error_us) = replay.clock_offset_us();
+                let hopcheck_client::ClockOffset { offset_us, error_us, .. } =
+                    replay.clock_offset();
                 eprintln!("clock offset to the service: {offset_us} us, to within {error_us} us");
                 if start_us < soonest_us - LEAD_US {
                     eprintln!("warning: the start has passed, so the first changes are late");

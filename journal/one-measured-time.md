@@ -1,0 +1,52 @@
+# One measured time
+
+**Invariant:** every time that is compared comes from one clock, whose offset was measured by a round trip.
+
+## The problem
+
+[Earlier work](time-order.md) showed that a backlog and a wrong clock look alike, and 0.6.0 guessed between them: six notions of now, and rules of 1 s, 15 s, 90 s and 10 minutes. Twelve expected failures in
+`order` and `cluster` listed where the guesses were wrong. But the two look alike only to one-way messages. Agents and `replay` already measured their offset, against the *gateway's* clock, which nothing checked.
+A model reviewer ran one gateway 2 s slow, and a safe migration got a late finding for a loop that never existed.
+
+## The design
+
+| part | how |
+|---|---|
+| Measuring | Every node already answered every log node's ping, 25 times a second. The answer now has its clock, and log nodes ping each other |
+| The nodes' time | The median over machines, by each log node for itself. So a new leader has it ready |
+| Telling it | The leader's next ping says between which times the last was answered. That gives a gateway a round trip with no new message |
+| The present | The nodes' time, or that of most sources if they are ahead. Sources that measure have no vote in the time that they are told |
+| Lag | The present less what the sources have reached. It makes them stale for as long as it lasts |
+| A lag that may be the clocks' | A report that is dated before an earlier untimed step is stamped `Lagging`. Rewinds call both `unchecked` where they touch the same packets |
+
+Nothing was added to the path of an untimed change but one store. A timed one has one more comparison.
+
+## Options
+
+| question | tried or weighed | chosen |
+|---|---|---|
+| Which sample counts | The quickest of the last eight was the plan. It forgets a good sample after a third of a second of load, and follows a step only eight samples later | Each round trip bounds the offset. Bounds are intersected, widen by 100 ppm, and are replaced when they disagree |
+| A clock that may be right | The middle of the bounds is off by half of any asymmetry: 14.5 ms for a path of 30 ms and 1 ms | A machine's own clock stands while the bounds allow it. With NTP nothing is corrected |
+| The lead across leaders | In the log, as planned. But an operator who mends slow clocks and restarts the cluster would get an hour's lead back, with every source stale | The pings carry it, and each log node counts it on. It is lost only if the new leader has just started. `time.lead` is deleted at the upgrade |
+| When a lead ends | Only when sources step back. A step during a reboot or a change of leader isn't seen, so the gate would be shut for good | Also after ten minutes level with the nodes, and it follows a drift of up to 500 ppm |
+| An untimed step whose date is unsure | Mark the step itself `unchecked`. That turns every untimed `safe` in a backlog into an unknown | Only if a lagging report touches the same packets |
+| Waivers and vouches | By the present, as planned. Then fast sources could end a waiver | By the nodes' time. The logged reading stays, for when most clocks are set back |
+
+## What failed
+
+- I first called a source in step only by what *this* leader had heard. Seven of `truth`'s tests then failed: after a change of leader, a few sources whose reports were held back behind stalled changes looked like slow clocks, and findings that 0.6.0 gave became `unchecked`. The pings now also carry whether the sources were in step.
+- I first gave sources that measure no vote at all. With 3,000 seeds, 56 traces had a phantom or a miss: the nodes were set back during a backlog, so untimed steps were dated before reports that were still on their way. Those sources now hold the present up until they have measured again.
+- The new random test first showed 26 and 30 silent misses in 200 traces. Those traces ended before the sources had reached the untimed step's date, so its suspicion was rightly still open. They now run on until then.
+
+## Tests
+
+`crates/truth/tests/time/clocks.rs` draws migrations with untimed changes, wrong and stepping clocks, backlogs and changes of leader, and the from-scratch checker judges them. Sources that measure must get exactly the lines of right clocks, with none unproved.
+Others must get no phantom and no silent miss. Each of its three parts passed 5,000 seeds, and 47% of the runs with sources that don't measure needed no `unchecked` or `expired`.
+With the rule for `Lagging` reports switched off, 61 of 400 of those runs fail. The test needs the new calls, so it was not run on 0.6.0. The reviewer's script for the slow gateway fails there, and passes now.
+That test takes the median as given. `crates/hopcheck/tests/cli/upkeep/clocks.rs` has real processes under `faketime`: a gateway that is 2 s off either way, a leader that is two hours off, and all nodes an hour fast.
+
+## Cost
+
+- Nodes that are all fast by more than `max_wait_ms` make sources that don't measure stale until the clocks are mended. 0.6.0 hid that for up to 15 s of error, and past 10 minutes. Past twice the rewind window, their changes are `unchecked` too.
+- A gateway with no leader no longer answers `Clock`.
+- For up to 10 s after most machines' clocks jump, agents are on two times, and the order between their changes may be wrong. No test covers that. The promises assume that most machines' clocks are right.
