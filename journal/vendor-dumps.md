@@ -16,12 +16,14 @@ FRR's `zebra_vty.c`, `zebra_rib.c` and `lib/nexthop.c` with the history of their
 |---|---|
 | More patterns for lines that act | Not tried: the next feature is passed over again |
 | Any line that isn't read makes the switch unmodelled | Every real configuration has hundreds |
-| **List the harmless lines, and scope each other one by where it stands** | Of the 421, 14 have such a line. All are SD-WAN routers, whose `router path-selection` does steer packets |
+| **List the harmless lines, and scope each other one by where it stands** | Of the 421, 14 have such a line. All are SD-WAN routers, whose `router path-selection` does steer packets. Their routes were stand-ins, so doubts that come of those, as from `no ip routing`, are left out |
 
 An ACL on a switched or unnumbered port used to make its whole switch unmodelled. It now counts for the routed ports above it.
 
 A subinterface's number is only a name. Without `config.txt` its subnet places it, and where siblings share a subnet it is unmodelled. Pairing by VLAN wasn't enough by itself: two
 subinterfaces of different VLANs were then linked by their addresses, so a cable now also keeps pairs apart.
+
+Two VLAN interfaces are still linked by their addresses. But where the switches have a cable between them, and its ports don't carry that VLAN with one tag, the gateway is doubted.
 
 A QoS policy that sets the DSCP counts as harmless. Nothing that `import eos` writes reads the DSCP, and doubting it would doubt every marked port.
 
@@ -49,4 +51,4 @@ A backup needs a premise that a primary is up. One port is enough, so shutting a
 | Captures: two EOS networks (one also with its configurations), two of Cumulus, 14 imports of the FRR lab and 4 of the Open vSwitch lab | 0 | 0 |
 | SONiC's fixtures | 19 | 19 |
 
-All 15 new tests of these readers failed on the old code.
+The 15 first tests of these readers all failed on the old code.

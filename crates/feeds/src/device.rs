@@ -68,6 +68,8 @@ pub struct Interface {
     pub shares_parent: bool,
     /// The bond or bridge that it is a member of. It then routes nothing itself.
     pub master: Option<Name>,
+    /// For a switched port, the VLAN interfaces whose frames it carries, each with their tag. `None` if the dumps don't say.
+    pub switched: Option<BTreeMap<Name, Option<u16>>>,
     /// `None` if the dumps don't say.
     pub is_bridge: Option<bool>,
     pub addresses: Vec<Address>,
@@ -503,6 +505,11 @@ impl Device {
 /// port that is down out of a choice. No switch has this one, so it loses them.
 pub fn dead_port(port: &str) -> Name {
     format!("{port}{DEAD}").into()
+}
+
+/// The interface itself, for a port that stands for one of its neighbours.
+pub fn whole_port(port: &str) -> Name {
+    port.split_once(TO).map_or(port, |it| it.0).into()
 }
 
 pub fn is_dead(port: &str) -> bool {

@@ -6,18 +6,17 @@ use std::net::IpAddr;
 use hopcheck_model::Name;
 
 use super::End;
-use crate::device::{Device, Resolution, TO, Target};
+use crate::device::{Device, Resolution, Target, whole_port};
 use crate::import::Devices;
 
 /// Call it with the links of all folders, since one that is down may show in none of these dumps.
 pub fn doubt_gateways(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
-    let whole = |port: &Name| Name::from(port.split_once(TO).map_or(port.as_str(), |it| it.0));
     let mut doubts = Vec::new();
     for (near, far) in links.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
         let (Some(own), Some(other)) = (devices.get(&near.0), devices.get(&far.0)) else {
             continue;
         };
-        let (port, far_port) = (whole(&near.1), other.interfaces.get(&whole(&far.1)));
+        let (port, far_port) = (whole_port(&near.1), other.interfaces.get(&whole_port(&far.1)));
         let Some(far_port) = far_port.filter(|it| it.is_down) else { continue };
         // The model leaves such a link out of a choice, whereas a router with a carrier goes on using it.
         if own.lists_interfaces && own.is_up(&port) {

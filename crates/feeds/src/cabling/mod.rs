@@ -9,6 +9,7 @@ mod lldp;
 mod management;
 mod segments;
 mod subinterfaces;
+mod trunks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -80,17 +81,19 @@ pub fn links(
             ]);
         }
     }
-    let (mut links, mut adjacent) = (Links::default(), BTreeSet::new());
+    let (mut links, mut adjacent, mut plugged) = (Links::default(), BTreeSet::new(), Vec::new());
     for cables in [declared.cables, heard] {
         let mut pairs = BTreeSet::new();
         for cable in cables {
             let Some([a, b]) = plug(devices, &cable, notes) else { continue };
             adjacent.extend([(a.0.clone(), b.0.clone()), (b.0.clone(), a.0.clone())]);
+            plugged.push([a.clone(), b.clone()]);
             pairs.extend(routed_over(devices, [a, b], &mut links.apart));
         }
         links.add_unrivalled(pairs);
     }
     segments::join(devices, &adjacent, &mut links);
+    trunks::doubt_uncarried(devices, &plugged, &links.links);
     if declared.management.is_none() {
         management::mark_unlinked(devices, &links.used, devices.len(), notes);
     }

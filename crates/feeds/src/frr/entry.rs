@@ -233,14 +233,23 @@ impl Entry {
         let is_active =
             |it: &FrrHop| it.active || !says_active && it.flags.is_none_or(|it| it & ACTIVE != 0);
         let used = Vec::from_iter(all.iter().copied().filter(|it| it.fib && is_active(it)));
+        let is_down =
+            |hop: &FrrHop| hop.interface_name.as_ref().is_some_and(|it| !device.is_up(it));
         let makes_no_difference = |hop: &FrrHop| {
-            let interface = hop.interface_name.as_ref().and_then(|it| device.interfaces.get(it));
-            used.iter().any(|it| it.leads_like(hop))
-                || interface.is_some_and(|it| it.is_down) && !hop.link_down
+            used.iter().any(|it| it.leads_like(hop)) || is_down(hop) && !hop.link_down
         };
         match all.iter().find(|it| (it.fib || it.active) && !makes_no_difference(it)) {
             _ if used.is_empty() => Err("none of its next hops is marked `active` and `fib`"),
             Some(_) => Err("one of its next hops is marked only `active`, or only `fib`"),
+            // The kernel keeps only those that it flags `linkdown`, and zebra may miss that.
+            None if !self.is_an_interfaces()
+                && used.iter().all(|it| is_down(it) && !it.link_down) =>
+            {
+                Err("its ports are down, so the kernel may have dropped it")
+            }
+            None if used.iter().all(|it| it.link_down && !is_down(it)) => {
+                Err("FRR marks its links down, which no other dump does")
+            }
             None => Ok(used),
         }
     }

@@ -8,7 +8,7 @@ use hopcheck_model::{Tables, Unmodelled};
 
 use super::fib::{Exits, Fibs};
 use super::{Surroundings, add_unmodelled};
-use crate::device::{Device, TO, host};
+use crate::device::{Device, TO, host, whole_port};
 use crate::policy::list::{self, Doubt, Entry, Outcomes};
 use crate::policy::{Case, Condition};
 
@@ -48,8 +48,8 @@ pub(super) struct SecondPasses<'a> {
 
 impl<'a> SecondPasses<'a> {
     pub fn new(device: &'a Device, around: &Surroundings, fibs: &'a Fibs) -> Self {
-        let whole = |port: &Name| port.split_once(TO).map_or(port.clone(), |it| it.0.into());
-        let links = around.peers.keys().filter(|_| !device.is_openflow).map(whole).collect();
+        let links =
+            around.peers.keys().filter(|_| !device.is_openflow).map(|it| whole_port(it)).collect();
         SecondPasses { device, fibs, links: Arc::new(links), follow_routes: false }
     }
 

@@ -18,7 +18,7 @@ const DEEPEST_GROUP: usize = 2;
 /// On a dual ToR, the kernel's tunnel to the other one.
 const MUX_TUNNEL: &str = "tun0";
 /// Those that are read, and those that only weigh next hops or say who added the route.
-const KNOWN: [&str; 12] = [
+const KNOWN: [&str; 13] = [
     "nexthop",
     "ifname",
     "blackhole",
@@ -28,6 +28,7 @@ const KNOWN: [&str; 12] = [
     "primary_nh_count",
     "fallback_to_default_route",
     "weight",
+    "ifindex",
     "protocol",
     "mpls_nh",
     "null",

@@ -218,3 +218,45 @@ fn subinterfaces_are_joined_by_their_vlans_and_never_by_their_names() {
     trunk([[1, 1]; 2], None).expect(&[("a 10.9.0.1", "unknown")]);
     trunk([[1, 2]; 2], Some([[10, 20], [11, 20]])).expect(&[("a 10.9.0.1", "unknown")]);
 }
+
+/// A cable joins switched ports of `a` and `b`, which have these settings. `a` routes to `b` in VLAN 10.
+fn switched(settings: [&str; 2]) -> Model {
+    let cabling = json!({"links": [["a", "Ethernet1", "b", "Ethernet1"]]});
+    let mut files = vec![("cabling.json".to_owned(), cabling.to_string())];
+    let routes = [json!({"10.9.0.0/16": route("static", "Vlan10", "10.0.0.1")}), json!({})];
+    for (side, switch) in ["a", "b"].into_iter().enumerate() {
+        let vlan = routed(&format!("10.0.0.{side}"), 31);
+        let interfaces = json!({"Ethernet1": {"forwardingModel": "bridged"}, "Vlan10": vlan});
+        let config = settings[side].replace("- ", "\n   switchport ");
+        files.extend([
+            (format!("{switch}/routes.json"), json!({"routes": routes[side]}).to_string()),
+            (format!("{switch}/interfaces.json"), json!({"interfaces": interfaces}).to_string()),
+            (format!("{switch}/config.txt"), format!("interface Ethernet1{config}")),
+        ]);
+    }
+    Model::of_folder(Format::Eos, crate::folder(&files).path()).unwrap()
+}
+
+#[test]
+fn a_gateway_in_a_vlan_that_the_cable_does_not_carry_is_unmodelled() {
+    let (crosses, access) = ("no_route b", "- access vlan 10");
+    let group = "\nvlan 10\n   trunk group peers";
+    for (near, far, wanted) in [
+        ("- mode trunk", "- mode trunk", crosses),
+        (
+            "- mode trunk",
+            "- mode trunk- trunk allowed vlan 2-5- trunk allowed vlan add 10",
+            crosses,
+        ),
+        ("- mode trunk", "- mode trunk- trunk allowed vlan 20", "unknown"),
+        ("- mode trunk", access, "unknown"),
+        ("- mode trunk- trunk native vlan 10", access, crosses),
+        (access, access, crosses),
+        (access, "", "unknown"),
+        ("- mode trunk", &format!("- mode trunk{group}"), "unknown"),
+        ("- mode trunk", &format!("- mode trunk- trunk group peers{group}"), crosses),
+    ] {
+        println!("{near} | {far}");
+        switched([near, far]).expect(&[("a 10.9.0.1", wanted)]);
+    }
+}

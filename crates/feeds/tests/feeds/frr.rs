@@ -96,3 +96,11 @@ fn a_field_with_no_effect_leaves_its_route_firm() {
     expect(&[entry(json!({"backupNexthops": [hop("a", json!({"fib": false}))]}))], BY_B);
     expect(&[entry(json!({"backupNexthops": [hop("a", json!({}))]}))], "unknown");
 }
+
+#[test]
+fn a_route_whose_ports_contradict_it_is_unmodelled() {
+    let by = |hop: Value| [entry(json!({"nexthops": [hop]}))];
+    expect(&by(hop("c", json!({"linkDown": true}))), "no_live_port r");
+    expect(&by(hop("c", json!({}))), "unknown");
+    expect(&by(hop("b", json!({"linkDown": true}))), "unknown");
+}

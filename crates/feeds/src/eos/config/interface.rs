@@ -124,31 +124,12 @@ impl Config<'_> {
         let says_routed = |it: &Line| it.children.iter().any(|it| it.words == ["no", "switchport"]);
         let is_routed = device.interfaces.get(carrier).is_some_and(|it| it.is_port());
         if !is_routed && !config.is_some_and(says_routed) {
-            ports.extend(svis(device, &line::vlans(&config.map_or("all".into(), carried_vlans))));
+            match config.and_then(|it| self.switched_vlans(device, it)) {
+                Some(carried) => ports.extend(carried.into_keys()),
+                None => ports.extend(svis(device, &line::vlans("all"))),
+            }
         }
         ports
-    }
-}
-
-/// Those of a switched port, as a list.
-fn carried_vlans(config: &Line) -> String {
-    let settings = Vec::from_iter(config.settings(&["switchport"]));
-    let is_a_trunk = settings.contains(&&["mode", "trunk"][..]);
-    let list = |setting: &&[&str]| match **setting {
-        ["access", "vlan", list] if !is_a_trunk => Some(list.to_owned()),
-        ["trunk", "allowed", "vlan", list] | ["trunk", "allowed", "vlan", "add", list]
-            if is_a_trunk =>
-        {
-            Some(list.to_owned())
-        }
-        ["mode", "access" | "trunk"] | ["access", ..] | ["trunk", "native", ..] | [] => None,
-        _ => Some("all".into()),
-    };
-    let lists = Vec::from_iter(settings.iter().filter_map(list));
-    match () {
-        () if !lists.is_empty() => lists.join(","),
-        () if is_a_trunk || config.words[1].contains('.') => "all".into(),
-        () => "1".into(),
     }
 }
 

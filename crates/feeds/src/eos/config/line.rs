@@ -70,5 +70,5 @@ pub(super) fn vlans(list: &str) -> Vec<RangeInclusive<u16>> {
         Some(first.parse().ok()?..=last.parse().ok()?)
     };
     let ranges = list.split(',').filter(|it| *it != "none").map(range);
-    ranges.collect::<Option<_>>().unwrap_or(vec![0..=u16::MAX])
+    ranges.collect::<Option<_>>().unwrap_or(vec![0..=4095])
 }

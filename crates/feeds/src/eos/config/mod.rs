@@ -6,6 +6,7 @@
 mod interface;
 mod known;
 mod line;
+mod switched;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -23,6 +24,7 @@ pub(super) struct Config<'a> {
     lines: Vec<Line<'a>>,
     /// Each with its profile's commands among its own.
     interfaces: BTreeMap<&'a str, Line<'a>>,
+    trunk_groups: BTreeMap<u16, Vec<&'a str>>,
 }
 
 impl<'a> Config<'a> {
@@ -50,7 +52,7 @@ impl<'a> Config<'a> {
             let commands = commands.map(|it| Line { words: it.into(), children: Vec::new() });
             own.children.extend(Vec::from_iter(commands));
         }
-        Ok(Config { lines, interfaces })
+        Ok(Config { trunk_groups: switched::trunk_groups(&lines), lines, interfaces })
     }
 
     /// Old releases leave it out of `show interfaces`.
@@ -68,6 +70,10 @@ impl<'a> Config<'a> {
     pub fn describe_interfaces(&self, device: &mut Device) {
         for (name, own) in &self.interfaces {
             interface::describe(device, name, own);
+            let is_switched = device.interfaces.get(*name).is_some_and(|it| it.master.is_some());
+            if is_switched {
+                device.interface(name).switched = self.switched_vlans(device, own);
+            }
         }
     }
 
