@@ -80,6 +80,10 @@ impl Agents {
         self.exempt.extend(word.map(|it| (switch, it)));
     }
 
+    pub(crate) fn has_had_one(&self, switch: SwitchId) -> bool {
+        self.seen.has(switch)
+    }
+
     pub fn poll_blob(&mut self) -> Option<Blob> {
         if std::mem::take(&mut self.is_seen_unstored) {
             return Some(blobs::write(SEEN, &self.seen));
@@ -112,8 +116,7 @@ impl Agents {
                 && !sequencer.reports_progress(switch)
                 && !sequencer.is_retired(switch)
         };
-        let since_us = self.seen.latest_us;
-        let spot = Spot { cause: BlindCause::NoAgent, seq: None, since_us, known_us: 0 };
+        let spot = Spot::new(BlindCause::NoAgent, self.seen.latest_us);
         (0..slots).map(SwitchId).filter(lacks).map(move |switch| (switch, spot.clone()))
     }
 }

@@ -8,27 +8,31 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_messages::BlindCause;
+use hopcheck_messages::{BlindCause, RefusedReport};
 use hopcheck_model::{Change, Edit, Name, Network, Position, Seq, Step, SwitchId};
 use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
-use crate::missing::{self, Aftermath, Lack, Missing, Report};
+use crate::missing::{self, Aftermath, Lack, Missing, Stored};
+use crate::owed::{Debts, Owed, Payment};
 use crate::spots::{Moment, Spot, Spots};
 
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
 const LOG_US: u64 = 100_000;
 const MOST_UNADDED: usize = 1024;
 
-/// What is needed of a report with a used `seq`, if it turns out to be refused.
-#[derive(Clone, Copy)]
+/// A report with a used `seq`, of which the ledger is being asked whether it clashes.
 pub struct Repeat {
     pub switch: SwitchId,
-    seq: Seq,
-    digest: u64,
-    /// The switch's last `seq` that had come before it.
-    received: Seq,
+    owed: Owed,
+}
+
+/// One switch's [`Repeat`]s, and the new changes that have been placed while any was open.
+#[derive(Default)]
+struct OpenRepeats {
+    count: usize,
+    placed: Vec<Payment>,
 }
 
 #[derive(Default)]
@@ -39,24 +43,18 @@ pub struct BlindSpots {
     /// By name, switches that have reported before any edit added them, as after a restore.
     unadded: BTreeMap<Name, Missing>,
     aftermath: Option<Aftermath>,
-    last_resync: BTreeMap<SwitchId, Seq>,
+    repeats: BTreeMap<SwitchId, OpenRepeats>,
+    arrivals: u64,
     /// The log's last position when this leader began.
     inherited: Position,
     has_news: bool,
     next_log_us: u64,
 }
 
-impl Repeat {
-    pub fn of<T>(change: &Change, sequencer: &Sequencer<T>) -> Self {
-        let (switch, seq) = (change.switch, change.seq);
-        Self { switch, seq, digest: change.ops_digest(), received: sequencer.received_seq(switch) }
-    }
-}
-
 impl BlindSpots {
     /// The last generation of the log whose blind spots have been noted.
     pub fn generation(blobs: &Blobs) -> u64 {
-        missing::read(blobs, 0).0
+        missing::read(blobs, 0).generation
     }
 
     /// `unstored` are the steps whose verdicts the log lacks. `generation` rises with each restore or
@@ -69,7 +67,8 @@ impl BlindSpots {
         network: &Network,
         now_us: u64,
     ) -> Self {
-        let (stored, missing, unadded, aftermath, through) = missing::read(blobs, now_us);
+        let Stored { generation: stored, missing, unadded, aftermath, through } =
+            missing::read(blobs, now_us);
         let mut blind = Self {
             agents: Agents::new(blobs),
             generation,
@@ -79,7 +78,8 @@ impl BlindSpots {
             inherited: sequencer.position(),
             ..Self::default()
         };
-        blind.has_news = !blobs.contains_key(missing::BLOB) && !blind.missing.is_empty();
+        let has_any = !blind.missing.is_empty() || !blind.unadded.is_empty();
+        blind.has_news = has_any && !blobs.contains_key(missing::BLOB);
         for (_, step) in unstored.filter(|(at, _)| through.is_some_and(|it| it < *at)) {
             blind.handle_placed(step, now_us);
         }
@@ -100,20 +100,30 @@ impl BlindSpots {
         blind
     }
 
-    /// A report was refused, and leaves a gap. If its `seq` is used up, the switch is blind until one
-    /// more change than had come.
-    pub fn handle_refused(&mut self, switch: SwitchId, report: Report, received: Seq, now_us: u64) {
-        self.note(switch, now_us).note_refused(report, received);
+    /// A report was refused, whether it is malformed or clashes with another.
+    pub fn handle_refused<T>(
+        &mut self,
+        switch: SwitchId,
+        report: RefusedReport,
+        sequencer: &Sequencer<T>,
+        now_us: u64,
+    ) {
+        let owed = self.owed(Some(switch), report, sequencer, now_us);
+        self.note(switch, now_us).debts.add(owed);
         self.next_log_us = 0;
     }
 
     /// The same for a switch that the network has never had. It is blind if it is added.
-    pub fn handle_refused_unadded(&mut self, name: Name, report: Report, now_us: u64) {
-        let missing = self.unadded.entry(name).or_insert_with(|| Missing::new(now_us));
-        let before = missing.clone();
-        missing.note_refused(report, Seq(0));
-        self.has_news |= *missing != before;
-        self.next_log_us = 0;
+    pub fn handle_refused_unadded<T>(
+        &mut self,
+        name: Name,
+        report: RefusedReport,
+        sequencer: &Sequencer<T>,
+        now_us: u64,
+    ) {
+        let owed = self.owed(None, report, sequencer, now_us);
+        self.unadded.entry(name).or_insert_with(|| Missing::new(now_us)).debts.add(owed);
+        (self.has_news, self.next_log_us) = (true, 0);
         if self.unadded.len() > MOST_UNADDED {
             let oldest = self.unadded.iter().min_by_key(|it| it.1.since_us).map(|it| it.0.clone());
             self.unadded.remove(&oldest.expect("there are some"));
@@ -128,22 +138,48 @@ impl BlindSpots {
 
     /// The gate is about to give a step `seq`s. Says whether that takes one which a missing report
     /// needs. Then log this ahead of the step, or a new leader would take the gap to be filled.
-    pub fn handle_numbering(&mut self, step: &Step) -> bool {
+    pub fn handle_numbering(&mut self, step: &Step, now_us: u64) -> bool {
         let mut is_news = false;
         for change in step.changes.iter().filter(|it| !it.may_skip()) {
-            is_news |= self.missing.get_mut(&change.switch).is_some_and(Missing::note_seq_taken);
+            let missing = self.missing.get_mut(&change.switch);
+            is_news |= missing.is_some_and(|it| it.note_seq_taken(change.seq, now_us));
         }
         self.has_news |= is_news;
         is_news
     }
 
-    /// A report was refused because its `seq` was used for other operations, or may have been.
-    pub fn handle_clash(&mut self, Repeat { switch, seq, digest, received }: Repeat, now_us: u64) {
-        if self.last_resync.get(&switch).is_some_and(|&resync| resync > received) {
-            return;
+    /// A report has come whose `seq` is used up. End what this returns by [`Self::end_repeat`].
+    pub fn begin_repeat<T>(
+        &mut self,
+        change: &Change,
+        sequencer: &Sequencer<T>,
+        now_us: u64,
+    ) -> Repeat {
+        let switch = change.switch;
+        self.repeats.entry(switch).or_default().count += 1;
+        Repeat {
+            switch,
+            owed: self.owed(Some(switch), RefusedReport::of(change), sequencer, now_us),
         }
-        self.note(switch, now_us).note_clash(seq, digest, received);
-        self.next_log_us = 0;
+    }
+
+    /// It `is_refused` if its `seq` was used for other operations, or may have been.
+    pub fn end_repeat(&mut self, Repeat { switch, owed }: Repeat, is_refused: bool, now_us: u64) {
+        let open = self.repeats.get_mut(&switch).expect("it was begun");
+        let mut debts = Debts::default();
+        if is_refused {
+            let later = open.placed.partition_point(|it| it.seq <= owed.after);
+            debts.add(owed);
+            open.placed[later..].iter().for_each(|it| _ = debts.pay(it));
+        }
+        open.count -= 1;
+        if open.count == 0 {
+            self.repeats.remove(&switch);
+        }
+        for owed in debts.iter() {
+            self.note(switch, now_us).debts.add(owed.clone());
+            self.next_log_us = 0;
+        }
     }
 
     pub fn handle_placed(&mut self, step: &Step, now_us: u64) {
@@ -154,24 +190,35 @@ impl BlindSpots {
             }
         }
         for change in &step.changes {
-            if change.may_skip() {
-                self.last_resync.insert(change.switch, change.seq);
-            }
-            let Some(missing) = self.missing.get_mut(&change.switch) else { continue };
-            let was_only_held = missing.cause().0 == BlindCause::Held;
-            if missing.mend(change) {
-                self.has_news = true;
-                // At once, since a new leader couldn't tell from the `seq`s.
-                self.next_log_us *= u64::from(was_only_held);
-            }
-            if missing.is_nothing() {
-                self.missing.remove(&change.switch);
+            let is_resent = self.mend(change, now_us);
+            if let Some(open) = self.repeats.get_mut(&change.switch).filter(|_| !is_resent) {
+                open.placed.push(Payment::of(change, now_us));
             }
         }
     }
 
+    /// Says whether the change is a refused report that has come again.
+    fn mend(&mut self, change: &Change, now_us: u64) -> bool {
+        let Some(missing) = self.missing.get_mut(&change.switch) else { return false };
+        let before = missing.clone();
+        let is_resent = missing.mend(change, now_us);
+        if *missing != before {
+            self.has_news = true;
+            // At once, since a new leader couldn't tell from the `seq`s.
+            self.next_log_us *= u64::from(before.cause().0 == BlindCause::Held);
+        }
+        if missing.is_nothing() {
+            self.missing.remove(&change.switch);
+        }
+        is_resent
+    }
+
     /// Whether a change of this switch, other than a resync, could alter anything here.
     pub fn concerns(&self, switch: SwitchId) -> bool {
+        self.lacks_something_of(switch) || self.repeats.contains_key(&switch)
+    }
+
+    pub fn lacks_something_of(&self, switch: SwitchId) -> bool {
         self.missing.contains_key(&switch)
     }
 
@@ -202,6 +249,7 @@ impl BlindSpots {
             (self.has_news, self.next_log_us) = (false, now_us + LOG_US);
             let Self { generation, missing, unadded, aftermath, .. } = &*self;
             let through = Some(placed.max(self.inherited));
+            // The fields of a `Stored`, which would own them.
             blobs::write(missing::BLOB, &(generation, missing, unadded, aftermath, through))
         })
     }
@@ -215,18 +263,13 @@ impl BlindSpots {
         for (switch, missing) in self.missing.iter().map(|(&switch, it)| (switch, it)).chain(added)
         {
             let (cause, seq) = missing.cause();
-            all.insert(switch, Spot { cause, seq, since_us: missing.since_us, known_us: 0 });
+            let is_mending = cause == BlindCause::Clash && self.agents.has_had_one(switch);
+            all.insert(switch, Spot { seq, is_mending, ..Spot::new(cause, missing.since_us) });
         }
         for switch in
             self.aftermath.into_iter().flat_map(|it| it.slots..network.switch_slots() as u32)
         {
-            let spot = Spot {
-                cause: BlindCause::Restored,
-                seq: None,
-                since_us: sequencer.reached_us(),
-                known_us: 0,
-            };
-            all.insert(SwitchId(switch), spot);
+            all.insert(SwitchId(switch), Spot::new(BlindCause::Restored, sequencer.reached_us()));
         }
         all.retain(|&switch, _| network.has_switch(switch) && !sequencer.is_vouched_for(switch));
         Spots(all)
@@ -250,7 +293,7 @@ impl BlindSpots {
                     missing.is_restored |= is_restored;
                     missing
                 };
-                left.entry(change.switch).or_insert_with(before).mend(change);
+                left.entry(change.switch).or_insert_with(before).mend(change, asked.wall_us);
             }
         }
         left.retain(|_, it| it.is_nothing());
@@ -266,11 +309,33 @@ impl BlindSpots {
         let stale =
             sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
                 let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.reached_us());
-                (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
+                (switch, Spot { known_us, ..Spot::new(BlindCause::Stale, since_us) })
             });
         let mut all: BTreeMap<_, _> = stale.collect();
         all.extend(self.agents.lacking(sequencer, network));
         Spots(all)
+    }
+
+    /// For a report that has just come. There is no `switch` if the network has never had it.
+    fn owed<T>(
+        &mut self,
+        switch: Option<SwitchId>,
+        RefusedReport { seq, fingerprint }: RefusedReport,
+        sequencer: &Sequencer<T>,
+        now_us: u64,
+    ) -> Owed {
+        self.arrivals += 1;
+        let seq = seq.filter(|&it| it != Seq(0));
+        let held = switch.and_then(|it| self.missing.get(&it)?.held);
+        let received = switch.map(|it| sequencer.received_seq(it));
+        Owed {
+            seq,
+            is_gap: seq.is_some_and(|seq| switch.is_none_or(|it| !sequencer.has_taken(it, seq))),
+            fingerprint,
+            after: received.max(held).unwrap_or_default(),
+            arrived_us: (now_us + sequencer.near_us()) as i64,
+            arrival: self.arrivals,
+        }
     }
 
     fn note_added(&mut self, switch: SwitchId, name: &str) {

@@ -45,34 +45,43 @@ pub(crate) struct Spot {
     pub(crate) since_us: u64,
     /// Its tables are known up to this time by the switches' clocks. 0 unless it is only stale.
     pub(crate) known_us: u64,
+    /// An agent's report has met a gated change, and is about to be sent again.
+    pub(crate) is_mending: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Spots(pub(crate) BTreeMap<SwitchId, Spot>);
 
 impl Spot {
+    pub(crate) fn new(cause: BlindCause, since_us: u64) -> Self {
+        Self { cause, seq: None, since_us, known_us: 0, is_mending: false }
+    }
+
     fn is_awaited(&self, asked: Moment, now_us: u64) -> bool {
         let patience_us =
             (self.known_us + LONGEST_STALL_US).saturating_sub(asked.time_us).max(BRIEF_US);
         self.known_us < asked.time_us
-            && matches!(self.cause, BlindCause::Held | BlindCause::Stale)
+            && (self.is_mending || matches!(self.cause, BlindCause::Held | BlindCause::Stale))
             && now_us < asked.wall_us + patience_us
     }
 
     fn why(&self) -> String {
         match (self.cause, self.seq) {
             (BlindCause::Refused, Some(seq)) => {
-                format!("a report was refused; it needs seq {seq} or a resync")
+                format!(
+                    "a report was refused; it needs seq {seq}, or a resync with at least that seq or \
+                     with a later time_us"
+                )
             }
             (BlindCause::Refused, None) => {
-                "a report with no readable seq was refused; it needs a resync, or if nothing else was \
-                 wrong, the same ops with the same time_us, if any, and a later seq than any that had come"
+                "a report with no readable seq was refused; it needs a resync with a later time_us, or \
+                 the same ops and time_us under a seq"
                     .into()
             }
             (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),
             (BlindCause::Clash, Some(seq)) => format!(
-                "a second report with seq {seq} was refused; it needs those ops under a new seq, \
-                 or a resync"
+                "its report with seq {seq} clashed with another, or came ahead of one that did; it \
+                 needs those ops under a new seq, or a resync"
             ),
             (BlindCause::Restored, _) => "the log was restored; it needs a resync".into(),
             (BlindCause::Stale, _) => "it is stale".into(),

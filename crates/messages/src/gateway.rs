@@ -47,15 +47,11 @@ pub enum ToLeader {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Refused {
     pub ticket: Ticket,
-    /// It was this switch's report, so the switch's tables are no longer known.
-    pub reporter: Option<hopcheck_model::Name>,
-    /// So are those of any others whose reports, or pieces of them, it may hold.
-    pub others: Vec<(hopcheck_model::Name, Option<hopcheck_model::Seq>)>,
+    /// The reports that it is, or may hold pieces of. Their switches' tables are no longer known.
+    pub reports: Vec<(hopcheck_model::Name, crate::RefusedReport)>,
     /// Set if a copy of it could pass after an edit of the network or with more rights, or could make
     /// its switch blind again.
     pub sending: Option<Sending>,
-    /// Its [`Change::report_digest`], if its operations can be read and its `seq` can't.
-    pub ops: Option<u64>,
     /// Set if it was to be a gated step by itself.
     pub attempt: Option<Attempt>,
     pub verdict: Box<Verdict>,

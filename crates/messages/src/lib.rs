@@ -4,6 +4,7 @@
 //! new variants go last and fields keep their order.
 
 mod ancestry;
+mod fingerprint;
 mod gateway;
 mod inquiry;
 mod packed;
@@ -14,6 +15,7 @@ mod status;
 mod submission;
 
 pub use ancestry::*;
+pub use fingerprint::*;
 pub use gateway::*;
 pub use inquiry::*;
 pub use request::*;

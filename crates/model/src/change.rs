@@ -50,15 +50,13 @@ impl Change {
         digest(&bytes)
     }
 
-    /// Knows a report again without its `seq`. Its time tells it from another with the same
-    /// operations, unless those replace the tables.
-    pub fn report_digest(&self) -> u64 {
-        match self.time_us.filter(|_| self.ops.first() != Some(&Op::Clear)) {
-            Some(time_us) => {
-                digest(&[self.ops_digest().to_le_bytes(), time_us.to_le_bytes()].concat())
-            }
-            None => self.ops_digest(),
-        }
+    /// One for each key that it writes, the same in every release. `None` if it has a `clear`.
+    pub fn key_digests(&self) -> Option<Vec<u64>> {
+        let digest_of = |op: &Op| {
+            let encoded = postcard::to_stdvec(&op.written()?);
+            Some(digest(&encoded.expect("keys always encode")))
+        };
+        self.ops.iter().map(digest_of).collect()
     }
 }
 

@@ -105,8 +105,8 @@ pub enum Op {
     },
 }
 
-/// The key that an operation sets or deletes on its switch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The key that an operation sets or deletes on its switch. Digests of these are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum Written<'a> {
     Route(VrfId, Prefix),
     Group(&'a Name),

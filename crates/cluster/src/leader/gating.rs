@@ -282,7 +282,7 @@ impl Leader {
                 self.place(Placed { position, step, stamp }, waiters, judgement);
             }
             Action::Number(step) => {
-                if self.gating.blind.handle_numbering(&step) {
+                if self.gating.blind.handle_numbering(&step, self.now_us) {
                     self.log_blind_spots();
                 }
             }

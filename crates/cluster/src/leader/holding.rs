@@ -5,7 +5,7 @@
 
 use super::gating::Reply;
 use super::{Leader, Tag};
-use crate::message::{Named, ToGateway};
+use crate::message::{Named, Ticket, ToGateway};
 
 /// A gated change costs as much as this many reports to hold.
 const GATED_WEIGHT: usize = 10;
@@ -20,6 +20,8 @@ pub struct Holding {
     /// Barriers whose lines a verdict may release, each with the gate's arrivals before it.
     put_off: Vec<(Barrier, u64)>,
     next_check_us: u64,
+    /// Barriers that wait for the ledger, each with the last of its link's tickets that was being looked up.
+    syncs: Vec<(Tag, Ticket)>,
 }
 
 /// A gateway's barrier, and the lines that it asks about.
@@ -27,7 +29,8 @@ pub struct Barrier(pub Tag, pub Vec<Named>);
 
 impl Holding {
     pub fn new(most: usize) -> Self {
-        Self { most, is_crowded: false, has_unlogged: false, put_off: Vec::new(), next_check_us: 0 }
+        let (is_crowded, has_unlogged, put_off, next_check_us, syncs) = Default::default();
+        Self { most, is_crowded, has_unlogged, put_off, next_check_us, syncs }
     }
 }
 
@@ -78,6 +81,23 @@ impl Leader {
                 self.holding.put_off.push((barrier, arrivals));
             } else {
                 self.take_barrier(barrier);
+            }
+        }
+    }
+
+    /// A sender goes on from here with its next reports, so it is first told of any that clashed.
+    pub(super) fn take_sync(&mut self, tag: Tag) {
+        match self.gating.repeats.range((tag.link, 0)..=(tag.link, Ticket::MAX)).next_back() {
+            Some((&(_, last), _)) => self.holding.syncs.push((tag, last)),
+            None => self.take_barrier(Barrier(tag, Vec::new())),
+        }
+    }
+
+    pub(super) fn release_syncs(&mut self) {
+        for (tag, last) in std::mem::take(&mut self.holding.syncs) {
+            match self.gating.repeats.range((tag.link, 0)..=(tag.link, last)).next() {
+                Some(_) => self.holding.syncs.push((tag, last)),
+                None => self.take_barrier(Barrier(tag, Vec::new())),
             }
         }
     }

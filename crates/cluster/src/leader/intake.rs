@@ -5,7 +5,7 @@
 
 use hopcheck_gate::{Ground, stray};
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Change, Outline, Seq, SwitchId, Verdict};
+use hopcheck_model::{Change, Outline, Seq, SwitchId};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
@@ -58,9 +58,7 @@ impl Leader {
                 changes.iter().for_each(|submitted| self.take_change(link, submitted));
                 self.take_sequenced();
             }
-            ToLeader::Barrier(ticket) => {
-                self.take_barrier(Barrier(Tag { link, ticket }, Vec::new()))
-            }
+            ToLeader::Barrier(ticket) => self.take_sync(Tag { link, ticket }),
             ToLeader::WhichAreHeld(ticket, lines) => {
                 self.take_which_are_held(Barrier(Tag { link, ticket }, lines));
             }
@@ -101,6 +99,7 @@ impl Leader {
     pub fn handle_looked_up(&mut self, answers: Vec<(Tag, Answer)>) {
         self.looking_up -= answers.len();
         answers.into_iter().for_each(|(tag, answer)| self.answer_looked_up(tag, answer));
+        self.release_syncs();
     }
 
     /// Whether there are shards to judge a new step.
@@ -147,7 +146,7 @@ impl Leader {
         let (switch, seq) = (change.switch, change.seq);
         if let Some((ground, problem)) = self.problem_with(&change, true) {
             self.gating.gate.memory.refuse(sending, ground);
-            self.refuse_report(tag, switch, Verdict::refused(None, Some(seq), problem));
+            self.refuse_report(tag, &change, problem);
         } else if let Some(wait) = self.sequencer.handle_change(change, tag, self.now_us) {
             self.gating.blind.handle_held(switch, seq, self.now_us);
             self.holding.has_unlogged = true;

@@ -2,14 +2,14 @@
 //! are still on their way, so it is answered only once both are committed. They are logged in one entry,
 //! so a copy that finds the refusal leaves the blind spots as they are.
 
-use hopcheck_gate::{Asker, FORGOTTEN, Ground, Repeat, Report, attempt_of_step};
-use hopcheck_model::{Change, Reason, Seq, SwitchId, Verdict};
+use hopcheck_gate::{Asker, FORGOTTEN, Ground, attempt_of_step};
+use hopcheck_model::{Change, Reason, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
 use super::gating::Reply;
 use super::{Leader, LinkId, Tag};
-use crate::message::{Answer, Attempt, Refused, Sending, Ticket};
+use crate::message::{Answer, Attempt, Refused, RefusedReport, Sending, Ticket};
 
 impl Leader {
     /// The answer to a copy of a line that has been refused.
@@ -51,16 +51,16 @@ impl Leader {
     }
 
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
-        let Refused { ticket, reporter, others, sending, ops, attempt, verdict } = line;
+        let Refused { ticket, reports, sending, attempt, verdict } = line;
         attempt.into_iter().for_each(|it| self.gating.gate.handle_refused(it));
         let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
-        let others = others.into_iter().map(|(name, seq)| (name, seq, None));
-        let reports = reporter.map(|it| (it, verdict.seq, ops)).into_iter().chain(others);
-        for (name, seq, ops) in reports.filter(|_| !is_copy) {
-            let report = seq.filter(|&it| it != Seq(0)).map_or(Report::Garbled(ops), Report::Seq);
+        for (name, report) in reports.into_iter().filter(|_| !is_copy) {
             match self.network.past_switch_id(&name) {
-                Some(switch) => self.note_gap(switch, report),
-                None => self.gating.blind.handle_refused_unadded(name, report, self.now_us),
+                Some(switch) => self.note_refused(switch, report),
+                None => {
+                    let (sequencer, now_us) = (&self.sequencer, self.now_us);
+                    self.gating.blind.handle_refused_unadded(name, report, sequencer, now_us);
+                }
             }
         }
         self.answer_once_logged(Tag { link, ticket }, *verdict);
@@ -75,33 +75,28 @@ impl Leader {
         is_new
     }
 
-    /// Refuses a report that leaves a gap.
-    pub(super) fn refuse_report(&mut self, tag: Tag, switch: SwitchId, why: Verdict) {
-        self.note_gap(switch, Report::Seq(why.seq.unwrap_or_default()));
-        self.answer_once_logged(tag, why);
+    /// Refuses a report, which its switch then owes.
+    pub(super) fn refuse_report(&mut self, tag: Tag, change: &Change, why: impl ToString) {
+        self.note_refused(change.switch, RefusedReport::of(change));
+        self.answer_once_logged(tag, Verdict::refused(None, Some(change.seq), why));
     }
 
-    fn note_gap(&mut self, switch: SwitchId, report: Report) {
+    fn note_refused(&mut self, switch: SwitchId, report: RefusedReport) {
         // A switch that has been removed may be added again.
         if switch.index() < self.network.switch_slots() {
-            let received = self.sequencer.received_seq(switch);
-            self.gating.blind.handle_refused(switch, report, received, self.now_us);
+            self.gating.blind.handle_refused(switch, report, &self.sequencer, self.now_us);
         }
     }
 
     /// Refuses a report that the order has no place for.
     pub(super) fn refuse_unordered(&mut self, tag: Tag, change: &Change, why: Refusal) {
-        let refusal = Verdict::refused(None, Some(change.seq), why);
         if let Some((sending, ground)) = self.take_sending(tag).zip(Ground::of(why)) {
             self.gating.gate.memory.refuse(sending, ground);
         }
         match why {
             // The resync that skipped it has all that the switch has.
             Refusal::Skipped => self.refuse_once_logged(tag, why),
-            Refusal::OtherOps => {
-                self.refuse_clash(tag, Repeat::of(change, &self.sequencer), refusal)
-            }
-            _ => self.refuse_report(tag, change.switch, refusal),
+            _ => self.refuse_report(tag, change, why),
         }
     }
 
@@ -114,7 +109,7 @@ impl Leader {
     pub(super) fn note_looking_up(&mut self, tag: Tag, change: &Change) {
         let is_in_ledger = self.sequencer.received_seq(change.switch)
             == self.seq_at(change.switch, self.committed());
-        let repeat = Repeat::of(change, &self.sequencer);
+        let repeat = self.gating.blind.begin_repeat(change, &self.sequencer, self.now_us);
         self.gating.repeats.insert((tag.link, tag.ticket), (repeat, is_in_ledger));
     }
 
@@ -122,8 +117,8 @@ impl Leader {
     /// operations too. That it agrees with the ledger's tables counts only if those lack nothing.
     pub(super) fn answer_looked_up(&mut self, tag: Tag, answer: Answer) {
         let report = self.gating.repeats.remove(&(tag.link, tag.ticket));
-        let is_whole = report.is_some_and(|(it, is_in_ledger)| {
-            is_in_ledger && !self.gating.blind.concerns(it.switch)
+        let is_whole = report.as_ref().is_some_and(|(it, is_in_ledger)| {
+            *is_in_ledger && !self.gating.blind.lacks_something_of(it.switch)
         });
         let answer = match answer {
             Answer::Judged(it) if !is_whole && it.unknown_reason() == Some(Reason::NotRetained) => {
@@ -132,23 +127,22 @@ impl Leader {
             answer => answer,
         };
         let sending = self.take_sending(tag);
-        match (report, answer) {
-            (Some((repeat, _)), Answer::Refused(why)) if why != Refusal::Skipped.to_string() => {
+        let Some((repeat, _)) = report else { return self.outbox.answer(tag, answer) };
+        let is_clash =
+            matches!(&answer, Answer::Refused(why) if *why != Refusal::Skipped.to_string());
+        self.gating.blind.end_repeat(repeat, is_clash, self.now_us);
+        match answer {
+            Answer::Refused(why) if is_clash => {
                 let ground = if why == FORGOTTEN { Ground::TooOld } else { Ground::OtherOps };
                 sending.into_iter().for_each(|it| self.gating.gate.memory.refuse(it, ground));
-                self.refuse_clash(tag, repeat, Verdict::refused(None, None, why));
+                self.answer_once_logged(tag, Verdict::refused(None, None, why));
             }
-            (_, answer) => self.outbox.answer(tag, answer),
+            answer => self.outbox.answer(tag, answer),
         }
     }
 
     pub(super) fn take_sending(&mut self, tag: Tag) -> Option<Sending> {
         self.gating.sendings.remove(&(tag.link, tag.ticket))
-    }
-
-    fn refuse_clash(&mut self, tag: Tag, repeat: Repeat, why: Verdict) {
-        self.gating.blind.handle_clash(repeat, self.now_us);
-        self.answer_once_logged(tag, why);
     }
 
     pub(super) fn answer_once_logged(&mut self, tag: Tag, verdict: Verdict) {

@@ -51,12 +51,15 @@ fn a_report_that_the_tables_agree_with_is_not_refused_unless_another_is_missing(
     }
 }
 
+/// No bounded store can tell it from the report of a switch that has begun its numbers afresh.
 #[test]
-#[should_panic = "the repeat made its switch blind"]
-fn known_issue_a_repeat_that_has_been_replaced_leaves_its_switch_known() {
+fn a_repeat_that_has_since_been_replaced_is_taken_for_a_new_report() {
     let mut world =
         after_the_first_is_dropped(|it| it.report("s1", 2, &[&out_of("10.0.3.1", "right")]));
-    assert!(!report_again(&mut world, "host").1, "the repeat made its switch blind");
+    let (verdict, is_blind) = report_again(&mut world, "host");
+    assert_eq!((verdict.result, is_blind), (Outcome::Refused, true));
+    world.report("s1", 3, &[&out_of("10.0.3.1", "host")]);
+    assert!(world.leader.status().blind_spots.is_empty());
 }
 
 #[test]

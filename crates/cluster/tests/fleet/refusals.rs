@@ -1,7 +1,7 @@
 //! A refusal and its blind spot begin together and end for good, wherever a leader fails and however
 //! late a copy comes.
 
-use hopcheck_cluster::message::{Answer, Refused, Submission, ToLeader};
+use hopcheck_cluster::message::{Answer, Refused, RefusedReport, Submission, ToLeader};
 use hopcheck_model::{Change, Op, Outcome, Seq, SwitchId, Verdict, VrfId};
 
 use crate::gate_queue::{empty, ring_world, route, run_with_stall};
@@ -116,16 +116,9 @@ fn a_late_copy_of_a_refused_report_leaves_a_resynced_switch_known() {
     };
     let malformed = |ticket| {
         let verdict = Verdict::refused(Some("s1".into()), Some(Seq(2)), "malformed").into();
-        let (reporter, sending) = (Some("s1".into()), Some(77));
-        ToLeader::Refuse(vec![Refused {
-            ticket,
-            reporter,
-            others: Vec::new(),
-            sending,
-            ops: None,
-            attempt: None,
-            verdict,
-        }])
+        let report = RefusedReport { seq: Some(Seq(2)), ..RefusedReport::default() };
+        let (reports, sending) = (vec![("s1".into(), report)], Some(77));
+        ToLeader::Refuse(vec![Refused { ticket, reports, sending, attempt: None, verdict }])
     };
     let copies: [&dyn Fn(u64) -> ToLeader; 2] = [&clash, &malformed];
     // After a failover only the ledger has the report that it clashes with.
@@ -150,6 +143,20 @@ fn a_late_copy_of_a_refused_report_leaves_a_resynced_switch_known() {
         send(&mut world);
         assert!(!is_blind(&world));
     }
+}
+
+#[test]
+fn a_barrier_waits_until_it_is_known_whether_an_earlier_report_clashes() {
+    let mut world = ring_world();
+    world.report("s1", 1, &[]);
+    world.ticks(100);
+    world.replace_leader();
+    world.ticks(100);
+    world.submit(route(1, 1, "10.0.8.1", "host"));
+    world.deliver();
+    world.leader.handle_gateway(GATEWAY, ToLeader::Barrier(7));
+    world.run_until("the barrier is answered", |it| it.barriers == [7]);
+    assert_eq!(world.sent[1].1.len(), 1);
 }
 
 #[test]

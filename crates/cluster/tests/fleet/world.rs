@@ -53,6 +53,8 @@ pub struct World {
     pub sent: Vec<(Change, Vec<Answer>)>,
     /// What each was last told that it waits for.
     pub holds: BTreeMap<Ticket, String>,
+    /// Those that have been answered.
+    pub barriers: Vec<Ticket>,
     /// As the gateway was last told.
     pub is_crowded: bool,
     /// Those of them that go through the gate.
@@ -117,6 +119,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             sent: Vec::new(),
             holds: BTreeMap::new(),
+            barriers: Vec::new(),
             is_crowded: false,
             gated: BTreeSet::new(),
             quick_visits: 0,
@@ -347,6 +350,7 @@ impl World {
                     }
                 }
             }
+            Output::Gateway(_, ToGateway::Barrier { ticket, .. }) => self.barriers.push(ticket),
             Output::Gateway(_, ToGateway::Crowded(is_crowded)) => self.is_crowded = is_crowded,
             Output::Verifier(_, ToVerifier::Replica(shard, _)) if self.stuck == Some(shard) => {
                 self.withheld.push(output);

@@ -260,10 +260,8 @@ impl Core {
                 let verdict = Verdict::refused(None, None, reason).into();
                 Refused {
                     ticket,
-                    reporter: None,
-                    others: Vec::new(),
+                    reports: Vec::new(),
                     sending: is_for_rights.then_some(sending),
-                    ops: None,
                     attempt: None,
                     verdict,
                 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use hopcheck_api::Key;
-use hopcheck_messages::{Attempt, Refused, Ticket};
+use hopcheck_messages::{Attempt, Fingerprint, Refused, RefusedReport, Ticket};
 use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere, reporters_of};
 use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Verdict, VrfId, limits};
 use serde::{Deserialize, Serialize};
@@ -28,9 +28,9 @@ struct Bad {
     refusal: Box<Refusal>,
     /// Whether some other network would take it.
     could_pass: bool,
+    /// What can be read of it, if it is a report.
+    report: Box<RefusedReport>,
     others: BTreeMap<Name, Option<Seq>>,
-    /// As [`Refused::ops`].
-    ops: Option<u64>,
     by: Arc<Parser>,
 }
 
@@ -48,28 +48,46 @@ impl Parser {
             let change = past.and_then(|past| parse_line_of_changes(past, json, needs_seq).ok());
             change.ok_or_else(|| {
                 let others = self.other_reporters(json, &refusal);
-                let is_garbled = needs_seq && refusal.seq.is_none_or(|it| it == Seq(0));
-                let ops = is_garbled.then(|| self.report_digest(json)).flatten();
-                Bad { refusal, could_pass, others, ops, by: self.clone() }
+                let has_bad_ops = refusal.error.field.starts_with("ops");
+                let report =
+                    if needs_seq { self.salvage(json, has_bad_ops) } else { Default::default() };
+                let report = RefusedReport { seq: refusal.seq.or(report.seq), ..report }.into();
+                Bad { refusal, could_pass, report, others, by: self.clone() }
             })
         }))
     }
 
-    /// For a line that is one object with sound operations, whatever its other fields are.
-    fn report_digest(&self, json: &[u8]) -> Option<u64> {
+    /// Reads each field of a bad line by itself.
+    fn salvage(&self, json: &[u8], has_bad_ops: bool) -> RefusedReport {
         #[derive(Serialize, Deserialize)]
-        struct Bare<'a> {
+        struct Fields<'a> {
             #[serde(borrow)]
             switch: &'a RawValue,
-            ops: &'a RawValue,
-            #[serde(borrow, default, skip_serializing)]
+            ops: Option<&'a RawValue>,
+            #[serde(skip_serializing)]
+            seq: Option<&'a RawValue>,
+            #[serde(skip_serializing)]
             time_us: Option<&'a RawValue>,
+            #[serde(skip_serializing)]
+            resync: Option<&'a RawValue>,
         }
-        let bare = serde_json::from_slice::<Bare>(json).ok()?;
-        let line = serde_json::to_vec(&bare).ok()?;
-        let change = parse_line_of_changes(&self.network, &line, false).ok()?;
-        let time_us = bare.time_us.and_then(|it| it.get().parse().ok());
-        Some(Change { time_us, ..change }.report_digest())
+        let Ok(fields) = serde_json::from_slice::<Fields>(json) else {
+            let is_resync = memchr::memmem::find(json, b"resync").is_some();
+            let fingerprint = Fingerprint { is_resync, ..Fingerprint::default() };
+            return RefusedReport { seq: None, fingerprint };
+        };
+        let resync = fields.resync.is_some_and(|it| it.get() != "false");
+        let may_have_ops = !has_bad_ops && json.len() <= limits::LINE_BYTES;
+        let bare = may_have_ops.then(|| serde_json::to_vec(&fields).ok());
+        let change =
+            bare.flatten().and_then(|it| parse_line_of_changes(&self.network, &it, false).ok());
+        let fingerprint = match change {
+            Some(change) => Fingerprint::of(&Change { resync, ..change }),
+            None => Fingerprint { is_resync: resync, ..Fingerprint::default() },
+        };
+        let seq = fields.seq.and_then(whole_number).filter(|&it| it <= limits::COUNTER);
+        let time_us = fields.time_us.and_then(whole_number).and_then(|it| it.try_into().ok());
+        RefusedReport { seq: seq.map(Seq), fingerprint: Fingerprint { time_us, ..fingerprint } }
     }
 
     /// What a bad line may report beside what its refusal names.
@@ -95,29 +113,41 @@ impl Core {
             // line of that switch, so a retry with more rights keeps them in order.
             _ => !settings.has_users_key() || self.reporter(entry.call, &verdict).is_some(),
         };
-        let reporter =
-            self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
-        let (mut others, mut ops) = (Vec::new(), None);
-        if let (Some(Parsed(Err(bad))), Mode::Record) =
-            (entry.line.parsed.as_deref(), settings.mode)
-        {
-            ops = bad.ops;
-            others.extend(
-                bad.others
-                    .clone()
-                    .into_iter()
-                    .filter(|it| settings.caller.access.may_change(&it.0)),
-            );
-        }
+        let reports = match settings.mode {
+            Mode::Record => self.reports_in(ticket, &verdict),
+            _ => Vec::new(),
+        };
         let own = || settings.sending_of(ticket, &entry.line);
         // A number apart, by which only its copies are known, and not the report once it is mended.
         let malformed = || Key::new(&format!("{} {:?}", own(), verdict.seq)).attempt();
-        let sending = could_pass
-            .then(own)
-            .or_else(|| (reporter.is_some() || !others.is_empty()).then(malformed));
+        let sending = could_pass.then(own).or_else(|| (!reports.is_empty()).then(malformed));
         let attempt = (settings.mode == Mode::IfSafe)
             .then_some(Attempt { line: entry.line.id, ..settings.attempt });
-        Refused { ticket, reporter, others, sending, ops, attempt, verdict }
+        Refused { ticket, reports, sending, attempt, verdict }
+    }
+
+    /// Those of the switches that its sender may speak for.
+    fn reports_in(&self, ticket: Ticket, refusal: &Verdict) -> Vec<(Name, RefusedReport)> {
+        let entry = self.entry(ticket);
+        let (mut own, others) = match entry.line.parsed.as_deref() {
+            Some(Parsed(Err(bad))) => ((*bad.report).clone(), Some(&bad.others)),
+            _ if self.reporter(entry.call, refusal).is_none() => return Vec::new(),
+            // It is sound, but excuses more than its credential may.
+            _ => {
+                let parser = self.network.as_ref().expect("a linked core has a network");
+                (parser.salvage(&entry.line.json, false), None)
+            }
+        };
+        let Fingerprint { time_us, is_resync, .. } = own.fingerprint;
+        own.fingerprint.time_us = time_us.map(|it| shifted(it, entry.time_offset_us));
+        let other = |(name, &seq): (&Name, _)| {
+            let fingerprint = Fingerprint { is_resync, ..Fingerprint::default() };
+            (name.clone(), RefusedReport { seq, fingerprint })
+        };
+        let own = refusal.switch.clone().map(|name| (name, own));
+        let all = own.into_iter().chain(others.into_iter().flatten().map(other));
+        let access = &self.calls[&entry.call].settings.caller.access;
+        all.filter(|(name, _)| access.may_change(name)).collect()
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.
@@ -174,14 +204,23 @@ impl Core {
             let last = call.timed.entry(change.switch).or_default();
             *last = change.seq.max(*last);
         }
-        let limit = limits::COUNTER as i64;
-        let shift =
-            |time_us: i64| time_us.saturating_add(entry.time_offset_us).clamp(-limit, limit);
+        let shift = |time_us| shifted(time_us, entry.time_offset_us);
         (change.time_us, change.at_us) = (change.time_us.map(shift), None);
         change.sender = call.settings.caller.name();
         entry.meta.clone_from(&change.meta);
         Ok(change)
     }
+}
+
+fn shifted(time_us: i64, offset_us: i64) -> i64 {
+    let limit = limits::COUNTER as i64;
+    time_us.saturating_add(offset_us).clamp(-limit, limit)
+}
+
+/// Also one that is in quotes, or is written like `7.0`.
+fn whole_number(value: &RawValue) -> Option<u64> {
+    let text = value.get().trim_matches('"');
+    text.strip_suffix(".0").unwrap_or(text).parse().ok()
 }
 
 fn with_the_removed(network: &Network) -> Network {

@@ -390,7 +390,7 @@ fn a_refusal_waits_for_a_leader_and_names_its_sending_alike_each_time() {
     let mut first = None;
     for _leader in 0..2 {
         let [ToLeader::Refuse(lines), ..] = &script.messages()[..] else { panic!() };
-        let told: Vec<_> = lines.iter().map(|it| (it.sending, it.reporter.is_some())).collect();
+        let told: Vec<_> = lines.iter().map(|it| (it.sending, !it.reports.is_empty())).collect();
         // The malformed line's isn't the one that it would have once mended.
         assert!(matches!(told[..], [(Some(0), true), (Some(1..), true)]), "{told:?}");
         assert_eq!((&told, script.read(call).as_str()), (&*first.get_or_insert(told.clone()), ""));

@@ -37,8 +37,8 @@ fn a_refused_or_held_report_is_a_blind_spot_by_the_time_that_its_sender_hears() 
     let good = |seq| spine(seq, "10.1.2.1");
     let cases = [
         (String::new(), spine(1, "10.1.2.0/99"), good(1)),
-        // Its `seq` is unreadable, so the line before it mustn't pass for the mended one.
-        (String::new(), good(1) + &with(good(2), "seq", json!("two")), good(2)),
+        // Its `seq` is malformed, and the line before it mustn't pass for the mended one.
+        (String::new(), good(1) + &with(good(2), "seq", json!("2")), good(2)),
         // A held report is given up only behind a refusal.
         (String::new(), good(2) + "{}\n", good(1) + &good(2)),
         (good(1), spine(1, "10.1.2.2"), spine(2, "10.1.2.2")),

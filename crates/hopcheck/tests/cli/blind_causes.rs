@@ -27,6 +27,11 @@ fn resync(more: Value) -> String {
     line("spine1", more, &ops).replacen('{', r#"{"resync": true, "#, 1)
 }
 
+/// One whose time shows it to be later than every refusal so far, whatever the clocks' error.
+fn later_resync(seq: u64) -> String {
+    resync(json!({"seq": seq, "time_us": hopcheck_api::unix_us() + 2_000}))
+}
+
 fn listed(cluster: &Cluster, list: &str) -> Vec<String> {
     let status = eventually("there is a leader", || {
         Some(cluster.status()).filter(|it| it["blind_spots"].is_array())
@@ -102,7 +107,7 @@ fn so_does_one_that_is_laid_out_over_many_lines_or_packed_and_cut() {
     // The line that names the switch has neither `seq` nor `ops`.
     cluster.submit(&change("spine1", 1, &[])).exits(0);
     assert_eq!(blind(&cluster), ["spine1"]);
-    cluster.submit(&resync(json!({"seq": 2}))).exits(0);
+    cluster.submit(&later_resync(2)).exits(0);
     assert!(blind(&cluster).is_empty());
 
     // A gzip header and one stored block, which isn't the last.
@@ -128,7 +133,7 @@ fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
     let cases = [
         (bad("spine1", 2), at(1), good(2)),
         (bad("spine1", 50_002), at(50_000), at(50_003)),
-        (bad("spine1", GARBLED) + &bad("spine1", 50_005), at(50_004), at(50_006)),
+        (bad("spine1", 50_004) + &bad("spine1", 50_006), at(50_004), at(50_006)),
         (bad("spine1", 3_000_000), at(50_007), at(3_000_001)),
     ];
     for (refused, older, mend) in cases {
@@ -145,6 +150,8 @@ fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
     }
     cluster.submit(&bad("spine1", GARBLED)).exits(2);
     cluster.submit(&at(3_000_002)).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
+    cluster.submit(&later_resync(3_000_003)).exits(0);
     assert!(blind(&cluster).is_empty());
 }
 
@@ -158,7 +165,7 @@ fn quoted(seq: u64) -> String {
 }
 
 #[test]
-fn each_report_with_an_unreadable_seq_needs_one_of_its_own_however_often_it_is_sent() {
+fn each_report_with_its_seq_in_quotes_needs_one_of_its_own_however_often_it_is_sent() {
     let mut cluster = Cluster::fabric(&[]);
     for _ in 0..2 {
         cluster.submit(&(quoted(1) + &quoted(2))).exits(2);
@@ -183,9 +190,11 @@ fn an_earlier_report_does_not_mend_a_refused_one_with_no_readable_seq() {
 
     // With unreadable operations too, nothing can show which report it was.
     cluster.submit(&bad("spine1", 4).replace(r#""seq":4"#, r#""seq":"four""#)).exits(2);
-    cluster.submit(&numbered(3)).exits(0);
-    assert_eq!(blind(&cluster), ["spine1"]);
-    cluster.submit(&resync(json!({"seq": 4}))).exits(0);
+    for earlier in [numbered(3), resync(json!({"seq": 4}))] {
+        cluster.submit(&earlier).exits(0);
+        assert_eq!(blind(&cluster), ["spine1"]);
+    }
+    cluster.submit(&later_resync(5)).exits(0);
     assert!(blind(&cluster).is_empty());
 }
 
@@ -218,19 +227,30 @@ fn nor_does_one_with_the_same_ops_and_another_time() {
 
 /// The cluster gets the same lines from a switch that mends the `seq` of its first report.
 #[test]
-#[should_panic = "the switch is trusted"]
-fn known_issue_nor_does_one_with_the_same_ops_and_no_time() {
-    assert!(lacks_a_report(&third_report_comes_first([None; 3]).0), "the switch is trusted");
+fn nor_does_one_with_the_same_ops_and_no_time() {
+    let (cluster, third) = third_report_comes_first([None; 3]);
+    assert!(lacks_a_report(&cluster));
+    cluster.submit(&third).exits(0);
+    assert!(lacks_a_report(&cluster));
+    vouch(&cluster);
+    assert!(blind(&cluster).is_empty());
 }
 
-/// It gets the same from a switch that answers the refusal with a resync.
 #[test]
-#[should_panic = "the switch is trusted"]
-fn known_issue_nor_does_an_earlier_resync() {
-    let cluster = Cluster::fabric(&[]);
-    cluster.submit(&quoted(2)).exits(2);
-    cluster.submit(&resync(json!({"seq": 1}))).exits(0);
-    assert!(lacks_a_report(&cluster), "the switch is trusted");
+fn nor_does_an_earlier_resync() {
+    let now_us = hopcheck_api::unix_us();
+    for (refused, earlier) in [
+        (json!({"seq": "2"}), json!({"seq": 1})),
+        (json!({"seq": "two"}), json!({"seq": 1})),
+        (json!({"time_us": now_us - 10_000}), json!({"seq": 1, "time_us": now_us - 20_000})),
+    ] {
+        let cluster = Cluster::fabric(&[]);
+        cluster.submit(&line("spine1", refused.clone(), &[route("10.1.2.2", &["t2"])])).exits(2);
+        cluster.submit(&resync(earlier));
+        assert!(lacks_a_report(&cluster), "{refused}");
+        cluster.submit(&later_resync(3));
+        assert!(!lacks_a_report(&cluster), "{refused}");
+    }
 }
 
 #[test]
@@ -245,7 +265,7 @@ fn a_file_with_some_garbled_seqs_is_mended_by_the_same_file_without() {
 
 #[test]
 fn a_garbled_file_that_was_sent_to_two_leaders_is_mended_by_its_reports_or_by_a_resync() {
-    for mend in [[1, 2, 3].map(numbered).concat(), resync(json!({"seq": 1}))] {
+    for mend in [[1, 2, 3].map(numbered).concat(), resync(json!({"seq": 3}))] {
         let mut cluster = Cluster::fabric(&[]);
         let file = [1, 2, 3].map(quoted).concat();
         cluster.submit(&file).exits(2);
@@ -336,7 +356,17 @@ fn reports(hosts: &[u64], first: u64) -> Vec<String> {
 #[test]
 fn different_reports_that_clashed_may_be_resent_in_any_order() {
     assert!(!is_blind_after(&reports(&[1, 2], 1), &reports(&[2, 1], 3).concat()));
-    assert!(!is_blind_after(&reports(&[1, 2, 2], 1), &reports(&[2, 1], 4).concat()));
+    assert!(!is_blind_after(&reports(&[1, 2, 2], 1), &reports(&[2, 1, 2], 4).concat()));
+}
+
+#[test]
+fn a_report_that_got_in_ahead_of_a_resent_one_for_its_route_is_needed_again() {
+    let report = |seq, port| change("spine1", seq, &[route("10.1.9.1", &[port])]);
+    let (refused, mut recorded) = ([report(1, "t1")], report(2, "t2") + &report(3, "t1"));
+    assert!(is_blind_after(&refused, &recorded));
+    recorded += &report(4, "t2");
+    assert!(!is_blind_after(&refused, &recorded));
+    assert!(!is_blind_after(&refused, &(numbered(2) + &report(3, "t1"))));
 }
 
 #[test]
@@ -351,31 +381,31 @@ fn but_none_is_mended_by_its_earlier_twin() {
 }
 
 #[test]
-#[should_panic = "the switch is trusted"]
-fn known_issue_a_malformed_resync_that_is_resent_mends_no_later_clash() {
+fn a_malformed_resync_that_is_resent_mends_no_later_clash() {
     let refused = [resync(json!({"seq": 1, "vendor": 1})), numbered(2)];
-    assert!(is_blind_after(&refused, &resync(json!({"seq": 3}))), "the switch is trusted");
+    assert!(is_blind_after(&refused, &resync(json!({"seq": 3}))));
 }
 
 #[test]
-#[should_panic = "the switch is blind"]
-fn known_issue_a_resync_that_was_malformed_and_then_clashed_mends_both() {
+fn a_resync_that_was_malformed_and_then_clashed_mends_both() {
     let refused = [json!({"seq": 1, "vendor": 1}), json!({"seq": 1})].map(resync);
-    assert!(!is_blind_after(&refused, &resync(json!({"seq": 3}))), "the switch is blind");
+    assert!(!is_blind_after(&refused, &resync(json!({"seq": 3}))));
 }
 
 #[test]
 fn two_garbled_reports_with_one_text_count_as_two_if_another_came_between() {
     let cluster = Cluster::fabric(&[]);
-    let ops = ["t2", "t1", "t2"].map(|port| [route("10.1.9.1", &[port])]);
-    for ops in &ops {
-        cluster.submit(&line("spine1", json!({}), ops)).exits(2);
+    let now_us = hopcheck_api::unix_us();
+    let report = |place: i64, mut more: Value| {
+        more["time_us"] = json!(now_us - 10_000 * (4 - place));
+        line("spine1", more, &[route("10.1.9.1", &[["t1", "t2"][place as usize % 2]])])
+    };
+    (1..=3).for_each(|place| _ = cluster.submit(&report(place, json!({}))).exits(2));
+    for place in 1..=3 {
+        assert!(lacks_a_report(&cluster), "report {place} is missing");
+        cluster.submit(&report(place, json!({"seq": place})));
     }
-    for (seq, ops) in (1..).zip(&ops) {
-        assert_eq!(blind(&cluster), ["spine1"], "report {seq} is missing");
-        cluster.submit(&change("spine1", seq, ops));
-    }
-    assert!(blind(&cluster).is_empty());
+    assert!(!lacks_a_report(&cluster));
 }
 
 #[test]

@@ -21,6 +21,11 @@ impl<T> Sequencer<T> {
         (Seq(1)..=self.holds.placed(switch)).contains(&seq) || self.holds.get(switch, seq).is_some()
     }
 
+    /// Two times that are closer than this may be in either order.
+    pub fn near_us(&self) -> u64 {
+        self.settings.map_or(0, |it| it.near_us())
+    }
+
     /// The held changes with their tags, by switch and `seq`. A copy is listed like the original.
     pub fn held(&self) -> impl Iterator<Item = (&Change, &T, Wait)> {
         let all = self.holds.switches().flat_map(|switch| self.holds.queue(switch));

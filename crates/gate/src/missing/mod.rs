@@ -1,0 +1,124 @@
+//! What the log lacks of one switch: its refused reports, its held ones, and what a restore lost.
+
+mod earlier;
+
+use std::collections::BTreeMap;
+
+use hopcheck_messages::BlindCause;
+use hopcheck_model::{Change, Name, Position, Seq, SwitchId};
+use serde::{Deserialize, Serialize};
+
+use crate::blobs::{self, Blobs};
+use crate::owed::{Debts, Owed, Payment};
+
+/// A [`Stored`].
+pub const BLOB: &str = "gate.owed";
+
+/// This and its parts are stored formats.
+#[derive(Serialize, Deserialize)]
+pub struct Stored<M = Missing> {
+    /// The last generation of the log that has been noted.
+    pub generation: u64,
+    pub missing: BTreeMap<SwitchId, M>,
+    /// The same for names that no switch has had.
+    pub unadded: BTreeMap<Name, M>,
+    /// What is left of that generation's restore.
+    pub aftermath: Option<Aftermath>,
+    /// The last position that all this takes account of.
+    pub through: Option<Position>,
+}
+
+/// After a restore, any new switch may be one that the lost history had.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "(u64, u32)", into = "(u64, u32)")]
+pub struct Aftermath {
+    /// The switches with lower ids have been made blind.
+    pub slots: u32,
+}
+
+/// Its stored form begins with a time, at which some releases end it.
+impl From<(u64, u32)> for Aftermath {
+    fn from((_, slots): (u64, u32)) -> Self {
+        Self { slots }
+    }
+}
+
+impl From<Aftermath> for (u64, u32) {
+    fn from(aftermath: Aftermath) -> Self {
+        (u64::MAX, aftermath.slots)
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Missing {
+    /// In Unix time.
+    pub since_us: u64,
+    pub debts: Debts,
+    /// Until this `seq` is placed or skipped.
+    pub held: Option<Seq>,
+    /// The log has been restored, and may have lost any of its changes.
+    pub is_restored: bool,
+}
+
+/// What a switch needs because a report was refused or is held.
+pub enum Lack {
+    Seq(Seq),
+    /// Those of a report whose `seq` another change has, or couldn't be read.
+    Ops,
+}
+
+impl Missing {
+    pub fn new(since_us: u64) -> Self {
+        Self { since_us, ..Self::default() }
+    }
+
+    pub fn is_nothing(&self) -> bool {
+        self.lack().is_none() && !self.is_restored
+    }
+
+    pub fn lack(&self) -> Option<Lack> {
+        let gap = self.debts.last_gap().max(self.held);
+        gap.map(Lack::Seq).or((!self.debts.is_empty()).then_some(Lack::Ops))
+    }
+
+    /// A change that is no report takes the switch's next `seq`. Says whether that is news.
+    pub fn note_seq_taken(&mut self, seq: Seq, now_us: u64) -> bool {
+        let before = self.debts.clone();
+        self.debts.lose_seqs();
+        // A held report may wait for one that never came, and that has now lost its `seq`.
+        if self.held.is_some() {
+            self.debts.add(Owed::opaque(seq, now_us));
+        }
+        self.debts != before
+    }
+
+    pub fn fill_through(&mut self, placed: Seq) {
+        self.held.take_if(|it| *it <= placed);
+        self.debts.fill_through(placed);
+    }
+
+    /// Takes in a placed change. Says whether it is a refused report that has come again.
+    pub fn mend(&mut self, change: &Change, now_us: u64) -> bool {
+        self.held.take_if(|it| *it <= change.seq);
+        self.is_restored &= !change.may_skip();
+        !self.debts.is_empty() && self.debts.pay(&Payment::of(change, now_us))
+    }
+
+    /// The cause that takes most to mend, and the `seq` of a report that would help.
+    pub fn cause(&self) -> (BlindCause, Option<Seq>) {
+        let lost = || self.debts.iter().filter(|it| !it.is_gap);
+        match (self.debts.last_gap(), lost().next()) {
+            _ if self.is_restored => (BlindCause::Restored, None),
+            _ if lost().any(|it| it.seq.is_none()) => (BlindCause::Refused, None),
+            _ if lost().any(|it| it.fingerprint.digest.is_none()) => (BlindCause::Clash, None),
+            (Some(gap), _) => (BlindCause::Refused, Some(gap)),
+            (None, Some(first)) => (BlindCause::Clash, first.seq),
+            (None, None) => (BlindCause::Held, self.held),
+        }
+    }
+}
+
+/// As any release stored it.
+pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
+    blobs::read(blobs, BLOB).unwrap_or_else(|| earlier::read(blobs, now_us))
+}

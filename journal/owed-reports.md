@@ -1,0 +1,58 @@
+# One ordered list of what a switch owes
+
+## The problem
+
+A refused report makes its switch blind until the log has what that report did. Release 0.6.0 kept three structures for this: the highest refused
+`seq`, a map of clashes by digest, and a list of reports with no readable `seq`. The order among them was lost, and special cases guessed it back.
+Four known issues came from that (R45, R46, R47 and R73, which is L89), and so did the early trusts that a tester's random resends flagged and
+nobody reduced ([last round](last-round.md)).
+
+## The design
+
+`gate/src/owed.rs` has one list for each switch, in order of arrival. An entry has what could be read of the line: its `seq`, the digest of its
+operations, its time, and whether it may be a resync. A change pays for an entry only if it is known to be that report or a later one.
+
+The test, `gate/tests/owed.rs`, plays a sender against the real `BlindSpots` and `Sequencer`, with failovers and slow look-ups. Its judge has only the
+sender's history: a trusted switch's record must equal the sender's tables. The last run had 1,000,000 histories and no early trust. The share that
+resending alone mended, with 40% of lines damaged:
+
+| trouble | untimed | timed |
+|---|---|---|
+| Malformed lines | 100% | 100% |
+| The same, out of order | 93% | 94% |
+| Some with no `seq` | 55% | 82% |
+| The sender has begun again at 1 | 94% | 95% |
+| All at once | 31% | 54% |
+
+The rest needed a resync. One with a later time mended every history. The old code wasn't run through this test, since its interface differs.
+
+## What the design on paper lacked
+
+Each of these was found by reading or by the test, and none is in the page that the work began from.
+
+- **Reports that overtake.** A sender that begins again at 1 has its first reports refused, and its later ones recorded. Resending the first then undoes
+  the later. So an entry has the digests of up to eight keys, and a recorded report that overlaps an earlier debt is owed again. This is the likeliest cause of
+  the early trusts that weren't reduced. Owing *every* later report is simpler, but a switch that keeps reporting could then never catch up without a resync.
+- **Numbers that shift.** A report that is resent under a new `seq` takes the free `seq` of another refused one. All gaps then count as used. The test found
+  two more ways to this: an earlier report whose operations are unknown, and a resync with no `seq`.
+- **A report that is early pays for nothing.** At first it paid for its twin and was owed again in the same place. Seed 323 showed that it may be a new report, which
+  then went unpaid.
+- **A clash is found late,** by a look-up in the ledger, while later reports are placed. The entry keeps its place of arrival, and those reports are replayed against it.
+  A barrier now waits for such look-ups too, or an agent's burst would overtake its refused report.
+
+## Lines with no `seq` and no time
+
+A correct resend of such a line and an earlier report with the same operations are the very same bytes. 0.6.0 trusted both. Now neither pays, and it takes a resync
+with a later time, a vouch or a retirement. To keep that narrow, the gateway reads `"7"` and `7.0` as 7 for this purpose, which covers the mistakes that the old tests had thought of.
+The rule that a `seq` over a billion ahead is garbled went too: a resync's later time pays for any gap.
+
+## What is assumed
+
+Three failures of the test were the model sender's fault, and each is now excluded there with its reason. They come to one assumption: **a report under a new `seq` says
+that the switch installed it at that point.** A sender that sends an old report again, after a later one for the same rule has made up for it, is believed. So is one that repeats recorded
+reports under new numbers, while the rest are still on their way. And two refused lines with the same `seq`, operations and time are one report.
+
+## Past the retention (L87, R72)
+
+A report whose `seq` is older than the history is compared with the tables. If a later change has altered its rules, it can't be told from the report of a renumbered switch, so it is
+refused and owed. Keeping a digest for every `seq` would settle it, at 8 bytes a change without bound. Its expected failure is now a plain test of this.

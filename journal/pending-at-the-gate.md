@@ -1,0 +1,28 @@
+# The gate beside an agent
+
+This is the gate's half of the design in which an agent only reports, and names nothing.
+
+## The problem
+
+The gate let the record run any number of steps ahead of a router, and took a `seq` whenever it liked. So a controller's first change could collide with a burst of
+reports (R36), an unshut could be gated before the shut was seen (R49, R51), and groups existed that the kernel has no name for (R34, R35).
+
+## The handshake
+
+Progress reports already flow every 20 ms, so they carry it. They travel as datagrams too, and may be lost, late or reordered. A flag that says "I am quiet now" would need
+retracting, and the retraction could be overtaken. So both fields are promises that stay true: `installed`, and "my first report above this `seq` goes alone". The leader keeps maxima,
+and the agent's lone report closes the gate by arriving. A plain datagram kept its 40 bytes, so 0.6.0's sources work unchanged.
+
+Asking the agent for a lease before each change was the other option. It costs a round trip to the router for each change, and a channel from the leader to agents, which doesn't exist.
+
+## Choices
+
+- **Checked twice.** The check that counts is at the head of the line, against those that passed in the same batch. One at admission only saves judging, and keeps a change that meets
+  a report's `seq` from being answered `held`.
+- **The second of patience** counts from when the change came, or from its switch's last gated change if that is later. From arrival alone, the tail of a long file would get no wait. From its own first
+  wait, 10,000 changes to one route would take 10,000 s.
+- **Nothing is stored.** A new leader takes everything to be pending until `installed` reaches what it inherited. That costs `unknown` on one switch, for as long as one of its changes is pending.
+- **A shut under a pending multipath route** (R15) waits at both ends of the link. Only the far end's shut was a wrong answer, but the wait is short.
+- **`installed` counts only once the reports before it are placed.** Otherwise the shut could pass between the confirmation and the report that doubts the route.
+
+`cluster/tests/fleet/pending.rs` has the tests. All nine failed with the checks switched off, and the random one passed 1,500 seeds.
