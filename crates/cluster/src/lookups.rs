@@ -5,19 +5,22 @@ use std::ops::ControlFlow;
 
 use hopcheck_gate::{LookedUp, Lookup};
 use hopcheck_ledger::{Error, Ledger, Query, Record};
-use hopcheck_model::{PortRoles, Position, Scope, UnknownPorts, Verdict};
+use hopcheck_model::{Inventory, Position, Scope, UnknownPorts, Verdict};
 
 use crate::undoings::undoings;
 
 /// For [`Output::ReadForGate`](crate::Output::ReadForGate).
 pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
     Ok(match lookup {
-        Lookup::Ports { unknown, wants_roles } => {
-            let roles = if wants_roles { roles(ledger) } else { Ok(PortRoles::default()) };
-            LookedUp::Ports(match roles.and_then(|it| Ok((still_unknown(ledger, unknown)?, it))) {
-                Err(Error::Loading) => None,
-                read => Some(read?),
-            })
+        Lookup::Ports { unknown, wants_inventory } => {
+            let inventory =
+                if wants_inventory { inventory(ledger) } else { Ok(Inventory::default()) };
+            LookedUp::Ports(
+                match inventory.and_then(|it| Ok((still_unknown(ledger, unknown)?, it))) {
+                    Err(Error::Loading) => None,
+                    read => Some(read?),
+                },
+            )
         }
         Lookup::Inverse { id, change, through } => {
             LookedUp::Inverse(id, crate::inverses::inverse(ledger, change, through)?)
@@ -30,12 +33,12 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
     })
 }
 
-fn roles(ledger: &Ledger) -> Result<PortRoles, Error> {
-    let mut roles = PortRoles::default();
+fn inventory(ledger: &Ledger) -> Result<Inventory, Error> {
+    let mut inventory = Inventory::default();
     for rules in ledger.tables(&Scope::default(), ledger.head().position)? {
-        rules?.for_each(|switch, op| roles.learn(switch, op));
+        rules?.for_each(|switch, op| inventory.learn(switch, op));
     }
-    Ok(roles)
+    Ok(inventory)
 }
 
 /// Routes come last, so most ports are found without reading any.

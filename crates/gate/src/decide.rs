@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::Answer;
-use hopcheck_model::{Footprint, Judgement, PortRoles, Position, Seq, SwitchId, Verdict};
+use hopcheck_model::{Footprint, Judgement, Position, Seq, SwitchId, Verdict};
 
 use crate::candidate::Candidate;
 use crate::line::LineEntry;
@@ -18,7 +18,7 @@ enum Fate {
     Placed,
     /// It is a copy, and its original has yet to be decided.
     Again,
-    /// The waivers, the ports' roles or the agents aren't those that it joined the line with.
+    /// The waivers, the inventory or the agents aren't those that it joined the line with.
     AllAgain,
     Yields,
     KeptBack,
@@ -63,11 +63,10 @@ impl<T: Clone> Gate<T> {
                     overtaking.iter_mut().for_each(|it| it.overtaken.add(entry.ranges()));
                     ahead.push(&entry.candidate);
                     self.pending.handle_passed(&entry.candidate.step, view.now_us);
-                    let sets_roles =
-                        entry.candidate.step.ops().any(|it| PortRoles::are_set_by(it.1));
+                    let narrows_checks = self.port_checks.are_narrowed_by(&entry.candidate.step);
                     passed.push((entry.candidate, Some(entry.judgement)));
-                    // The next must be checked against those.
-                    if sets_roles {
+                    // The next must be checked against what this one leaves.
+                    if narrows_checks {
                         break;
                     }
                 }

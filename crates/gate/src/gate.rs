@@ -223,7 +223,7 @@ impl<T: Clone> Gate<T> {
 
     /// The base is being replaced, so every undecided candidate is judged afresh.
     pub fn handle_new_base(&mut self) {
-        self.port_checks.forget_roles();
+        self.port_checks.forget_inventory();
         let mut again = Vec::new();
         for explanation in self.explanations.drain(..) {
             self.out.forget(explanation.trial);

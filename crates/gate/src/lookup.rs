@@ -6,7 +6,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hopcheck_messages::Attempt;
 use hopcheck_model::{
-    Inverse, Network, PortRoles, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
+    Inventory, Inverse, Network, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::EditId;
 pub enum Lookup {
     Ports {
         unknown: UnknownPorts,
-        wants_roles: bool,
+        wants_inventory: bool,
     },
     Retries(Retried),
     Shelved(Vec<ShelfKey>),
@@ -50,9 +50,9 @@ pub struct KeyedLine {
 /// Answers a [`Lookup`].
 #[derive(Debug)]
 pub enum LookedUp {
-    /// Those that the tables don't know either, and the roles if they were wanted. `None` while a
+    /// Those that the tables don't know either, and the inventory if it was wanted. `None` while a
     /// base is being loaded.
-    Ports(Option<(UnknownPorts, PortRoles)>),
+    Ports(Option<(UnknownPorts, Inventory)>),
     /// One for each that was asked about. A verdict is absent if it is no longer retained.
     Retries {
         verdicts: Vec<Option<Verdict>>,

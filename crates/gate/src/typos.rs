@@ -1,12 +1,12 @@
 //! Steps that name a port which the network lacks. Each waits until its switches' tables have been
 //! read, and is refused if they don't know the port either. So is one that sends traffic out of a
-//! management port. The ports' roles are read once, and then followed.
+//! management port, or deletes a filter that a device lacks. Those are told by the [`Inventory`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_model::json::Malformed;
-use hopcheck_model::{Network, Op, PortRoles, Seq, Step, SwitchId, UnknownPorts};
+use hopcheck_model::{Inventory, Network, Op, Seq, Step, SwitchId, UnknownPorts};
 use hopcheck_order::Obstacle;
 use smallvec::{SmallVec, smallvec};
 
@@ -32,15 +32,15 @@ enum Proposal<T> {
 pub struct PortChecks<T> {
     waiting: Vec<(Proposal<T>, UnknownPorts)>,
     asked: Vec<(Proposal<T>, UnknownPorts)>,
-    roles: PortRoles,
-    /// Until those have been read, what the steps that this gate saw placed do to them.
+    inventory: Inventory,
+    /// Until it has been read, what the steps that this gate saw placed do to it.
     unlearned: Vec<(SwitchId, Op)>,
-    reading: RoleReading,
+    reading: Reading,
     is_asking: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum RoleReading {
+enum Reading {
     Due,
     Asked,
     Done,
@@ -48,40 +48,44 @@ enum RoleReading {
 
 impl<T> PortChecks<T> {
     pub fn new() -> Self {
-        let (waiting, asked, roles, unlearned) = Default::default();
-        Self { waiting, asked, roles, unlearned, reading: RoleReading::Due, is_asking: false }
+        let (waiting, asked, inventory, unlearned) = Default::default();
+        Self { waiting, asked, inventory, unlearned, reading: Reading::Due, is_asking: false }
     }
 
-    pub fn forget_roles(&mut self) {
-        (self.roles, self.unlearned) = Default::default();
-        self.reading = RoleReading::Due;
+    pub fn forget_inventory(&mut self) {
+        (self.inventory, self.unlearned) = Default::default();
+        self.reading = Reading::Due;
     }
 
     pub fn handle_placed(&mut self, step: &Step) {
-        for (switch, op) in step.ops().filter(|(_, op)| PortRoles::are_set_by(op)) {
+        for (switch, op) in step.ops().filter(|(_, op)| Inventory::is_set_by(op)) {
             match self.reading {
-                RoleReading::Done => self.roles.learn(switch, op),
+                Reading::Done => self.inventory.learn(switch, op),
                 _ => self.unlearned.push((switch, op.clone())),
             }
         }
     }
 
-    /// Whether the candidate keeps off the management ports, as of the last step placed.
+    /// Whether the candidate agrees with the inventory, as of the last step placed.
     pub fn allows(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
-        let mut roles = self.roles.for_step(&candidate.step);
-        candidate.changes().iter().all(|it| roles.check(it, candidate.network(view)).is_ok())
+        let mut inventory = self.inventory.for_step(&candidate.step);
+        candidate.changes().iter().all(|it| inventory.check(it, candidate.network(view)).is_ok())
     }
 
-    /// Whether the roles have yet to be read, or forbid it and may be altered by one that is ahead.
+    pub fn are_narrowed_by(&self, step: &Step) -> bool {
+        self.inventory.is_narrowed_by(step)
+    }
+
+    /// Whether the inventory has yet to be read, or forbids it and may be altered by one that is ahead.
     pub fn must_wait(&self, candidate: &Candidate<T>, ahead: &Ahead, view: &View<T>) -> bool {
-        self.lacks_roles(&candidate.step, candidate.network(view))
+        self.lacks_inventory(&candidate.step, candidate.network(view))
             || candidate.seqs().any(|(switch, _)| ahead.seqs.contains_key(&switch))
                 && !self.allows(candidate, view)
     }
 
-    fn lacks_roles(&self, step: &Step, network: &Network) -> bool {
-        self.reading != RoleReading::Done
-            && step.changes.iter().any(|it| PortRoles::bear_on(it, network))
+    fn lacks_inventory(&self, step: &Step, network: &Network) -> bool {
+        self.reading != Reading::Done
+            && step.changes.iter().any(|it| Inventory::bears_on(it, network))
     }
 
     pub fn candidates(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
@@ -109,8 +113,9 @@ impl<T: Clone> Gate<T> {
             return None;
         }
         candidate.unknown_ports.iter().for_each(|read| unknown.keep(read));
-        let roles = self.port_checks.roles.for_step(&candidate.step);
-        let Err(typo) = self.check_step(&candidate.step, (unknown, roles), network, view) else {
+        let inventory = self.port_checks.inventory.for_step(&candidate.step);
+        let Err(typo) = self.check_step(&candidate.step, (unknown, inventory), network, view)
+        else {
             return Some(candidate);
         };
         self.refuse(candidate, typo, view);
@@ -119,7 +124,7 @@ impl<T: Clone> Gate<T> {
 
     pub(crate) fn check_dry_run(&mut self, run: DryRun<T>, view: &View<T>) {
         let unknown = UnknownPorts::of(&run.step.changes, &run.network);
-        if unknown.is_empty() && !self.port_checks.lacks_roles(&run.step, &run.network) {
+        if unknown.is_empty() && !self.port_checks.lacks_inventory(&run.step, &run.network) {
             self.start_without_typos(run, unknown, view);
         } else {
             self.port_checks.waiting.push((Proposal::DryRun(run.into()), unknown));
@@ -129,9 +134,9 @@ impl<T: Clone> Gate<T> {
     /// Has the tables read for those whose switches' earlier changes are all decided.
     pub(crate) fn ask_for_ports(&mut self, view: &View<T>) {
         let PortChecks { waiting, asked, reading, is_asking, .. } = &mut self.port_checks;
-        // The roles are read ahead, so that no proposal has to wait for them.
-        let wants_roles = *reading != RoleReading::Done;
-        if waiting.is_empty() && !wants_roles || *is_asking || !view.can_place {
+        // The inventory is read ahead, so that no proposal has to wait for it.
+        let wants_inventory = *reading != Reading::Done;
+        if waiting.is_empty() && !wants_inventory || *is_asking || !view.can_place {
             return;
         }
         let in_line = self.line.entries.iter().flat_map(|entry| entry.candidate.seqs());
@@ -158,10 +163,10 @@ impl<T: Clone> Gate<T> {
                 }
             }
         }
-        if wants_roles || !asked.is_empty() {
+        if wants_inventory || !asked.is_empty() {
             *is_asking = true;
-            *reading = if wants_roles { RoleReading::Asked } else { RoleReading::Done };
-            self.out.actions.push(Action::LookUp(Lookup::Ports { unknown: all, wants_roles }));
+            *reading = if wants_inventory { Reading::Asked } else { Reading::Done };
+            self.out.actions.push(Action::LookUp(Lookup::Ports { unknown: all, wants_inventory }));
         }
         self.queue.put_back(again);
     }
@@ -169,18 +174,18 @@ impl<T: Clone> Gate<T> {
     /// `read` begins with those that the tables don't know. Without it, they couldn't be read just then.
     pub(crate) fn finish_port_checks(
         &mut self,
-        read: Option<(UnknownPorts, PortRoles)>,
+        read: Option<(UnknownPorts, Inventory)>,
         view: &View<T>,
     ) {
         self.port_checks.is_asking = false;
         let asked = std::mem::take(&mut self.port_checks.asked);
         // One that began before the base was replaced is void.
-        let read = read.filter(|_| self.port_checks.reading != RoleReading::Due);
-        let Some((left, roles)) = read else { return self.port_checks.waiting.extend(asked) };
-        let PortChecks { roles: known, unlearned, reading, .. } = &mut self.port_checks;
-        if std::mem::replace(reading, RoleReading::Done) == RoleReading::Asked {
+        let read = read.filter(|_| self.port_checks.reading != Reading::Due);
+        let Some((left, inventory)) = read else { return self.port_checks.waiting.extend(asked) };
+        let PortChecks { inventory: known, unlearned, reading, .. } = &mut self.port_checks;
+        if std::mem::replace(reading, Reading::Done) == Reading::Asked {
             // The reading may have some of these steps, and learning one twice does no harm.
-            *known = roles;
+            *known = inventory;
             std::mem::take(unlearned).iter().for_each(|(switch, op)| known.learn(*switch, op));
         }
         let mut again = Vec::new();
@@ -198,9 +203,9 @@ impl<T: Clone> Gate<T> {
 
     fn start_without_typos(&mut self, run: DryRun<T>, mut unknown: UnknownPorts, view: &View<T>) {
         let DryRun { asker, mut step, atomic, asked, network } = run;
-        let mut roles = self.port_checks.roles.for_step(&step);
+        let mut inventory = self.port_checks.inventory.for_step(&step);
         let (Asker::Changes(tags), false) = (&asker, atomic) else {
-            return match self.check_step(&step, (unknown, roles), &network, view) {
+            return match self.check_step(&step, (unknown, inventory), &network, view) {
                 Ok(()) => self.dry_runs.start(asker, step, atomic, (asked, network), view),
                 Err(typo) => self.out.refuse(asker, typo),
             };
@@ -208,7 +213,7 @@ impl<T: Clone> Gate<T> {
         let mut kept = SmallVec::new();
         for (tag, change) in tags.iter().cloned().zip(std::mem::take(&mut step.changes)) {
             let checked = self.pending.check(&change, view);
-            let checked = checked.and_then(|()| roles.check(&change, &network));
+            let checked = checked.and_then(|()| inventory.check(&change, &network));
             match checked.and_then(|()| unknown.check(&change, &network)) {
                 Ok(()) => {
                     kept.push(tag);
@@ -225,13 +230,13 @@ impl<T: Clone> Gate<T> {
     fn check_step(
         &self,
         step: &Step,
-        (mut unknown, mut roles): (UnknownPorts, PortRoles),
+        (mut unknown, mut inventory): (UnknownPorts, Inventory),
         network: &Network,
         view: &View<T>,
     ) -> Result<(), Malformed> {
         step.changes.iter().try_for_each(|change| {
             self.pending.check(change, view)?;
-            unknown.check(change, network).and_then(|()| roles.check(change, network))
+            unknown.check(change, network).and_then(|()| inventory.check(change, network))
         })
     }
 }

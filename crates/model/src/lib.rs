@@ -14,6 +14,7 @@ mod ids;
 pub mod input;
 mod intent;
 mod interface;
+mod inventory;
 mod inverse;
 pub mod json;
 mod kinds;
@@ -53,10 +54,11 @@ pub use intent::{Intent, Must, Place};
 pub use interface::{
     Interface, InterfaceAddress, InterfacesHeading, Role, SwitchInterfaces, TunnelEnd,
 };
+pub use inventory::Inventory;
 pub use inverse::{Inverse, UndoNote};
 pub use kinds::{KINDS, Kinds};
 pub use local::{Local, LocalPrefixes};
-pub use management::{PortRoles, management_reaches};
+pub use management::management_reaches;
 pub use network::{Edit, EditError, Network, Port, Switch};
 pub use notice::{Notice, Restored, Resume};
 pub use outline::Outline;

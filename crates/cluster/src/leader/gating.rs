@@ -332,9 +332,9 @@ impl Leader {
                     self.log(&Entry::TurnedDown(some.to_vec()));
                 }
             }
-            // The gate has seen every step that the ledger may lack, so the roles need no new entry.
-            Action::LookUp(Lookup::Ports { unknown, wants_roles }) if unknown.is_empty() => {
-                self.outbox.push(Output::ReadForGate(Lookup::Ports { unknown, wants_roles }));
+            // The gate has seen every step that the ledger may lack, so the inventory needs no new entry.
+            Action::LookUp(Lookup::Ports { unknown, wants_inventory }) if unknown.is_empty() => {
+                self.outbox.push(Output::ReadForGate(Lookup::Ports { unknown, wants_inventory }));
             }
             // The gate keeps what the ledger may lack.
             Action::LookUp(lookup @ Lookup::Shelved(_)) => {

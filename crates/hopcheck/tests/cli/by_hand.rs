@@ -144,6 +144,37 @@ fn a_filter_to_a_management_port_is_in_doubt_on_a_cluster_until_it_is_mended() {
 }
 
 #[test]
+fn the_deletion_of_a_filter_that_a_device_lacks_is_refused() {
+    let dir = import_with_rules(&[("", RULES)]);
+    let mut cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    let base = std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+    cluster.run("load", &["-"], &base).exits(0);
+    let deny = json!({"op": "set_filter", "id": "f", "priority": 0, "match": {"dst": "192.0.2.7"}, "action": "deny"});
+    let lifting = |seq| change("r", seq, &[json!({"op": "delete_filter", "id": "f"})]);
+    let is_refused = |cluster: &Cluster, seq| {
+        let runs = [
+            offline(dir.path(), "plan", &lifting(1)),
+            cluster.run("submit", &["--dry-run", "-"], &lifting(seq)),
+            cluster.run("submit", &["--if-safe", "-"], &lifting(seq)),
+        ];
+        for run in runs.map(|it| it.exits(2)) {
+            assert!((run.stdout + &run.stderr).contains("has no filter"));
+        }
+    };
+    is_refused(&cluster, 1);
+    let lines = change("r", 1, &[deny]) + &lifting(2) + &lifting(3);
+    let verdicts = cluster.run("submit", &["--if-safe", "-"], &lines).exits(2).json();
+    assert_eq!(Vec::from_iter(verdicts.iter().map(|it| &it["recorded"])), [true, true, false]);
+    cluster.change_leader();
+    is_refused(&cluster, 3);
+
+    // A report states a fact, and a switch that only a controller writes has no other rules.
+    cluster.submit(&lifting(3)).exits(0);
+    cluster.submit(&change("r", 4, &[json!({"op": "clear"})]));
+    cluster.run("submit", &["--if-safe", "-"], &lifting(5)).exits(0);
+}
+
+#[test]
 fn a_cluster_passes_a_deny_by_hand_and_says_how_to_propose_any_other_filter() {
     let rules = RULES.replace("-i lan -o up2", &format!("-d {FAR}"));
     let dir = import_with_rules(&[

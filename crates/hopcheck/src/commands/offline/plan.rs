@@ -10,7 +10,7 @@ use hopcheck_engine::{Blind, Engine};
 use hopcheck_model::input::{Input, Line};
 use hopcheck_model::json::{self, FileError};
 use hopcheck_model::{
-    Change, Network, Outcome, PortRoles, Scope, Seq, SwitchId, Tables, UnknownPorts,
+    Change, Inventory, Network, Outcome, Scope, Seq, SwitchId, Tables, UnknownPorts,
 };
 use hopcheck_plan::{Blocked, Conclusion, DEFAULT_EFFORT, Local, Report, Wanted, list};
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,9 +76,9 @@ impl Args {
         file: &str,
     ) -> anyhow::Result<Engine> {
         let mut unknown = UnknownPorts::of(changes.iter().map(|(change, _)| change), network);
-        let mut roles = PortRoles::default();
+        let mut inventory = Inventory::default();
         let wants_tables = !unknown.is_empty()
-            || changes.iter().any(|(change, _)| PortRoles::bear_on(change, network));
+            || changes.iter().any(|(change, _)| Inventory::bears_on(change, network));
         let switches = changes.iter().filter(|_| wants_tables).map(|(change, _)| change.switch);
         let mut tables: BTreeMap<SwitchId, Tables> =
             switches.map(|it| (it, Tables::default())).collect();
@@ -91,13 +91,13 @@ impl Args {
         for (switch, tables) in tables {
             for op in tables.to_ops() {
                 unknown.learn(switch, &op);
-                roles.learn(switch, &op);
+                inventory.learn(switch, &op);
             }
         }
         for (change, line) in changes {
             unknown
                 .check(change, network)
-                .and_then(|()| roles.check(change, network))
+                .and_then(|()| inventory.check(change, network))
                 .map_err(|error| FileError::Malformed { place: json::place(file, *line), error })?;
         }
         Ok(engine)
