@@ -1,7 +1,9 @@
 """The web console in headless Chromium, and changes to show in it."""
 
+import contextlib
 import os
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -62,8 +64,9 @@ class Page:
         self.browser.get(link)
 
 
-@pytest.fixture
-def blank_page(tmp_path: Path) -> Iterator[Page]:
+@contextlib.contextmanager
+def browsing(home: Path, settings: dict[str, Any] | None = None) -> Iterator[Page]:
+    """The browser takes its certificates from `home`."""
     chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
     if not chromium or not driver:
         pytest.skip("this test needs chromium and chromedriver on the PATH")
@@ -73,12 +76,35 @@ def blank_page(tmp_path: Path) -> Iterator[Page]:
         options.add_argument(f"--{flag}")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
-    with Chrome(options, ChromeService(driver)) as browser:
+    options.add_experimental_option("prefs", settings or {})
+    with Chrome(options, ChromeService(driver, env={**os.environ, "HOME": str(home)})) as browser:
         browser.set_window_size(1400, 1200)
         yield Page(browser)
-        browser.save_screenshot(tmp_path / "last.png")
+        browser.save_screenshot(home / "last.png")
         problems = browser.execute("getLog", {"type": "browser"})["value"]
         assert [it for it in problems if it["source"] != "network"] == []
+
+
+def trust_and_hold(home: Path, authority: Path, credential: Path) -> None:
+    """Fills Chromium's store of certificates, by way of the manual's `openssl` command."""
+    if not all(map(shutil.which, ["openssl", "certutil", "pk12util"])):
+        pytest.skip("this test needs openssl, certutil and pk12util on the PATH")
+    store, bundle = home / ".pki/nssdb", home / "credential.p12"
+    store.mkdir(parents=True)
+    commands: list[list[str | Path]] = [
+        ["openssl", "pkcs12", "-export", "-in", credential, "-out", bundle, "-passout", "pass:"],
+        ["certutil", "-d", f"sql:{store}", "-N", "--empty-password"],
+        ["certutil", "-d", f"sql:{store}", "-A", "-n", "hopcheck", "-t", "C,,", "-i", authority],
+        ["pk12util", "-d", f"sql:{store}", "-i", bundle, "-W", ""],
+    ]
+    for command in commands:
+        subprocess.run(command, check=True)
+
+
+@pytest.fixture
+def blank_page(tmp_path: Path) -> Iterator[Page]:
+    with browsing(tmp_path) as page:
+        yield page
 
 
 @pytest.fixture

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from browser import browsing, trust_and_hold
 from conftest import HOPCHECK, Cluster, call, eventually, route
 
 from hopcheck import Change, Client, Rejected, Unreachable
@@ -164,3 +165,24 @@ def test_a_revoked_gateway_is_left_for_another_and_nothing_is_sent_to_its_creden
         finally:
             stand_in.shutdown()
     assert first_bytes == {b"\x16"}
+
+
+def test_a_browser_with_a_credential_finds_changes_by_their_sender(
+    secured: Cluster, tmp_path: Path
+) -> None:
+    with Client(secured.server, credential=credential(secured, "racks")) as racks:
+        seq = racks.next_seq("tor2")
+        racks.submit([{"switch": "tor2", "seq": seq, "ops": []}])
+    reader = credential(secured, "reader")
+    trust_and_hold(tmp_path, reader.with_name("authority.crt"), reader)
+    origin = f"https://{secured.gateways[0]}"
+    any_certificate = {f"{origin},*": {"setting": {"filters": [{}]}}}
+    settings = {"profile.content_settings.exceptions.auto_select_certificate": any_certificate}
+    with browsing(tmp_path, settings) as page:
+        page.browser.get(origin)
+        page.type("history", sender="reader\n")
+        page.shows("#found-note", "0 found")
+        page.type("history", sender="racks\n")
+        page.shows("#found li", f"tor2 seq {seq}")
+        page.click("#found button")
+        page.shows("#facts", "Senderracks")
