@@ -1,6 +1,7 @@
 """The client against stand-ins for gateways, whose connections fail in chosen ways."""
 
 import contextlib
+import itertools
 import json
 import multiprocessing
 import socket
@@ -186,18 +187,22 @@ def test_a_forked_process_takes_no_verdict_from_its_parents_watch() -> None:
         assert [it.position for it in lines] == [2]
 
 
-def test_a_gateway_that_has_missed_a_restore_gets_no_new_call_refused() -> None:
-    def following(log: str) -> Callable[[BaseHTTPRequestHandler], bytes]:
+def test_a_call_is_sent_only_once_a_gateway_with_a_leader_has_named_the_log() -> None:
+    named: list[str | None] = []
+
+    def led(polls: Iterator[bool]) -> Callable[[BaseHTTPRequestHandler], bytes]:
         def respond(request: BaseHTTPRequestHandler) -> bytes:
-            if request.path == "/healthz":
-                return answer().replace(b"\r\n", f"\r\nhopcheck-lineage: {log}\r\n".encode(), 1)
-            if log == "old":
-                return b""
-            is_meant = request.headers.get("hopcheck-lineage", log) == log
-            return SAFE if is_meant else answer({"error": "restored"}).replace(b"200", b"409")
+            if request.command == "POST":
+                named.append(request.headers["hopcheck-lineage"])
+                return SAFE
+            header = b"\r\nhopcheck-lineage: new\r\n" if next(polls) else b"\r\n"
+            return answer().replace(b"\r\n", header, 1)
 
         return respond
 
-    with gateway(following("old")) as first, gateway(following("new")) as second:
+    never = led(itertools.repeat(False))
+    late = led(itertools.chain([False] * 3, itertools.repeat(True)))
+    with gateway(never) as first, gateway(late) as second:
         client = Client(f"{first},{second}")
         assert in_time(lambda: client.edit([{"op": "add_vrf", "vrf": "red"}])).result == "safe"
+    assert named == ["new"]

@@ -14,23 +14,24 @@ pub(crate) struct Alteration<T> {
 }
 
 impl<T: Clone> Alteration<T> {
-    /// The first gateway to answer may have missed a restore, so this waits to hear which is best.
-    pub async fn new(client: &Client, message: T) -> Self {
-        client.gateways.surveyed().await;
+    pub fn new(message: T) -> Self {
         Self { message, log: OnceLock::new() }
     }
 
-    /// The request for the next try. A gateway that is old, or has never had a leader, names no log.
+    /// The request for the next try. There is none until a gateway with a leader has named the log.
     pub async fn request(&self, stub: &mut Stub) -> Result<Request<T>, Status> {
-        if self.log.get().is_none()
-            && let Some(log) = stub.clock(ClockRequest {}).await?.metadata().get(LINEAGE_HEADER)
-        {
-            self.log.get_or_init(|| log.clone());
-        }
+        let log = match self.log.get() {
+            Some(log) => log,
+            None => {
+                let named =
+                    stub.clock(ClockRequest {}).await?.metadata().get(LINEAGE_HEADER).cloned();
+                let named =
+                    named.ok_or_else(|| Status::unavailable("the gateway has no leader"))?;
+                self.log.get_or_init(|| named)
+            }
+        };
         let mut request = Request::new(self.message.clone());
-        if let Some(log) = self.log.get() {
-            request.metadata_mut().insert(LINEAGE_HEADER, log.clone());
-        }
+        request.metadata_mut().insert(LINEAGE_HEADER, log.clone());
         Ok(request)
     }
 }
@@ -42,7 +43,7 @@ impl Client {
         message: T,
         call: impl AsyncFn(Stub, Request<T>) -> Result<Response<Streaming<JsonLines>>, Status>,
     ) -> Result<Vec<String>, Error> {
-        let alteration = Alteration::new(self, message).await;
+        let alteration = Alteration::new(message);
         self.lines(async |mut stub| {
             let request = alteration.request(&mut stub).await?;
             call(stub, request).await

@@ -20,7 +20,7 @@ impl Client {
         if_safe: bool,
     ) -> Result<Verdict, Error> {
         let edit = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
-        let edit = Alteration::new(self, edit).await;
+        let edit = Alteration::new(edit);
         let attempt = async |mut route: Route| {
             let request = edit.request(&mut route.stub).await?;
             read_verdict(route.stub.edit(request).await?.into_inner()).await
@@ -31,7 +31,7 @@ impl Client {
     /// Records the inverse of the switch's change `seq`, once, and waits through any outage.
     pub async fn undo(&self, switch: &str, seq: Seq) -> Result<Verdict, Error> {
         let undo = UndoRequest { switch: switch.into(), seq: seq.0, attempt: rand::random() };
-        let undo = Alteration::new(self, undo).await;
+        let undo = Alteration::new(undo);
         let attempt = async |mut route: Route| {
             let request = undo.request(&mut route.stub).await?;
             read_verdict(route.stub.undo(request).await?.into_inner()).await

@@ -13,7 +13,9 @@ export async function get(path, query = {}, patienceMs = 60_000) {
   const signal = AbortSignal.timeout(patienceMs);
   const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal });
   if (!response.ok) throw new Error((await response.json()).error);
-  return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line, line.includes('"meta":') ? exactly : undefined));
+  const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line, line.includes('"meta":') ? exactly : undefined));
+  // The page learns of a restore from the status, and keeps no position across one.
+  return lines.filter((it) => path !== "watch" || !it.restored);
 }
 
 /** One page of a search of the history. */

@@ -24,7 +24,7 @@ impl Questions {
         }
         let gated = request.if_safe.then_some(GateMode::IfSafe);
         let mode = request.dry_run.then_some(GateMode::DryRun).or(gated);
-        let attempt = if request.attempt == 0 { rand::random() } else { request.attempt };
+        let attempt = self.attempt(if request.dry_run { 0 } else { request.attempt }).await?;
         let lines = request.lines.into_iter().map(|line| (line.id, line.json)).collect();
         let verdict = move |reply| match reply {
             Reply::NotRecorded(verdict) => {
@@ -56,7 +56,7 @@ impl Questions {
     }
 
     pub async fn undo(&self, request: UndoRequest) -> Lines {
-        let attempt = if request.attempt == 0 { rand::random() } else { request.attempt };
+        let attempt = self.attempt(request.attempt).await?;
         let (switch, seq) = (Name::from(request.switch), Seq(request.seq));
         let undo = Undo { switch: switch.clone(), seq, attempt, sender: self.sender() };
         let verdict = move |reply| {

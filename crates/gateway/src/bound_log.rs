@@ -18,12 +18,12 @@ impl BoundLog {
         Self(Arc::new((directory.clone(), lineage)))
     }
 
-    /// `None` until the gateway has followed a log.
-    pub fn name(&self) -> Option<HeaderValue> {
+    /// What clients are told to name in their calls. A gateway with no leader may have missed a
+    /// restore, so it tells them nothing.
+    pub fn offer(&self) -> Option<HeaderValue> {
         let (directory, lineage) = &*self.0;
-        let followed = directory.followed()?;
-        let Lineage { founded_us, generation, began_us } = lineage.get_or_init(|| followed);
-        format!("{founded_us}-{generation}-{began_us}").try_into().ok()
+        let present = directory.present()?;
+        (*lineage.get_or_init(|| present) == present).then(|| name_of(present))
     }
 
     pub async fn lineage(&self) -> Lineage {
@@ -36,4 +36,8 @@ impl BoundLog {
     pub async fn replaced(&self) {
         self.0.0.lineage_after(Some(self.lineage().await)).await;
     }
+}
+
+pub(crate) fn name_of(Lineage { founded_us, generation, began_us }: Lineage) -> HeaderValue {
+    format!("{founded_us}-{generation}-{began_us}").try_into().expect("it is digits and dashes")
 }

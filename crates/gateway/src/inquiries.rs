@@ -33,7 +33,7 @@ impl Questions {
                 format!("the intents are over {} MiB; declare fewer", INTENTS_BYTES >> 20);
             return Err(Status::out_of_range(problem));
         }
-        let attempt = or_random(request.attempt);
+        let attempt = self.attempt(request.attempt).await?;
         self.inquire(request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare {
             attempt,
             allow_empty: request.allow_empty,
@@ -91,9 +91,9 @@ impl Questions {
 
     pub async fn waivers(&self, request: api::WaiversRequest) -> Lines {
         check_size(&request)?;
-        let grant = request.grant.map(|api::Grant { expect, reason, seconds, attempt }| {
-            let (attempt, sender) = (or_random(attempt), self.sender());
-            WaiverOrder::Grant { attempt, expect, reason, seconds, sender }
+        let attempt = self.attempt(request.grant.as_ref().map_or(0, |it| it.attempt)).await?;
+        let grant = request.grant.map(|api::Grant { expect, reason, seconds, .. }| {
+            WaiverOrder::Grant { attempt, expect, reason, seconds, sender: self.sender() }
         });
         let withdrawal = name(request.withdraw).map(|id| WaiverOrder::Withdraw(id, self.sender()));
         self.inquire(Inquiry::Waivers(grant.or(withdrawal))).await
@@ -114,7 +114,7 @@ impl Questions {
         };
         let switches = request.switches.into_iter().map(Name::from).collect();
         self.inquire(Inquiry::Trust(TrustOrder {
-            attempt: or_random(request.attempt),
+            attempt: self.attempt(request.attempt).await?,
             switches,
             term,
             reason: request.reason,
@@ -130,7 +130,8 @@ impl Questions {
             return Err(Status::invalid_argument("`more_webhooks` needs `webhook`"));
         }
         let settings = webhook.map(|webhook| AlertSettings { webhook, after_ms, more_webhooks });
-        self.inquire(Inquiry::Alerts(settings.map(|it| (it, or_random(attempt))))).await
+        let attempt = self.attempt(attempt).await?;
+        self.inquire(Inquiry::Alerts(settings.map(|it| (it, attempt)))).await
     }
 
     /// If the leader changes, this fails, and the client starts again.
@@ -229,9 +230,4 @@ pub(crate) fn check_size(request: &impl prost::Message) -> Result<(), Status> {
 
 pub(crate) fn name(text: String) -> Option<Name> {
     (!text.is_empty()).then(|| text.into())
-}
-
-/// Two clients that give no number are not making the same attempt.
-fn or_random(attempt: u64) -> u64 {
-    if attempt == 0 { rand::random() } else { attempt }
 }

@@ -8,7 +8,7 @@ use futures::stream::{BoxStream, StreamExt};
 use hopcheck_messages::{self as message, REQUEST_SERVICE, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
-use hopcheck_net::{Caller, LinkError};
+use hopcheck_net::{Caller, LinkError, Retention, unix_s};
 use hopcheck_uplink::{BEAT, Directory, Exchange, Lineage};
 use hyper::header::HeaderValue;
 use serde::Serialize;
@@ -18,11 +18,15 @@ use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use crate::bound_log::BoundLog;
+use crate::bound_log::{BoundLog, name_of};
 use crate::server::Peer;
 
 const REPLACED: &str =
     "the cluster's log has been restored or replaced; make the call again if it still holds";
+
+const UNNAMED: &str = "the cluster's log was restored lately, and this call may be a copy of one that \
+    was meant for the old log; send it with the header `hopcheck-lineage`, as a response of `Clock` or \
+    /healthz has it";
 
 /// Lines of JSON, or why there are none.
 pub(crate) type Lines = Result<Vec<String>, Status>;
@@ -69,6 +73,8 @@ pub(crate) struct Questions {
     caller: Option<Arc<Caller>>,
     log: Option<BoundLog>,
     meant_log: Option<HeaderValue>,
+    /// For how long an attempt's outcome is promised, and so its client may send it again.
+    retry_window_s: u64,
 }
 
 pub(crate) fn json(value: &impl Serialize) -> String {
@@ -76,8 +82,15 @@ pub(crate) fn json(value: &impl Serialize) -> String {
 }
 
 impl Questions {
-    pub fn new(directory: Directory) -> Self {
-        Self { directory, runtime: Handle::current(), caller: None, log: None, meant_log: None }
+    pub fn new(directory: Directory, retention: Retention) -> Self {
+        Self {
+            directory,
+            runtime: Handle::current(),
+            caller: None,
+            log: None,
+            meant_log: None,
+            retry_window_s: retention.hours.max(1).saturating_mul(3600),
+        }
     }
 
     /// For requests that alter something, which are logged with their sender.
@@ -92,6 +105,23 @@ impl Questions {
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {
         self.caller.as_ref()?.name()
+    }
+
+    /// The number of a call that alters the log. A client that gives one may be sending it again, and
+    /// a restored log has forgotten that it was answered, and perhaps undone since.
+    pub async fn attempt(&self, given: u64) -> Result<u64, Status> {
+        if given == 0 {
+            // Two clients that give no number are not making the same attempt.
+            return Ok(rand::random());
+        }
+        if let (Some(bound), None) = (&self.log, &self.meant_log) {
+            // A generation is the time of its restore, or 0 for a founding.
+            let restored_s = bound.lineage().await.generation;
+            if restored_s > 0 && unix_s() < restored_s.saturating_add(self.retry_window_s) {
+                return Err(Status::failed_precondition(UNNAMED));
+            }
+        }
+        Ok(given)
     }
 
     /// Sends a request to the leader. Waits through any outage.
@@ -119,9 +149,7 @@ impl Questions {
         let asking = self.runtime.spawn(async move {
             let bound = questions.log.as_ref().filter(|_| request.may_alter());
             let log = OptionFuture::from(bound.map(BoundLog::lineage)).await;
-            if questions.meant_log.is_some()
-                && bound.is_some_and(|it| it.name() != questions.meant_log)
-            {
+            if log.zip(questions.meant_log.as_ref()).is_some_and(|(log, it)| name_of(log) != it) {
                 return Err(Status::failed_precondition(REPLACED));
             }
             loop {

@@ -231,7 +231,7 @@ impl Server {
             let (peer, log) = (peer.map(|it| Peer { meant_log, ..it }), log.clone());
             self.clone().route(Request::from_parts(parts, body), peer).map_ok(
                 move |mut response| {
-                    if let Some(name) = log.name() {
+                    if let Some(name) = log.offer() {
                         response.headers_mut().insert(LINEAGE_HEADER, name);
                     }
                     response

@@ -1,8 +1,10 @@
 //! Follows the verdicts from a position on, across changes of leader and restores.
 
+use std::ops::RangeInclusive;
+
 use futures::stream::BoxStream;
 use hopcheck_api::{self as api, BATCH_BYTES, WatchRequest, WatchResponse};
-use hopcheck_messages::{Ancestry, Reply, Request, Watched};
+use hopcheck_messages::{Ancestry, Reply, Request, Restore, Watched};
 use hopcheck_model::{Network, Notice, Position, Restored, Resume, Verdict};
 use hopcheck_uplink::BEAT;
 use prost::Message;
@@ -52,8 +54,8 @@ impl Questions {
         let mut seen_before = cursor.skip;
         while let Some(reply) = replies.next().await? {
             let (verdicts, notice) = match reply {
-                Reply::Watching { from: Position(start), skip, log, latest } => {
-                    if let Some(fork) = fork(cursor, known.as_ref(), &log, latest) {
+                Reply::Watching { from: Position(start), skip, log, retained } => {
+                    if let Some(fork) = fork(cursor, known.as_ref(), &log, retained) {
                         // A first response has no entry, and leaves the cursor where it was.
                         send(out, Vec::new(), cursor).await;
                         let notice = self.cross(cursor, fork, known.is_some(), &log).await;
@@ -126,8 +128,7 @@ impl Questions {
         log: &Ancestry,
     ) -> api::Verdict {
         let (from, skip) = (cursor.from.unwrap_or_default(), cursor.skip);
-        let seen = Position(from.saturating_sub(u64::from(skip == 0)));
-        let void_through = Some(seen).filter(|seen| is_sure && *seen > fork);
+        let void_through = Some(last_seen(cursor)).filter(|seen| is_sure && *seen > fork);
         if void_through.is_some() || is_sure && from == fork.0 {
             self.start_after(fork, cursor).await;
             if from == fork.0 {
@@ -151,17 +152,31 @@ async fn send(
     drop(out.send(Ok(WatchResponse { verdicts, resume: Some(cursor.clone()) })).await);
 }
 
-/// The last position that `log` shares with the one that the cursor is of, if that is another. One
-/// that names no log, and is ahead of this one, is probably from before the last restore.
+/// The last position that `log` shares with the one that the cursor is of, if that is another. A
+/// cursor that names no log may be of any that gave out the last position which it has seen.
 fn fork(
     cursor: &WatchRequest,
     known: Option<&Ancestry>,
     log: &Ancestry,
-    latest: Position,
+    retained: RangeInclusive<Position>,
 ) -> Option<Position> {
-    let from = cursor.from.filter(|it| *it > 0)?;
-    let last = log.restores.last().filter(|_| from > latest.next().0);
-    known.map_or(last.map(|it| it.kept_through), |known| known.fork(log))
+    cursor.from.filter(|it| *it > 0)?;
+    if let Some(known) = known {
+        return known.fork(log);
+    }
+    let seen = last_seen(cursor);
+    let may_have_lost_it = |restore: &&Restore| match restore.lost_through {
+        _ if seen <= restore.kept_through => false,
+        Some(last) => seen <= last,
+        None => restore.kept_through >= *retained.start(),
+    };
+    let lost_by = log.restores.iter().filter(may_have_lost_it);
+    let last = log.restores.last().filter(|_| seen > *retained.end());
+    lost_by.chain(last).map(|it| it.kept_through).min()
+}
+
+fn last_seen(cursor: &WatchRequest) -> Position {
+    Position(cursor.from.unwrap_or_default().saturating_sub(u64::from(cursor.skip == 0)))
 }
 
 fn encode(watched: Watched, network: &Network) -> api::Verdict {

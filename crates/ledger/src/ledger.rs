@@ -1,7 +1,7 @@
 //! The handle through which a node reads its ledger.
 
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hopcheck_model::{Position, Seq};
 use parking_lot::{Mutex, MutexGuard};
@@ -146,6 +146,16 @@ impl Ledger {
         self.oldest() > Position(0)
             || usage.bytes >= settings.max_bytes / 2
             || usage.changes >= settings.changes / 2
+    }
+
+    /// Whether history has been dropped that `changes` or `time` asks for, as `max_bytes` may have it.
+    pub fn is_cut_short(&self) -> bool {
+        let (state, settings) = (self.state(), self.settings());
+        let Some(first) = state.archive.checkpoints.first() else { return false };
+        let age_us = state.clock.elapsed_us.saturating_sub(first.summary.elapsed_us);
+        state.archive.oldest > Position(0)
+            && (Duration::from_micros(age_us) < settings.time
+                || total(&state.archive.segments, |it| it.changes) < settings.changes)
     }
 
     pub fn usage(&self) -> Usage {

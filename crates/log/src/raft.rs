@@ -117,7 +117,8 @@ impl From<Members> for Membership<NodeId, Member> {
     }
 }
 
-/// An entry as it is stored and sent. It is ours, so that no upgrade of openraft changes a file.
+/// An entry as it is stored and sent. Its id, like a stored vote, is still openraft's own type, so a
+/// test pins the bytes of both against an upgrade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub id: LogId,
@@ -162,4 +163,14 @@ impl From<Entry> for EntryOf<Types> {
         };
         Self { log_id: entry.id, payload }
     }
+}
+
+/// If this fails, an upgrade of openraft has changed what is stored. Old files must still open.
+#[test]
+fn ids_and_votes_are_stored_as_they_were_first_written() {
+    let (id, vote) = (LogId::new(Vote::new(1, 2).leader_id, 300), Vote::new_committed(4, 5));
+    // A term, a node and an index; a term, a node and whether a quorum has granted it.
+    let bytes = [1, 2, 0xac, 0x02, 4, 5, 1];
+    assert_eq!(postcard::to_stdvec(&(id, vote)).unwrap(), bytes);
+    assert_eq!(postcard::from_bytes(&bytes), Ok((id, vote)));
 }

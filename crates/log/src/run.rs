@@ -20,6 +20,7 @@ use crate::peer::Peers;
 use crate::raft::{Entry, LogId, Members, Payload, Raft, Types, node_id};
 use crate::rejoin::{Promises, Step};
 use crate::replica::Replica;
+use crate::scrub::scrub;
 use crate::serve::serve;
 use crate::store::{Record, Store};
 use crate::supervise::{Supervisor, hand_over};
@@ -183,6 +184,7 @@ impl Launch {
         tokio::select! {
             biased;
             error = Supervisor::new(replica, &raft, growth).run() => Err(error),
+            error = scrub(replica) => Err(error),
             never = lead(replica, &raft, waiting, orders) => match never {},
         }
     }

@@ -119,7 +119,8 @@ pub enum Reply {
         from: Position,
         skip: u64,
         log: super::Ancestry,
-        latest: Position,
+        /// From the oldest cut that can be had to the latest.
+        retained: std::ops::RangeInclusive<Position>,
     },
     Verdicts(#[serde(with = "super::shared::watched")] Vec<Watched>),
     Late(Notice),

@@ -20,6 +20,9 @@ pub struct Status {
     pub stored: Position,
     /// The oldest position whose verdict and cut can still be had.
     pub retained_from: Position,
+    /// Whether `max_mib` has left less history than the retention's other settings ask for.
+    #[serde(default)]
+    pub history_cut_short: bool,
     /// How many acknowledged steps have no verdict yet.
     pub lag: u64,
     pub base: BaseStatus,
@@ -80,6 +83,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// The log that its positions are of.
+    pub fn ancestry(&self) -> crate::Ancestry {
+        crate::Ancestry { founded_us: self.founded_us, restores: self.restores.clone() }
+    }
+
     pub fn has_failing_webhook(&self) -> bool {
         self.webhooks.iter().any(|it| !it.former && it.failure.is_some())
     }

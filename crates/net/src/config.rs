@@ -93,11 +93,13 @@ pub struct LogSettings {
     pub election_timeout_ms: u64,
     /// Take a snapshot, and drop older entries, each time the log has grown by this much.
     pub snapshot_after_kib: u64,
+    /// How long a node rests between two checks of all its files.
+    pub scrub_every_s: u64,
 }
 
 impl Default for LogSettings {
     fn default() -> Self {
-        Self { election_timeout_ms: 120, snapshot_after_kib: 128 << 10 }
+        Self { election_timeout_ms: 120, snapshot_after_kib: 128 << 10, scrub_every_s: 86_400 }
     }
 }
 
@@ -248,6 +250,9 @@ impl Config {
         }
         if !(1..=1 << 24).contains(&self.log.snapshot_after_kib) {
             return Err("`log.snapshot_after_kib` must be from 1 to 16777216".into());
+        }
+        if !(1..=366 * 86_400).contains(&self.log.scrub_every_s) {
+            return Err("`log.scrub_every_s` must be from 1 to 31622400, which is a year".into());
         }
         if self.nodes_with(Role::Log).next().is_none() {
             return Err("no node has the role `log`; a cluster normally has three".into());

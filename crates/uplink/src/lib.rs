@@ -397,6 +397,12 @@ impl Directory {
         self.whereabouts.borrow().followed()
     }
 
+    /// The same, but only while a leader is being followed.
+    pub fn present(&self) -> Option<Lineage> {
+        let whereabouts = self.whereabouts.borrow();
+        whereabouts.leader.is_some().then_some(whereabouts.lineage)
+    }
+
     /// Waits until [`Self::followed`] is another.
     pub async fn lineage_after(&self, old: Option<Lineage>) -> Lineage {
         let mut whereabouts = self.whereabouts.clone();

@@ -120,13 +120,18 @@ class Gateways:
                     raise Unreachable(str(error)) from error
 
     def _followed_log(self, until: float) -> str | None:
-        # One that isn't ready may have missed a restore.
-        self._current = self._better_than(self._current) or self._current
-        # The call itself gets the better reason for a rejection.
-        with contextlib.suppress(Rejected), self.open("GET", "/healthz", None, until) as response:
-            response.read()
-            return response.getheader(_LINEAGE)
-        return None
+        """A gateway with no leader names none, since it may have missed a restore."""
+        address = self._current
+        try:
+            with self.open("GET", "/healthz", None, until) as response:
+                response.read()
+        except Rejected:
+            # The call itself gets the better reason.
+            return None
+        if log := response.getheader(_LINEAGE):
+            return log
+        self._leave(address)
+        raise Interrupted(f"{address}: the gateway can't reach a leader of the log")
 
     @contextlib.contextmanager
     def open(

@@ -128,14 +128,18 @@ pub(super) struct Span {
 }
 
 pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> Answer {
-    let Span { from, until, skip, log, safe_per_second } = span;
+    let Span { from, until, skip, mut log, safe_per_second } = span;
+    let mut latest = None;
+    if let Some(At::Time(_)) = from.or(until) {
+        // The start is about to be looked up, so it is a position of this log.
+        let status = gateway.patiently(gateway.questions.status()).await?;
+        log = if log.is_empty() { status.ancestry().to_string() } else { log };
+        latest = Some(status.position.0);
+    }
     // A time that is just ahead is waited for, and what comes meanwhile is part of the watch.
-    let (from, after) = match (from.map(At::as_start), until) {
-        (Some((at, further)), _) => (gateway.locate(Some(at)).await?, further > 0),
-        (None, Some(At::Time(_))) => {
-            (Some(gateway.patiently(gateway.questions.status()).await?.position.0), true)
-        }
-        (None, _) => (None, false),
+    let (from, after) = match from.map(At::as_start) {
+        Some((at, further)) => (gateway.locate(Some(at)).await?, further > 0),
+        None => (latest, latest.is_some()),
     };
     let until = gateway.locate(until).await?;
     let mut responses = gateway.questions.watch(WatchRequest { from, until, skip, log, after });

@@ -11,10 +11,14 @@ pub fn post(cluster: &Cluster, path: &str, body: &str) -> Vec<Value> {
 }
 
 fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> Vec<Value> {
+    // After a restore, a call with an `attempt` must say that it is meant for the new log.
+    let log = cluster.readiness("gateway1");
+    let log = log.lines().find(|line| line.starts_with("hopcheck-lineage"));
+    let log = log.map(|line| format!("\r\n{line}")).unwrap_or_default();
     let address = cluster.server.split(',').next().unwrap();
     let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), String::new());
     let head = format!(
-        "{method} /v1/{path} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}",
+        "{method} /v1/{path} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}{log}",
         body.len()
     );
     socket.set_read_timeout(Some(PATIENCE)).unwrap();

@@ -1,8 +1,10 @@
 //! History that has gone to the ledger's files, across a restart and damage.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use hopcheck_net::Config;
 use serde_json::Value;
 
 use crate::harness::{Cluster, change, eventually, route};
@@ -60,4 +62,66 @@ fn a_node_with_damaged_files_is_mended_and_history_is_unchanged() {
     cluster.kill(logs[1]["name"].as_str().unwrap());
     assert_eq!(history(&cluster, &changes), expected);
     assert_eq!(cluster.submit(&flip(1001)).exits(1).verdicts().len(), 1);
+}
+
+#[test]
+fn damage_that_nothing_reads_is_found_and_mended_once_the_peers_are_whole() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.stop();
+    let path = cluster.folder().join("cluster.toml");
+    let mut config = Config::load(&path).unwrap();
+    config.log.scrub_every_s = 1;
+    config.save(&path).unwrap();
+    cluster.resume();
+    let leader = cluster.leader();
+    let [victim, peer] = <[_; 2]>::try_from(Vec::from_iter(
+        ["log1", "log2", "log3"].into_iter().filter(|name| *name != leader),
+    ))
+    .unwrap();
+    let (folder, log) =
+        (cluster.folder().join(victim).join("log"), cluster.node(victim)["log"].clone());
+    let said = |words| fs::read_to_string(log.as_str().unwrap()).unwrap().matches(words).count();
+
+    for (seq, is_in_snapshot) in [(1, true), (2, false)] {
+        eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+        cluster.submit(&change("tor1", seq, &[])).exits(0);
+        cluster.kill(peer);
+        eventually("it is missed", || (cluster.status()["redundant"] == false).then_some(()));
+        eventually("the damage is found", || {
+            let in_log =
+                fs::read_dir(folder.join("segments")).unwrap().map(|it| it.unwrap().path());
+            let files =
+                if is_in_snapshot { segments(&folder.join("snapshots")) } else { in_log.collect() };
+            // A snapshot may be replaced meanwhile.
+            let open = files.iter().filter_map(|it| fs::File::options().write(true).open(it).ok());
+            open.for_each(|file| file.write_all_at(b"rot", 20).unwrap());
+            (said("will stop to be mended") == seq as usize).then_some(())
+        });
+        // Without it, there would be no quorum.
+        cluster.submit(&change("tor2", seq, &[])).exits(0);
+        cluster.restart(peer);
+        eventually("it has stopped", || (said("the log stopped") == seq as usize).then_some(()));
+        cluster.reap(victim);
+        cluster.restart(victim);
+    }
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    assert!(folder.join("set-aside.1").exists());
+}
+
+#[test]
+fn status_says_when_max_mib_cuts_the_history_short() {
+    let mut cluster = Cluster::fabric(&["--rewind-s", "1"]);
+    assert_eq!(cluster.status()["history_cut_short"], false);
+    cluster.stop();
+    let path = cluster.folder().join("cluster.toml");
+    let mut config = Config::load(&path).unwrap();
+    (config.retention.max_mib, config.log.snapshot_after_kib) = (0, 1);
+    config.save(&path).unwrap();
+    cluster.resume();
+    let mut seqs = 1..;
+    let status = eventually("history is dropped", || {
+        cluster.submit(&change("tor1", seqs.next()?, &[route("10.1.1.0/24", &["h"])])).exits(0);
+        Some(cluster.status()).filter(|it| it["retained_from"] != 0)
+    });
+    assert_eq!(status["history_cut_short"], true);
 }

@@ -19,7 +19,7 @@ use openraft::alias::EntryOf;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
-pub(crate) use segments::{Scan, Segments, numbered, numbers};
+pub(crate) use segments::{Scan, Segments, has_damage, numbered, numbers};
 use tokio::sync::{mpsc, oneshot};
 use writer::{Health, Submission, Writer};
 

@@ -276,6 +276,15 @@ impl Segments {
     }
 }
 
+/// Whether a write to this segment that is known to have been synced fails its checksum.
+pub(crate) fn has_damage(segment: &[u8]) -> io::Result<bool> {
+    let mut frames = Frames::new(segment);
+    if Opening::read(&mut frames)?.is_some() {
+        while frames.read::<Record>()?.is_some() {}
+    }
+    Ok(frames.stopped_at_damage())
+}
+
 fn unless_full(error: io::Error) -> io::Result<()> {
     if is_disk_full(&error) { Ok(()) } else { Err(error) }
 }

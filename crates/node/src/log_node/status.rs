@@ -20,6 +20,7 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     });
     status.webhooks = office.desk.delivery.statuses(&node.ledger);
     status.retained_from = node.ledger.oldest();
+    status.history_cut_short = node.ledger.is_cut_short();
     let log = node.log.status();
     status.redundant &= log.members.iter().all(|member| member.caught_up || !member.voter);
     let members = log.members.into_iter().map(|member| {

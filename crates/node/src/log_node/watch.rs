@@ -59,7 +59,8 @@ async fn follow(
     let until = until.unwrap_or(Position(u64::MAX));
     let (log, latest) = (super::restores::ancestry(serving.node), progress.borrow().position);
     let start = from.max(ledger.oldest().next());
-    serving.send(Reply::Watching { from: start, skip, log, latest }).await?;
+    let retained = ledger.oldest()..=latest;
+    serving.send(Reply::Watching { from: start, skip, log, retained }).await?;
     let mut place = Place { after: Position(from.0 - 1), notices: 0 };
     let mut named = None;
     if from > until {

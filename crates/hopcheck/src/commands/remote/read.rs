@@ -62,14 +62,19 @@ impl WatchArgs {
             printer.flush()
         };
         let client = self.server.connect()?;
+        // The start is about to be looked up, so it is a position of this log.
+        let status = match self.from.or(self.until) {
+            Some(At::Time(_)) => Some(status_of(&client).await?),
+            _ => None,
+        };
+        let log = status.as_ref().map(|it| it.ancestry().to_string()).unwrap_or_default();
         // A time that is just ahead is waited for, and what comes meanwhile is part of the watch.
-        let (from, after) = match (self.from.map(At::as_start), self.until) {
-            (Some((at, further)), _) => (client.locate(Some(at)).await?, further > 0),
-            (None, Some(At::Time(_))) => (Some(status_of(&client).await?.position.0), true),
-            (None, _) => (None, false),
+        let (from, after) = match self.from.map(At::as_start) {
+            Some((at, further)) => (client.locate(Some(at)).await?, further > 0),
+            None => (status.as_ref().map(|it| it.position.0), status.is_some()),
         };
         let until = client.locate(self.until).await?;
-        let request = WatchRequest { from, until, after, ..WatchRequest::default() };
+        let request = WatchRequest { from, until, after, log, ..WatchRequest::default() };
         tokio::select! {
             ended = client.follow(request, print) => ended.map_err(super::plain_error)?,
             never = mention_blind_spots(&client) => match never {},

@@ -52,6 +52,9 @@ impl Display for Overview<'_> {
         };
         writeln!(f, "{health} The leader is {leader}.")?;
         writeln!(f, "Position {position}, lag {lag}, retained from {retained_from}.")?;
+        if self.0.history_cut_short {
+            writeln!(f, "The history is shorter than `[retention]` asks; `max_mib` limits it.")?;
+        }
         if let Some(Restore { unix_s, kept_through, lost_through }) = self.0.restores.last() {
             let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*unix_s));
             let lost = match lost_through {

@@ -155,8 +155,13 @@ impl Cluster {
 
     /// Kills a node, and waits until it is gone.
     pub fn kill(&mut self, name: &str) {
+        self.signal(name, Signal::SIGKILL);
+        self.reap(name);
+    }
+
+    /// Waits until a node that is ending is gone.
+    pub fn reap(&mut self, name: &str) {
         let pid = self.pid(name);
-        kill(pid, Signal::SIGKILL).unwrap();
         match self.restarted.remove(name) {
             Some(mut node) => _ = node.wait().unwrap(),
             None => eventually("the node is gone", || kill(pid, None).is_err().then_some(())),

@@ -74,13 +74,15 @@ fn goes_on(cluster: &Cluster) -> bool {
 }
 
 #[test]
-#[should_panic = "it waits for a node that has never run"]
-fn known_issue_a_sole_log_node_restarts_with_a_new_one_in_its_file() {
+fn a_sole_log_node_that_restarts_with_a_new_one_in_its_file_names_it_and_waits() {
     let (mut cluster, (port, _claim)) = (cluster_of_one_log_node(), free_ports());
     cluster.kill("log1");
     write_file(&cluster, "both.toml", &[FIRST_THREE[0], ("log4", Some(port))]);
     let _log1 = start(&cluster, "log1", "both.toml");
-    assert!(goes_on(&cluster), "it waits for a node that has never run");
+    assert!(!goes_on(&cluster));
+    assert!(run(&cluster, "log status", "both.toml").stdout.contains("no answer yet from log4"));
+    let _log4 = start(&cluster, "log4", "both.toml");
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
 }
 
 /// Its last start has the same disk, file and silence as that of the test above.

@@ -123,7 +123,9 @@ fn a_client_that_has_run_through_a_restore_can_vouch() {
     runtime.block_on(client.status()).unwrap();
     runtime.block_on(client.alter(vouch(), async |mut stub, it| stub.trust(it).await)).unwrap();
     assert!(!cluster.status()["blind_spots"].to_string().contains("spine1"));
-    runtime.block_on(client.lines(async |mut stub| stub.trust(vouch()).await)).unwrap();
+    // With no `attempt`, it is no copy of an earlier call.
+    let new = || TrustRequest { attempt: 0, ..vouch() };
+    runtime.block_on(client.lines(async |mut stub| stub.trust(new()).await)).unwrap();
 }
 
 #[test]
@@ -147,10 +149,8 @@ fn a_gateway_that_has_missed_a_restore_gets_no_new_call_refused() {
     }
 }
 
-/// The gateway can't tell this copy from a new call.
 #[test]
-#[should_panic = "the restored log has taken it"]
-fn known_issue_nor_is_a_copy_that_names_no_log() {
+fn nor_is_a_copy_that_names_no_log() {
     let mut cluster = Cluster::fabric(&["--gateways", "1"]);
     upkeep(&cluster, "log backup saved").exits(0);
     let target = Target::new(&cluster.server).unwrap();
@@ -158,5 +158,30 @@ fn known_issue_nor_is_a_copy_that_names_no_log() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(send()).unwrap();
     restore(&mut cluster);
-    assert!(runtime.block_on(send()).is_err(), "the restored log has taken it");
+    let refusal = runtime.block_on(send()).unwrap_err().to_string();
+    assert!(refusal.contains("the header `hopcheck-lineage`"), "{refusal}");
+}
+
+#[test]
+fn a_gateway_with_no_leader_names_no_log_and_a_client_waits_for_one_that_does() {
+    let mut cluster = Cluster::fabric(&["--gateways", "1"]);
+    let names_the_log = |it: &Cluster| it.readiness("gateway1").contains("hopcheck-lineage");
+    assert!(names_the_log(&cluster));
+    let target = Target::new(&cluster.server).unwrap();
+    let vouching = std::cell::OnceCell::new();
+    replace_log(&mut cluster, |cluster| {
+        eventually("it has no leader", || {
+            cluster.readiness("gateway1").starts_with("HTTP/1.1 503").then_some(())
+        });
+        assert!(!names_the_log(cluster));
+        let call = async |mut stub: hopcheck_client::Stub, request: tonic::Request<_>| {
+            assert!(request.metadata().contains_key("hopcheck-lineage"));
+            stub.trust(request).await
+        };
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let vouch =
+            move || runtime.block_on(async { Client::new(&target).alter(vouch(), call).await });
+        vouching.set(std::thread::spawn(vouch)).unwrap();
+    });
+    vouching.into_inner().unwrap().join().unwrap().unwrap();
 }

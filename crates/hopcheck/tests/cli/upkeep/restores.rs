@@ -73,7 +73,19 @@ fn a_restore_says_what_it_lost_and_a_running_watch_goes_on() {
     cluster.stop();
     cluster.resume();
     cluster.submit(&changes(4..=4)).exits(0);
-    assert_eq!(watch.next(1), json!([4]));
+    cluster.submit(&changes(5..=8)).exits(1);
+    assert_eq!(watch.next(5), json!([4, 5, 6, 7, 8]));
+    let fourth = cluster.run("history", &["--until=4"], "").json()[0]["time"].clone();
+    // So it is once the new log has got that far, but not if its position was given out only once.
+    for (from, lines) in [
+        ("3", json!([3, 4])),
+        ("4", json!([[2, null], 4])),
+        ("7", json!([[2, null], 7])),
+        ("8", json!([8])),
+        (fourth.as_str().unwrap(), json!([4])),
+    ] {
+        assert_eq!(Watch::start(&cluster, from).next(lines.as_array().unwrap().len()), lines);
+    }
     assert_eq!(cluster.status()["restores"], lost);
 }
 

@@ -1,0 +1,130 @@
+//! Reads all of a node's files now and then, so that damage is mended while the peers' copies are good.
+//!
+//! A node mends itself as at any start, which takes its disk out of the log until it has caught up.
+//! So it stops for that only while all the other voters are whole.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::error::{damaged, is_damage};
+use crate::host::Lane;
+use crate::replica::Replica;
+use crate::snapshot::{FileSum, Manifest, as_damage, file_path};
+use crate::store::{has_damage, numbered, numbers};
+use crate::{Condition, LogError};
+
+/// Slow enough to leave the disk to the log. The default `max_mib` takes nine minutes.
+const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNK_REST: Duration = Duration::from_millis(32);
+const PEERS_REST: Duration = Duration::from_secs(1);
+
+/// Returns only once damage is found, and the node can be spared.
+pub(crate) async fn scrub(replica: &Replica) -> LogError {
+    let every = Duration::from_secs(replica.config.log.scrub_every_s);
+    // Nodes that started together don't find their damage, and stop, at the same moment.
+    sleep(every / 256 * (replica.id % 64) as u32).await;
+    let damage = loop {
+        sleep(every).await;
+        // The machine's newer files are checked as they join a snapshot.
+        replica.shared.wants_snapshot.store(true, Ordering::Relaxed);
+        match check_snapshot(replica).await.and(check_segments(replica).await) {
+            Err(error) if is_damage(&error) => break error,
+            Err(error) => tracing::warn!(%error, "can't check this node's files"),
+            Ok(()) => {}
+        }
+    };
+    tracing::error!(%damage, "this node will stop to be mended, once all its peers are whole");
+    while !can_be_spared(replica) {
+        sleep(PEERS_REST).await;
+    }
+    LogError::stopped(damage)
+}
+
+fn can_be_spared(replica: &Replica) -> bool {
+    let members = replica.latest_members();
+    let is_whole = |id| {
+        replica
+            .recent_report(id)
+            .is_some_and(|it| it.is_healthy() && it.condition == Condition::Whole)
+    };
+    members.voter_ids().all(|id| id == replica.id || is_whole(id))
+        && members.is_quorum(|id| id != replica.id)
+}
+
+async fn check_snapshot(replica: &Replica) -> io::Result<()> {
+    let Some(first) = replica.snapshots.current() else { return Ok(()) };
+    let names = Vec::from_iter(first.manifest.files.keys().cloned());
+    let read_manifest = move || Manifest::read(&first.place.path);
+    replica.host.offload(Lane::Background, read_manifest).await?;
+    // Each is taken from the latest snapshot, so that none that retention has dropped is held.
+    for name in names {
+        let Some(snapshot) = replica.snapshots.current() else { break };
+        let Some(&wanted) = snapshot.manifest.files.get(&name) else { continue };
+        let found = sum_slowly(replica, &file_path(&snapshot.place.path, &name)?).await;
+        if found.map_err(|error| as_damage(&name, error))? != wanted {
+            return Err(damaged(format!("snapshot file {name} fails its checksum")));
+        }
+    }
+    Ok(())
+}
+
+async fn sum_slowly(replica: &Replica, path: &Path) -> io::Result<FileSum> {
+    let path = path.to_owned();
+    let file = Arc::new(replica.host.offload(Lane::Background, move || open_cold(&path)).await?);
+    let (mut hasher, mut bytes) = (crc32fast::Hasher::new(), 0);
+    loop {
+        let file = file.clone();
+        let read = move || {
+            let mut chunk = Vec::new();
+            let length = file.take(CHUNK_BYTES).read_to_end(&mut chunk)? as u64;
+            hasher.update(&chunk);
+            Ok((hasher, length))
+        };
+        let length;
+        (hasher, length) = replica.host.offload(Lane::Background, read).await?;
+        bytes += length;
+        if length < CHUNK_BYTES {
+            return Ok(FileSum { bytes, crc32: hasher.finalize() });
+        }
+        sleep(CHUNK_REST).await;
+    }
+}
+
+async fn check_segments(replica: &Replica) -> io::Result<()> {
+    let folder = replica.root.join("segments");
+    let listed = folder.clone();
+    let all = replica.host.offload(Lane::Background, move || numbers(&listed)).await?;
+    for (later, number) in all.into_iter().rev().enumerate() {
+        // One of the last two is being appended to, and a write that is half read looks like damage.
+        let (path, may_be_live) = (numbered(&folder, number), later < 2);
+        let check = move || match open_cold(&path).and_then(|_| fs::read(&path)) {
+            // It has been purged since.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(as_damage("a segment", error)),
+            Ok(bytes) if has_damage(&bytes)? => {
+                Err(damaged(format!("segment {number} is damaged")))
+            }
+            Ok(_) => Ok(()),
+        };
+        replica
+            .host
+            .offload(if may_be_live { Lane::Write } else { Lane::Background }, check)
+            .await?;
+        sleep(8 * CHUNK_REST).await;
+    }
+    Ok(())
+}
+
+/// What the kernel has cached says nothing of the disk.
+fn open_cold(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
+    Ok(file)
+}
