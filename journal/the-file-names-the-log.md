@@ -43,3 +43,12 @@ For L104 the reading was right that a gateway stays with an empty founding. It n
 The simulation's `histories` now gives each machine a file of its own, and has two real uplinks. After its story it plays four incidents: a restore, a recovery, a drill's folder or an old disk, each
 followed by up to 16 restarts, kills, and copies of any file that there has been. The judge keeps each acknowledgement with the log that gave it.
 The floor is that copying the current file is all that the operator does, and both gateways must then be served.
+
+## Smaller fixes beside it
+
+| row | done | cost, or what was left out |
+|---|---|---|
+| A retry reached a restored log (L18, L19, L88) | A gateway names the log only while it has a leader, and our clients wait for that. For `hours` after a restore, a call with an `attempt` and no name is refused | Programs that send `attempt` must send the header too |
+| A watch with no `log` missed a restore (L68) | It gets the `restored` line if the last position that it saw may have been given out twice | A watch of such a position in the new log gets it too. One that starts at a time doesn't, since that is looked up in the new log |
+| Old damage was found only by a read (L7) | A daily scrub | Mending takes the disk out of the log, so a node waits until its peers are whole. Without that, two rotten blocks would stop a cluster that was running |
+| Full disks couldn't be freed (L75) | The reserve was there already, but dropped files stay linked from the last snapshot, and snapshots came only as the log grew. A full node now takes one | It doesn't drop history beyond its settings by itself: another program's file must not erase confirmed data |

@@ -103,6 +103,13 @@ impl Peer {
         }
     }
 
+    /// For a call that shows the rules of `switch`, or if that is empty, of any.
+    pub fn must_read(&self, switch: &str) -> Result<(), Status> {
+        let is_allowed = self.caller.access.may_read(Some(switch).filter(|it| !it.is_empty()));
+        let problem = "this credential may read only its own switches' rules, one switch at a time";
+        is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(problem))
+    }
+
     pub fn must_be_admin(&self, deed: &str) -> Result<(), Status> {
         let problem = || format!("only an administrator's credential may {deed}");
         self.caller
@@ -211,6 +218,7 @@ impl Hopcheck for Service {
         &self,
         request: Request<InverseRequest>,
     ) -> Result<Response<InverseResponse>, Status> {
+        peer(&request).must_read(&request.get_ref().switch)?;
         let pieces = self.0.questions.inverse(request.into_inner()).await?.split();
         let too_long = |_| Status::out_of_range("the inverse is over 4 MiB; call InverseInPieces");
         let [whole] = <[_; 1]>::try_from(pieces).map_err(too_long)?;
@@ -218,6 +226,7 @@ impl Hopcheck for Service {
     }
 
     async fn inverse_in_pieces(&self, request: Request<InverseRequest>) -> Answer<InverseResponse> {
+        peer(&request).must_read(&request.get_ref().switch)?;
         let pieces = self.0.questions.inverse(request.into_inner()).await?.split();
         Ok(Response::new(stream::iter(pieces).map(Ok).boxed()))
     }
@@ -233,6 +242,7 @@ impl Hopcheck for Service {
         &self,
         request: Request<ChangesRequest>,
     ) -> Result<Response<ChangesResponse>, Status> {
+        peer(&request).must_read(&request.get_ref().switch)?;
         self.0.questions.changes(request.into_inner()).await.map(Response::new)
     }
 
@@ -272,6 +282,7 @@ impl Hopcheck for Service {
     }
 
     async fn history(&self, request: Request<HistoryRequest>) -> Answer<JsonLines> {
+        peer(&request).must_read(&request.get_ref().switch)?;
         lines(self.0.questions.history(request.into_inner()).await)
     }
 
@@ -288,14 +299,17 @@ impl Hopcheck for Service {
     }
 
     async fn trace(&self, request: Request<TraceRequest>) -> Answer<JsonLines> {
+        peer(&request).must_read("")?;
         lines(self.0.questions.trace(request.into_inner()).await)
     }
 
     async fn plan(&self, request: Request<hopcheck_api::PlanRequest>) -> Answer<JsonLines> {
+        peer(&request).must_read("")?;
         lines(self.0.questions.plan(request.into_inner()).await)
     }
 
     async fn diff(&self, request: Request<DiffRequest>) -> Answer<JsonLines> {
+        peer(&request).must_read("")?;
         lines(self.0.questions.diff(request.into_inner()).await)
     }
 
@@ -322,6 +336,7 @@ impl Hopcheck for Service {
     }
 
     async fn tables(&self, request: Request<TablesRequest>) -> Answer<TablesResponse> {
+        peer(&request).must_read(&request.get_ref().switch)?;
         let split = |it: TablesResponse| stream::iter(it.split()).map(Ok);
         let whole = self.0.questions.tables(request.into_inner());
         Ok(Response::new(whole.map_ok(split).try_flatten().boxed()))

@@ -44,6 +44,7 @@ pub(crate) struct Background {
     ledger: Ledger,
     /// A simulation has one thread, so there this writes each file at once.
     inline: Option<Worker>,
+    trimmer: Worker,
 }
 
 impl Background {
@@ -53,6 +54,7 @@ impl Background {
         let (wake, woken) = bounded(1);
         let worker = Worker { ledger: ledger.clone(), store: store.clone(), stop };
         let (running, ledger) = (Some(running), ledger.clone());
+        let trimmer = worker.clone();
         if hopcheck_net::simulation::is_active() {
             return Ok(Self {
                 segments,
@@ -60,6 +62,7 @@ impl Background {
                 threads: Vec::new(),
                 ledger,
                 inline: Some(worker),
+                trimmer,
             });
         }
         let other = worker.clone();
@@ -68,7 +71,12 @@ impl Background {
             thread("ledger-segment").spawn(move || worker.write_segments(&sealed, &wake))?,
             thread("ledger-checkpoint").spawn(move || other.write_checkpoints(&woken))?,
         ];
-        Ok(Self { segments, running, threads, ledger, inline: None })
+        Ok(Self { segments, running, threads, ledger, inline: None, trimmer })
+    }
+
+    /// Applies retention, as the writing of each file does.
+    pub fn trim(&self) {
+        self.trimmer.publish(|_, _| {});
     }
 
     /// Waits only if the backlog is full.

@@ -146,6 +146,8 @@ impl Machine for LedgerMachine {
     }
 
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
+        // On a full disk no file can be written until this has freed some.
+        self.session()?.background.trim();
         self.session()?.seal()?;
         let write = manifest::capture(&self.ledger.state());
         Ok(Box::new(|dir| Ok(write(dir)?)))

@@ -2,7 +2,7 @@
 //!
 //! Consensus is openraft's. Around it, this crate has:
 //!
-//! - the disk: `store` (votes and entries), `snapshot`, `backup`, `scrub` and `folder`;
+//! - the disk: `store` (votes and entries), `snapshot`, `backup`, `scrub`, `relief` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` (disks of another log),
 //!   `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
@@ -28,6 +28,7 @@ mod pipeline;
 mod raft;
 mod recover;
 mod rejoin;
+mod relief;
 mod replica;
 mod run;
 mod scrub;

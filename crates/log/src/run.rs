@@ -19,6 +19,7 @@ use crate::lead::{Order, lead};
 use crate::peer::Peers;
 use crate::raft::{Entry, LogId, Members, Payload, Raft, Types, node_id};
 use crate::rejoin::{Promises, Step};
+use crate::relief::relieve;
 use crate::replica::Replica;
 use crate::scrub::scrub;
 use crate::serve::serve;
@@ -185,6 +186,7 @@ impl Launch {
             biased;
             error = Supervisor::new(replica, &raft, growth).run() => Err(error),
             error = scrub(replica) => Err(error),
+            never = relieve(replica) => match never {},
             never = lead(replica, &raft, waiting, orders) => match never {},
         }
     }

@@ -1,19 +1,21 @@
 //! A cluster's own certificate authority, which issues every credential.
 
-use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::Write;
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SerialNumber,
 };
+use x509_parser::pem::Pem;
+use x509_parser::revocation_list::RevokedCertificate;
 
 use crate::config::check_name;
-use crate::{Access, Node, SERVER_NAME, TlsError};
+use crate::{Access, Node, SERVER_NAME, TlsError, replace_durably};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A certificate is valid from this long before it was issued, for a machine whose clock is behind.
@@ -49,7 +51,7 @@ impl Authority {
             let key = KeyPair::generate()?;
             let mut params = params(cluster, "hopcheck authority", Vec::new(), AUTHORITY_LIFE)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-            params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+            params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
             write_new(&key_path, &key.serialize_pem(), 0o600)?;
             write_new(&certificate_path, &params.self_signed(&key)?.pem(), 0o644)?;
         }
@@ -87,6 +89,42 @@ impl Authority {
         life: Duration,
     ) -> Result<PathBuf, TlsError> {
         self.issue(params(&self.cluster, name, Vec::new(), life.min(AUTHORITY_LIFE))?, name, access)
+    }
+
+    /// Adds the credential in `NAME.pem` to `revoked.crl`, for clients that can't ask the log.
+    pub fn list_as_revoked(&self, name: &str) -> Result<PathBuf, TlsError> {
+        let (credential, path) = (self.path_of(name), self.folder.join("revoked.crl"));
+        let pem = fs::read(&credential).map_err(|error| TlsError::file(&credential, error))?;
+        let serial = serial_of(&pem).ok_or_else(|| TlsError::file(&credential, "it is damaged"))?;
+        // Several commands may revoke at once.
+        let folder = File::open(&self.folder).and_then(|folder| folder.lock().map(|()| folder));
+        let _lock = folder.map_err(|error| TlsError::file(&self.folder, error))?;
+        let mut revoked_certs = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => (read.ok().and_then(|pem| listed_in(&pem)))
+                .ok_or_else(|| TlsError::file(&path, "it can't be read"))?,
+        };
+        let now = SystemTime::now();
+        if revoked_certs.iter().all(|it| it.serial_number != serial) {
+            revoked_certs.push(revoked(serial, now));
+        }
+        let list = CertificateRevocationListParams {
+            this_update: (now - BACKDATING).into(),
+            // Nothing renews it, and clients refuse every server once their list is out of date.
+            next_update: (now + AUTHORITY_LIFE).into(),
+            crl_number: (revoked_certs.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs,
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let pem = match list.signed_by(&self.issuer) {
+            Err(rcgen::Error::IssuerNotCrlSigner) => {
+                return Err(TlsError::file(&path, "an authority of 0.6.0 or before can't sign it"));
+            }
+            signed => signed?.pem()?,
+        };
+        let written = replace_durably(&path, |draft| fs::write(draft, pem));
+        written.map_err(|error| TlsError::file(&path, error)).map(|()| path)
     }
 
     fn issue(
@@ -135,6 +173,28 @@ fn organisation(pem: &str) -> Option<String> {
     let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).ok()?;
     let certificate = pem.parse_x509().ok()?;
     Some(certificate.subject().iter_organization().next()?.as_str().ok()?.into())
+}
+
+/// That of the first certificate in a credential, which is its holder's.
+fn serial_of(credential: &[u8]) -> Option<SerialNumber> {
+    let mut blocks = Pem::iter_from_buffer(credential).flatten();
+    let pem = blocks.find(|block| block.label == "CERTIFICATE")?;
+    Some(pem.parse_x509().ok()?.serial.to_bytes_be().into())
+}
+
+fn listed_in(list: &[u8]) -> Option<Vec<RevokedCertParams>> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(list).ok()?;
+    let (_, list) = x509_parser::parse_x509_crl(&pem.contents).ok()?;
+    let listed = list.iter_revoked_certificates();
+    let entry = |it: &RevokedCertificate| {
+        revoked(it.serial().to_bytes_be().into(), it.revocation_date.to_datetime().into())
+    };
+    Some(listed.map(entry).collect())
+}
+
+fn revoked(serial_number: SerialNumber, at: SystemTime) -> RevokedCertParams {
+    let revocation_time = at.into();
+    RevokedCertParams { serial_number, revocation_time, reason_code: None, invalidity_date: None }
 }
 
 fn write_new(path: &Path, text: &str, mode: u32) -> Result<(), TlsError> {

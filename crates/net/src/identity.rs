@@ -18,7 +18,7 @@ pub struct Identity {
     pub expires_s: u64,
 }
 
-/// What the holder of a credential may do. Every level may read.
+/// What the holder of a credential may do. Every level but the last may read everything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Access {
@@ -32,6 +32,8 @@ pub enum Access {
     Node(Role),
     /// Like `Switches`, and their changes may have an `expect` or a local prefix of any breadth.
     ExpectAnything(Vec<String>),
+    /// As the level inside, but it reads only the rules of the switches that it may change.
+    OwnRulesOnly(Box<Access>),
 }
 
 impl Access {
@@ -43,13 +45,22 @@ impl Access {
                 names.iter().any(|name| hopcheck_model::fits_pattern(name, switch))
             }
             Access::Admin => true,
+            Access::OwnRulesOnly(inner) => inner.may_change(switch),
         }
+    }
+
+    /// Whether the holder may read the rules of `switch`, or with `None`, of any.
+    pub fn may_read(&self, switch: Option<&str>) -> bool {
+        !matches!(self, Access::OwnRulesOnly(_)) || switch.is_some_and(|it| self.may_change(it))
     }
 
     /// Whether the holder's changes may have a [blanket](hopcheck_model::Expect::is_blanket)
     /// `expect`, which passes the gate and silences the page whatever the change does.
     pub fn may_expect_anything(&self) -> bool {
-        self.is_admin() || matches!(self, Access::ExpectAnything(_))
+        match self {
+            Access::OwnRulesOnly(inner) => inner.may_expect_anything(),
+            _ => matches!(self, Access::Admin | Access::ExpectAnything(_)),
+        }
     }
 
     /// Whether the holder may load the base, edit the network, set intents and the like.

@@ -58,6 +58,8 @@ pub enum LinkError {
 pub struct Link {
     pub peer: String,
     pub service: String,
+    /// On a link that was accepted with TLS, what the peer's credential allows.
+    pub access: Option<crate::Access>,
     pub sender: LinkSender,
     pub receiver: LinkReceiver,
     pub(crate) socket: Option<Socket>,
@@ -74,6 +76,7 @@ impl Link {
         Self {
             peer: peer.into(),
             service: service.into(),
+            access: None,
             sender: LinkSender { writer: Box::new(writer), buffer: Vec::new(), compresses: false },
             receiver: LinkReceiver {
                 reader: Box::new(reader),

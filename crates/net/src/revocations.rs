@@ -2,18 +2,21 @@
 //!
 //! The list only grows, so it doesn't matter in what order it is heard, or from which node. The two
 //! ends of every new link compare theirs, and log nodes and administrators keep a copy in a file.
-//! So a revocation outlasts the log that it was made in, for as long as anyone remembers it.
+//! So a revocation outlasts the log that it was made in, for as long as anyone remembers it. Only a
+//! verifier's word isn't taken, since nothing else that it may do needs such trust.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use hopcheck_model::Name;
 use tokio::sync::watch;
 
-use crate::{Caller, Identity, Link, LinkError, TlsError};
+use crate::{Caller, Identity, Link, LinkError, TlsError, replace_durably};
 
 /// The service by which an administrator revokes. It takes a name and a time, as in [`Revoked`],
 /// and the leader answers with a `Result<(), String>` once that is logged. Other nodes hang up.
@@ -29,6 +32,8 @@ pub struct Revocations {
     known: watch::Sender<Revoked>,
     /// Whether it has had all of the log's since it started.
     is_complete: watch::Sender<bool>,
+    /// Whether it has had a log node's, which may be old, since it started.
+    has_compared: Arc<AtomicBool>,
 }
 
 impl Revocations {
@@ -63,6 +68,11 @@ impl Revocations {
         *self.is_complete.borrow()
     }
 
+    /// Whether it knows more than its own disk, which may be an old copy.
+    pub(crate) fn has_compared(&self) -> bool {
+        self.is_complete() || self.has_compared.load(Ordering::Relaxed)
+    }
+
     pub(crate) async fn completed(&self) {
         _ = self.is_complete.subscribe().wait_for(|it| *it).await;
     }
@@ -87,7 +97,7 @@ impl Revocations {
 
     /// Replaces the file in `folder` in one step, durably, by one that has its names and these.
     pub fn save(&self, folder: &Path) -> Result<(), TlsError> {
-        let (path, draft) = (folder.join(FILE_NAME), folder.join("revoked.draft"));
+        let path = folder.join(FILE_NAME);
         let write = || {
             let folder_file = File::open(folder)?;
             // Several commands may revoke at once.
@@ -96,12 +106,11 @@ impl Revocations {
             all.extend(self.known());
             // A file that can't be read has nothing to keep.
             _ = all.load(folder);
-            let mut file = File::create(&draft)?;
-            file.set_permissions(fs::Permissions::from_mode(0o600))?;
-            file.write_all(&serde_json::to_vec_pretty(&all.known())?)?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)?;
-            folder_file.sync_all()
+            replace_durably(&path, |draft| {
+                let mut file = File::create(draft)?;
+                file.set_permissions(fs::Permissions::from_mode(0o600))?;
+                file.write_all(&serde_json::to_vec_pretty(&all.known())?)
+            })
         };
         write().map_err(|error: io::Error| TlsError::file(&path, error))
     }
@@ -118,17 +127,23 @@ impl Revocations {
             self.extend(theirs);
             link.sender.send(&self.known()).await?;
         }
+        self.has_compared.store(true, Ordering::Relaxed);
         Ok(())
     }
 
     /// For the end that has accepted it. One that can't yet tell a revoked peer takes no peer's word.
-    pub(crate) async fn compare_with(&self, digest: u64, link: &mut Link) -> Result<(), LinkError> {
+    pub(crate) async fn compare_with(
+        &self,
+        digest: u64,
+        is_believed: bool,
+        link: &mut Link,
+    ) -> Result<(), LinkError> {
         let (ours, is_vetted) =
             ((digest != self.digest()).then(|| self.known()), self.is_complete());
         link.sender.send(&ours).await?;
         if ours.is_some() {
             let theirs = link.receiver.recv().await?;
-            if is_vetted {
+            if is_vetted && is_believed {
                 self.extend(theirs);
             }
         }

@@ -198,6 +198,8 @@ impl Transport {
     }
 
     async fn admit(&self, stream: TcpStream) -> Result<Link, LinkError> {
+        let (from, to) = (stream.peer_addr()?.ip().to_canonical(), stream.local_addr()?.ip());
+        let is_from_here = from.is_loopback() || from == to.to_canonical();
         let stream = tune(stream)?;
         let socket = stream.share();
         let (mut link, holder) = match &self.credential {
@@ -212,6 +214,7 @@ impl Transport {
         link.receiver.limit = GREETING_BYTES;
         let greeting: Greeting = link.receiver.recv().await?;
         let mut answer = self.vet(&greeting, holder.as_ref());
+        let access = holder.as_ref().map(|it| it.access.clone());
         let mut digest = None;
         // Read even from one that is turned away: a socket closed with unread data is reset.
         if holder.is_some() && greeting.protocol == PROTOCOL {
@@ -219,20 +222,34 @@ impl Transport {
         }
         if let (Ok(()), Some(holder)) = (&answer, holder) {
             // One known to be revoked needn't wait.
-            if !EARLY_SERVICES.contains(&&*greeting.service)
-                && !self.revocations.covers(&holder.name, holder.issued_s)
-            {
+            let may_stand = !self.revocations.covers(&holder.name, holder.issued_s);
+            if may_stand && !EARLY_SERVICES.contains(&&*greeting.service) {
                 self.revocations.completed().await;
             }
-            answer = self.trust(holder, &socket);
+            let is_unchecked = may_stand && !is_from_here && !self.revocations.has_compared();
+            answer = match holder.access {
+                Access::Admin if is_unchecked => Err(format!(
+                    "`{}` has reached no other log node since it started, so it can't tell whether \
+                     a credential is revoked; ask on its own machine",
+                    self.name
+                )),
+                _ => self.trust(holder, &socket),
+            };
         }
         link.sender.send(&answer).await?;
         answer.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
         if let Some(digest) = digest {
-            self.revocations.compare_with(digest, &mut link).await?;
+            let is_believed = access != Some(Access::Node(Role::Verifier));
+            self.revocations.compare_with(digest, is_believed, &mut link).await?;
         }
-        Ok(Link { peer: greeting.from, service: greeting.service, socket: Some(socket), ..link })
+        Ok(Link {
+            peer: greeting.from,
+            service: greeting.service,
+            access,
+            socket: Some(socket),
+            ..link
+        })
     }
 
     /// Lets the peer use the socket for as long as its credential holds.

@@ -52,7 +52,12 @@ pub(super) struct Search {
     cursor: String,
 }
 
-pub(super) async fn history(State(gateway): Shared, Query(search): Query<Search>) -> Answer {
+pub(super) async fn history(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    Query(search): Query<Search>,
+) -> Answer {
+    peer.must_read(&search.switch)?;
     let Search { switch, prefix, exact, result, sender, from, until, turned_down, limit, cursor } =
         search;
     let request = HistoryRequest {
@@ -101,7 +106,12 @@ pub(super) struct Packet {
     dscp: u8,
 }
 
-pub(super) async fn trace(State(gateway): Shared, Query(packet): Query<Packet>) -> Answer {
+pub(super) async fn trace(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    Query(packet): Query<Packet>,
+) -> Answer {
+    peer.must_read("")?;
     let header = json(&packet);
     let Packet { switch, port, position, turned_down, late_finding, most_paths, .. } = packet;
     let position = gateway.locate(position).await?;
@@ -132,6 +142,7 @@ pub(super) async fn diff(
     Query(Between { from, to, dst, vrf }): Query<Between>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
+    peer.must_read("")?;
     let within = within(dst, vrf)?;
     let (from, to) = (gateway.locate(from).await?, gateway.locate(to).await?);
     let request = DiffRequest { from, to, proposed: read(body, &peer).await?, within };
@@ -150,6 +161,7 @@ pub(super) async fn plan(
     Query(Effort { effort }): Query<Effort>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
+    peer.must_read("")?;
     let request = PlanRequest { changes: read(body, &peer).await?, effort };
     Ok(lines(gateway.patiently(gateway.questions.plan(request)).await?))
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -18,6 +19,7 @@ use super::{Answer, JSON_LINES, Nothing, Query, Shared, lines, object, text_of};
 use crate::Gateway;
 use crate::core::WAIT_BOUNDS_US;
 use crate::questions;
+use crate::server::Peer;
 
 /// A question fails once the gateway has had no leader for this long.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -93,7 +95,12 @@ pub(super) struct Switch {
 }
 
 /// One switch's. All the tables would be too much to hold.
-pub(super) async fn tables(State(gateway): Shared, Query(of): Query<Switch>) -> Answer {
+pub(super) async fn tables(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    Query(of): Query<Switch>,
+) -> Answer {
+    peer.must_read(&of.switch)?;
     let Switch { switch, position, dst, vrf } = of;
     if switch.is_empty() {
         return Err(Status::invalid_argument("`switch` is empty").into());
@@ -111,7 +118,12 @@ pub(super) struct Recorded {
     seq: u64,
 }
 
-pub(super) async fn inverse(State(gateway): Shared, Query(of): Query<Recorded>) -> Answer {
+pub(super) async fn inverse(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    Query(of): Query<Recorded>,
+) -> Answer {
+    peer.must_read(&of.switch)?;
     let request = InverseRequest { switch: of.switch, seq: of.seq };
     let inverse = gateway.patiently(gateway.questions.inverse(request)).await?;
     Ok(object(format!(r#"{{"change":{},"overtaken":{}}}"#, inverse.change, inverse.overtaken)))

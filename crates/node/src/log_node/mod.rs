@@ -39,7 +39,9 @@ use hopcheck_cluster::message::{
 use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
-use hopcheck_net::{Config, LINEAGE_SERVICE, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
+use hopcheck_net::{
+    Access, Config, LINEAGE_SERVICE, Link, REVOKE_SERVICE, Role, STANDING_SERVICE, Transport,
+};
 use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
@@ -154,8 +156,27 @@ fn open_ledger(config: &Config, data_dir: &Path) -> anyhow::Result<LedgerMachine
         .with_context(|| format!("can't use {}", folder.display()))
 }
 
+/// The one kind of node that may use a service, if it isn't for all. Administrators may use any.
+fn role_for(service: &str) -> Option<Role> {
+    match service {
+        GATEWAY_SERVICE | REQUEST_SERVICE | STANDING_SERVICE => Some(Role::Gateway),
+        VERIFIER_SERVICE | SUPPLY_SERVICE => Some(Role::Verifier),
+        PRESENCE_SERVICE | LINEAGE_SERVICE => None,
+        _ => Some(Role::Log),
+    }
+}
+
 impl LogNode {
     fn serve(self: Arc<Self>, link: Link) {
+        if let Some(Access::Node(role)) = link.access
+            && role_for(&link.service).is_some_and(|wanted| wanted != role)
+        {
+            return tracing::warn!(
+                peer = link.peer,
+                link.service,
+                "a {role} may not use this service"
+            );
+        }
         match link.service.as_str() {
             hopcheck_log::SERVICE => self.log.serve(link),
             PRESENCE_SERVICE => drop(tokio::spawn(async move { self.presence.ping(link).await })),

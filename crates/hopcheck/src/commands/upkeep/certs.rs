@@ -45,6 +45,11 @@ pub struct Args {
     /// With --switches, its changes may have an `expect` with no `match`, or a very broad one
     #[arg(long, requires = "switches")]
     expect_anything: bool,
+    /// With --switches, it can't read the rules of other switches
+    // Off, since `trace`, `diff`, `plan` and `export` then fail. Turn it on for a credential that is
+    // kept on a router. See journal/access-by-role.md.
+    #[arg(long, requires = "switches")]
+    own_rules_only: bool,
     /// The client may do everything
     #[arg(long, group = "access", requires = "client")]
     admin: bool,
@@ -82,6 +87,8 @@ impl Args {
                 None if self.admin => Access::Admin,
                 None => Access::ReadOnly,
             };
+            let access =
+                if self.own_rules_only { Access::OwnRulesOnly(access.into()) } else { access };
             made(name, authority.issue_to_client(name, &access, life)?)?;
             return Ok(());
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::future::select_ok;
 use hopcheck_net::{
-    Config, Credential, LinkError, Node, REVOKE_SERVICE, Role, Transport, check_name, unix_s,
+    Authority, Config, Credential, LinkError, Node, REVOKE_SERVICE, Role, Transport, check_name,
+    unix_s,
 };
 use tokio::time::{Instant, sleep};
 
@@ -40,6 +41,16 @@ pub async fn revoke(config: &Config, holder: &str, name: &str) -> anyhow::Result
     transport.revocations().extend([(name.into(), through_s)].into());
     if let Err(error) = transport.revocations().save(folder) {
         eprintln!("note: it is revoked, but this machine's list of revocations lacks it: {error}");
+    }
+    // Opening a folder with no key would fail, or make a new authority.
+    let listing =
+        folder.join("authority.key").exists().then(|| Authority::open(folder, &config.cluster));
+    match listing.map(|authority| authority?.list_as_revoked(name)) {
+        Some(Ok(_)) => {}
+        Some(Err(error)) => eprintln!("note: it is revoked, but `revoked.crl` lacks it: {error}"),
+        None => {
+            eprintln!("note: it is revoked, but only `authority.key` can add it to `revoked.crl`")
+        }
     }
     while unix_s() <= through_s {
         sleep(RETRY).await;

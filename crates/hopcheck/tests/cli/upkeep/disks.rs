@@ -2,13 +2,14 @@
 
 use super::relays::Relays;
 use super::{CONFIG, await_log_status, changes, replace_log, upkeep};
-use crate::harness::{Background, Cluster, PATIENCE, change, eventually, fabric, hopcheck};
+use crate::harness::{Background, Cluster, PATIENCE, change, eventually, fabric, hopcheck, route};
+use hopcheck_needs::needs;
 use nix::sys::signal::Signal;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LOGS: [&str; 3] = ["log1", "log2", "log3"];
 
@@ -147,4 +148,69 @@ fn watches_leave_a_log_node_the_files_that_it_needs() {
     assert_eq!(cluster.submit(&changes(2..=2)).verdicts(), ["spine1 2 safe"]);
     assert_eq!(cluster.status()["position"], 2);
     assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
+}
+
+#[needs("root", "mount")]
+#[test]
+fn a_lower_max_mib_frees_disks_that_the_history_has_filled() {
+    let dir = fabric();
+    // Only this thread, and what it starts, sees these mounts.
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+    let run = |words: &str| {
+        let mut shell = Command::new("sh");
+        assert!(shell.args(["-ec", words]).current_dir(&dir).status().unwrap().success());
+    };
+    run("mount --make-rprivate /");
+    for name in LOGS {
+        run(&format!("mkdir -p cluster/{name}; mount -t tmpfs -o size=32m disk cluster/{name}"));
+    }
+    let mut cluster = Cluster::start_in(dir, &["--rewind-s", "1"]);
+    cluster.run("load", &["base.jsonl"], "").exits(0);
+    let file = cluster.dir.path().join(CONFIG);
+    let set_max_mib = |cluster: &mut Cluster, max_mib| {
+        cluster.stop();
+        let mut config = hopcheck_net::Config::load(&file).unwrap();
+        (config.log.snapshot_after_kib, config.retention.max_mib) = (256, max_mib);
+        config.save(&file).unwrap();
+        let nodes = cluster.nodes();
+        nodes.iter().for_each(|node| cluster.restart(node["name"].as_str().unwrap()));
+    };
+    // It doesn't compress, and each brings a checkpoint nearer.
+    let is_recorded = |cluster: &Cluster, seq: u64, bytes: usize, deadline: &str| {
+        let meta = String::from_iter((0..bytes).map(|_| rand::random_range('#'..='Z')));
+        let ops = [route("10.1.1.0/24", &["h"])];
+        let line = serde_json::json!({"switch": "tor1", "seq": seq, "ops": ops, "meta": meta});
+        cluster.run("submit", &["--deadline-ms", deadline, "-"], &line.to_string()).code == 0
+    };
+    set_max_mib(&mut cluster, 1024);
+    let mut seqs = 1..;
+    let mut record = |cluster: &Cluster, bytes| {
+        assert!(is_recorded(cluster, seqs.next().unwrap(), bytes, "120000"), "the log has stopped");
+    };
+    (0..150).for_each(|_| record(&cluster, 100_000));
+    // Nothing within the rewind window and its margin may be dropped.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(17) {
+        record(&cluster, 0);
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    let mut seq = seqs.start;
+    eventually("most disks are full", || {
+        seq += u64::from(is_recorded(&cluster, seq, 100_000, "1000"));
+        (upkeep(&cluster, "log status").stdout.matches("the disk is full").count() > 1)
+            .then_some(())
+    });
+
+    set_max_mib(&mut cluster, 8);
+    // The last one may have been recorded, and would then be refused as another change of its `seq`.
+    let next = eventually("the log runs", || {
+        cluster.run("cut", &[], "").json().pop()?["seqs"]["tor1"].as_u64()
+    });
+    assert!(next + 1 >= seq);
+    for seq in next + 1..next + 40 {
+        assert!(is_recorded(&cluster, seq, 100_000, "120000"), "the log has stopped");
+    }
+    cluster.stop();
+    let disks = LOGS.map(|name| cluster.folder().join(name));
+    assert!(Command::new("umount").arg("-l").args(disks).status().unwrap().success());
 }

@@ -1,8 +1,10 @@
 //! A revocation holds through restarts, old disks and restores, and against a gateway.
 
 use super::access::{certs, credential, get, run_as, secured};
+use super::members::run;
 use super::{replace_log, upkeep, wipe};
 use crate::harness::{Cluster, Run, change, eventually};
+use hopcheck_needs::needs;
 use hopcheck_net::Credential;
 use std::fs;
 use std::io::{Read, Write};
@@ -90,9 +92,14 @@ fn nodes_on_an_old_disk_or_with_none_serve_no_revoked_credential() {
     }
 }
 
+#[needs("root", "ip")]
 #[test]
-#[should_panic = "a revoked administrator is answered"]
-fn known_issue_a_lone_log_node_on_an_old_disk_refuses_a_revoked_credential() {
+fn a_lone_log_node_on_an_old_disk_answers_administrators_only_on_its_own_machine() {
+    // In a network of this thread's own, calls to 192.0.2.1 seem to come from another machine.
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).unwrap();
+    let script = "ip link set lo up; ip addr add 192.0.2.1 dev lo; ip addr add 192.0.2.2 dev lo
+        ip route replace local 192.0.2.1 dev lo src 192.0.2.2 table local";
+    assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());
     let mut cluster = secured();
     certs(&cluster, "--client leaver --admin").exits(0);
     cluster.stop();
@@ -100,16 +107,45 @@ fn known_issue_a_lone_log_node_on_an_old_disk_refuses_a_revoked_credential() {
     assert!(Command::new("cp").arg("-r").args([&disk, &old]).status().unwrap().success());
     cluster.resume();
     revoke(&cluster, "leaver");
-    await_refusal(&cluster, "leaver", "log1");
+    await_file(&cluster, "log2");
     cluster.stop();
     wipe(&cluster, "log1");
     fs::rename(old, disk).unwrap();
+    let [file, afar] = [super::CONFIG, "cluster/afar.toml"].map(|it| cluster.dir.path().join(it));
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    for node in &mut config.nodes {
+        node.listen = Some(node.address.replace("127.0.0.1", "0.0.0.0"));
+    }
+    config.save(&file).unwrap();
+    fs::write(afar, fs::read_to_string(file).unwrap().replace("127.0.0.1", "192.0.2.1")).unwrap();
+    let from_afar = |cluster: &Cluster, holder| {
+        let run = run(cluster, &format!("log status --as {holder}"), "cluster/afar.toml");
+        run.stdout.lines().next().unwrap().to_owned()
+    };
+
     cluster.restart("log1");
-    let line = eventually("it answers or refuses", || {
-        let line = log_status(&cluster, "leaver", "log1");
-        (line.contains("waiting") || line.contains("revoked")).then_some(line)
+    eventually("it answers", || {
+        log_status(&cluster, "admin", "log1").contains("waiting").then_some(())
     });
-    assert!(line.contains("revoked"), "a revoked administrator is answered");
+    assert!(from_afar(&cluster, "leaver").contains("ask on its own machine"));
+    cluster.restart("log2");
+    eventually("it answers", || from_afar(&cluster, "admin").contains("waiting").then_some(()));
+    assert!(from_afar(&cluster, "leaver").contains("has been revoked"));
+}
+
+#[needs("openssl")]
+#[test]
+fn a_stock_client_with_the_list_of_revocations_refuses_a_revoked_gateway() {
+    let cluster = secured();
+    ["gateway2", "spines", "spines"].iter().for_each(|name| revoke(&cluster, name));
+    for (name, is_good) in [("gateway1", true), ("gateway2", false), ("spines", false)] {
+        let mut verify = Command::new("openssl");
+        verify.args("verify -crl_check -CAfile authority.crt -CRLfile revoked.crl".split(' '));
+        let said = verify.arg(format!("{name}.pem")).current_dir(cluster.folder().join("tls"));
+        let said = said.output().unwrap();
+        let is_revoked = String::from_utf8_lossy(&said.stderr).contains("certificate revoked");
+        assert_eq!((said.status.success(), is_revoked), (is_good, !is_good), "{said:?}");
+    }
 }
 
 /// Revokes `spines` after a backup, and has `restore` put that in the log's place.
@@ -162,15 +198,14 @@ fn a_revocation_outlasts_a_restore_if_only_the_administrator_has_it() {
     });
 }
 
-/// Expected to fail: the only copy of the revocation is on a machine that the cluster never hears from.
 #[test]
-#[should_panic = "a revoked credential is served"]
-fn a_revocation_outlasts_the_loss_of_every_disk() {
+fn a_revocation_outlasts_the_loss_of_every_disk_if_the_list_is_beside_the_credentials() {
     let mut cluster = secured();
     upkeep(&cluster, "log backup saved").exits(0);
     revoke(&cluster, "spines");
     cluster.stop();
     restore_on_empty_disks(&cluster, &LOGS);
+    fs::rename(cluster.dir.path().join("list"), cluster.folder().join("tls/revoked.json")).unwrap();
     cluster.resume();
     let run = run_as(&cluster, "spines", "submit -", &change("spine1", 1, &[]));
     assert!(run.stderr.contains("revoked"), "a revoked credential is served: {run:?}");

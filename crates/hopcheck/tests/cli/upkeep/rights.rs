@@ -1,11 +1,9 @@
 //! A credential does no more than it may, by any way round.
 
-use super::access::{certs, credential, run_as, secured};
+use super::access::{certs, credential, get, run_as, secured};
 use crate::harness::webhook::webhook;
 use crate::harness::{Cluster, Run, change, eventually, route};
-use hopcheck_messages::{
-    GATEWAY_SERVICE, Inquiry, REQUEST_SERVICE, Reply, Request, ToGateway, ToLeader,
-};
+use hopcheck_messages::{GATEWAY_SERVICE, Inquiry, REQUEST_SERVICE, Request, ToGateway, ToLeader};
 use hopcheck_model::{Change, Seq, SwitchId};
 use hopcheck_net::{Config, Credential, Link, Role, SERVER_NAME, Transport, unix_s};
 use hopcheck_uplink::{Downward, PRESENCE_SERVICE};
@@ -66,21 +64,43 @@ fn a_narrow_local_prefix_hides_no_outage_of_another_switch() {
 
 /// The contract lets any change carry an `expect`, and the agent needs one for its links.
 #[test]
-#[should_panic = "it excused its own fault"]
-fn known_issue_a_switchs_credential_does_not_excuse_its_own_fault() {
+fn a_switchs_credential_can_excuse_its_own_fault_and_is_named_for_it() {
     let cluster = secured();
     let null_route = json!({"op": "set_route", "dst": "10.1.2.0/24", "action": "discard"});
     let expect = json!([{"kind": "black_hole", "match": {"dst": "10.1.2.0/24"}}]);
     let line = json!({"switch": "spine1", "seq": 1, "ops": [null_route], "expect": expect});
     let run = run_as(&cluster, "spines", "submit --if-safe -", &line.to_string());
-    assert!(run.json()[0]["recorded"] != true, "it excused its own fault");
+    assert_eq!(run.json()[0]["recorded"], true);
+    assert_eq!(run_as(&cluster, "admin", "history", "").json()[0]["sender"], "spines");
 }
 
 #[test]
-#[should_panic = "it has read another switch's rules"]
-fn known_issue_nor_does_it_read_another_switchs_rules() {
-    let run = run_as(&secured(), "spines", "show tor1", "");
-    assert!(!run.stdout.contains("set_route"), "it has read another switch's rules");
+fn a_credential_for_its_own_rules_only_reads_no_other_switchs() {
+    let cluster = secured();
+    certs(&cluster, "--client router --switches spine* --own-rules-only").exits(0);
+    let line = |switch| change(switch, 1, &[route("10.1.1.0/24", &["h"])]);
+    run_as(&cluster, "admin", "submit -", &line("tor1")).exits(0);
+    let own = change("spine1", 1, &[route("10.1.1.0/24", &["t1"])]);
+    assert_eq!(run_as(&cluster, "router", "submit -", &own).verdicts(), ["spine1 1 safe"]);
+    run_as(&cluster, "router", "submit -", &line("tor2")).exits(2);
+    for words in ["show spine1", "history --switch spine1"] {
+        let shown = run_as(&cluster, "router", words, "").exits(0).stdout;
+        assert!(shown.contains("set_route") && !shown.contains("tor1"), "{shown}");
+    }
+    for words in ["show tor1", "history", "history --switch tor1"] {
+        run_as(&cluster, "spines", words, "").exits(0);
+        let run = run_as(&cluster, "router", words, "").exits(2);
+        assert!(run.stderr.contains("only its own switches' rules"), "{run:?}");
+    }
+    let holder = Credential::load(&credential(&cluster, "router")).unwrap();
+    let gateway = cluster.server.split(',').next().unwrap();
+    let paths =
+        "tables?switch=tor1 history inverse?switch=tor1&seq=1 trace?switch=spine1&dst=10.1.1.1";
+    let reads = paths.split(' ').map(|path| get(gateway, &format!("/v1/{path}"), &holder).0);
+    let posts = ["/v1/diff", "/v1/plan"].map(|path| post(&cluster, "router", path, &own));
+    for reply in reads.chain(posts) {
+        assert!(reply.starts_with("HTTP/1.1 403"), "{reply}");
+    }
 }
 
 #[test]
@@ -139,30 +159,29 @@ fn as_a_verifier<T>(cluster: &Cluster, work: impl AsyncFnOnce(&Config, Transport
 }
 
 #[test]
-#[should_panic = "a verifier has read a webhook"]
-fn known_issue_a_verifiers_credential_reads_no_webhooks_in_the_nodes_protocol() {
+fn a_verifiers_credential_neither_reads_webhooks_nor_records_changes() {
     let (cluster, (url, _posts)) = (secured(), webhook());
     run_as(&cluster, "admin", &format!("alerts --webhook {url}"), "").exits(0);
-    let lines = as_a_verifier(&cluster, async |config, transport| {
-        for node in config.nodes_with(Role::Log).collect::<Vec<_>>().into_iter().cycle() {
-            let Ok(mut link) = transport.connect(node, REQUEST_SERVICE).await else { continue };
+    let config = Config::load(&cluster.folder().join("cluster.toml")).unwrap();
+    let answers = async |holder, service| {
+        let (transport, mut answers) = (Transport::new(&config, holder).unwrap(), 0);
+        for node in config.nodes_with(Role::Log) {
+            let mut link = transport.connect(node, service).await.unwrap();
             _ = link.sender.send(&Request::Inquire(Inquiry::Alerts(None))).await;
-            while let Ok(reply) = link.receiver.recv().await {
-                match reply {
-                    Reply::Lines(lines) => return lines,
-                    Reply::Failed(_) => return Vec::new(),
-                    _ => {}
-                }
-            }
+            answers += usize::from(link.receiver.recv_frame().await.is_ok());
         }
-        unreachable!("the cluster has log nodes")
+        answers
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for service in [REQUEST_SERVICE, GATEWAY_SERVICE] {
+            while answers("gateway1", service).await == 0 {}
+            assert_eq!(answers("verifier1", service).await, 0, "{service}");
+        }
     });
-    assert!(!lines.concat().contains(&url), "a verifier has read a webhook");
 }
 
 #[test]
-#[should_panic = "a verifier has revoked a credential"]
-fn known_issue_nor_does_it_spread_a_revocation_that_no_administrator_made() {
+fn nor_does_it_spread_a_revocation_that_no_administrator_made() {
     let known = as_a_verifier(&secured(), async |config, transport| {
         // The first ping shows that the log node has compared lists.
         let greet = async |transport: &Transport| loop {
