@@ -11,6 +11,6 @@
 - **A new leader didn't know of them.** They are now logged ahead of the `held`, as `gate.held-lines`, until they are decided or replaced (`gate/src/held_lines.rs`; `cli/held_lines.rs`).
   That costs such an answer one entry of the log, of up to about 240 KiB.
 - **One long submission crowded the others out** of the 4,096 that the log kept. It now also keeps 4,096 that are each the first of a switch in its submission (`and_however_many_others_of_one_switch_are_held`).
-- **Left.** The first line isn't always enough: a client may resend it, and leave out the second (`known_issue_and_if_it_is_the_second_of_three_that_is_left_out`). So first lines don't displace the latest submissions' others,
-  as abandoned ones never expire. To keep all would take a format that isn't logged whole.
+- **The first line wasn't always enough:** a client may resend it, and leave out the second (`and_if_it_is_the_second_of_three_that_is_left_out`). The lines are now logged in pages of 1,024,
+  so the log keeps as many as the leader does, and a `held` costs one page.
 - **What stays the client's task.** A line that got `deadline` may have reached no node, so the client must send it again ahead of its switch's later ones.

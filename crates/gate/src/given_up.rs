@@ -14,7 +14,7 @@ use crate::candidate::Candidate;
 use crate::memory::Fate;
 
 /// The oldest is forgotten first. The first line of each switch is dropped before those behind it.
-const MOST_LINES: usize = 1 << 18;
+pub const MOST_LINES: usize = 1 << 18;
 
 #[derive(Default)]
 pub struct GivenUp {

@@ -1,28 +1,26 @@
 //! The undecided lines with no `seq` whose senders may have been told `held`, as the log has them.
 //!
-//! A new leader takes them for [given up](crate::given_up), so that no later line passes them.
+//! A new leader takes them for [given up](crate::given_up), so that no later line passes them. They are
+//! stored in pages, so that news of one costs little however many there are.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Name, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::KeyedLine;
 use crate::blobs::{self, Blob, Blobs};
 use crate::candidate::Candidate;
+use crate::given_up::MOST_LINES;
 
+/// A dot and a page's number follow. Release 0.6.0 had one page, with neither.
 const BLOB: &str = "gate.held-lines";
-/// They are logged whole. So many of the latest submissions' are kept, and as many more that are each
-/// the first of a switch in its submission.
-const MOST_LINES: usize = 4096;
+const PAGE_LINES: usize = 1024;
 
-#[derive(Default)]
-pub struct HeldLines {
-    /// By submission and line. This is a stored format.
-    lines: BTreeMap<(u64, u64), Held>,
-    has_news: bool,
-}
+/// A submission, and a line of it.
+type Id = (u64, u64);
+/// This is a stored format.
+type Page = BTreeMap<Id, Held>;
 
 #[derive(Serialize, Deserialize)]
 struct Held {
@@ -31,13 +29,36 @@ struct Held {
     since_us: u64,
 }
 
+#[derive(Default)]
+pub struct HeldLines {
+    pages: Vec<Page>,
+    page_of: BTreeMap<Id, usize>,
+    by_attempt: BTreeSet<(u64, Id)>,
+    by_age: BTreeSet<(u64, Id)>,
+    unlogged_pages: BTreeSet<usize>,
+    has_old_blob: bool,
+}
+
 impl HeldLines {
     pub fn new(blobs: &Blobs) -> Self {
-        Self { lines: blobs::read(blobs, BLOB).unwrap_or_default(), has_news: false }
+        let mut lines = Self::default();
+        for (name, stored) in blobs {
+            let number = name.strip_prefix(BLOB).and_then(|it| it.strip_prefix('.')?.parse().ok());
+            let Some(number) = number else { continue };
+            let page: Page = blobs::decode(name, stored);
+            page.into_iter().for_each(|(id, held)| lines.put(number, id, held));
+        }
+        lines.unlogged_pages.clear();
+        let old: Option<Page> = blobs::read(blobs, BLOB);
+        lines.has_old_blob = old.is_some();
+        old.into_iter().flatten().for_each(|(id, held)| lines.add(id, held));
+        lines
     }
 
+    /// The oldest comes first.
     pub fn iter(&self) -> impl Iterator<Item = (KeyedLine, SwitchId)> {
-        self.lines.iter().map(|(&(key, line), it)| (KeyedLine { key, line }, it.switch))
+        let switch_of = |id| self.pages[self.page_of[id]][id].switch;
+        self.by_age.iter().map(move |(_, id)| (KeyedLine { key: id.0, line: id.1 }, switch_of(id)))
     }
 
     /// Says whether the log has yet to get something.
@@ -48,40 +69,93 @@ impl HeldLines {
         if let Some(switch) = candidate.turns().next()
             && candidate.edit.is_none()
             && !is_decided
-            && !self.lines.contains_key(&(key, line))
         {
-            let first = self.lines.range((key, 0)..=(key, u64::MAX)).next();
-            let since_us = first.map_or(now_us, |(_, it)| it.since_us);
-            self.lines.insert((key, line), Held { switch, attempt, since_us });
-            self.has_news = true;
+            self.add((key, line), Held { switch, attempt, since_us: now_us });
         }
-        self.has_news
+        !self.unlogged_pages.is_empty()
     }
 
     /// Forgets the line, unless it is this attempt.
     pub fn remove(&mut self, KeyedLine { key, line }: KeyedLine, unless: Option<u64>) {
-        if self.lines.get(&(key, line)).is_some_and(|it| Some(it.attempt) != unless) {
-            self.lines.remove(&(key, line));
-            self.has_news = true;
+        if unless.is_none_or(|attempt| !self.by_attempt.contains(&(attempt, (key, line)))) {
+            self.take((key, line));
         }
     }
 
     pub fn remove_attempt(&mut self, attempt: u64) {
-        self.has_news |= self.lines.extract_if(.., |_, it| it.attempt == attempt).count() > 0;
+        let lines = (attempt, (0, 0))..=(attempt, (u64::MAX, u64::MAX));
+        while let Some(&(_, id)) = self.by_attempt.range(lines.clone()).next() {
+            self.take(id);
+        }
     }
 
-    pub fn take_blob(&mut self) -> Option<Blob> {
-        std::mem::take(&mut self.has_news).then(|| {
-            if self.lines.len() > MOST_LINES {
-                let mut all = Vec::from_iter(std::mem::take(&mut self.lines));
-                all.sort_by_key(|(_, it)| Reverse(it.since_us));
-                let mut seen = BTreeSet::new();
-                let kept = all.into_iter().enumerate().filter(|(index, ((key, _), it))| {
-                    seen.insert((*key, it.switch)) || *index < MOST_LINES
-                });
-                self.lines.extend(kept.map(|it| it.1).take(2 * MOST_LINES));
-            }
-            blobs::write(BLOB, &self.lines)
-        })
+    /// To be logged in this order.
+    pub fn take_blobs(&mut self) -> Vec<Blob> {
+        let pages = std::mem::take(&mut self.unlogged_pages).into_iter().map(|number| {
+            let (name, page) = (format!("{BLOB}.{number}"), &self.pages[number]);
+            if page.is_empty() { (Name::new(&name), None) } else { blobs::write(&name, page) }
+        });
+        let old = std::mem::take(&mut self.has_old_blob).then(|| (Name::new(BLOB), None));
+        pages.chain(old).collect()
+    }
+
+    fn add(&mut self, id: Id, held: Held) {
+        if self.page_of.contains_key(&id) {
+            return;
+        }
+        if let Some(&(_, oldest)) = self.by_age.first().filter(|_| self.by_age.len() >= MOST_LINES)
+        {
+            self.take(oldest);
+        }
+        let with_room = self.pages.iter().position(|page| page.len() < PAGE_LINES);
+        self.put(with_room.unwrap_or(self.pages.len()), id, held);
+    }
+
+    fn put(&mut self, number: usize, id: Id, held: Held) {
+        // A leader may have died between logging a line's new page and its old one.
+        self.take(id);
+        self.pages.resize_with(self.pages.len().max(number + 1), Page::new);
+        self.page_of.insert(id, number);
+        self.by_attempt.insert((held.attempt, id));
+        self.by_age.insert((held.since_us, id));
+        self.pages[number].insert(id, held);
+        self.unlogged_pages.insert(number);
+    }
+
+    fn take(&mut self, id: Id) {
+        let Some(number) = self.page_of.remove(&id) else { return };
+        let held = self.pages[number].remove(&id).expect("it is on its page");
+        self.by_attempt.remove(&(held.attempt, id));
+        self.by_age.remove(&(held.since_us, id));
+        self.unlogged_pages.insert(number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn log(lines: &mut HeldLines, blobs: &mut Blobs) -> usize {
+        let news = lines.take_blobs();
+        for (name, value) in news.clone() {
+            match value {
+                Some(value) => blobs.insert(name, value),
+                None => blobs.remove(&name),
+            };
+        }
+        news.len()
+    }
+
+    #[test]
+    fn the_lines_of_0_6_0_are_taken_over_whole_and_then_logged_a_page_at_a_time() {
+        let held = |line| ((7, line), Held { switch: SwitchId(1), attempt: line, since_us: 9 });
+        let (name, old) = blobs::write(BLOB, &Page::from_iter((0..8192).map(held)));
+        let mut blobs = Blobs::from([(name, old.unwrap())]);
+        log(&mut HeldLines::new(&blobs), &mut blobs);
+        let mut lines = HeldLines::new(&blobs);
+        assert!(lines.iter().map(|it| it.0.line).eq(0..8192) && !blobs.contains_key(BLOB));
+        lines.remove_attempt(5000);
+        assert_eq!(log(&mut lines, &mut blobs), 1);
+        assert_eq!(HeldLines::new(&blobs).iter().count(), 8191);
     }
 }

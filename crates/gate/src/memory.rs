@@ -218,7 +218,7 @@ impl Memory {
         rings.append(&mut self.recorded.take_blobs());
         rings.append(&mut self.lines.take_blobs());
         rings.append(&mut self.refused.take_blobs());
-        rings.extend(self.held.take_blob());
+        rings.extend(self.held.take_blobs());
         let steps = std::mem::take(&mut self.unlogged);
         let deletions: Vec<_> = self.outdated.drain(..).map(|name| (name, None)).collect();
         let actions = [

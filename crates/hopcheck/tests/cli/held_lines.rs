@@ -33,7 +33,7 @@ async fn it_does_so_through_a_failover() {
     assert_eq!(seqs_if_a_held_line_is_left_out(Cluster::change_leader).await, [1, 2]);
 }
 
-/// Has as many lines held as the log keeps whole, and changes the leader.
+/// Has several pages of lines held, and changes the leader.
 fn crowd_out(cluster: &mut Cluster) {
     let held = change("tor2", 0, &[]).replacen('{', r#"{"after": {"spine2": 1}, "#, 1);
     // The last line is refused, so the command doesn't wait for those that are held.
@@ -49,8 +49,7 @@ async fn and_however_many_others_of_one_switch_are_held() {
 }
 
 #[tokio::test]
-#[should_panic = "it was overtaken"]
-async fn known_issue_and_if_it_is_the_second_of_three_that_is_left_out() {
+async fn and_if_it_is_the_second_of_three_that_is_left_out() {
     let mut cluster = Cluster::fabric(&[]);
     let mut client = stock_client(&cluster).await;
     let line = via(0, "up1").replacen('{', r#"{"after": {"spine1": 1}, "#, 1);
