@@ -6,5 +6,6 @@
 - **Fix.** Under the same key or attempt, numbered lines go by `seq`.
 - **Test.** `a_file_that_is_not_in_seq_order_passes_again_under_its_key`.
 - **Cost.** None.
-- **Left,** found by the model tester `warden`: with no key, the lower `seq` is still called `undone` (`known_issue_a_file_that_is_not_in_seq_order_passes_again_with_no_key`). No fix was built.
-  The higher one has had its answer by then, so whoever installs lines as they pass would put the lower one on top. It errs on the safe side, and a key or a sorted file avoids it.
+- **With no key,** the lower `seq` was still called `undone`, as the model tester `warden` found. Copies that are looked up together now go in `seq` order (`a_file_that_is_not_in_seq_order_passes_again_with_no_key`).
+- **My first fix** let any numbered copy be excused by a line above it. A test showed that to be wrong: over HTTP, answers come in the file's order, so a sorted file that was sent again in reverse passed. The line must have been above it in the first submission too.
+- **Left.** If the higher `seq` comes so much earlier that it has had its answer, the lower one is still `undone`, since whoever installs lines as they pass would put it on top. A key or a sorted file avoids that.

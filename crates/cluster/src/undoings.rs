@@ -96,9 +96,12 @@ impl Original<'_> {
             return false;
         }
         let follows = |earlier| line.is_some_and(|it| it.follows(earlier));
+        let was_ahead = self.is_numbered
+            && self.first.zip(line).is_some_and(|(first, later)| first.follows(later));
         // Release 0.5.0 kept no line for a step with no key, so any two such may be of one file.
-        let may_be_own =
-            at == self.position || self.first.map_or(line.is_none() && has_passed, follows);
+        let may_be_own = at == self.position
+            || was_ahead
+            || self.first.map_or(line.is_none() && has_passed, follows);
         let is_of_its_file =
             |it: KeyedLine| self.first == Some(self.copy) && it.key == self.copy.key;
         let is_follower = at > self.position
@@ -127,7 +130,9 @@ impl Original<'_> {
             let (switch, seq) = (later.switch, later.seq);
             match is_follower {
                 true => self.followers.push(seq),
-                false => self.sequels.push(Sequel { switch, seq, digest: later.ops_digest() }),
+                false => {
+                    self.sequels.push(Sequel { switch, seq, digest: later.ops_digest(), was_ahead })
+                }
             }
         }
         true

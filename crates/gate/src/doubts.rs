@@ -71,7 +71,9 @@ impl<T> Doubts<T> {
             };
             let digest = change.ops_digest();
             for (number, sequel) in waits {
-                let is_behind = |it: &Doubted<T>| line.follows(it.copy.origin.into());
+                let is_behind = |it: &Doubted<T>| {
+                    sequel.was_ahead && copy.is_numbered || line.follows(it.copy.origin.into())
+                };
                 let fits =
                     digest == sequel.digest && self.doubted.get(&number).is_some_and(is_behind);
                 if fits { &mut earlier } else { &mut failed }.push((number, sequel));

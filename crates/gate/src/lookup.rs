@@ -80,6 +80,8 @@ pub struct Sequel {
     pub seq: Seq,
     /// Of its operations.
     pub digest: u64,
+    /// It stood further up in that submission, which went by `seq`. So it may in the copy's too.
+    pub was_ahead: bool,
 }
 
 impl Undoing {

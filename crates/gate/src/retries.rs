@@ -33,7 +33,7 @@ pub(crate) struct Resent<T> {
     asker: Asker<T>,
     pub step: Arc<Step>,
     pub origin: Attempt,
-    is_numbered: bool,
+    pub is_numbered: bool,
 }
 
 struct Copies<T> {
@@ -116,7 +116,13 @@ impl<T: Clone> Gate<T> {
             }
         }
         let recorded = copies.recorded.into_iter().zip(undoings);
-        for (copy, undoing) in recorded.chain(copies.latest.into_iter().map(|it| (it, None))) {
+        let mut all =
+            Vec::from_iter(recorded.chain(copies.latest.into_iter().map(|it| (it, None))));
+        // A file's lines may be in any order, and a copy must be here before the line that excuses it.
+        all.sort_by_key(|(copy, _)| {
+            copy.step.changes.first().filter(|_| copy.is_numbered).map(|it| it.seq)
+        });
+        for (copy, undoing) in all {
             if self.retries.doubts.is_crowded()
                 && undoing.as_ref().is_some_and(|it| !it.sequels.is_empty())
             {

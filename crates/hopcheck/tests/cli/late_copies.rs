@@ -355,14 +355,14 @@ async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
     assert_eq!(cluster.status()["position"], 3);
 }
 
-/// With no key, only a line that comes behind a copy excuses it.
 #[test]
-#[should_panic = "it is called undone"]
-fn known_issue_a_file_that_is_not_in_seq_order_passes_again_with_no_key() {
+fn a_file_that_is_not_in_seq_order_passes_again_with_no_key() {
     let cluster = Cluster::fabric(&[]);
     let submit = || cluster.run("submit", &["--if-safe", "-"], &(via(2, "up2") + &via(1, "up1")));
     submit().exits(0);
-    assert!(submit().json().iter().all(|it| it["undone"] != true), "it is called undone");
+    let again = submit().exits(0).json();
+    assert!(again.iter().map(|it| &it["seq"]).eq([1, 2].iter()), "{again:?}");
+    assert!(again.iter().all(|it| it["undone"] != true), "it is called undone");
 }
 
 #[test]
