@@ -1,7 +1,7 @@
-# A gated replay hangs on two lines with one `seq` (open)
+# A gated replay hangs on two lines with one `seq`
 
 - **Found by** the model tester `proctor`.
 - **It shows** as a `replay --if-safe` that never ends, if only the first line has an `after`, and that never comes.
-- **Likely cause,** by reading. The second line is never called held, so the replay never gives the first up.
-- **No fix was tried,** for lack of time. So there is no cost.
-- **Test.** `known_issue_a_gated_replay_gives_up_a_held_line_that_has_a_rival`.
+- **Cause.** The second line was recorded, but the first went on waiting for its `after`, and the second's verdict waited behind it. The first guess, from reading, had been that the second was held and never said so.
+- **Fix.** A held line is looked at again when its `seq` is used up, and is then refused.
+- **Test.** `a_gated_replay_ends_although_a_rival_takes_the_seq_of_a_held_line`.

@@ -210,6 +210,8 @@ impl<T: Clone> Gate<T> {
         self.undos.handle_placed(step);
         if step.edits.iter().any(|it| matches!(it, RemoveSwitch(_) | RemoveVrf(_))) {
             self.queue.unpark_where(|_| true);
+        } else if self.queue.parked_count() > 0 {
+            self.queue.unpark_overtaken(step);
         }
         let has_new_target = self.rounds.note_placed(position, step, targets);
         if position <= self.own_through || self.is_idle() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hopcheck_model::{Position, Seq, SwitchId};
+use hopcheck_model::{Change, Position, Seq, Step, SwitchId};
 use hopcheck_order::{Sequencer, Wait};
 
 use crate::candidate::{Candidate, Hold};
@@ -39,6 +39,8 @@ pub struct Queue<T> {
     /// For another change, by its switch and `seq`.
     parked: BTreeMap<SwitchId, BTreeMap<Seq, Vec<Candidate<T>>>>,
     parked_count: usize,
+    /// The `seq`s that those came with, each with the arrival of the one that has it.
+    parked_seqs: BTreeSet<(SwitchId, Seq, u64)>,
     next_cycle_search_us: u64,
     /// For another attempt at the same `seq`, as a client makes that tries again at each deadline.
     /// They are readied one at a time, so they hold up nobody else.
@@ -64,6 +66,7 @@ impl<T> Queue<T> {
             arrivals: 0,
             parked: BTreeMap::new(),
             parked_count: 0,
+            parked_seqs: BTreeSet::new(),
             next_cycle_search_us: 0,
             rivals: BTreeMap::new(),
             delayed: BTreeMap::new(),
@@ -172,6 +175,7 @@ impl<T> Queue<T> {
         candidate.hold = Some(Hold::For(wait.switch, position));
         self.turns.set_hold(&candidate, Some(wait));
         self.parked_count += 1;
+        self.parked_seqs.extend(own_seqs(&candidate));
         self.parked.entry(wait.switch).or_default().entry(wait.seq).or_default().push(candidate);
     }
 
@@ -210,6 +214,17 @@ impl<T> Queue<T> {
         let mut woken = self.extract_parked(is_woken);
         woken.iter_mut().for_each(|it| it.hold = Some(Hold::Lifted));
         self.put_in_order(woken);
+    }
+
+    /// Has those looked at again whose `seq`s the step uses up. They wait in vain, and their switches'
+    /// verdicts would wait behind them.
+    pub fn unpark_overtaken(&mut self, step: &Step) {
+        let used = |it: &Change| (it.switch, Seq(0), 0)..=(it.switch, it.seq, u64::MAX);
+        let overtaken = step.changes.iter().flat_map(|it| self.parked_seqs.range(used(it)));
+        let arrivals = BTreeSet::from_iter(overtaken.map(|it| it.2));
+        if !arrivals.is_empty() {
+            self.unpark_where(|it| arrivals.contains(&it.arrival));
+        }
     }
 
     /// Takes some out for good, which frees those that were held only behind their turns.
@@ -252,6 +267,7 @@ impl<T> Queue<T> {
 
     fn note_unparked(&mut self, candidates: &[Candidate<T>]) {
         self.parked_count -= candidates.len();
+        candidates.iter().flat_map(own_seqs).for_each(|it| _ = self.parked_seqs.remove(&it));
         candidates.iter().for_each(|it| self.turns.set_hold(it, None));
     }
 
@@ -338,4 +354,9 @@ impl<T> Queue<T> {
         woken.iter().flat_map(Candidate::seqs).for_each(|seq| _ = self.delayed_seqs.remove(&seq));
         self.ready.extend(woken);
     }
+}
+
+fn own_seqs<T>(candidate: &Candidate<T>) -> impl Iterator<Item = (SwitchId, Seq, u64)> {
+    let seqs = candidate.seqs().filter(|_| candidate.turn.is_none());
+    seqs.map(|(switch, seq)| (switch, seq, candidate.arrival))
 }

@@ -93,14 +93,13 @@ fn but_it_gives_up_what_no_verdict_releases() {
 }
 
 #[test]
-#[should_panic = "the replay hangs"]
-fn known_issue_a_gated_replay_gives_up_a_held_line_that_has_a_rival() {
+fn a_gated_replay_ends_although_a_rival_takes_the_seq_of_a_held_line() {
     let cluster = Cluster::fabric(&[]);
     let rival = json!({"switch": "tor1", "seq": 1, "at_us": 0, "ops": [route("10.1.1.7", &["h"])]});
     let trace = format!("{}{rival}\n", after("tor1", "spine1", 2, 0));
     fs::write(cluster.dir.path().join("trace"), trace).unwrap();
     let (_replay, verdicts) = super::follow(&cluster, &["replay", "--if-safe", "trace"]);
     let (tell, ended) = std::sync::mpsc::channel();
-    std::thread::spawn(move || tell.send(verdicts.count()));
-    assert_eq!(ended.recv_timeout(Duration::from_secs(20)).expect("the replay hangs"), 2);
+    std::thread::spawn(move || tell.send(Vec::from_iter(verdicts.map(|it| it["result"].clone()))));
+    assert_eq!(ended.recv_timeout(PATIENCE).expect("the replay hangs"), ["refused", "safe"]);
 }
