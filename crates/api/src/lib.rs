@@ -20,7 +20,7 @@ pub use generated::*;
 pub use heading::Heading;
 pub use key::Key;
 pub use numbered::Numbered;
-pub use pieces::MOST_REPLY_BYTES;
+pub use pieces::{MOST_REPLY_BYTES, VerdictJoiner};
 
 mod generated {
     tonic::include_proto!("hopcheck.v1");
@@ -30,6 +30,8 @@ mod generated {
 pub const NEW_INTENTS: &str = "new intents";
 /// In a response, the log that the gateway follows. A request that repeats it alters no other.
 pub const LINEAGE_HEADER: &str = "hopcheck-lineage";
+/// Marks the failure of a call that would pass if its changes were sent in their order.
+pub const REORDER_HEADER: &str = "hopcheck-reorder";
 /// The time of a sign-off that waits for the end of the input, for an earlier call's timed changes.
 pub const AT_END_OF_INPUT: i64 = i64::MIN;
 /// The most lines that a page of `History` can be asked to have.

@@ -2,16 +2,22 @@
 
 use prost::Message;
 
-use crate::{BATCH_BYTES, InverseResponse, JsonLines, TablesResponse};
+use crate::{
+    BATCH_BYTES, InverseResponse, JsonLines, SubmitResponse, TablesResponse, Verdict, WatchResponse,
+};
 
 /// It leaves room for the fields around a text.
 pub const MOST_REPLY_BYTES: usize = (4 << 20) - 1024;
 
 /// Never none, and none ends inside a character.
 fn pieces(text: &str) -> impl Iterator<Item = String> {
+    pieces_of(text, MOST_REPLY_BYTES)
+}
+
+fn pieces_of(text: &str, bytes: usize) -> impl Iterator<Item = String> {
     let mut rest = Some(text);
     std::iter::from_fn(move || {
-        let (piece, later) = rest?.split_at(rest?.floor_char_boundary(MOST_REPLY_BYTES));
+        let (piece, later) = rest?.split_at(rest?.floor_char_boundary(bytes));
         rest = Some(later).filter(|later| !later.is_empty());
         Some(piece.to_owned())
     })
@@ -42,6 +48,68 @@ impl JsonLines {
         }
         self.lines.extend(lines);
         self.continues = next.continues;
+    }
+}
+
+/// For a message that is too long with all of them. Each piece goes in a message of its own.
+fn cut_verdicts(verdicts: Vec<Verdict>) -> Vec<Vec<Verdict>> {
+    let (mut messages, mut bytes) = (Vec::<Vec<Verdict>>::new(), BATCH_BYTES);
+    for mut verdict in verdicts {
+        bytes += verdict.encoded_len();
+        if let Some(last) = messages.last_mut().filter(|_| bytes <= BATCH_BYTES) {
+            last.push(verdict);
+            continue;
+        }
+        bytes = verdict.encoded_len();
+        let json = std::mem::take(&mut verdict.json);
+        let piece = |json| vec![Verdict { json, continues: true, ..verdict.clone() }];
+        // A refused line's switch may be of any length.
+        let room = MOST_REPLY_BYTES.saturating_sub(verdict.encoded_len()).max(BATCH_BYTES);
+        messages.extend(pieces_of(&json, room).map(piece));
+        messages.last_mut().expect("a verdict has a piece")[0].continues = false;
+    }
+    messages
+}
+
+/// Puts together the verdicts of one call that were cut.
+#[derive(Default)]
+pub struct VerdictJoiner {
+    start: String,
+}
+
+impl VerdictJoiner {
+    /// Takes each message's verdicts in turn, and leaves those that are whole.
+    pub fn join(&mut self, verdicts: &mut Vec<Verdict>) {
+        if let Some(first) = verdicts.first_mut().filter(|_| !self.start.is_empty()) {
+            first.json = std::mem::take(&mut self.start) + &first.json;
+        }
+        if let Some(last) = verdicts.pop_if(|it| it.continues) {
+            self.start = last.json;
+        }
+    }
+}
+
+impl SubmitResponse {
+    /// Just itself, if it fits. All but the verdicts goes ahead of them.
+    pub fn split(mut self) -> impl Iterator<Item = Self> {
+        // Far quicker than `encoded_len`, and every verdict comes this way.
+        let is_long = self.verdicts.iter().any(|it| it.json.len() > MOST_REPLY_BYTES / 4);
+        let cut = is_long.then(|| cut_verdicts(std::mem::take(&mut self.verdicts)));
+        let later = cut.into_iter().flatten().map(|verdicts| Self { verdicts, ..Self::default() });
+        std::iter::once(self).chain(later)
+    }
+}
+
+impl WatchResponse {
+    /// Just itself, if it fits. Only the last says how to resume.
+    pub fn split(self) -> Vec<Self> {
+        if self.encoded_len() <= MOST_REPLY_BYTES {
+            return vec![self];
+        }
+        let parts = cut_verdicts(self.verdicts).into_iter();
+        let mut parts = Vec::from_iter(parts.map(|verdicts| Self { verdicts, resume: None }));
+        parts.push(Self { verdicts: Vec::new(), resume: self.resume });
+        parts
     }
 }
 

@@ -19,7 +19,15 @@ impl Verdict {
     /// A safe verdict with nothing more to say.
     pub fn safe(id: u64, switch: &str, seq: Seq, position: Position) -> Self {
         let (switch, seq, position) = (switch.into(), seq.0, Some(position.0));
-        Self { id, switch, seq, position, result: Outcome::Safe.into(), json: String::new() }
+        Self {
+            id,
+            switch,
+            seq,
+            position,
+            result: Outcome::Safe.into(),
+            json: String::new(),
+            continues: false,
+        }
     }
 
     pub fn encode_verdict(id: u64, verdict: &model::Verdict) -> Self {
@@ -31,6 +39,7 @@ impl Verdict {
             position: verdict.position.map(|position| position.0),
             result: result.into(),
             json: String::new(),
+            continues: false,
         };
         if result != Outcome::Safe || message.plainly_safe() != *verdict {
             message.json = serde_json::to_string(verdict).expect("a verdict is plain data");

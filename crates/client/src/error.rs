@@ -53,6 +53,10 @@ impl From<Status> for Failure {
         }
         let message = status.message().to_owned();
         match status.code() {
+            // A session sorts what it sends again.
+            _ if status.metadata().contains_key(hopcheck_api::REORDER_HEADER) => {
+                Failure::Passing(message)
+            }
             Code::InvalidArgument
             | Code::NotFound
             | Code::OutOfRange

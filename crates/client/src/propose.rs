@@ -70,7 +70,9 @@ impl Client {
             let mut responses = route.stub.propose(stream).await?.into_inner();
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();
             let mut shared = Witnesses::default();
-            while let Some(response) = responses.message().await? {
+            let mut joiner = hopcheck_api::VerdictJoiner::default();
+            while let Some(mut response) = responses.message().await? {
+                joiner.join(&mut response.verdicts);
                 for message in response.verdicts {
                     let mut verdict = message.decode_verdict().map_err(Error::from)?;
                     if atomic {

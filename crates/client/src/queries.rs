@@ -113,16 +113,19 @@ impl Client {
     ) -> Result<(), Error> {
         let attempt = async |mut route: Route| {
             let mut responses = route.stub.watch(request.clone()).await?.into_inner();
-            while let Some(response) = responses.message().await? {
-                let entries = response.verdicts.into_iter().map(|entry| match entry.result() {
+            let (mut joiner, mut whole) = (hopcheck_api::VerdictJoiner::default(), Vec::new());
+            while let Some(mut response) = responses.message().await? {
+                joiner.join(&mut response.verdicts);
+                whole.append(&mut response.verdicts);
+                // Until the message that says how to resume, a failure would bring these again.
+                let Some(resume) = response.resume else { continue };
+                let entries = whole.drain(..).map(|entry| match entry.result() {
                     Outcome::Notice => serde_json::from_str(&entry.json).map(Watched::Notice),
                     _ => entry.decode_verdict().map(Watched::Verdict),
                 });
                 let entries = entries.collect::<Result<_, _>>().map_err(Error::from)?;
                 report(entries).map_err(Error::from)?;
-                if let Some(resume) = response.resume {
-                    request = resume;
-                }
+                request = resume;
             }
             Ok::<_, Failure>(())
         };

@@ -7,8 +7,8 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures::{Stream, StreamExt};
-use hopcheck_api::{Change, SubmitRequest};
+use futures::{Stream, StreamExt, TryStreamExt};
+use hopcheck_api::{Change, REORDER_HEADER, SubmitRequest, SubmitResponse};
 use tonic::Status;
 
 use crate::core::{CallId, Failure, Forbidden, Line, Response, Settings};
@@ -61,6 +61,12 @@ where
                     Happened::Failure(it @ (Failure::Stuck | Failure::Replaced)) => {
                         return Err(Status::unavailable(it.to_string()));
                     }
+                    Happened::Failure(it @ Failure::OutOfOrder(_)) => {
+                        let mut status = Status::failed_precondition(it.to_string());
+                        let yes = tonic::metadata::MetadataValue::from_static("true");
+                        status.metadata_mut().insert(REORDER_HEADER, yes);
+                        return Err(status);
+                    }
                     Happened::Failure(it) => return Err(Status::unauthenticated(it.to_string())),
                     Happened::Request(Some(request)) => call.take(request?).await?,
                     Happened::Request(None) => {
@@ -72,6 +78,13 @@ where
             }
         },
     )
+}
+
+/// As messages that a stock client accepts.
+pub(crate) fn encode(
+    responses: impl Stream<Item = Result<Response, Status>> + Send,
+) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
+    responses.map_ok(|it| futures::stream::iter(it.encode().split().map(Ok))).try_flatten()
 }
 
 impl Call {

@@ -64,8 +64,7 @@ impl Peer {
             let rest = rest.map(move |request| {
                 request.and_then(|it| check_options(&options, it.options.as_ref()).map(|()| it))
             });
-            call::answer(self.worker, settings, stream::iter(first).chain(rest))
-                .map_ok(|it| it.encode())
+            call::encode(call::answer(self.worker, settings, stream::iter(first).chain(rest)))
         });
         opened.flatten_stream()
     }
@@ -203,7 +202,7 @@ impl Hopcheck for Service {
         let keep_counting = move |_: &_| {
             let _file = &peer.upload;
         };
-        let responses = call::answer(peer.worker, settings, file).map_ok(|it| it.encode());
+        let responses = call::encode(call::answer(peer.worker, settings, file));
         Ok(Response::new(responses.inspect(keep_counting).boxed()))
     }
 
@@ -255,7 +254,10 @@ impl Hopcheck for Service {
     }
 
     async fn watch(&self, request: Request<WatchRequest>) -> Answer<WatchResponse> {
-        Ok(Response::new(self.0.questions.watch(request.into_inner())))
+        let responses = self.0.questions.watch(request.into_inner());
+        Ok(Response::new(
+            responses.map_ok(|it| stream::iter(it.split()).map(Ok)).try_flatten().boxed(),
+        ))
     }
 
     async fn cut(&self, request: Request<CutRequest>) -> Answer<JsonLines> {

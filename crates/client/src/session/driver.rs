@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream};
-use hopcheck_api::{SubmitOptions, SubmitRequest, SubmitResponse};
+use hopcheck_api::{SubmitOptions, SubmitRequest, SubmitResponse, VerdictJoiner};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -136,8 +136,9 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
 
     async fn converse(&self, route: &Route, bare: Option<Bare>) -> Result<(), Failure> {
         let _hang_up = HangUp(&self.shared);
-        let mut events = Vec::new();
+        let (mut events, mut joiner) = (Vec::new(), VerdictJoiner::default());
         let mut handle = |mut response: SubmitResponse| {
+            joiner.join(&mut response.verdicts);
             route.note_answer();
             response.beacon.take().into_iter().for_each(|told| self.take_beacon(told, route));
             let handled = self.shared.state.lock().outbox.handle_response(response, &mut events);

@@ -90,6 +90,12 @@ pub enum Failure {
          moved; send the unanswered changes again, each after those that it waits for"
     )]
     Stuck,
+    /// It would end the same way if it were sent again as it was.
+    #[error(
+        "this call has too many changes held to be read further, and the first of them {0}; send the \
+         unanswered changes again, each after those that it waits for"
+    )]
+    OutOfOrder(String),
     #[error("the cluster's log has been restored or replaced; send the unanswered changes again")]
     Replaced,
     #[error(transparent)]

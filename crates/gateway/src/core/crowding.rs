@@ -5,7 +5,8 @@
 //! Of senders that send each change after those that it waits for, the one with the earliest unsent
 //! change has none held, so they never wait for each other. Any other may be **stuck**: it is ended,
 //! with nothing refused, so that its client can send the awaited lines first. If the client has
-//! asked to give up held lines, they are answered `held` instead, and the call is read on.
+//! asked to give up held lines, they are answered `held` instead, and the call is read on. A call that
+//! is most of a crowd is told that a plain retry won't do.
 
 use super::call::{Call, Failure, Load};
 use super::{CORE_WINDOW, CallId, Core, LEAST_WINDOW};
@@ -95,9 +96,17 @@ impl Core {
                 self.schedule(id);
             } else {
                 self.stats.stuck_calls += 1;
-                self.fail(id, Failure::Stuck);
+                self.fail(id, self.why_stuck(id));
             }
         }
+    }
+
+    fn why_stuck(&self, id: CallId) -> Failure {
+        let call = &self.calls[&id];
+        let weight = call.held.len().max(call.held_bytes / BYTES_A_LINE);
+        let first = call.held.iter().min().and_then(|&it| self.entry(it).waits_for.clone());
+        let is_own_doing = 2 * weight > self.crowding.most && call.gives_way();
+        first.filter(|_| is_own_doing).map_or(Failure::Stuck, Failure::OutOfOrder)
     }
 
     pub(super) fn calls_where(&self, is_wanted: impl Fn(&Call) -> bool) -> Vec<CallId> {

@@ -374,10 +374,22 @@ fn a_call_that_is_stuck_is_ended_with_nothing_refused_and_one_that_moves_is_not(
     script.crowd(moving, 'b');
     script.search_for_stuck_calls();
     let failures = [stuck, moving, file].map(|call| script.core.failure(call).cloned());
-    assert_eq!((failures, script.read(stuck).as_str()), ([Some(Failure::Stuck), None, None], ""));
+    assert!(matches!(failures, [Some(Failure::OutOfOrder(_)), None, None]), "{failures:?}");
+    assert_eq!(script.read(stuck), "");
     assert!(script.core.has_room(file) && !script.core.has_room(moving));
     [stuck, moving, file].into_iter().for_each(|call| script.core.close(call));
     assert_eq!((script.core.crowding.held.lines, script.core.crowding.held.bytes), (0, 0));
+}
+
+#[test]
+fn one_that_is_stuck_in_the_crowd_of_others_may_just_be_sent_again() {
+    let mut script = Script::new();
+    let call = script.open(|_| {});
+    script.tell(ToGateway::Crowded(true));
+    script.crowd(call, 'a');
+    script.search_for_stuck_calls();
+    script.search_for_stuck_calls();
+    assert_eq!(script.core.failure(call), Some(&Failure::Stuck));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 
-use hopcheck_api::{Change, SubmitOptions, SubmitRequest};
+use hopcheck_api::{Change, SubmitOptions, SubmitRequest, VerdictJoiner, WatchRequest};
 use hopcheck_client::Stub;
 use serde_json::json;
 
@@ -22,17 +22,18 @@ pub async fn call(
     let request =
         SubmitRequest { options: Some(options), changes, give_up_held: true, ..Default::default() };
     let mut responses = client.submit(futures::stream::iter([request])).await?.into_inner();
+    let mut joiner = VerdictJoiner::default();
     loop {
-        if let Some(verdict) = responses.message().await?.expect("it is answered").verdicts.pop() {
+        let mut verdicts = responses.message().await?.expect("it is answered").verdicts;
+        joiner.join(&mut verdicts);
+        if let Some(verdict) = verdicts.pop() {
             return Ok(verdict);
         }
     }
 }
 
-/// A verdict is never split.
 #[tokio::test]
-#[should_panic = "message length too large"]
-async fn known_issue_a_stock_client_gets_a_verdict_with_very_long_witnesses() {
+async fn a_stock_client_gets_a_verdict_with_very_long_witnesses() {
     const HOPS: usize = 1500;
     let name = |it: usize| format!("{it:0>1024}");
     let (back, on) = ("b".repeat(1024), "o".repeat(1024));
@@ -46,7 +47,26 @@ async fn known_issue_a_stock_client_gets_a_verdict_with_very_long_witnesses() {
     cluster.run("load", &["-"], &String::from_iter((1..HOPS).map(|it| onward(it, 0)))).exits(0);
     let mut client = stock_client(&cluster).await;
     let verdict = call(&mut client, SubmitOptions::default(), (1, &onward(0, 1))).await.unwrap();
-    assert_eq!(verdict.result(), hopcheck_api::Outcome::Unsafe);
+    assert!(verdict.json.len() > 4 << 20);
+    let witnesses = json!(verdict.decode_verdict().unwrap().violations);
+
+    let request = WatchRequest { from: Some(1), until: Some(1), ..WatchRequest::default() };
+    let mut responses = client.watch(request).await.unwrap().into_inner();
+    let (mut joiner, mut watched) = (VerdictJoiner::default(), Vec::new());
+    while let Some(mut response) = responses.message().await.unwrap() {
+        joiner.join(&mut response.verdicts);
+        watched.extend(
+            response.verdicts.iter().map(|it| json!(it.decode_verdict().unwrap().violations)),
+        );
+    }
+    assert!(watched == [witnesses.clone()]);
+
+    let by_command = [
+        cluster.submit(&onward(0, 1)),
+        cluster.run("submit", &["--if-safe", "--atomic", "-"], &onward(0, 1)),
+        cluster.run("watch", &["--from", "1", "--until", "1"], ""),
+    ];
+    assert!(by_command.iter().all(|it| it.json()[0]["violations"] == witnesses));
 }
 
 /// A healthy receiver may answer a probe in the same way.
