@@ -333,7 +333,7 @@ impl BlindSpots {
             is_gap: seq.is_some_and(|seq| switch.is_none_or(|it| !sequencer.has_taken(it, seq))),
             fingerprint,
             after: received.max(held).unwrap_or_default(),
-            arrived_us: (now_us + sequencer.near_us()) as i64,
+            arrived_us: (sequencer.present_at_us(now_us) + sequencer.near_us()) as i64,
             arrival: self.arrivals,
         }
     }

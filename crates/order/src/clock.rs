@@ -183,6 +183,10 @@ impl Clock {
         self.steady_us.saturating_add_signed(self.present_offset_us())
     }
 
+    pub fn present_at_us(&self, wall_us: u64) -> u64 {
+        self.present_us() + wall_us.saturating_sub(self.wall_us)
+    }
+
     /// How far the present is ahead of the nodes' time.
     pub fn lead_us(&self) -> u64 {
         self.present_offset_us().abs_diff(self.nodes_offset_us())

@@ -166,6 +166,11 @@ impl<T> Sequencer<T> {
         self.sources.clock.present_us()
     }
 
+    /// The same when the caller's clock reads this, which may be later than its last call here.
+    pub fn present_at_us(&self, now_us: u64) -> u64 {
+        self.sources.clock.present_at_us(now_us)
+    }
+
     /// How far the present is ahead of the nodes' time, if the sources' clocks are known to keep up with it.
     pub fn proven_lead_us(&self) -> Option<u64> {
         self.sources.clock.are_in_step?.then(|| self.sources.clock.lead_us())
