@@ -25,4 +25,11 @@ Asking the agent for a lease before each change was the other option. It costs a
 - **A shut under a pending multipath route** (R15) waits at both ends of the link. Only the far end's shut was a wrong answer, but the wait is short.
 - **`installed` counts only once the reports before it are placed.** Otherwise the shut could pass between the confirmation and the report that doubts the route.
 
+## A plan on a switch with no agent (R50)
+
+The far end's agent reports its port going down when the shut is installed. If the record already has the plan's unshut and the route back, that report shows a black hole that never existed.
+The ruling was to call the alarm only suspected while the unshut is pending, which needs senders to confirm their installs. Until then the far agent stands in for the sender: the unshut isn't
+gated until that agent has seen the link go down, or 30 s have passed (`gate/src/shuts.rs`). That leaves a shut that is installed later than that, a failover between the two steps, and
+a plan that is recorded without the gate.
+
 `cluster/tests/fleet/pending.rs` has the tests. All nine failed with the checks switched off, and the random one passed 1,500 seeds.

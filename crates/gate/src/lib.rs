@@ -50,6 +50,7 @@ mod retries;
 mod ring;
 mod round;
 mod shelves;
+mod shuts;
 mod slow;
 mod spots;
 mod trial;

@@ -23,6 +23,7 @@ use hopcheck_order::{Progress, Sequencer};
 use crate::agents::Agents;
 use crate::candidate::Candidate;
 use crate::queue::Awaited;
+use crate::shuts::Shuts;
 use crate::{Gate, View};
 
 /// How long a candidate waits for an agent.
@@ -44,7 +45,10 @@ enum Key {
 }
 
 #[derive(Default)]
-pub struct Pending(HashMap<SwitchId, Router>);
+pub struct Pending {
+    routers: HashMap<SwitchId, Router>,
+    shuts: Shuts,
+}
 
 /// A switch that has had an agent.
 #[derive(Default)]
@@ -94,6 +98,8 @@ enum Cause {
     /// It shuts the link at this port, which a multipath route of that change uses. Whether the
     /// router will leave a dead port out depends on how the route is installed.
     Shuts(Name, Seq),
+    /// It opens the link at this port, whose agent has yet to see that it was shut.
+    Reopens(Name),
     OldAgent,
 }
 
@@ -178,17 +184,17 @@ impl Pending {
             let is_claim = agents.owners.latest_claim(switch, sequencer) == Some(seq);
             (switch, Router::unseen_through(seq, if is_claim { 0 } else { now_us }))
         };
-        Self(agents.switches().map(inherit).collect())
+        Self { routers: agents.switches().map(inherit).collect(), shuts: Shuts::default() }
     }
 
     /// Whether [`Self::handle_placed`] needs this switch's changes.
     pub fn concerns(&self, switch: SwitchId) -> bool {
-        self.0.contains_key(&switch)
+        self.routers.contains_key(&switch)
     }
 
     /// Takes a report that is no older than its switch's latest claim.
     pub fn handle_progress<T>(&mut self, report: &Progress, sequencer: &Sequencer<T>) {
-        let Some(router) = self.0.get_mut(&report.switch).filter(|_| !report.sign_off) else {
+        let Some(router) = self.routers.get_mut(&report.switch).filter(|_| !report.sign_off) else {
             return;
         };
         let Some(installed) = report.installed else {
@@ -212,16 +218,18 @@ impl Pending {
         for change in &step.changes {
             if change.is_an_agents_resync() {
                 let first = || Router::unseen_through(change.seq, 0);
-                let router = self.0.entry(change.switch).or_insert_with(first);
+                let router = self.routers.entry(change.switch).or_insert_with(first);
                 // An earlier agent may have counted reports that it never sent.
-                (router.agent, router.busy_at) = (Agent::Unheard, change.seq);
+                (router.agent, router.quiet_at, router.busy_at) =
+                    (Agent::Unheard, None, change.seq);
             }
-            match self.0.get_mut(&change.switch).filter(|it| it.last_gated < change.seq) {
+            match self.routers.get_mut(&change.switch) {
+                Some(router) if change.seq <= router.last_gated => {}
                 Some(router) if change.time_us.is_some() => {
                     router.busy_at = router.busy_at.max(change.seq);
+                    self.shuts.handle_agents_report(change);
                 }
-                Some(router) => router.add(change, now_us),
-                None => {}
+                _ => self.add(change, now_us),
             }
         }
     }
@@ -229,10 +237,19 @@ impl Pending {
     /// The step has passed, and takes a position ahead of any that is decided after it.
     pub(crate) fn handle_passed(&mut self, step: &Step, now_us: u64) {
         for change in &step.changes {
-            if let Some(router) = self.0.get_mut(&change.switch) {
-                router.add(change, now_us);
+            self.add(change, now_us);
+            if let Some(router) = self.routers.get_mut(&change.switch) {
                 (router.last_gated, router.last_gated_us) = (change.seq, now_us);
             }
+        }
+    }
+
+    fn add(&mut self, change: &Change, now_us: u64) {
+        let has_agents = !self.routers.is_empty();
+        match self.routers.get_mut(&change.switch) {
+            Some(router) => router.add(change, now_us),
+            None if has_agents => self.shuts.handle_recorded(change, now_us),
+            None => {}
         }
     }
 
@@ -252,7 +269,7 @@ impl Pending {
 
     /// What keeps the candidate from being placed, as of the last step that has passed.
     pub(crate) fn delay_of<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> Option<Delay> {
-        if self.0.is_empty() {
+        if self.routers.is_empty() {
             return None;
         }
         let own = |change: &Change| {
@@ -266,8 +283,17 @@ impl Pending {
             let seq = earlier.or_else(|| Some(with_it.find(|it| it.ops.iter().any(uses_it))?.seq));
             Some(Delay { switch, cause: Cause::Shuts(port.clone(), seq?) })
         };
-        let mut shut_ends = shut_ends(&candidate.step, candidate.network(view));
-        candidate.changes().iter().find_map(own).or_else(|| shut_ends.find_map(shut))
+        let opened = |[near, far]: [(SwitchId, &Name); 2]| {
+            self.router(far.0, view).filter(|_| view.sequencer.reports_progress(far.0))?;
+            let [near, far] = [near, far].map(|(switch, port)| (switch, port.clone()));
+            let since_us = self.shuts.unseen_since_us(&near, &far)?;
+            let is_awaited = view.now_us < since_us + UNCONFIRMED_US;
+            is_awaited.then_some(Delay { switch: far.0, cause: Cause::Reopens(far.1) })
+        };
+        let links = |up| links_set(&candidate.step, up, candidate.network(view));
+        (candidate.changes().iter().find_map(own))
+            .or_else(|| links(false).flatten().find_map(shut))
+            .or_else(|| links(true).find_map(opened))
     }
 
     fn own_cause<T>(&self, change: &Change, view: &View<T>) -> Option<Cause> {
@@ -289,7 +315,7 @@ impl Pending {
     /// Whether the candidate would still wait, if it were looked at now.
     pub(crate) fn is_awaited<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
         // Each of a long run of a switch's changes gets its own second, but only while they pass.
-        let routers = candidate.seqs().filter_map(|(switch, _)| self.0.get(&switch));
+        let routers = candidate.seqs().filter_map(|(switch, _)| self.routers.get(&switch));
         let since_us = routers.map(|it| it.last_gated_us).fold(candidate.asked.wall_us, u64::max);
         view.now_us < since_us + PATIENCE_US
             && self.delay_of(candidate, view).is_some_and(|it| !matches!(it.cause, Cause::OldAgent))
@@ -299,7 +325,7 @@ impl Pending {
     fn router<T>(&self, switch: SwitchId, view: &View<T>) -> Option<&Router> {
         let has_agent =
             || !view.blind.agents.is_exempt(switch) && !view.sequencer.is_retired(switch);
-        self.0.get(&switch).filter(|_| has_agent())
+        self.routers.get(&switch).filter(|_| has_agent())
     }
 }
 
@@ -319,6 +345,10 @@ impl Delay {
             Cause::Shuts(port, seq) => format!(
                 "{name} has yet to be seen to install its changes up to seq {seq}, which may have a \
                  multipath route by {port}; install them, and then gate the shut"
+            ),
+            Cause::Reopens(port) => format!(
+                "the agent of {name} has yet to see {port} go down; install the link's shut, and send \
+                 this again"
             ),
             Cause::OldAgent => format!(
                 "the agent of {name} is too old to confirm anything but routes and ports; upgrade it"
@@ -342,10 +372,9 @@ impl<T: Clone> Gate<T> {
 
 /// What a route or filter does in the end, after any rewrite.
 fn final_action(op: &Op) -> Option<&Action> {
-    match (op.rewrite(), op) {
-        (Some(rewrite), _) => rewrite.then.as_ref(),
-        (None, Op::SetRoute { action, .. }) => Some(action),
-        (None, Op::SetFilter(filter)) => Some(&filter.action),
+    match op {
+        Op::SetRoute { action, .. } => Some(action.forwarding()),
+        Op::SetFilter(filter) => Some(filter.action.forwarding()),
         _ => None,
     }
 }
@@ -362,17 +391,17 @@ fn multipath_of(op: &Op) -> Option<&PortSet> {
     }
 }
 
-/// Both ends of each link that the step shuts.
-fn shut_ends<'a>(
+/// The links that the step opens, or those that it shuts. The end that it names comes first.
+fn links_set<'a>(
     step: &'a Step,
+    opens: bool,
     network: &'a Network,
-) -> impl Iterator<Item = (SwitchId, &'a Name)> {
-    let ends = |(switch, op): (SwitchId, &'a Op)| match op {
-        Op::SetPort { port, up: false } => match network.switch(switch).ports.get(port)? {
+) -> impl Iterator<Item = [(SwitchId, &'a Name); 2]> {
+    step.ops().filter_map(move |(switch, op)| match op {
+        Op::SetPort { port, up } if *up == opens => match network.switch(switch).ports.get(port)? {
             Port::Link { peer, peer_port } => Some([(switch, port), (*peer, peer_port)]),
             Port::Edge => None,
         },
         _ => None,
-    };
-    step.ops().filter_map(ends).flatten()
+    })
 }

@@ -170,14 +170,16 @@ fn a_lone_report_ends_the_quiet_by_itself() {
 
 #[test]
 fn an_agent_that_died_amid_a_burst_does_not_keep_the_next_one_busy() {
-    let mut lab = Lab::new();
-    (lab.says.last_seq, lab.says.is_quiet) = (Seq(9), false);
-    lab.ticks(1);
-    let ticket = lab.claim(2);
-    lab.confirm(2);
-    lab.says.is_quiet = true;
-    lab.wait_for(ticket);
-    assert!(lab.gates("s1", &out_of(A, "host")));
+    for was_quiet in [false, true] {
+        let mut lab = Lab::new();
+        (lab.says.last_seq, lab.says.is_quiet) = (Seq(9), was_quiet);
+        lab.ticks(1);
+        let ticket = lab.claim(2);
+        lab.confirm(2);
+        lab.says.is_quiet = true;
+        lab.wait_for(ticket);
+        assert!(lab.gates("s1", &out_of(A, "host")));
+    }
 }
 
 #[test]
@@ -228,6 +230,27 @@ fn no_link_is_shut_under_a_pending_multipath_route() {
     assert!(shut_whatever_it_breaks(&mut lab, "s3", "left"));
     lab.confirm(2);
     assert!(shut_whatever_it_breaks(&mut lab, "s2", "left"));
+}
+
+/// Or the agent's report of the shut would land on top of the plan's last steps, and show a black hole.
+#[test]
+fn a_link_is_opened_again_only_once_the_agent_at_its_far_end_has_seen_it_shut() {
+    for is_seen in [true, false] {
+        let mut lab = Lab::new();
+        assert!(shut_whatever_it_breaks(&mut lab, "s3", "left"));
+        assert!(lab.gates("s3", &port("left", true)), "no agent is on that link");
+        assert!(shut_whatever_it_breaks(&mut lab, "s2", "left"));
+        assert!(!lab.gates("s2", &port("left", true)));
+        if is_seen {
+            let report =
+                lab.report(lab.world.change("s1", r#""seq": 2,"#, &[&port("right", false)]));
+            lab.confirm(2);
+            lab.wait_for(report);
+        } else {
+            lab.ticks(30 * SECOND);
+        }
+        assert!(lab.gates("s2", &port("left", true)));
+    }
 }
 
 /// The agent's side is played by the handshake's rules, and the judge reads only the ledger.
