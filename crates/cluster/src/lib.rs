@@ -27,7 +27,8 @@ pub use hopcheck_rewind::Slice;
 pub use interfaces::InterfaceIndex;
 pub use leader::{
     Bucket, Chunk, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Order, Output,
-    PendingEdit, QuestionId, Responses, Settings, Tag, Taken, Weights, has_base, waivers_in,
+    PendingEdit, QuestionId, Responses, Settings, Tag, Taken, Weights, has_base, load_of,
+    waivers_in,
 };
 pub use map::ShardId;
 pub use outdated::outdated;

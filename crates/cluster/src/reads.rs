@@ -128,6 +128,7 @@ pub fn supply(
 ) -> Result<(), Error> {
     let (Need::Tables(Assignment { range, base, .. })
     | Need::TablesAt(Assignment { range, base, .. }, _)
+    | Need::Within(Assignment { range, base, .. }, ..)
     | Need::Steps(Assignment { range, base, .. }, ..)
     | Need::Routes(Assignment { range, base, .. }, ..)
     | Need::Mirror(Assignment { range, base, .. }, ..)) = need;
@@ -142,11 +143,15 @@ pub fn supply(
     let (scope, head) = (Scope::from(range), has_base()?);
     let vrf_slots = head.setup.as_ref().ok_or(Error::NoNetwork)?.network.vrf_slots();
     match need {
-        Need::Tables(_) | Need::TablesAt(..) => {
+        Need::Tables(_) | Need::TablesAt(..) | Need::Within(..) => {
             // A replica must have seen every step that a late report could make it take back.
             let start = before_floor(ledger, &memory_in(&head))
                 .map_or(head.stored, |it| it.min(head.stored));
-            let start = if let Need::TablesAt(_, at) = need { at } else { start };
+            let (scope, start) = match need {
+                Need::TablesAt(_, at) => (scope, at),
+                Need::Within(_, at, within) => (within, at),
+                _ => (scope, start),
+            };
             let mut tables = match ledger.tables(&scope, start) {
                 Err(Error::NotRetained { .. }) => return Ok(_ = send(Supply::Gone)),
                 tables => tables?,

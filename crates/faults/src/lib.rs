@@ -30,6 +30,7 @@ mod probes;
 mod register;
 mod sieve;
 pub mod stored;
+pub mod sweep;
 mod tracker;
 mod waivers;
 

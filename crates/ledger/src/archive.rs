@@ -29,6 +29,8 @@ pub(crate) struct Archive {
 /// What retention must know of the present.
 pub(crate) struct Present {
     pub stored: Position,
+    /// Sweeps have yet to read the steps after this.
+    pub swept: Option<Position>,
     pub elapsed_us: u64,
     /// How long it is known to have been since `elapsed_us` last moved.
     pub quiet_us: u64,
@@ -86,8 +88,9 @@ impl Archive {
             let Summary { number, through, elapsed_us, .. } = checkpoint.summary;
             let age = Duration::from_micros(present.elapsed_us.saturating_sub(elapsed_us));
             let later = self.segments_after(Some(checkpoint));
-            let outlived =
-                age >= settings.time && total(later, |it| it.changes) >= settings.changes;
+            let outlived = age >= settings.time
+                && total(later, |it| it.changes) >= settings.changes
+                && present.swept.is_none_or(|swept| through <= swept);
             let too_large = total(self.parts(), |it| it.bytes) > settings.max_bytes;
             let may_rewind = age + Duration::from_micros(present.quiet_us) < settings.rewind;
             let needed = through > present.stored || may_rewind;

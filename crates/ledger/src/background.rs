@@ -252,6 +252,7 @@ impl Worker {
         let held_from = self.ledger.held_from();
         let present = Present {
             stored: held_from.map_or(state.head.stored, |it| it.min(state.head.stored)),
+            swept: state.head.value(crate::ledger::SWEPT, 1),
             elapsed_us: state.clock.elapsed_us,
             quiet_us: state.shelved_at_us.saturating_sub(state.clock.last_unix_us.unwrap_or(0)),
             has_no_attempts: state.turned_down == 0 && self.ledger.shelf_filters().is_empty(),

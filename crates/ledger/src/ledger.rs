@@ -28,6 +28,9 @@ struct Shared {
     shelf_filters: ShelfFilters,
 }
 
+/// The blob that [`Ledger::hold_for_sweeps`] sets.
+pub(crate) const SWEPT: &str = "swept";
+
 /// While one lives, retention drops nothing after its position.
 pub struct HeldHistory {
     _from: Arc<Position>,
@@ -87,6 +90,12 @@ impl Ledger {
     pub fn hold_present(&self) -> HeldHistory {
         let stored = self.state().head.stored;
         self.hold_from(stored)
+    }
+
+    /// Once this is in the log, every node's retention keeps the history from this position on,
+    /// unless that would pass `max_bytes`. It replaces the last one.
+    pub fn hold_for_sweeps(position: Position) -> crate::Entry {
+        crate::Entry::value(SWEPT, 1, &position)
     }
 
     fn hold_from(&self, position: Position) -> HeldHistory {

@@ -162,6 +162,27 @@ impl Match {
             && self.intervals().iter().zip(other.intervals()).all(|(a, b)| a.overlaps(b))
     }
 
+    /// The headers that are in both, if there are any.
+    pub fn and(&self, other: &Match) -> Option<Match> {
+        let address = |a: Option<Masked>, b: Option<Masked>| match (a, b) {
+            (Some(a), Some(b)) => {
+                Some(Masked { bits: a.bits | b.bits, mask: a.mask | b.mask, ..a })
+            }
+            _ => a.or(b),
+        };
+        let number =
+            |a: Interval, b: Interval| Interval::new(a.first.max(b.first), a.last.min(b.last));
+        self.overlaps(other).then(|| Match {
+            vrf: self.vrf.or(other.vrf),
+            dst: address(self.dst, other.dst),
+            src: address(self.src, other.src),
+            proto: number(self.proto, other.proto),
+            sport: number(self.sport, other.sport),
+            dport: number(self.dport, other.dport),
+            dscp: number(self.dscp, other.dscp),
+        })
+    }
+
     /// Whether every header of `other` is in this one. It may say no of an empty `other`.
     pub fn covers(&self, other: &Match) -> bool {
         let address = |own: Option<Masked>, inner: Option<Masked>| {

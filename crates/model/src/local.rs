@@ -39,8 +39,12 @@ impl Local {
         (vrf, route): (VrfId, Prefix),
         mut declared: impl Iterator<Item = Match>,
     ) -> bool {
-        let summary_length = if route.family() == Family::V4 { 16 } else { 48 };
-        route.length() > summary_length || declared.any(|it| it.covers(&Match::route(vrf, route)))
+        !Self::is_summary(route) || declared.any(|it| it.covers(&Match::route(vrf, route)))
+    }
+
+    /// Whether a route is so wide that it may hold addresses which aren't its switch's own.
+    pub fn is_summary(route: Prefix) -> bool {
+        route.length() <= if route.family() == Family::V4 { 16 } else { 48 }
     }
 
     /// The black holes that a link's going leaves for its own addresses.

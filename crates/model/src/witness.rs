@@ -77,6 +77,14 @@ pub struct Hop {
 }
 json_even_in_binary!(Hop);
 
+impl Hop {
+    /// The prefix of the rule that acted, if that is a route.
+    pub fn route(&self) -> Option<crate::Prefix> {
+        let rule = self.rule.as_deref()?.strip_prefix("route ")?;
+        rule.split(' ').next()?.trim_end_matches(':').parse().ok()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Path {
     pub end: End,
@@ -97,12 +105,8 @@ impl Path {
     /// Where to look first if no change is known to blame. A loop is mostly made by a filter or a
     /// longer route that turns packets back against shorter ones.
     pub fn most_specific_hop_of_its_cycle(&self) -> Option<&Hop> {
-        let length = |rule: &str| {
-            let dst = rule.strip_prefix("route ")?.split(' ').next()?.trim_end_matches(':');
-            dst.parse().ok().map(crate::Prefix::length)
-        };
-        let acting = self.cycle().iter().filter_map(|hop| Some((hop, hop.rule.as_deref()?)));
-        acting.max_by_key(|(_, rule)| length(rule).unwrap_or(u8::MAX)).map(|(hop, _)| hop)
+        let acting = self.cycle().iter().filter(|hop| hop.rule.is_some());
+        acting.max_by_key(|hop| hop.route().map_or(u8::MAX, crate::Prefix::length))
     }
 }
 

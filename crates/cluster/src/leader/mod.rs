@@ -37,7 +37,7 @@ use hopcheck_order::Sequencer;
 use hopcheck_order::review::Reviewer;
 
 use self::acks::Acks;
-pub(crate) use self::base::load_of;
+pub use self::base::load_of;
 pub use self::base::{NO_BASE, has_base};
 use self::batches::{Batches, Proposed};
 pub use self::edits::{EditOutcome, PendingEdit};

@@ -4,7 +4,7 @@
 //! comes behind the lineage of the verifier's leader, and a node of another doesn't answer it.
 
 use hopcheck_ledger::{Rules, Setup};
-use hopcheck_model::{Position, SwitchId, Targets};
+use hopcheck_model::{Position, Scope, SwitchId, Targets};
 use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Feed};
@@ -23,6 +23,8 @@ pub enum Need {
     TablesAt(Assignment, Position),
     /// Gets [`Supply::Rules`] with all the routes of these switches, as they were at the position.
     Routes(Assignment, Position, Vec<SwitchId>),
+    /// Like `TablesAt`, with the routes that touch this scope in place of the assignment's.
+    Within(Assignment, Position, Scope),
 }
 
 /// If the link ends before `Done` or `Gone`, try another node.

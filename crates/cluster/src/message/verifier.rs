@@ -149,6 +149,8 @@ pub enum Question {
     Plan(Arc<hopcheck_plan::Script>),
     /// Gets [`Response::Audit`].
     AuditBeyond(Arc<Excuses>),
+    /// The crate `faults` encodes and answers it. It names its own position, and is for no replica.
+    Sweep(Bytes),
 }
 
 impl Question {
@@ -161,13 +163,20 @@ impl Question {
 
     /// Whether it is answered on a copy of the shard's tables, while the replica goes on.
     pub fn is_audit(&self) -> bool {
-        matches!(self, Question::Audit | Question::AuditIntents | Question::AuditBeyond(_))
+        matches!(
+            self,
+            Question::Audit
+                | Question::AuditIntents
+                | Question::AuditBeyond(_)
+                | Question::Sweep(_)
+        )
     }
 
     /// Whether one audit answers both.
     pub fn is_same_audit(&self, other: &Question) -> bool {
         match (self, other) {
             (Question::AuditBeyond(own), Question::AuditBeyond(other)) => own == other,
+            (Question::Sweep(own), Question::Sweep(other)) => own == other,
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
     }
@@ -208,4 +217,5 @@ pub enum Response {
     Failed(String),
     Tried(super::Tried),
     Planned(hopcheck_plan::Results),
+    Swept(Bytes),
 }

@@ -167,6 +167,7 @@ impl Replica {
             Question::Plan(script) => Response::Planned(script.run(&mut self.engine)),
             Question::Audit => Response::Audit(self.engine.audit()),
             Question::AuditBeyond(excuses) => Response::Audit(self.engine.audit_beyond(excuses)),
+            Question::Sweep(_) => Response::Failed("a replica has no history to sweep".into()),
         });
         self.drop_mirrors_of_trial();
         FromReplica::Respond { id, response }

@@ -44,6 +44,15 @@ impl Engine {
         audit
     }
 
+    /// The same for a part of the scope.
+    pub fn audit_within_beyond(&mut self, part: &Scope, excuses: &Excuses) -> Audit {
+        let mut audit = self.across_within(&Step::default(), Some(part), |plane, walker| {
+            super::audit_with(plane, walker, Some(excuses))
+        });
+        audit.faults.retain(|it| excuses.own.contains_key(&it.cause));
+        audit
+    }
+
     /// The faults that stand in a part of the scope. `meant` gives the headers that may excuse a
     /// witness, and a fault that stands for others too has one of those.
     pub fn faults_within(
@@ -66,9 +75,7 @@ impl Engine {
             if !has_news {
                 break;
             }
-            let left = self.across_within(&Step::default(), Some(part), |plane, walker| {
-                super::audit_with(plane, walker, Some(&excuses))
-            });
+            let left = self.audit_within_beyond(part, &excuses);
             for fault in faults.iter_mut().filter(|it| excuses.own.contains_key(&it.cause)) {
                 left.faults
                     .iter()

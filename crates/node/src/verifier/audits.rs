@@ -1,7 +1,8 @@
 //! Audits a shard on a copy of its tables, so that the replica goes on judging.
 //!
 //! An audit takes seconds, and must see one cut throughout. The ledger has every cut, so the copy is
-//! built from there, on a thread that gets only the cores which verdicts leave idle.
+//! built from there, on a thread that gets only the cores which verdicts leave idle. A sweep
+//! reads its copy and its steps from there too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -50,8 +51,12 @@ impl Auditor {
         let fetcher = fetcher.clone().until(dropped.clone());
         let audit = async move {
             let _permit = copies.acquire().await;
-            let copy = fetcher.copy(assignment, at).await;
-            let answer = copy.map(|mut copy| copy.handle_question(id, at, &question));
+            let answer = match &question {
+                Question::Sweep(sweep) => (fetcher.sweep(assignment, sweep).await)
+                    .map(|response| FromReplica::Respond { id, response: Some(response) }),
+                _ => (fetcher.copy(assignment, at).await)
+                    .map(|mut copy| copy.handle_question(id, at, &question)),
+            };
             let answer = answer.unwrap_or(FromReplica::Respond { id, response: None });
             if let Some(orders) = orders.upgrade() {
                 _ = orders.send(Order::Audited(Audited(answer, dropped)));

@@ -7,9 +7,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use hopcheck_cluster::message::{Assignment, Need, SUPPLY_SERVICE, Supply};
+use hopcheck_cluster::message::{Assignment, Need, Response, SUPPLY_SERVICE, Supply};
 use hopcheck_cluster::{Lack, Replica};
 use hopcheck_engine::Engine;
+use hopcheck_faults::sweep::{Supplier, Sweep, Unsupplied};
 use hopcheck_ledger::{Rules, Setup};
 use hopcheck_model::{Network, Step};
 use hopcheck_model::{Position, Targets};
@@ -22,6 +23,8 @@ use tokio::time::{Instant, sleep, timeout};
 const SILENCE: Duration = Duration::from_secs(2);
 const CUT_OFF: &str = "it is silent, while other log nodes are heard";
 const PAUSE: Duration = Duration::from_millis(20);
+/// A follower may be a moment short of the position that a copy is to stand at.
+const TRIES: usize = 3;
 
 #[derive(PartialEq, Eq)]
 pub enum CaughtUp {
@@ -60,8 +63,6 @@ impl Fetcher {
 
     /// A replica that stands at a committed position. `None` if no log node can supply it.
     pub async fn copy(&self, assignment: Assignment, at: Position) -> Option<Replica> {
-        // A follower may be a moment short of the position.
-        const TRIES: usize = 3;
         let nodes = self.followers_first(assignment);
         for node in nodes.iter().flat_map(|node| std::iter::repeat_n(node, TRIES)) {
             let (need, none) = (Need::TablesAt(assignment, at), Targets::default());
@@ -71,6 +72,23 @@ impl Fetcher {
             }
         }
         None
+    }
+
+    /// Sweeps the shard with what the first log node that has it all supplies.
+    pub async fn sweep(&self, assignment: Assignment, sweep: &[u8]) -> Option<Response> {
+        let (nodes, mut reason) = (self.followers_first(assignment), "no log node is known".into());
+        for node in nodes.iter().flat_map(|node| std::iter::repeat_n(node, TRIES)) {
+            let mut supplier = FromNode { fetcher: self, node, link: None };
+            match Sweep::respond(sweep, assignment, &mut supplier).await {
+                Ok(response) => return Some(response),
+                Err(error) => {
+                    reason = error.to_string();
+                    self.pause_after(node, error.into()).await?
+                }
+            }
+        }
+        // To be asked the same again would be no use if its history has gone.
+        Some(Response::Failed(reason))
     }
 
     /// Gives a replica that has stopped the tables that it lacks, and says whether it had.
@@ -314,4 +332,28 @@ impl Fetcher {
             }
         }
     }
+}
+
+/// Meets a sweep's needs from one log node.
+struct FromNode<'a> {
+    fetcher: &'a Fetcher,
+    node: &'a Node,
+    link: Option<Link>,
+}
+
+impl Supplier for FromNode<'_> {
+    async fn ask(&mut self, need: Need) -> Result<(), Unsupplied> {
+        self.link = None;
+        self.link = Some(self.fetcher.ask(self.node, need).await.map_err(unsupplied)?);
+        Ok(())
+    }
+
+    async fn next(&mut self) -> Result<Supply, Unsupplied> {
+        let link = self.link.as_mut().expect("a need comes first");
+        self.fetcher.next(link).await.map_err(unsupplied)
+    }
+}
+
+fn unsupplied(error: anyhow::Error) -> Unsupplied {
+    Unsupplied(error.to_string())
 }

@@ -1,0 +1,300 @@
+//! The audits of a sweep, on a copy of one shard's tables.
+//!
+//! | part of the shard | is audited | and gives |
+//! |---|---|---|
+//! | All that isn't owed | Plainly | A fault for each root cause |
+//! | Each step's debts | Plainly, and with the stand-in if that shows no loss | A fault of each kind |
+//! | Fragile claims | With the stand-in | A mild fault for each destination that no other names |
+//! | New claims, and the caller's watches | With the stand-in | The faults within them |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_engine::{Engine, Excuses};
+use hopcheck_model::{End, Expect, Fault, Header, Key, Kind, Match, Moment, Name, Scope};
+
+use super::claims::Claims;
+use super::debts::{Accepted, Demand, Headers, Owed, step_of};
+use super::ranges::{destinations, difference, intersection, union};
+use super::{Found, LOST, Origin, stand_in};
+
+/// A sweep tells so many second outages apart. Their root causes speak for the rest.
+const MOST_GAINS: usize = 16;
+/// A fault names so many of the prefixes that are owed.
+const MOST_NAMED: usize = 1024;
+
+/// Destinations that one step made count.
+pub(super) struct Gain {
+    pub since: Moment,
+    pub scope: Scope,
+}
+
+/// What is to be audited.
+pub(super) struct Agenda<'a> {
+    /// Without removed VRFs.
+    pub scope: &'a Scope,
+    pub claims: &'a Claims,
+    pub owed: &'a [Owed],
+    pub gains: &'a [Gain],
+    pub watches: &'a [Scope],
+    pub waivers: &'a [Expect],
+    pub accepted: &'a [Accepted],
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    pub found: Vec<Found>,
+    pub standing: Vec<Fault>,
+    /// Witnesses that are neither accepted nor in `standing`. They must be explained now, if they
+    /// were expected, since their steps will be gone when their waivers end.
+    pub waived: Vec<Fault>,
+    pub watched: Vec<Vec<Fault>>,
+    pub too_complex: BTreeSet<String>,
+    /// The indices of the debts whose packets are all delivered or denied, after all.
+    pub harmless: BTreeSet<usize>,
+    /// The root causes that count for some header, excused or not.
+    pub counted: BTreeSet<String>,
+}
+
+struct Auditor<'a> {
+    engine: &'a mut Engine,
+    agenda: &'a Agenda<'a>,
+    by_cause: BTreeMap<&'a str, Vec<&'a Headers>>,
+    findings: Findings,
+}
+
+/// The faults in a part of the shard.
+struct Listing {
+    unexcused: Vec<Fault>,
+    /// Excused or not.
+    all: Vec<Fault>,
+    is_complete: bool,
+}
+
+pub(super) fn audit(engine: &mut Engine, agenda: &Agenda) -> Findings {
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for Accepted { cause, headers } in agenda.accepted {
+        by_cause.entry(cause.as_str()).or_default().push(headers);
+    }
+    Auditor { engine, agenda, by_cause, findings: Findings::default() }.run()
+}
+
+impl Auditor<'_> {
+    fn run(mut self) -> Findings {
+        let Agenda { scope, claims, owed, .. } = *self.agenda;
+        let (mut deliveries, mut routes) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
+        for (index, it) in owed.iter().enumerate().filter(|it| it.1.retired_by.is_none()) {
+            match it.demand {
+                Demand::Delivery(_) => {
+                    deliveries.entry(step_of(&it.since)).or_default().push(index)
+                }
+                Demand::RouteOn(_) => routes.push(index),
+            }
+        }
+        let scope_of =
+            |debts: &[usize]| union(&Vec::from_iter(debts.iter().map(|&it| owed[it].scope())));
+        let undelivered = union(&Vec::from_iter(deliveries.values().map(|it| scope_of(it))));
+        let rest = difference(scope, &undelivered);
+
+        let causes = self.list(&rest).unexcused;
+        let plain =
+            Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
+        let fragile = Headers { matching: Match::ANY, within: claims.fragile.clone() };
+        let wanted = deliveries.values().flatten().flat_map(|&it| matches_of(&owed[it]));
+        let wanted = wanted.chain(fragile.matches_in(scope)).chain(claims.fragile_matches.clone());
+        let wanted = Vec::from_iter(wanted);
+        if !wanted.is_empty() {
+            stand_in::want(self.engine, wanted);
+        }
+        for (debts, plain) in deliveries.values().zip(plain) {
+            let listing = self.list(&scope_of(debts));
+            let is_harmful = |it: &Fault| matches!(it.witness.kind, Kind::BlackHole | Kind::Loop);
+            if listing.is_complete && !listing.all.iter().any(is_harmful) {
+                self.findings.harmless.extend(debts);
+            }
+            self.report(debts, &plain, listing.unexcused);
+        }
+        self.list_fragile(&rest, &causes);
+        let found =
+            causes.into_iter().map(|fault| Found { fault, origin: Origin::Cause, is_mild: false });
+        self.findings.found.extend(found);
+        self.list_gains(&rest);
+        self.findings.watched =
+            Vec::from_iter(self.agenda.watches.iter().map(|it| self.list(it).unexcused));
+        self.list_lost_routes(&routes);
+        stand_in::remove(self.engine);
+        self.findings
+    }
+
+    fn list(&mut self, part: &Scope) -> Listing {
+        let part = intersection(part, self.agenda.scope);
+        if part.ranges().is_empty() {
+            return Listing { unexcused: Vec::new(), all: Vec::new(), is_complete: true };
+        }
+        let audit = self.engine.audit_within(&part);
+        let (all, mut too_complex) = (audit.faults, audit.too_complex);
+        let accepted = |cause: &str| {
+            let all = self.by_cause.get(cause).into_iter().flatten();
+            Vec::from_iter(all.flat_map(|it| it.matches_in(&part)))
+        };
+        let own = BTreeMap::from_iter(all.iter().map(|it| (it.cause.clone(), accepted(&it.cause))));
+        let excuses = Excuses { own, common: self.agenda.waivers.to_vec() };
+        let may_be_excused = |fault: &Fault| {
+            let header = self.header_of(fault);
+            !excuses.own[&fault.cause].is_empty()
+                || excuses.common.iter().any(|it| it.kind == fault.witness.kind)
+                || self.agenda.claims.local.holding(&header).any(|it| it.is_link)
+        };
+        let mut unexcused = all.clone();
+        if all.iter().any(may_be_excused) {
+            let left = self.engine.audit_within_beyond(&part, &excuses);
+            too_complex.extend(left.too_complex);
+            unexcused = left.faults;
+        }
+        let is_waived = |fault: &&Fault| {
+            let header = self.header_of(fault);
+            let holds = |it: &Expect| it.matching.holds(&header);
+            self.agenda.waivers.iter().any(holds)
+                && !excuses.own[&fault.cause].iter().any(|it| it.holds(&header))
+        };
+        let waived = Vec::from_iter(all.iter().filter(is_waived).cloned());
+        self.findings.waived.extend(waived);
+        let is_complete = too_complex.is_empty();
+        self.findings.too_complex.extend(too_complex);
+        self.findings.counted.extend(excuses.own.into_keys());
+        self.findings.standing.extend(unexcused.iter().cloned());
+        Listing { unexcused, all, is_complete }
+    }
+
+    fn header_of(&self, fault: &Fault) -> Header {
+        fault.witness.header.resolve(self.engine.network()).expect("the engine named it")
+    }
+
+    /// A prefix that is lost everywhere has a root cause on every switch, but is one outage.
+    fn report(&mut self, debts: &[usize], plain: &[Fault], faults: Vec<Fault>) {
+        let owed = Vec::from_iter(debts.iter().map(|&it| &self.agenda.owed[it]));
+        let Owed { since, switch, .. } = owed[0];
+        let switch = switch.as_ref().or(since.switch.as_ref());
+        for alike in faults.chunk_by(|a, b| a.witness.topic() == b.witness.topic()) {
+            let is_plain = |it: &Fault| plain.iter().any(|own| own.cause == it.cause);
+            let nearness = |it: &&Fault| (is_plain(it), last_switch(it) == switch);
+            let mut fault = alike.iter().rev().max_by_key(nearness).expect("it has one").clone();
+            if !is_plain(&fault) {
+                fault.cause = format!("{} {LOST}", switch.map_or("the network", Name::as_str));
+                self.name_what_is_owed(&mut fault, &owed);
+            }
+            let origin = Origin::Owed(since.clone());
+            self.findings.found.push(Found { fault, origin, is_mild: false });
+        }
+    }
+
+    /// The lost routes are what an operator knows, and can waive. Those that are excused are left out.
+    fn name_what_is_owed(&self, fault: &mut Fault, owed: &[&Owed]) {
+        let own = Key::of(&self.header_of(fault));
+        let excuses = self.agenda.waivers.iter().filter(|it| it.kind == Kind::BlackHole);
+        let parts = owed.iter().flat_map(|it| &it.parts).filter(|part| {
+            let whole = Match::route(part.vrf, part.dst);
+            part.vrf == own.vrf && !excuses.clone().any(|it| it.matching.covers(&whole))
+        });
+        let names = BTreeSet::from_iter(parts.map(|it| it.names.lost));
+        fault.prefixes = (names.len() > MOST_NAMED).then_some(names.len() as u64);
+        fault.witness.addresses = names.iter().take(MOST_NAMED).map(ToString::to_string).collect();
+    }
+
+    /// What only the stand-in shows may never have worked, or a verdict would have reported it.
+    fn list_fragile(&mut self, rest: &Scope, plain: &[Fault]) {
+        let Claims { fragile, fragile_matches, .. } = self.agenda.claims;
+        let relayed = fragile_matches.iter().map(|it| destinations(it, self.engine.network()));
+        let part = intersection(&union(Vec::from_iter(relayed).iter().chain([fragile])), rest);
+        let mut hidden = self.list(&part).unexcused;
+        hidden.retain(|it| plain.iter().all(|own| own.cause != it.cause));
+        // The fault that is furthest along says most, and switches with no route least.
+        let insight =
+            |it: &Fault| it.witness.paths.last().map(|it| (it.end != End::NoRoute, it.hops.len()));
+        hidden.sort_by_key(|it| std::cmp::Reverse(insight(it)));
+        let mut shown = BTreeSet::new();
+        for fault in hidden {
+            if shown.insert(self.header_of(&fault)) {
+                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild: true });
+            }
+        }
+    }
+
+    fn list_gains(&mut self, rest: &Scope) {
+        let mut left = intersection(&union(self.agenda.gains.iter().map(|it| &it.scope)), rest);
+        for _ in 0..MOST_GAINS {
+            let faults = self.list(&left).unexcused;
+            let Some(first) = faults.first().map(|it| Key::of(&self.header_of(it))) else { return };
+            let gain = self.agenda.gains.iter().rfind(|it| it.scope.holds(first));
+            let Gain { since, scope } = gain.expect("it is in their union");
+            let scope = intersection(scope, &left);
+            left = difference(&left, &scope);
+            for fault in self.list(&scope).unexcused {
+                let origin = Origin::Gained(since.clone(), scope.clone());
+                self.findings.found.push(Found { fault, origin, is_mild: false });
+            }
+        }
+    }
+
+    /// The stand-in declares no loopback, so beside it a missing route counts.
+    fn list_lost_routes(&mut self, debts: &[usize]) {
+        let owed = self.agenda.owed;
+        if !debts.is_empty() {
+            stand_in::want(self.engine, debts.iter().flat_map(|&it| matches_of(&owed[it])));
+        }
+        for &index in debts {
+            let is_its_own =
+                |it: &Fault| lacks_a_route(it) && last_switch(it) == owed[index].switch.as_ref();
+            let (standing, counted) =
+                (self.findings.standing.len(), std::mem::take(&mut self.findings.counted));
+            let Listing { mut unexcused, all, is_complete } = self.list(&owed[index].scope());
+            // Other switches may never have had a route.
+            unexcused.retain(is_its_own);
+            self.findings.standing.splice(standing.., unexcused.iter().cloned());
+            self.findings.counted = counted;
+            if is_complete && !all.iter().any(is_its_own) {
+                self.findings.harmless.insert(index);
+            }
+            self.report(&[index], &[], unexcused);
+        }
+    }
+}
+
+pub(super) fn lacks_a_route(fault: &Fault) -> bool {
+    fault.witness.kind == Kind::BlackHole
+        && fault.witness.paths.iter().all(|it| it.end == End::NoRoute)
+}
+
+fn last_switch(fault: &Fault) -> Option<&Name> {
+    Some(&fault.witness.paths.last()?.hops.last()?.switch)
+}
+
+/// What the stand-in has to deliver for a debt.
+fn matches_of(owed: &Owed) -> impl Iterator<Item = Match> {
+    let fields = if let Demand::Delivery(fields) = owed.demand { fields } else { Match::ANY };
+    owed.parts.iter().filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
+}
+
+/// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is
+/// meant for as long as it is there, even while nothing delivers them. A missing route is no rule,
+/// so it is meant only while it counts, and retired prefixes leave nothing behind.
+pub(super) fn lasting(
+    engine: &mut Engine,
+    mut accepted: Vec<Accepted>,
+    counted: &BTreeSet<String>,
+) -> Vec<Accepted> {
+    let within = union(accepted.iter().map(|it| &it.headers.within));
+    if accepted.iter().all(|it| counted.contains(&it.cause)) {
+        return accepted;
+    }
+    stand_in::want(
+        engine,
+        Headers { matching: Match::ANY, within: within.clone() }.matches_in(&within),
+    );
+    let audit = engine.audit_within(&within);
+    let rules = BTreeSet::from_iter(
+        audit.faults.iter().filter(|it| !lacks_a_route(it)).map(|it| &it.cause),
+    );
+    let is_unsure = !audit.too_complex.is_empty();
+    accepted.retain(|it| is_unsure || counted.contains(&it.cause) || rules.contains(&it.cause));
+    accepted
+}

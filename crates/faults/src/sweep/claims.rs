@@ -1,0 +1,211 @@
+//! Which destinations a switch has as its own.
+//!
+//! A switch *claims* an address if its longest route for it delivers it, or leaves by a live edge
+//! port. It *relays* one that it translates, tunnels or leaks to another VRF, which gets it
+//! delivered only if the rest of the way works.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use hopcheck_model::{
+    Action, Filter, Hook, KeyRange, Local, LocalPrefixes, Match, Network, Op, Port, PortSet,
+    Prefix, Scope, Stage, SwitchId, Tables, VrfId,
+};
+
+use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes};
+
+/// What a rule does with packets, as far as its own switch can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Handling {
+    Claims,
+    /// It translates or tunnels them.
+    Relays,
+    Leaks(VrfId),
+    Forwards,
+    Denies,
+    Drops,
+    /// The route stands in for one that the model can't express.
+    Unmodelled,
+}
+
+/// One switch. Its tables may lack rules that don't matter to the questions that it is asked.
+#[derive(Clone, Copy)]
+pub(super) struct View<'a> {
+    pub network: &'a Network,
+    pub id: SwitchId,
+    pub tables: &'a Tables,
+}
+
+impl<'a> View<'a> {
+    /// The ports that an action names.
+    pub fn ports(&self, action: &'a Action) -> Option<&'a PortSet> {
+        match action.forwarding() {
+            Action::Ports(ports) => Some(ports),
+            Action::Group(id) => self.tables.groups.get(id),
+            _ => None,
+        }
+    }
+
+    pub fn port(&self, name: &str) -> Option<&'a Port> {
+        self.network.switch(self.id).ports.get(name)
+    }
+
+    pub fn route(&self, (vrf, dst): (VrfId, Prefix), action: &Action) -> Handling {
+        let own = Match::route(vrf, dst);
+        let is_a_stand_in = self.tables.unmodelled.values().any(|rule| {
+            let is_a_filter = matches!(rule.hook, Some(Hook::Filter { .. }));
+            !is_a_filter && rule.matching.dst == own.dst && rule.matching.covers(&own)
+        });
+        if is_a_stand_in { Handling::Unmodelled } else { self.handling(Some(vrf), dst, action) }
+    }
+
+    /// One that names no prefix claims and relays nothing.
+    pub fn filter(&self, filter: &Filter) -> Option<Handling> {
+        let dst = filter.matching.dst?.as_prefix().filter(|_| filter.stage == Stage::In)?;
+        Some(self.handling(filter.matching.vrf, dst, &filter.action))
+    }
+
+    fn handling(&self, vrf: Option<VrfId>, dst: Prefix, action: &Action) -> Handling {
+        if !self.network.has_switch(self.id) {
+            return Handling::Drops;
+        }
+        let ports = self.ports(action).into_iter().flat_map(PortSet::iter);
+        let mut live = ports.filter(|it| !self.tables.down.contains(*it)).map(|it| self.port(it));
+        let has_a_way = live.clone().flatten().next().is_some();
+        match action {
+            Action::Deliver => Handling::Claims,
+            Action::Deny => Handling::Denies,
+            _ if live.any(|it| it == Some(&Port::Edge)) => Handling::Claims,
+            Action::Rewrite(it) if it.decap => Handling::Claims,
+            Action::Rewrite(it) if it.set.dst.is_some() => Handling::Relays,
+            Action::Rewrite(it) if !it.encap.is_empty() && !Local::is_summary(dst) => {
+                Handling::Relays
+            }
+            Action::Rewrite(it) => match it.set.vrf.filter(|&to| Some(to) != vrf) {
+                Some(to) if it.encap.is_empty() => Handling::Leaks(to),
+                _ if has_a_way || it.then.is_none() => Handling::Forwards,
+                _ => Handling::Drops,
+            },
+            _ if has_a_way => Handling::Forwards,
+            _ => Handling::Drops,
+        }
+    }
+}
+
+/// Whether a filter can keep its own switch from delivering an address, other than by policy.
+pub(super) fn diverts(filter: &Filter) -> bool {
+    !matches!(filter.action, Action::Permit | Action::Deny)
+}
+
+/// The part of a route's range that isn't a local prefix. Only the route's own switch can declare
+/// it one, unless the route is a summary, which holds the links and loopbacks of others too.
+pub(super) fn undeclared(
+    local: &LocalPrefixes,
+    (switch, route): (SwitchId, Prefix),
+    range: KeyRange,
+    counts: impl Fn(&Local) -> bool,
+) -> Vec<KeyRange> {
+    let declared = prefixes(range).flat_map(|(vrf, dst)| local.declarations(vrf, dst));
+    let declared =
+        declared.filter(|&(by, it)| counts(it) && (by == switch || Local::is_summary(route)));
+    outside(range, &declared.map(|(_, it)| KeyRange::of(it.vrf, it.dst)).collect())
+}
+
+/// The claims at one position.
+#[derive(Default)]
+pub(super) struct Claims {
+    pub by_switch: BTreeMap<SwitchId, Scope>,
+    /// What is relayed, or claimed under a filter that diverts. It may be lost on every path, which
+    /// a plain audit takes for unused address space. Local prefixes are left out.
+    pub fragile: Scope,
+    /// The same for filters that relay.
+    pub fragile_matches: Vec<Match>,
+    /// The destinations of all rules that rewrite.
+    pub rewritten: Scope,
+    pub local: LocalPrefixes,
+}
+
+/// Works [`Claims`] out from a stream of rules, and keeps no route.
+pub(super) struct ClaimsReader {
+    network: Arc<Network>,
+    scope: Scope,
+    local: LocalPrefixes,
+    rewritten: BTreeSet<KeyRange>,
+    switches: HashMap<SwitchId, Reading>,
+}
+
+#[derive(Default)]
+struct Reading {
+    tables: Tables,
+    longest: LongestMatch<(Prefix, Handling)>,
+    /// Each with its route.
+    own: Vec<(KeyRange, Prefix, Handling)>,
+}
+
+impl ClaimsReader {
+    pub fn new(network: Arc<Network>, scope: Scope) -> Self {
+        let (local, rewritten, switches) = Default::default();
+        Self { network, scope, local, rewritten, switches }
+    }
+
+    /// Routes must come last, in key order.
+    pub fn push(&mut self, id: SwitchId, op: &Op) {
+        let Reading { tables, longest, own } = self.switches.entry(id).or_default();
+        match op {
+            _ if op.rewrite().is_none() => {}
+            Op::SetFilter(it) => {
+                self.rewritten.extend(destinations(&it.matching, &self.network).ranges())
+            }
+            _ => self.rewritten.extend(op.route().map(|(vrf, dst)| KeyRange::of(vrf, dst))),
+        }
+        match op {
+            Op::SetRoute { vrf, dst, action } => {
+                let view = View { network: &self.network, id, tables };
+                let route = (*dst, view.route((*vrf, *dst), action));
+                longest.push(KeyRange::of(*vrf, *dst), route, |part, it| keep(own, part, it));
+            }
+            Op::SetFilter(filter) if !diverts(filter) => {}
+            Op::SetLocal(_) => self.local.apply(id, op),
+            _ => tables.apply(op),
+        }
+    }
+
+    pub fn finish(self) -> Claims {
+        let ClaimsReader { network, scope, local, rewritten, switches } = self;
+        let (mut claims, mut fragile) = (Claims::default(), Vec::new());
+        for (id, Reading { tables, longest, mut own }) in switches {
+            longest.finish(|part, it| keep(&mut own, part, it));
+            let view = View { network: &network, id, tables: &tables };
+            let filters = tables.filters.values();
+            let relaying = filters.clone().filter(|it| view.filter(it) == Some(Handling::Relays));
+            claims.fragile_matches.extend(relaying.map(|it| it.matching));
+            // The switch's own packets meet no filter that is limited to ports.
+            let diverted = filters.filter(|it| it.ports.is_none());
+            let diverted = diverted.map(|it| destinations(&it.matching, &network));
+            let diverted = Scope::from_iter(diverted.flat_map(|it| it.ranges().to_vec()));
+            for &(range, route, handling) in &own {
+                let parts = match handling {
+                    Handling::Claims => Vec::from_iter(diverted.within(range)),
+                    _ => vec![range],
+                };
+                let undeclared = |part| undeclared(&local, (id, route), part, |_| true);
+                fragile.extend(parts.into_iter().flat_map(undeclared));
+            }
+            let claimed = own.iter().filter(|it| it.2 == Handling::Claims).map(|it| it.0).collect();
+            claims.by_switch.insert(id, intersection(&claimed, &scope));
+        }
+        claims.fragile_matches.sort_unstable();
+        claims.fragile_matches.dedup();
+        let fragile = intersection(&fragile.into_iter().collect(), &scope);
+        let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
+        Claims { fragile, rewritten, local, ..claims }
+    }
+}
+
+fn keep(own: &mut Vec<(KeyRange, Prefix, Handling)>, part: KeyRange, route: &(Prefix, Handling)) {
+    let &(prefix, handling) = route;
+    if matches!(handling, Handling::Claims | Handling::Relays) {
+        own.push((part, prefix, handling));
+    }
+}

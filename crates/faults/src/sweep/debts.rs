@@ -1,0 +1,230 @@
+//! What sweeps remember, since the present tables don't say it: which destinations are owed, and
+//! which faults were expected. It is stored in the log.
+
+use std::collections::BTreeMap;
+
+use hopcheck_ledger::{Entry, Ledger};
+use hopcheck_model::{
+    Fault, Header, Key, KeyRange, Match, Moment, Name, Network, Position, Prefix, Scope, VrfId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::ranges::{as_prefixes, destinations, intersection, prefixes, union};
+
+/// All that a sweep needs to know of the steps before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Debts {
+    /// The load whose base it is about. `None` before the first sweep.
+    pub(super) load: Option<u64>,
+    pub(super) swept: Position,
+    pub(super) swept_ms: u64,
+    /// By id, since a restored log may number them otherwise.
+    pub(super) vrfs: Vec<Name>,
+    pub(super) owed: Vec<Owed>,
+    pub(super) accepted: Vec<Accepted>,
+}
+
+/// Destinations that one step lost, and that nothing has claimed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Owed {
+    pub since: Moment,
+    /// The switch that claimed them last, if that is known.
+    pub switch: Option<Name>,
+    pub demand: Demand,
+    pub retired_by: Option<Retirement>,
+    pub parts: Vec<Part>,
+}
+
+/// What is owed to a destination.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Demand {
+    /// That those of its headers which have these other fields are delivered.
+    Delivery(Match),
+    /// That this switch has a route to it. It is a declared loopback, for which audits ask no route.
+    RouteOn(Name),
+}
+
+/// An expected change that withdrew what was already owed. It lasts until that change is put back.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Retirement {
+    pub switch: Name,
+    /// Of the route that the change replaced. It is back once one as long leads on again.
+    pub length: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub vrf: VrfId,
+    pub dst: Prefix,
+    pub names: Names,
+}
+
+/// The prefixes around a lost destination by which an operator may mean just it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Names {
+    /// The route that claimed it.
+    pub claimed: Prefix,
+    /// The same, unless a longer route took it away. Alerts show this one.
+    pub lost: Prefix,
+}
+
+/// Headers for which a root cause was expected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Accepted {
+    pub cause: String,
+    pub headers: Headers,
+}
+
+/// The headers of a match whose destinations lie in a scope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Headers {
+    pub matching: Match,
+    #[serde(with = "as_prefixes")]
+    pub within: Scope,
+}
+
+impl Names {
+    pub fn only(prefix: Prefix) -> Self {
+        Self { claimed: prefix, lost: prefix }
+    }
+}
+
+impl Part {
+    pub fn range(&self) -> KeyRange {
+        KeyRange::of(self.vrf, self.dst)
+    }
+}
+
+impl Owed {
+    pub fn scope(&self) -> Scope {
+        self.parts.iter().map(Part::range).collect()
+    }
+}
+
+impl Headers {
+    pub fn hold(&self, header: &Header) -> bool {
+        self.matching.holds(header) && self.within.holds(Key::of(header))
+    }
+
+    /// Those of them whose destinations lie in `part`.
+    pub fn matches_in(&self, part: &Scope) -> Vec<Match> {
+        let within = intersection(&self.within, part);
+        let routes = within.ranges().iter().copied().flat_map(prefixes);
+        routes.filter_map(|(vrf, dst)| self.matching.and(&Match::route(vrf, dst))).collect()
+    }
+}
+
+impl Debts {
+    /// Nothing is owed or accepted, and the steps through `swept` won't be looked at.
+    pub fn starting_at(swept: Position) -> Self {
+        Self { swept, ..Self::default() }
+    }
+
+    pub fn swept(&self) -> Position {
+        self.swept
+    }
+
+    /// Whether it differs in more than how far it has got.
+    pub fn has_news_for(&self, older: &Debts) -> bool {
+        (self.load, &self.owed, &self.accepted) != (older.load, &older.owed, &older.accepted)
+    }
+
+    /// Once this is in the log, retention keeps the steps that the next sweep needs, if it has room.
+    pub fn hold(&self) -> Entry {
+        Ledger::hold_for_sweeps(self.swept)
+    }
+
+    /// For a destination that is known to have been delivered, though not from this log's steps.
+    pub fn owe(&mut self, vrf: VrfId, dst: Prefix, since: Moment) {
+        let part = Part { vrf, dst, names: Names::only(dst) };
+        match self.owed.last_mut().filter(|it| it.since == since && it.retired_by.is_none()) {
+            Some(owed) => owed.parts.push(part),
+            None => self.owed.push(Owed {
+                switch: since.switch.clone(),
+                since,
+                demand: Demand::Delivery(Match::ANY),
+                retired_by: None,
+                parts: vec![part],
+            }),
+        }
+    }
+
+    /// Likewise, for a fault that is known to have been expected.
+    pub fn accept(&mut self, cause: String, matching: Match, network: &Network) {
+        let headers = Headers { matching, within: destinations(&matching, network) };
+        self.accepted.push(Accepted { cause, headers });
+    }
+
+    /// Takes over the debts of a log that was given up. It knew what became of the older ones
+    /// here, so those go.
+    pub fn adopt(&mut self, lost: Debts, network: &Network) {
+        let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
+        self.owed.retain(|it| it.since.unix_ms > lost.swept_ms);
+        let newer = std::mem::take(&mut self.owed);
+        for mut owed in lost.owed {
+            let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
+            owed.parts = owed.parts.iter().filter_map(renumbered).collect();
+            self.owed.push(owed);
+        }
+        for Accepted { cause, headers: Headers { matching, within } } in lost.accepted {
+            let routes = within.ranges().iter().copied().flat_map(prefixes);
+            let within = routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst)));
+            let matching = Match { vrf: None, ..matching };
+            let headers = Headers { matching, within: within.collect() };
+            self.accepted.push(Accepted { cause, headers });
+        }
+        self.owed.extend(newer);
+        self.accepted = tidy(self.accepted.drain(..));
+    }
+
+    /// Whether the fault was expected for this header.
+    pub fn accepts(&self, fault: &Fault, header: &Header) -> bool {
+        self.accepted.iter().any(|it| it.cause == fault.cause && it.headers.hold(header))
+    }
+
+    /// The step that lost the header's destination, if that is owed.
+    pub fn owed_since(&self, header: &Header) -> Option<&Moment> {
+        let holds = |it: &&Owed| it.parts.iter().any(|part| part.range().holds(Key::of(header)));
+        self.owed.iter().filter(|it| it.retired_by.is_none()).find(holds).map(|it| &it.since)
+    }
+
+    /// What is still owed of the destinations that a step lost.
+    pub fn owed_by(&self, step: Position) -> impl Iterator<Item = (VrfId, Prefix)> {
+        let own =
+            self.owed.iter().filter(move |it| it.since.position == step && it.retired_by.is_none());
+        own.flat_map(|it| &it.parts).map(|it| (it.vrf, it.dst))
+    }
+
+    /// Adds another shard's part.
+    pub(super) fn merge(&mut self, other: Debts) {
+        let mut owed = BTreeMap::<_, Owed>::new();
+        for it in self.owed.drain(..).chain(other.owed) {
+            let key = (step_of(&it.since), it.switch.clone(), it.demand.clone());
+            let alike = owed.entry((key, it.retired_by.clone()));
+            alike.and_modify(|known| known.parts.extend(&it.parts)).or_insert(it);
+        }
+        self.owed = owed.into_values().collect();
+        self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
+    }
+}
+
+/// Tells steps apart, even those that two logs gave one position.
+pub(super) fn step_of(moment: &Moment) -> (Position, u64) {
+    (moment.position, moment.unix_ms)
+}
+
+/// Leaves one acceptance for each cause and each set of other fields, and none that is empty.
+pub(super) fn tidy(accepted: impl IntoIterator<Item = Accepted>) -> Vec<Accepted> {
+    let mut alike = BTreeMap::<_, Vec<Scope>>::new();
+    for Accepted { cause, headers: Headers { matching, within } } in accepted {
+        // The scope says it all, unless the mask has gaps.
+        let dst = matching.dst.filter(|it| it.as_prefix().is_none());
+        alike.entry((cause, Match { vrf: None, dst, ..matching })).or_default().push(within);
+    }
+    let joined = alike.into_iter().map(|((cause, matching), scopes)| Accepted {
+        cause,
+        headers: Headers { matching, within: union(&scopes) },
+    });
+    joined.filter(|it| !it.headers.within.ranges().is_empty()).collect()
+}

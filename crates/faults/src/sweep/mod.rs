@@ -1,0 +1,314 @@
+//! A sweep lists every fault that should page, from the present tables, the waivers and [`Debts`].
+//!
+//! An audit leaves out what nothing delivers, and knows nothing of `expect`. A sweep makes up for
+//! both: it reads the steps since the last sweep, notes what they left owed and what they expected,
+//! and audits with that in mind. So its list is complete, and an alert that isn't on it can end.
+//!
+//! Each shard is swept by a verifier, on a copy, from a log node's history. The leader only asks
+//! and joins the answers, so it holds no tables and no steps for this.
+//!
+//! | module | job |
+//! |---|---|
+//! | `debts` | what is remembered from one sweep to the next |
+//! | `shard` | the order of work for one shard |
+//! | `claims` | which destinations a switch has as its own |
+//! | `moves` | what each step did on its own switches |
+//! | `owing` | what that leaves owed, and what retires it |
+//! | `acceptance` | which faults were expected |
+//! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
+//! | `supply`, `ranges` | reading the log; sets of destinations |
+
+mod acceptance;
+mod audits;
+mod claims;
+mod debts;
+mod moves;
+mod owing;
+mod ranges;
+mod shard;
+mod stand_in;
+mod supply;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::FutureExt;
+use hopcheck_cluster::message::{Assignment, Question, Response};
+use hopcheck_cluster::{ShardId, load_of, waivers_in};
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{
+    Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
+    Reason, Row, Scope, Step, Target, Waiver,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::debts::Debts;
+pub use self::stand_in::faults_if_wanted;
+use self::supply::{FromLedger, Source};
+pub use self::supply::{Supplier, Unsupplied};
+use crate::stored;
+
+/// Follows a switch's name in the cause of a loss that no plain audit lists.
+pub const LOST: &str = "has lost a destination that was reachable";
+
+/// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
+const MOST_WITNESSES: usize = 10_000;
+/// Verdicts are read so many positions at a time.
+const STRETCH: u64 = 16_384;
+/// A step that was placed under a waiver is logged no later than this after its end.
+const LOGGING_US: u64 = 1_000_000;
+
+/// The question.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sweep {
+    debts: Debts,
+    has_gap: bool,
+    /// The tables are audited as they were here.
+    pub at: Position,
+    /// What is found is dated so.
+    now_ms: u64,
+    /// Those in force.
+    pub waivers: Vec<Expect>,
+    /// Waivers that were granted for what had paged. One for just a lost prefix retires that.
+    pub retiring: Vec<Waiver>,
+    /// The caller wants to know what stands in each of these.
+    pub watches: Vec<Scope>,
+    targets: Vec<Target>,
+    granted: Vec<Granted>,
+    verdicts: Verdicts,
+}
+
+/// A waiver's entry, which the steps in `(after, through]` carry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Granted {
+    expect: Expect,
+    after: Position,
+    through: Position,
+}
+
+/// What the verdicts since the last sweep say. Each list is in order of positions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Verdicts {
+    /// The steps that brought a black hole, or may have.
+    losing: Vec<Position>,
+    witnesses: VecDeque<Witnessed>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Witnessed {
+    position: Position,
+    header: Header,
+    /// If it shows the loss of a header that was delivered, the prefix that the verdict names.
+    lost: Option<Prefix>,
+}
+
+/// The answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Swept {
+    pub debts: Debts,
+    /// Each is worth an alert.
+    pub found: Vec<Found>,
+    /// Every root cause that stands unexcused, even if another speaks for it in `found`.
+    pub standing: Vec<Fault>,
+    /// Those in each of the watches.
+    pub watched: Vec<Vec<Fault>>,
+    /// The destinations that may have faults which aren't listed.
+    pub too_complex: Vec<String>,
+    /// Retention has dropped steps that no sweep had read. What they lost everywhere is unknown.
+    pub has_gap: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub fault: Fault,
+    pub origin: Origin,
+    /// Nothing shows that its destination was ever delivered.
+    pub is_mild: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A root cause, outside the destinations that are owed.
+    Cause,
+    /// What this step lost is still owed.
+    Owed(Moment),
+    /// This step made a fault count for these destinations. Only one sweep says so.
+    Gained(Moment, Scope),
+}
+
+impl Sweep {
+    /// One that goes up to the last verdict. It reads the ledger's files.
+    pub fn new(ledger: &Ledger, mut debts: Debts, now_ms: u64) -> Result<Self, Error> {
+        let (_held, head) = (ledger.hold_history(), ledger.head());
+        let network = &head.setup.as_ref().ok_or(Error::NoNetwork)?.network;
+        let load = load_of(head.base);
+        if debts.load.is_some() && debts.load != load {
+            debts = Debts::default();
+        }
+        let (oldest, at) = (ledger.oldest(), head.stored);
+        let has_gap = debts.swept < oldest;
+        (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
+        let verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
+        let mut granted = Vec::new();
+        for waiver in waivers_in(&head).into_iter().filter(|it| !it.is_for_unmodelled) {
+            match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
+                Ok(through) if through > debts.swept => {
+                    granted.push(Granted { expect: waiver.expect, after: waiver.after, through })
+                }
+                Ok(_) | Err(Error::TimeNotRetained { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let (targets, (waivers, retiring, watches)) =
+            (head.targets.iter().collect(), <_>::default());
+        Ok(Self {
+            debts,
+            has_gap,
+            at,
+            now_ms,
+            waivers,
+            retiring,
+            watches,
+            targets,
+            granted,
+            verdicts,
+        })
+    }
+
+    /// [`Swept::merge`] takes the responses.
+    pub fn question(&self) -> Question {
+        Question::Sweep(stored::encode(self).into())
+    }
+
+    /// One shard's response to a [`Question::Sweep`].
+    pub async fn respond(
+        question: &[u8],
+        assignment: Assignment,
+        supplier: &mut impl Supplier,
+    ) -> Result<Response, Unsupplied> {
+        let sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
+        let swept = shard::sweep(&sweep, &mut Source { supplier, assignment }).await?;
+        Ok(Response::Swept(stored::encode(&swept).into()))
+    }
+
+    /// Does the shards' work on this thread, as if they were cut at these keys.
+    pub fn run_on(&self, ledger: &Ledger, cuts: &[Key]) -> Result<Swept, String> {
+        let question = stored::encode(self);
+        let respond = |range| {
+            let assignment = Assignment { shard: ShardId(0), range, base: self.debts.load };
+            let supplier = &mut FromLedger { ledger, queued: VecDeque::new() };
+            let response = Self::respond(&question, assignment, supplier).now_or_never();
+            response.expect("a ledger never waits").map_err(|error| error.to_string())
+        };
+        let ranges = KeyRange::cut_at(cuts.iter().copied());
+        Swept::merge(ranges.into_iter().map(respond).collect::<Result<_, _>>()?)
+    }
+
+    /// What a step expects by itself. Waivers only silence.
+    fn own_expects(&self, position: Position, step: &Step) -> Vec<Expect> {
+        // An edit has its own entries beside those of the waivers.
+        let mut own = if step.edits.is_empty() { Vec::new() } else { step.expect.clone() };
+        for Granted { expect, after, through } in &self.granted {
+            let place = own.iter().rposition(|it| it == expect);
+            if let Some(place) = place.filter(|_| *after < position && position <= *through) {
+                own.remove(place);
+            }
+        }
+        own.extend(step.changes.iter().flat_map(|it| &it.expect).cloned());
+        own
+    }
+}
+
+impl Verdicts {
+    fn read(
+        ledger: &Ledger,
+        network: &Network,
+        after: Position,
+        through: Position,
+    ) -> Result<Self, Error> {
+        let mut verdicts = Self::default();
+        for first in (after.0 + 1..=through.0).step_by(STRETCH as usize) {
+            let last = through.min(Position(first + STRETCH - 1));
+            for (position, judgement) in ledger.exceptions(Position(first)..=last)? {
+                verdicts.note(position, &judgement, network);
+            }
+        }
+        Ok(verdicts)
+    }
+
+    fn note(&mut self, position: Position, judgement: &Judgement, network: &Network) {
+        let mut all = judgement.violations.iter().chain(&judgement.suspected);
+        if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
+            self.losing.push(position);
+        }
+        for witness in &judgement.violations {
+            let Some(header) = witness.header.resolve(network) else { continue };
+            let was_wanted =
+                witness.kind == Kind::BlackHole && witness.finding != Some(Row::DeadEnd);
+            let named =
+                witness.addresses.iter().filter_map(|it| it.split(' ').next()?.parse().ok());
+            let mut named = named.filter(|it: &Prefix| it.holds(header.family, header.dst));
+            let dst = named.next().unwrap_or(Prefix::host(header.family, header.dst));
+            self.witnesses.push_back(Witnessed {
+                position,
+                header,
+                lost: was_wanted.then_some(dst),
+            });
+            if self.witnesses.len() > MOST_WITNESSES {
+                self.witnesses.pop_front();
+            }
+        }
+    }
+}
+
+impl Swept {
+    /// Joins the shards' responses. The error is for people.
+    pub fn merge(parts: Vec<Response>) -> Result<Self, String> {
+        let mut parts = parts.into_iter().map(|part| match part {
+            Response::Swept(bytes) => Ok(stored::decode(&bytes).expect("it has this protocol")),
+            Response::Failed(reason) => Err(reason),
+            _ => unreachable!("a sweep is answered as one"),
+        });
+        let mut whole: Swept = parts.next().ok_or("no shard has answered")??;
+        for part in parts {
+            let Swept { debts, found, standing, watched, too_complex, .. } = part?;
+            whole.debts.merge(debts);
+            whole.found.extend(found);
+            whole.standing.extend(standing);
+            whole.watched.iter_mut().zip(watched).for_each(|(all, own)| all.extend(own));
+            whole.too_complex.extend(too_complex);
+        }
+        whole.found = Found::merge(whole.found);
+        whole.standing = Fault::merge(whole.standing);
+        whole.watched = whole.watched.into_iter().map(Fault::merge).collect();
+        Ok(whole)
+    }
+}
+
+impl Found {
+    /// Leaves one for each root cause, for each step's debts of a kind, and for each gain's cause.
+    fn merge(all: Vec<Found>) -> Vec<Found> {
+        let mut merged = BTreeMap::<_, Found>::new();
+        for mut found in all {
+            let (kind, intent) = found.fault.witness.topic();
+            let cause = found.fault.cause.clone();
+            let origin = match &found.origin {
+                Origin::Cause => (None, Some(cause)),
+                Origin::Owed(since) => (Some(debts::step_of(since)), None),
+                Origin::Gained(since, _) => (Some(debts::step_of(since)), Some(cause)),
+            };
+            let key = (origin, kind, intent.cloned());
+            if let Some(known) = merged.remove(&key) {
+                found.fault.cause.clone_from(&known.fault.cause);
+                found.fault = Fault::merge([known.fault, found.fault]).remove(0);
+                found.is_mild &= known.is_mild;
+                if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
+                    (&mut found.origin, &known.origin)
+                {
+                    *own = ranges::union([&*own, other]);
+                }
+            }
+            merged.insert(key, found);
+        }
+        merged.into_values().collect()
+    }
+}

@@ -1,0 +1,362 @@
+//! Keeps account of what is owed, from one step to the next.
+//!
+//! A switch that stops claiming an address owes it, unless its change expected that. The last such
+//! event decides, and whatever some switch claims at the end is paid. So no step needs to know what
+//! other switches claim, and the result doesn't depend on when sweeps are made.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_model::{
+    Expect, Filter, Header, Interval, KeyRange, Kind, LocalPrefixes, Match, Moment, Name, Network,
+    Prefix, Scope, SwitchId, VrfId,
+};
+
+use super::Witnessed;
+use super::claims::{Handling, undeclared};
+use super::debts::{Demand, Names, Owed, Part, Retirement, step_of};
+use super::moves::{FilterMove, Moves, Route, RouteMove};
+use super::ranges::{RangeMap, destinations, difference, host_of, intersection, outside, prefixes};
+
+const WHOLE: Demand = Demand::Delivery(Match::ANY);
+
+#[derive(Clone)]
+struct Debt {
+    since: Arc<Moment>,
+    switch: Option<Name>,
+    names: Names,
+    retired_by: Option<Retirement>,
+    /// It was leaked to this VRF, and is owed only as far as that has a claim for it.
+    leaked_to: Option<VrfId>,
+}
+
+/// A step, as far as debts depend on it.
+pub(super) struct Occasion<'a> {
+    pub moment: Arc<Moment>,
+    /// Its own, without the waivers.
+    pub expects: &'a [Expect],
+    /// What its verdict says of black holes.
+    pub may_have_lost: bool,
+    pub witness: Option<&'a Witnessed>,
+    /// After it.
+    pub network: &'a Network,
+    /// Before it.
+    pub local: &'a LocalPrefixes,
+}
+
+#[derive(Default)]
+pub(super) struct Account(BTreeMap<Demand, RangeMap<Debt>>);
+
+impl Account {
+    /// Of two debts for one destination, the later in the list counts.
+    pub fn open(owed: &[Owed], scope: &Scope) -> Self {
+        let mut account = Self::default();
+        for Owed { since, switch, demand, retired_by, parts } in owed {
+            let since = Arc::new(since.clone());
+            for part in parts {
+                let (since, switch, retired_by) =
+                    (since.clone(), switch.clone(), retired_by.clone());
+                let debt = Debt { since, switch, names: part.names, retired_by, leaked_to: None };
+                scope.within(part.range()).for_each(|range| account.owe(demand, range, &debt));
+            }
+        }
+        account
+    }
+
+    pub fn close(self) -> Vec<Owed> {
+        let mut all = BTreeMap::<_, Owed>::new();
+        for (demand, debts) in &self.0 {
+            for (range, Debt { since, switch, names, retired_by, .. }) in debts.iter() {
+                let new = || Owed {
+                    since: Moment::clone(since),
+                    switch: switch.clone(),
+                    demand: demand.clone(),
+                    retired_by: retired_by.clone(),
+                    parts: Vec::new(),
+                };
+                let owed = all.entry((step_of(since), switch, demand, retired_by));
+                let parts = prefixes(*range).map(|(vrf, dst)| Part { vrf, dst, names: *names });
+                owed.or_insert_with(new).parts.extend(parts);
+            }
+        }
+        all.into_values().collect()
+    }
+
+    fn owe(&mut self, demand: &Demand, range: KeyRange, debt: &Debt) {
+        if *demand == WHOLE {
+            self.forget(range, |_| true);
+        }
+        self.0.entry(demand.clone()).or_default().insert(range, debt.clone());
+    }
+
+    fn forget(&mut self, range: KeyRange, is_meant: impl Fn(&Demand) -> bool) {
+        self.0.iter_mut().filter(|it| is_meant(it.0)).for_each(|(_, debts)| debts.remove(range));
+    }
+
+    /// Replaces each debt in a range for which `alter` has an outcome, by that if it is a debt.
+    fn alter(&mut self, range: KeyRange, alter: impl Fn(&Demand, &Debt) -> Option<Option<Debt>>) {
+        for (demand, debts) in &mut self.0 {
+            let altered = debts.within(range).filter_map(|(at, it)| Some((at, alter(demand, it)?)));
+            for (part, debt) in Vec::from_iter(altered) {
+                match debt {
+                    Some(debt) => debts.insert(part, debt),
+                    None => debts.remove(part),
+                }
+            }
+        }
+    }
+
+    pub fn handle_step(&mut self, occasion: &Occasion, moves: &Moves) {
+        let expected = Expected::of(occasion);
+        for route in &moves.routes {
+            self.end_retirements(occasion, route);
+            self.retire(occasion, &expected, route);
+            self.follow_loopbacks(occasion, &expected.whole, route);
+        }
+        // A switch that gives an address up on purpose doesn't speak for another that loses it.
+        let given_up = Vec::from_iter(moves.routes.iter().filter(|it| occasion.loses(it)));
+        for RouteMove { range, after, .. } in &given_up {
+            match after.is_some_and(|it| it.handling == Handling::Denies) {
+                true => self.forget(*range, |_| true),
+                false => expected.whole.within(*range).for_each(|it| self.forget(it, |_| true)),
+            }
+        }
+        given_up.iter().for_each(|it| self.lose_route(occasion, &expected.whole, it));
+        moves.filters.iter().for_each(|it| self.lose_filter(occasion, it));
+        if let Some(witness) = occasion.witness {
+            let host = host_of(&witness.header);
+            let was_unmodelled = |it: &RouteMove| {
+                it.range.covers(&host)
+                    && it.before.is_some_and(|it| it.handling == Handling::Unmodelled)
+            };
+            if !moves.routes.iter().any(was_unmodelled) {
+                self.believe(occasion, witness);
+            }
+        }
+    }
+
+    fn lose_route(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+        let (Some(before), after) = (moved.before, moved.after) else { return };
+        if after.is_some_and(|it| it.handling == Handling::Denies) {
+            return;
+        }
+        let longer = after.map(|it| it.prefix).filter(|it| before.prefix.covers(*it));
+        let names = Names { claimed: before.prefix, lost: longer.unwrap_or(before.prefix) };
+        let leaked_to = if let Handling::Leaks(vrf) = before.handling { Some(vrf) } else { None };
+        let debt = Debt { leaked_to, ..occasion.debt(Some(moved.switch), names) };
+        let route = (moved.switch, before.prefix);
+        for range in undeclared(occasion.local, route, moved.range, |it| it.is_link) {
+            outside(range, expected).into_iter().for_each(|part| self.owe(&WHOLE, part, &debt));
+        }
+    }
+
+    fn lose_filter(
+        &mut self,
+        occasion: &Occasion,
+        FilterMove { switch, before, after }: &FilterMove,
+    ) {
+        let Some((filter, Some(handling))) = before else { return };
+        let Filter { matching, .. } = **filter;
+        let goes_on = after.as_ref().is_some_and(|(new, own)| {
+            new.matching.covers(&matching)
+                && matches!(own, Some(Handling::Claims | Handling::Denies))
+        });
+        let is_own = *handling == Handling::Claims
+            || *handling == Handling::Relays && occasion.may_have_lost;
+        let Some(dst) = matching.dst.filter(|_| is_own && !goes_on) else { return };
+        let (demand, debt) =
+            (demand_of(&matching), occasion.debt(Some(*switch), Names::only(dst.enclosing())));
+        let is_expected = occasion.black_holes().any(|it| it.covers(&matching));
+        for &range in destinations(&matching, occasion.network).ranges() {
+            match is_expected {
+                true => self.forget(range, |it| is_within(it, &matching)),
+                false => self.owe(&demand, range, &debt),
+            }
+        }
+    }
+
+    /// A verdict's witness shows that its header was delivered, even if no rule seemed to claim it.
+    fn believe(&mut self, occasion: &Occasion, &Witnessed { header, lost, .. }: &Witnessed) {
+        let Some(dst) = lost else { return };
+        let (host, exact) = (host_of(&header), only(&header));
+        let has_it = |(demand, debts): (&Demand, &RangeMap<Debt>)| {
+            matches!(demand, Demand::Delivery(it) if it.covers(&exact))
+                && debts.within(host).next().is_some()
+        };
+        let is_known = occasion.black_holes().any(|it| it.holds(&header))
+            || occasion.local.holding(&header).any(|it| it.is_link)
+            || self.0.iter().any(has_it);
+        if !is_known {
+            self.owe(&demand_of(&exact), host, &occasion.debt(None, Names::only(dst)));
+        }
+    }
+
+    /// A later `expect` retires a debt if its change withdraws the destination: on the switch that
+    /// owes it, or anywhere if it names no more than the route that was lost.
+    fn retire(&mut self, occasion: &Occasion, expected: &Expected, moved: &RouteMove) {
+        let length = moved.before.map_or(0, |it| it.prefix.length());
+        if !moved.is_rerouted || leads_on(moved.after, length) {
+            return;
+        }
+        let switch = occasion.network.switch_name(moved.switch);
+        let retired_by = Some(Retirement { switch: switch.clone(), length });
+        for (range, matching) in expected.within(moved.range) {
+            self.alter(range, |demand, debt| {
+                let is_about_it = debt.switch.as_ref() == Some(switch)
+                    || matching.dst.is_some_and(|it| debt.names.claimed.covers(it.enclosing()));
+                (is_about_it && debt.retired_by.is_none() && is_within(demand, matching))
+                    .then(|| Some(Debt { retired_by: retired_by.clone(), ..debt.clone() }))
+            });
+        }
+    }
+
+    fn end_retirements(&mut self, occasion: &Occasion, moved: &RouteMove) {
+        let switch = occasion.network.switch_name(moved.switch);
+        self.alter(moved.range, |_, debt| {
+            let retirement = debt.retired_by.as_ref()?;
+            (retirement.switch == *switch && leads_on(moved.after, retirement.length))
+                .then(|| Some(Debt { retired_by: None, ..debt.clone() }))
+        });
+    }
+
+    fn follow_loopbacks(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+        let switch = occasion.network.switch(moved.switch);
+        let demand = Demand::RouteOn(switch.name.clone());
+        if moved.after.is_some() || !switch.present {
+            return self.0.get_mut(&demand).into_iter().for_each(|it| it.remove(moved.range));
+        }
+        let declared =
+            prefixes(moved.range).flat_map(|(vrf, dst)| occasion.local.declarations(vrf, dst));
+        for (_, local) in declared.filter(|(by, it)| *by != moved.switch && !it.is_link) {
+            let debt = occasion.debt(Some(moved.switch), Names::only(local.dst));
+            let range = KeyRange::of(local.vrf, local.dst).intersection(&moved.range);
+            for part in range.into_iter().flat_map(|it| outside(it, expected)) {
+                self.owe(&demand, part, &debt);
+            }
+        }
+    }
+
+    /// A waiver for just a lost prefix says that it is meant to be gone.
+    pub fn handle_waiver(&mut self, Expect { kind, matching, .. }: &Expect, network: &Network) {
+        let Some(dst) = matching.dst.and_then(|it| it.as_prefix()) else { return };
+        for &range in destinations(matching, network).ranges() {
+            self.alter(range, |demand, debt| {
+                let is_just_it = debt.names.lost.covers(dst) && is_within(demand, matching);
+                (*kind == Kind::BlackHole && is_just_it).then_some(None)
+            });
+        }
+    }
+
+    /// The destinations in other VRFs whose claims [`Self::settle`] has to know.
+    pub fn leak_targets(&self) -> Scope {
+        let debts = self.0.values().flat_map(RangeMap::iter);
+        debts.flat_map(|(range, it)| it.leaked_to.map(|vrf| in_vrf(*range, vrf))).collect()
+    }
+
+    /// Drops what is `claimed` now, and what is no longer a destination of the shard.
+    pub fn settle(&mut self, claimed: &Scope, leak_claims: &Scope, scope: &Scope) {
+        for (demand, debts) in &mut self.0 {
+            let mut unpaid = RangeMap::default();
+            for (range, debt) in debts.iter() {
+                let mut left = Scope::from_iter(scope.within(*range));
+                if let Some(vrf) = debt.leaked_to {
+                    let there = leak_claims.within(in_vrf(*range, vrf));
+                    left =
+                        intersection(&left, &there.map(|it| in_vrf(it, range.first.vrf)).collect());
+                }
+                left = match demand {
+                    Demand::Delivery(_) => difference(&left, claimed),
+                    Demand::RouteOn(_) => intersection(&left, claimed),
+                };
+                left.ranges().iter().for_each(|&part| unpaid.insert(part, debt.clone()));
+            }
+            *debts = unpaid;
+        }
+    }
+}
+
+impl Occasion<'_> {
+    fn debt(&self, switch: Option<SwitchId>, names: Names) -> Debt {
+        let switch = switch.map(|it| self.network.switch_name(it).clone());
+        Debt { since: self.moment.clone(), switch, names, retired_by: None, leaked_to: None }
+    }
+
+    fn black_holes(&self) -> impl Iterator<Item = &Match> {
+        self.expects.iter().filter(|it| it.kind == Kind::BlackHole).map(|it| &it.matching)
+    }
+
+    /// Whether the switch gives up an address that it got delivered. A rule that only relays may
+    /// never have worked, so then the verdict has to agree.
+    fn loses(&self, RouteMove { before, after, .. }: &RouteMove) -> bool {
+        let after = after.map(|it| it.handling);
+        !matches!(after, Some(Handling::Claims | Handling::Unmodelled))
+            && match before.map(|it| it.handling) {
+                Some(Handling::Claims) => true,
+                Some(Handling::Relays | Handling::Leaks(_)) => self.may_have_lost,
+                _ => false,
+            }
+    }
+}
+
+/// The black holes that a step expects, by destination.
+struct Expected<'a> {
+    /// Those with no other field to narrow them.
+    whole: Scope,
+    /// With the narrowest entry of each destination.
+    entries: RangeMap<&'a Match>,
+}
+
+impl<'a> Expected<'a> {
+    fn of(occasion: &'a Occasion) -> Self {
+        let is_plain = |it: &&Match| it.dst.is_none_or(|dst| dst.as_prefix().is_some());
+        let mut all = Vec::from_iter(occasion.black_holes().filter(is_plain));
+        all.sort_by_key(|it| (demand_of(it) == WHOLE, it.dst.map(|dst| dst.mask)));
+        let (mut whole, mut entries) = (Vec::new(), RangeMap::default());
+        for matching in all {
+            for &range in destinations(matching, occasion.network).ranges() {
+                whole.extend((demand_of(matching) == WHOLE).then_some(range));
+                entries.insert(range, matching);
+            }
+        }
+        Self { whole: whole.into_iter().collect(), entries }
+    }
+
+    fn within(&self, range: KeyRange) -> impl Iterator<Item = (KeyRange, &'a Match)> {
+        self.entries.within(range).map(|(part, matching)| (part, *matching))
+    }
+}
+
+/// Whether a route of this length or more takes packets on.
+fn leads_on(route: Option<Route>, length: u8) -> bool {
+    route.is_some_and(|it| {
+        it.prefix.length() >= length && !matches!(it.handling, Handling::Drops | Handling::Denies)
+    })
+}
+
+fn demand_of(matching: &Match) -> Demand {
+    Demand::Delivery(Match { vrf: None, dst: None, ..*matching })
+}
+
+/// Whether a match holds all the headers of a demand, for the destinations that they share.
+fn is_within(demand: &Demand, matching: &Match) -> bool {
+    let own = if let Demand::Delivery(own) = demand { own } else { &Match::ANY };
+    Match { vrf: None, dst: None, ..*matching }.covers(own)
+}
+
+fn only(header: &Header) -> Match {
+    let host = |address| Some(Prefix::host(header.family, address).into());
+    Match {
+        vrf: Some(header.vrf),
+        dst: host(header.dst),
+        src: host(header.src),
+        proto: Interval::only(header.proto.into()),
+        sport: Interval::only(header.sport),
+        dport: Interval::only(header.dport),
+        dscp: Interval::only(header.dscp.into()),
+    }
+}
+
+fn in_vrf(mut range: KeyRange, vrf: VrfId) -> KeyRange {
+    (range.first.vrf, range.last.vrf) = (vrf, vrf);
+    range
+}

@@ -1,0 +1,290 @@
+//! Sweeps one shard: goes through the steps since the last sweep, and then audits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_engine::Engine;
+use hopcheck_model::{
+    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, Targets, VrfId,
+};
+
+use super::acceptance::{Acceptances, Expectation};
+use super::audits::{self, Agenda, Gain};
+use super::claims::{Claims, ClaimsReader, Handling, diverts};
+use super::debts::{Accepted, Debts, Headers, Owed, tidy};
+use super::moves::{Moves, Survey, Switches};
+use super::owing::{Account, Occasion};
+use super::ranges::{RangeMap, destinations, intersection, outside, union};
+use super::supply::{Source, Supplier, Unsupplied, Window};
+use super::{Sweep, Swept};
+use crate::moments::moment_of;
+
+/// An audit has one witness for each root cause. If that was expected, the next audit shows
+/// another. Whatever is left after so many counts as unexpected.
+const MOST_AUDITS: usize = 6;
+
+/// What the steps since the last sweep have done.
+#[derive(Default)]
+struct Past {
+    account: Account,
+    expectations: Vec<Expectation>,
+    /// What a switch has come to claim, and what it had claimed before but lost for a while.
+    gained: RangeMap<Arc<Moment>>,
+    interrupted: RangeMap<()>,
+    /// Where a filter has stopped diverting packets.
+    undiverted: Vec<(Arc<Moment>, SwitchId, Match)>,
+    /// Where routes were altered, and where anything may have been.
+    rerouted: Vec<KeyRange>,
+    touched: Vec<KeyRange>,
+}
+
+pub(super) async fn sweep(
+    sweep: &Sweep,
+    source: &mut Source<'_, impl Supplier>,
+) -> Result<Swept, Unsupplied> {
+    let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
+    let mut targets = Targets::default();
+    targets.extend(sweep.targets.iter().copied());
+    let window = source.window(from, sweep.at, targets).await?;
+    let mut past = Past::read(sweep, source, &window).await?;
+
+    let setup = source.open(own.clone(), sweep.at).await?;
+    let network = &setup.network;
+    let in_vrf = |(vrf, _)| destinations(&Match { vrf: Some(vrf), ..Match::ANY }, network);
+    let scope = intersection(&own, &union(&Vec::from_iter(network.vrfs().map(in_vrf))));
+    let mut engine = Engine::new(network.clone(), own);
+    let mut claims = ClaimsReader::new(network.clone(), scope.clone());
+    source
+        .rules(|switch, op| {
+            engine.load(switch, std::slice::from_ref(op));
+            claims.push(switch, op);
+        })
+        .await?;
+    source.finish_load(&mut engine, (sweep.at, &setup), &Window::default(), |_, _| {}).await?;
+    let claims = claims.finish();
+
+    let claimed = union(claims.by_switch.values());
+    let leak_claims = claimed_in(source, past.account.leak_targets(), sweep.at).await?;
+    past.account.settle(&claimed, &leak_claims, &scope);
+    let gains = past.gains(&claims, &claimed, network);
+    let mut owed = past.account.close();
+
+    let clipped = |Accepted { cause, headers: Headers { matching, within } }: Accepted| Accepted {
+        cause,
+        headers: Headers { matching, within: intersection(&within, &scope) },
+    };
+    let accepted = tidy(sweep.debts.accepted.iter().cloned().map(clipped));
+    past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
+    let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_none()).map(Owed::scope));
+    let wanted = union(unpaid.iter().chain([&claims.fragile]));
+    let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
+    let mut acceptances =
+        Acceptances::new((&window, from), accepted, past.expectations, &witnesses, wanted);
+    let (rerouted, touched) =
+        (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
+    acceptances.update(source, &rerouted, &touched).await?;
+
+    let mut audits_left = MOST_AUDITS;
+    let findings = loop {
+        let agenda = Agenda {
+            scope: &scope,
+            claims: &claims,
+            owed: &owed,
+            gains: &gains,
+            watches: &sweep.watches,
+            waivers: &sweep.waivers,
+            accepted: &acceptances.current,
+        };
+        let findings = audits::audit(&mut engine, &agenda);
+        audits_left -= 1;
+        let shown = findings.standing.iter().chain(&findings.waived);
+        let shown = shown.filter_map(|it| it.witness.header.resolve(network)).collect();
+        if audits_left == 0 || !acceptances.explain(source, shown).await? {
+            break findings;
+        }
+    };
+
+    let mut indices = 0..;
+    owed.retain(|_| indices.next().is_some_and(|it| !findings.harmless.contains(&it)));
+    let accepted = audits::lasting(&mut engine, acceptances.current, &findings.counted);
+    let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
+    Ok(Swept {
+        debts: Debts {
+            load: sweep.debts.load,
+            swept: sweep.at,
+            swept_ms: sweep.now_ms,
+            vrfs: vrfs.collect(),
+            owed,
+            accepted,
+        },
+        found: findings.found,
+        standing: findings.standing,
+        watched: findings.watched,
+        too_complex: findings.too_complex.into_iter().collect(),
+        has_gap: sweep.has_gap,
+    })
+}
+
+/// What any switch claims in a scope, which may lie outside the shard.
+async fn claimed_in(
+    source: &mut Source<'_, impl Supplier>,
+    scope: Scope,
+    at: Position,
+) -> Result<Scope, Unsupplied> {
+    if scope.ranges().is_empty() {
+        return Ok(scope);
+    }
+    let mut claims = ClaimsReader::new(source.open(scope.clone(), at).await?.network, scope);
+    source.rules(|switch, op| claims.push(switch, op)).await?;
+    Ok(union(claims.finish().by_switch.values()))
+}
+
+impl Past {
+    async fn read(
+        sweep: &Sweep,
+        source: &mut Source<'_, impl Supplier>,
+        window: &Window,
+    ) -> Result<Self, Unsupplied> {
+        let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
+        let mut past = Past { account: Account::open(&debts.owed, &scope), ..Past::default() };
+        let owed = debts.owed.iter().flat_map(|it| &it.parts);
+        owed.for_each(|part| past.interrupted.insert(part.range(), ()));
+        let mut switches = switches(sweep, source, window).await?;
+        let mut retiring = Vec::from_iter(&sweep.retiring);
+        let mut witnesses =
+            sweep.verdicts.witnesses.iter().filter(|it| it.lost.is_some()).peekable();
+        for placed in window.steps() {
+            let (position, step) = (placed.position, &*placed.step);
+            for waiver in retiring.extract_if(.., |it| it.after < position) {
+                past.account.handle_waiver(&waiver.expect, &switches.network);
+            }
+            let expects = sweep.own_expects(position, step);
+            let moves = switches.apply(step, !expects.is_empty());
+            while witnesses.next_if(|it| it.position < position).is_some() {}
+            let occasion = Occasion {
+                moment: moment_of(&placed, &switches.network, sweep.now_ms).into(),
+                expects: &expects,
+                may_have_lost: sweep.verdicts.losing.binary_search(&position).is_ok(),
+                witness: witnesses.next_if(|it| it.position == position),
+                network: &switches.network,
+                local: &switches.local,
+            };
+            past.account.handle_step(&occasion, &moves);
+            past.note_moves(&occasion.moment, &moves);
+            let is_broad = past.note_footprint(step.footprint());
+            past.note_expects(position, &occasion, (&moves, is_broad), &scope);
+            switches.declare(step);
+        }
+        for waiver in retiring.into_iter().filter(|it| it.after <= sweep.at) {
+            past.account.handle_waiver(&waiver.expect, &switches.network);
+        }
+        Ok(past)
+    }
+
+    fn note_moves(&mut self, moment: &Arc<Moment>, moves: &Moves) {
+        for it in &moves.routes {
+            self.rerouted.extend(it.is_rerouted.then_some(it.range));
+            let claims = [it.before, it.after]
+                .map(|it| it.is_some_and(|it| it.handling == Handling::Claims));
+            if claims == [true, false] {
+                self.interrupted.insert(it.range, ());
+            } else if claims == [false, true] {
+                let known = self.interrupted.within(it.range).map(|(part, _)| part).collect();
+                for part in outside(it.range, &known) {
+                    self.gained.insert(part, moment.clone());
+                }
+            }
+        }
+        for it in &moves.filters {
+            let is_replaced = |old| it.after.as_ref().is_none_or(|(new, _)| new != old);
+            let old = it.before.iter().filter(|(old, _)| diverts(old) && is_replaced(old));
+            self.undiverted.extend(old.map(|(old, _)| (moment.clone(), it.switch, old.matching)));
+        }
+    }
+
+    /// Says whether the step may act beyond the prefixes of its routes.
+    fn note_footprint(&mut self, footprint: Footprint) -> bool {
+        let Footprint::Routes(routes) = footprint else {
+            self.touched = vec![KeyRange::ALL];
+            return true;
+        };
+        self.touched.extend(routes.into_iter().map(|(vrf, dst)| KeyRange::of(vrf, dst)));
+        false
+    }
+
+    fn note_expects(
+        &mut self,
+        position: Position,
+        &Occasion { expects, network, .. }: &Occasion,
+        (moves, is_broad): (&Moves, bool),
+        scope: &Scope,
+    ) {
+        if expects.is_empty() {
+            return;
+        }
+        let routed = Scope::from_iter(moves.routes.iter().map(|it| it.range));
+        let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
+        for expect @ Expect { matching, .. } in expects {
+            let cut = |matching: Match, to: &Scope| Headers {
+                within: intersection(&destinations(&matching, network), to),
+                matching,
+            };
+            let filtered = filters.clone().filter_map(|(filter, _)| matching.and(&filter.matching));
+            let moved =
+                [cut(*matching, &routed)].into_iter().chain(filtered.map(|it| cut(it, scope)));
+            let moved = moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new).collect();
+            self.expectations.push(Expectation {
+                position,
+                expect: expect.clone(),
+                moved,
+                is_broad,
+            });
+        }
+    }
+
+    /// Oldest first.
+    fn gains(&self, claims: &Claims, claimed: &Scope, network: &Network) -> Vec<Gain> {
+        let mut by_step = BTreeMap::<Position, (&Moment, Vec<KeyRange>)>::new();
+        let routed =
+            self.gained.iter().map(|(range, since)| (since, claimed.within(*range).collect()));
+        let filtered = self.undiverted.iter().filter_map(|(since, switch, matching)| {
+            let own = claims.by_switch.get(switch)?;
+            Some((since, intersection(own, &destinations(matching, network))))
+        });
+        for (since, scope) in routed.chain(filtered) {
+            by_step.entry(since.position).or_insert((since, Vec::new())).1.extend(scope.ranges());
+        }
+        let gain = |(since, ranges): (&Moment, Vec<_>)| Gain {
+            since: since.clone(),
+            scope: ranges.into_iter().collect(),
+        };
+        by_step.into_values().map(gain).collect()
+    }
+}
+
+/// The switches that the steps concern, as they were before those.
+async fn switches(
+    sweep: &Sweep,
+    source: &mut Source<'_, impl Supplier>,
+    window: &Window,
+) -> Result<Switches, Unsupplied> {
+    let (from, scope) = (sweep.debts.swept, Scope::from(source.assignment.range));
+    // Its rules are left unread: only the network tells which of them the steps concern.
+    let network = Network::clone(&*source.open(Scope::default(), from).await?.network);
+    let mut survey = Survey::new(network.clone());
+    let retirements = sweep.debts.owed.iter().flat_map(|it| &it.retired_by);
+    let retiring = retirements.filter_map(|it| network.past_switch_id(&it.switch));
+    retiring.for_each(|switch| survey.watch_closely(switch));
+    let mut has_steps = false;
+    for placed in window.steps() {
+        survey.note(&placed.step, !sweep.own_expects(placed.position, &placed.step).is_empty());
+        has_steps = true;
+    }
+    let wanted = intersection(&survey.scope(), &scope);
+    let mut switches = Switches::new(network, scope, survey);
+    if has_steps {
+        source.open(wanted, from).await?;
+        source.rules(|switch, op| switches.load(switch, op)).await?;
+    }
+    Ok(switches)
+}

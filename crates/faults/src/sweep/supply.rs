@@ -1,0 +1,147 @@
+//! How a sweep reads tables and steps from a log node.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hopcheck_cluster::message::{Assignment, Need, Supply};
+use hopcheck_cluster::reads;
+use hopcheck_engine::Engine;
+use hopcheck_ledger::{Ledger, Placed, Setup};
+use hopcheck_model::{Op, Position, Scope, Step, SwitchId, Targets};
+
+/// A log node that meets one need at a time.
+pub trait Supplier: Send {
+    /// Gives up on the last need.
+    fn ask(&mut self, need: Need) -> impl Future<Output = Result<(), Unsupplied>> + Send;
+    /// Never [`Supply::Wait`].
+    fn next(&mut self) -> impl Future<Output = Result<Supply, Unsupplied>> + Send;
+}
+
+/// The log node failed, or lacks what was asked for. Another may do.
+#[derive(Debug, thiserror::Error)]
+#[error("a sweep couldn't read the log: {0}")]
+pub struct Unsupplied(pub String);
+
+fn gone() -> Unsupplied {
+    Unsupplied("that part of the history isn't there".into())
+}
+
+/// Supplies from a ledger at hand, and so never waits.
+pub(super) struct FromLedger<'a> {
+    pub ledger: &'a Ledger,
+    pub queued: VecDeque<Supply>,
+}
+
+impl Supplier for FromLedger<'_> {
+    async fn ask(&mut self, need: Need) -> Result<(), Unsupplied> {
+        self.queued.clear();
+        let queue = |supply| {
+            self.queued.push_back(supply);
+            true
+        };
+        reads::supply(self.ledger, need, queue).map_err(|error| Unsupplied(error.to_string()))
+    }
+
+    async fn next(&mut self) -> Result<Supply, Unsupplied> {
+        self.queued.pop_front().ok_or_else(gone)
+    }
+}
+
+/// One shard's view of the log.
+pub(super) struct Source<'a, S> {
+    pub supplier: &'a mut S,
+    pub assignment: Assignment,
+}
+
+/// The steps since the last sweep that may concern a shard. They stay encoded, to be small.
+#[derive(Default)]
+pub(super) struct Window {
+    feeds: Vec<Bytes>,
+    through: Position,
+}
+
+impl Window {
+    pub fn steps(&self) -> impl Iterator<Item = Placed> + Send {
+        let steps = self.feeds.iter().flat_map(|feed| {
+            let mut rest = &feed[..];
+            std::iter::from_fn(move || {
+                (!rest.is_empty()).then(|| {
+                    let placed: Placed;
+                    (placed, rest) =
+                        postcard::take_from_bytes(rest).expect("a feed holds whole steps");
+                    placed
+                })
+            })
+        });
+        steps.take_while(|placed| placed.position <= self.through)
+    }
+}
+
+impl<S: Supplier> Source<'_, S> {
+    /// The steps in `(after, through]`, with those that write to these targets.
+    pub async fn window(
+        &mut self,
+        after: Position,
+        through: Position,
+        targets: Targets,
+    ) -> Result<Window, Unsupplied> {
+        let (mut window, mut reached) = (Window { feeds: Vec::new(), through }, after);
+        if after < through {
+            self.supplier.ask(Need::Steps(self.assignment, after, targets)).await?;
+        }
+        while reached < through {
+            let Supply::Feed(feed) = self.supplier.next().await? else { return Err(gone()) };
+            reached = feed.through;
+            window.feeds.push(feed.steps);
+        }
+        Ok(window)
+    }
+
+    /// Asks for the routes that touch a scope, and all other rules. [`Self::rules`] reads them.
+    pub async fn open(&mut self, scope: Scope, at: Position) -> Result<Setup, Unsupplied> {
+        self.supplier.ask(Need::Within(self.assignment, at, scope)).await?;
+        match self.supplier.next().await? {
+            Supply::Start(_, setup) => Ok(setup),
+            _ => Err(gone()),
+        }
+    }
+
+    /// Routes come last, in key order.
+    pub async fn rules(&mut self, mut take: impl FnMut(SwitchId, &Op)) -> Result<(), Unsupplied> {
+        loop {
+            match self.supplier.next().await? {
+                Supply::Rules(rules) => rules.for_each(&mut take),
+                Supply::Done => return Ok(()),
+                _ => return Err(gone()),
+            }
+        }
+    }
+
+    /// Completes an engine that has the rules of its own scope. It gets those of every target that
+    /// its rewrites, or those of the `later` steps, send packets to. `also` sees them too.
+    pub async fn finish_load(
+        &mut self,
+        engine: &mut Engine,
+        (at, setup): (Position, &Setup),
+        later: &Window,
+        mut also: impl FnMut(SwitchId, &Op),
+    ) -> Result<(), Unsupplied> {
+        loop {
+            let mut lacking = engine.unmirrored();
+            later.steps().for_each(|it| lacking.extend(engine.lacks_for(&it.step).iter()));
+            if lacking.is_empty() {
+                break;
+            }
+            engine.mirror(&lacking);
+            self.open(lacking.scope(setup.network.vrf_slots()), at).await?;
+            self.rules(|switch, op| {
+                engine.load(switch, std::slice::from_ref(op));
+                also(switch, op);
+            })
+            .await?;
+        }
+        engine.finish_load();
+        engine.apply(&Step { intents: Some(setup.intents.clone()), ..Step::default() });
+        Ok(())
+    }
+}
