@@ -28,6 +28,7 @@ mod growth;
 mod moments;
 mod probes;
 mod register;
+pub mod replay;
 mod sieve;
 pub mod stored;
 pub mod sweep;

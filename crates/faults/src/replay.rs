@@ -1,0 +1,233 @@
+//! Says whether a few findings stand, and which step began each, from their headers' rules alone.
+//!
+//! A black hole counts here even if nothing delivers its header, so a finding goes on through the
+//! changes that only take its destination away or bring it back.
+
+use foldhash::HashSet;
+use hopcheck_ledger::{Error, Ledger, Placed};
+use hopcheck_model::{
+    Header, Kind, Name, NamedHeader, Op, Position, Row, Scope, Step, SwitchId, Violation,
+};
+use hopcheck_oracle::{Finding, Oracle, Site};
+use serde::{Deserialize, Serialize};
+
+use crate::network_of;
+use crate::probes::meets;
+use crate::sieve::{Sieve, scope_of};
+
+/// The findings of one topic that a header has from one switch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    pub kind: Kind,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub intent: Option<Name>,
+    pub header: NamedHeader,
+    /// With none, from every switch.
+    pub entry: Option<Name>,
+    /// Only those of this row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub row: Option<Row>,
+    /// Only the loss at this switch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_at: Option<Name>,
+}
+
+/// How a probe's findings have fared between two positions.
+#[derive(Clone, Debug)]
+pub enum Life {
+    /// None stands at the end.
+    Gone,
+    /// No step was seen after which none stood. What is too complex to follow counts as standing.
+    Throughout,
+    /// None stood just before this step, and some have ever since.
+    Since(Placed),
+}
+
+impl Probe {
+    /// For any finding of the witness's topic, from the switch where its path begins.
+    pub fn of(witness: &Violation) -> Self {
+        let first = witness.paths.first().and_then(|path| path.hops.first());
+        Self {
+            kind: witness.kind,
+            intent: witness.intent.clone(),
+            header: witness.header.clone(),
+            entry: first.map(|hop| hop.switch.clone()),
+            row: None,
+            lost_at: None,
+        }
+    }
+
+    /// For just the finding that the witness shows, which may be new beside older ones.
+    pub fn of_finding(witness: &Violation) -> Self {
+        let last = witness.paths.last().and_then(|path| path.hops.last());
+        let last = last.filter(|_| witness.finding == Some(Row::At));
+        Self {
+            row: witness.finding,
+            lost_at: last.map(|hop| hop.switch.clone()),
+            ..Self::of(witness)
+        }
+    }
+
+    fn stands(&self, header: &Header, oracle: &Oracle) -> bool {
+        let network = oracle.network();
+        let entries = match &self.entry {
+            Some(name) => Vec::from_iter(network.switch_id(name)),
+            None => network.switches().map(|(id, _)| id).collect(),
+        };
+        let site = self.lost_at.as_ref().map(|name| network.switch_id(name).map(Site::Switch));
+        let is_own = |it: &Finding| {
+            (it.kind, &it.intent) == (self.kind, &self.intent)
+                && self.row.is_none_or(|row| row == it.row)
+                && site.as_ref().is_none_or(|site| site.as_ref() == Some(&it.site))
+        };
+        network.has_vrf(header.vrf)
+            && oracle.findings_from(header, &entries).is_none_or(|all| all.iter().any(is_own))
+    }
+}
+
+/// The life of each probe up to `to`, from the position that it comes with or the oldest that the
+/// ledger has. Once it `is_late` it looks at no further step, so a break may be missed.
+pub fn lives(
+    ledger: &Ledger,
+    probes: &[(Position, &Probe)],
+    to: Position,
+    is_late: &dyn Fn() -> bool,
+) -> Result<Vec<Life>, Error> {
+    let (network, mut lives) = (network_of(ledger)?, vec![Life::Gone; probes.len()]);
+    let oldest = ledger.oldest().min(to);
+    let resolved = probes.iter().enumerate().filter_map(|(index, &(from, probe))| {
+        let (header, from) = (probe.header.resolve(&network)?, from.clamp(oldest, to));
+        Some(Followed { index, probe, header, from, stands: true, began: None })
+    });
+    // Most findings are brief, and cost just this look.
+    let mut followed = Vec::from_iter(resolved);
+    if !followed.is_empty() {
+        let now = Cut::read(ledger, to, &followed)?;
+        followed.retain(|it| it.probe.stands(&it.header, &now.oracle));
+    }
+    followed.iter().for_each(|it| lives[it.index] = Life::Throughout);
+    followed.retain(|it| it.from < to);
+    if let Some(from) = followed.iter().map(|it| it.from).min() {
+        follow(ledger, &mut followed, (from, to), is_late)?;
+    }
+    for Followed { index, began, .. } in followed.into_iter().filter(|it| it.stands) {
+        lives[index] = began.map_or(Life::Throughout, Life::Since);
+    }
+    Ok(lives)
+}
+
+struct Followed<'a> {
+    index: usize,
+    probe: &'a Probe,
+    header: Header,
+    from: Position,
+    /// At the last look.
+    stands: bool,
+    began: Option<Placed>,
+}
+
+fn follow(
+    ledger: &Ledger,
+    followed: &mut [Followed],
+    (from, to): (Position, Position),
+    is_late: &dyn Fn() -> bool,
+) -> Result<(), Error> {
+    followed.sort_by_key(|it| it.from);
+    let (mut cut, mut joined) = (Cut::read(ledger, from, followed)?, 0);
+    for placed in ledger.steps(from).take((to.0 - from.0) as usize) {
+        let placed = placed?;
+        while let Some(it) = followed.get_mut(joined).filter(|it| it.from < placed.position) {
+            it.stands = it.probe.stands(&it.header, &cut.oracle);
+            joined += 1;
+        }
+        if cut.sieve.is_spoilt_by(&placed.step) {
+            cut = Cut::read_with(ledger, Position(placed.position.0 - 1), followed, None)?;
+        }
+        if !cut.apply(&placed.step) {
+            continue;
+        }
+        let footprint = placed.step.footprint();
+        for it in followed[..joined].iter_mut().filter(|it| meets(&footprint, &it.header)) {
+            if is_late() {
+                return Ok(());
+            }
+            let stands = it.probe.stands(&it.header, &cut.oracle);
+            if stands && !it.stands {
+                it.began = Some(placed.clone());
+            }
+            it.stands = stands;
+        }
+    }
+    Ok(())
+}
+
+/// The tables, as far as some headers can meet them.
+struct Cut {
+    oracle: Oracle,
+    routed: Scope,
+    sieve: Sieve,
+    /// The filters that it has. To delete any other does nothing.
+    filters: HashSet<(SwitchId, Name)>,
+}
+
+impl Cut {
+    fn read(ledger: &Ledger, position: Position, all: &[Followed]) -> Result<Self, Error> {
+        let headers = || all.iter().map(|it| it.header).collect();
+        let unrewritten = ledger.head().targets.is_empty().then(headers);
+        let cut = Self::read_with(ledger, position, all, unrewritten)?;
+        match cut.sieve.has_met_a_rewrite {
+            true => Self::read_with(ledger, position, all, None),
+            false => Ok(cut),
+        }
+    }
+
+    fn read_with(
+        ledger: &Ledger,
+        position: Position,
+        all: &[Followed],
+        unrewritten: Option<Vec<Header>>,
+    ) -> Result<Self, Error> {
+        let own = scope_of(&Vec::from_iter(all.iter().map(|it| it.header)));
+        let mirrored = ledger.head().targets.scope(network_of(ledger)?.vrf_slots());
+        let routed = own.ranges().iter().chain(mirrored.ranges()).copied().collect();
+        let tables = ledger.tables(&routed, position)?;
+        let mut oracle = Oracle::new(tables.setup.network.clone());
+        oracle.apply(&Step { intents: Some(tables.setup.intents.clone()), ..Step::default() });
+        let (sieve, filters) = (Sieve::new(unrewritten), HashSet::default());
+        let mut cut = Self { oracle, routed, sieve, filters };
+        for rules in tables {
+            rules?.for_each(|switch, op| _ = cut.load(switch, op));
+        }
+        Ok(cut)
+    }
+
+    /// Says whether the step may have altered how a header fares.
+    fn apply(&mut self, step: &Step) -> bool {
+        let mut matters = !step.edits.is_empty() || step.intents.is_some();
+        if matters {
+            self.oracle.apply(&Step { changes: Default::default(), ..step.clone() });
+        }
+        step.ops().for_each(|(switch, op)| matters |= self.load(switch, op));
+        matters
+    }
+
+    fn load(&mut self, switch: SwitchId, op: &Op) -> bool {
+        let op = self.sieve.sifted(op);
+        let matters = match &*op {
+            Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {
+                self.routed.touches(*vrf, *dst)
+            }
+            Op::SetFilter(filter) => {
+                self.filters.insert((switch, filter.id.clone()));
+                true
+            }
+            Op::DeleteFilter { id } => self.filters.remove(&(switch, id.clone())),
+            Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
+            _ => false,
+        };
+        if matters {
+            self.oracle.load(switch, std::slice::from_ref(&op));
+        }
+        matters
+    }
+}
