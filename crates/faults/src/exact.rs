@@ -1,14 +1,12 @@
 //! Gives each cause in small tables the history that an audit after every step would.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use hopcheck_cluster::reads;
-use hopcheck_engine::{Audit, Engine, Excuses};
+use hopcheck_engine::{Audit, Engine};
 use hopcheck_ledger::{Error, Ledger, Placed};
-use hopcheck_model::{Fault, Footprint, KeyRange, Moment, Name, Position, Scope};
+use hopcheck_model::{Footprint, KeyRange, Moment, Position, Scope};
 
 use crate::moments::moment_of;
-use crate::probes::{causes_behind, headers_of};
+use crate::probes::causes_behind;
 use crate::register::{Register, id_of};
 use crate::waivers::{Given, Occasion};
 
@@ -42,10 +40,6 @@ impl Exact {
         self.engine.audit()
     }
 
-    pub fn audit_beyond(&mut self, excuses: &Excuses) -> Audit {
-        self.engine.audit_beyond(excuses)
-    }
-
     /// Takes the register through the steps up to `to`, or as far as it gets until it `is_late`.
     pub fn follow(
         &mut self,
@@ -58,19 +52,10 @@ impl Exact {
         for verdict in steps.take_while(|_| !is_late()) {
             let (placed, judgement) = verdict?;
             let given = Given::to(ledger, &placed)?;
-            let around = self.apply(&placed, !given.own.is_empty());
+            let has_same_causes = self.apply(&placed);
             let network = self.engine.network().clone();
-            let occasion = Occasion {
-                position: placed.position,
-                step: &placed.step,
-                judgement: &judgement,
-                given,
-                network: &network,
-            };
-            if !occasion.given.own.is_empty() {
-                around.iter().for_each(|it| self.note_meant(register, &occasion, it));
-            }
-            if around.as_ref().is_none_or(|it| !it.has_same_causes) {
+            let occasion = Occasion { judgement: &judgement, given, network: &network };
+            if !has_same_causes {
                 let Audit { faults, too_complex } = self.engine.audit();
                 let is_sure = too_complex.is_empty();
                 let moment = Moment { unsure: !is_sure, ..moment_of(&placed, &network, now_ms) };
@@ -101,47 +86,19 @@ impl Exact {
         }
     }
 
-    /// Audits what the step touches on both sides of it, if that is little or it `has_expect`.
-    fn apply(&mut self, Placed { step, .. }: &Placed, has_expect: bool) -> Option<Around> {
-        let scope: Scope = match step.footprint() {
-            Footprint::Routes(all) => {
-                all.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect()
-            }
-            Footprint::Everything if has_expect => Scope::everything(),
-            Footprint::Everything => {
-                self.engine.apply(step);
-                return None;
-            }
+    /// Says whether the step is known to open and clear nothing, by auditing what it touches on both
+    /// sides of it, if that is little.
+    fn apply(&mut self, Placed { step, .. }: &Placed) -> bool {
+        let Footprint::Routes(routes) = step.footprint() else {
+            self.engine.apply(step);
+            return false;
         };
+        let scope: Scope = routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect();
         let before = self.engine.audit_within(&scope);
         self.engine.apply(step);
         let after = self.engine.audit_within(&scope);
-        let has_same_causes = before.too_complex.is_empty()
+        before.too_complex.is_empty()
             && after.too_complex.is_empty()
-            && before.faults.iter().map(id_of).eq(after.faults.iter().map(id_of));
-        Some(Around { before: before.faults, after: after.faults, has_same_causes })
+            && before.faults.iter().map(id_of).eq(after.faults.iter().map(id_of))
     }
-
-    /// Gives a step's own `expect` to the open faults that it has added to.
-    fn note_meant(&mut self, register: &mut Register, occasion: &Occasion, around: &Around) {
-        let shown = headers_of(occasion.judgement, occasion.network);
-        let shown = shown.iter().filter_map(|it| self.engine.faults_of(it)).flatten();
-        let shown: BTreeSet<Name> = shown.map(|it| id_of(&it)).collect();
-        let earlier = BTreeMap::from_iter(around.before.iter().map(|it| (&it.cause, it)));
-        let extent = |it: &Fault| (it.witness.addresses.clone(), it.prefixes);
-        for after in &around.after {
-            let (id, before) = (id_of(after), earlier.get(&after.cause).copied());
-            let has_grown = shown.contains(&id) || before.map(extent) != Some(extent(after));
-            if let Some(record) = register.open.get_mut(&id).filter(|_| has_grown) {
-                record.note_meant(occasion, before, after);
-            }
-        }
-    }
-}
-
-/// The faults in what a step touches.
-struct Around {
-    before: Vec<Fault>,
-    after: Vec<Fault>,
-    has_same_causes: bool,
 }

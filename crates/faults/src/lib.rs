@@ -1,34 +1,31 @@
 //! Decides what pages, and follows root causes from opening to clearing, behind the verdicts.
 //!
-//! [`Alarms`] follow from verdicts: each unexpected finding is looked at again once it is old enough
-//! to page, and then until it is gone. A [`Tracker`] keeps the history of each root cause in a
-//! [`Register`], and so also knows the faults that no verdict reported. An [`Outbox`] tells webhooks
-//! of both. None of them holds large tables. This crate reads files, but has no socket or clock.
+//! [`Pages`] says which alerts fire. It samples the verdicts' witnesses, so that a first page is
+//! quick, and has the shards [`sweep`] the tables, so that none is missed and each ends. An [`Outbox`]
+//! tells the webhooks. A [`Tracker`] keeps the history of each root cause in a [`Register`], on which
+//! no page depends. None of them holds large tables. This crate reads files, but has no socket or clock.
 //!
 //! | module | job |
 //! |---|---|
-//! | `alarms` | whether a verdict's findings still stand |
-//! | `alerts` | which alerts fire, in what words, and what each webhook is owed |
+//! | `pages` | the stored record: samples that may page, and outages that do |
+//! | `sweep` | what is owed and accepted, and the audit of all else |
+//! | `replay` | whether a sample's finding has stood throughout |
+//! | `alerts` | the alerts' words, and what each webhook is owed |
 //! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
-//! | `register`, `ages`, `moments`, `blames` | the faults' histories |
-//! | `waivers`, `cover` | what is expected of a step, and whether that and the waivers hold all of a fault |
-//! | `growth` | what a fault gains with no verdict: whether that was expected, or is a second outage |
-//! | `cuts`, `sieve`, `stored` | a few headers' rules at several positions; keep replays short; the stored form |
+//! | `register`, `moments`, `blames` | the faults' histories |
+//! | `waivers` | what is expected of a step |
+//! | `sieve`, `stored` | keep replays short; the stored form |
 
-mod ages;
-mod alarms;
 mod alerts;
 mod blames;
-mod cover;
-mod cuts;
 mod exact;
-mod growth;
 mod moments;
+mod pages;
 mod probes;
 mod register;
-pub mod replay;
+mod replay;
 mod sieve;
 pub mod stored;
 pub mod sweep;
@@ -40,10 +37,8 @@ use std::sync::Arc;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Network, Position};
 
-pub use alarms::{Alarms, Retrial};
-pub use alerts::{
-    Addressee, Home, Listed, Notification, Orphans, Outbox, Situation, is_alertmanager,
-};
+pub use alerts::{Addressee, Listed, Notification, Outbox, Situation, awaits_a_resync, is_alertmanager};
+pub use pages::{Conditions, Errand, Loss, Pages, Paging, earlier};
 pub use register::Register;
 pub use tracker::{Limits, Tracker};
 

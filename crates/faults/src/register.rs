@@ -4,17 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_ledger::Base;
 use hopcheck_model::{
-    Expect, Fault, Header, Kind, Match, Moment, Name, Position, Prefix, TrackedFault, Waiver,
+    Expect, Fault, Header, Kind, Moment, Name, Position, Prefix, TrackedFault, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::ages::{Age, Listed};
 use crate::blames::Blames;
-use crate::cover::Answer;
-use crate::growth::{Addition, Delivered};
 use crate::moments::before;
 use crate::probes::listed_prefixes;
-use crate::waivers::Occasion;
+use crate::waivers::{Occasion, still_hold};
 
 const MOST_CLEARED: usize = 1000;
 /// Past this many open faults, a further one gets no history, so that the log's entry stays small.
@@ -24,7 +21,7 @@ const FRESH_MS: u64 = 2000;
 /// Rises with each release whose audit lists other faults for the same tables.
 pub(crate) const AUDIT_RULES: u32 = 1;
 /// As many as an audit of a small network lists.
-pub(crate) const STORED_ADDRESSES: usize = 32;
+const STORED_ADDRESSES: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -33,9 +30,6 @@ pub struct Register {
     pub base: Base,
     /// Every step through here has been followed.
     pub through: Position,
-    /// When that was the latest step.
-    #[serde(skip)]
-    pub(crate) through_ms: u64,
     /// Where it last agreed with an audit.
     pub audited: Option<Position>,
     /// The [`AUDIT_RULES`] of that audit.
@@ -52,25 +46,6 @@ pub(crate) struct Record {
     pub tracked: TrackedFault,
     /// Headers that have the fault. With none, only an audit can clear it.
     pub probes: BTreeSet<Header>,
-    /// The headers that were expected by the steps that added to it. `None` from 0.5.0 or before.
-    #[serde(default)]
-    pub meant: Option<Vec<Match>>,
-    #[serde(default)]
-    pub age: Option<Age>,
-    #[serde(default, skip_serializing_if = "Listed::is_empty")]
-    pub listed: Listed,
-    /// The last steps whose `expect` excuses more than `meant` has, since it was too broad to list.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub narrowed: Vec<Position>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub additions: Vec<Addition>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub delivered: Vec<Delivered>,
-    /// The last audit didn't list it, but gave up on destinations where it may stand.
-    #[serde(default)]
-    pub is_doubted: bool,
-    #[serde(skip)]
-    pub answer: Option<Answer>,
     #[serde(default, skip_serializing_if = "Blames::is_empty")]
     pub blames: Blames,
     /// Up to 0.5.0 a record had one blame, whatever its cycle.
@@ -92,7 +67,27 @@ pub(crate) fn id_of(fault: &Fault) -> Name {
 
 pub(crate) fn tracked(fault: &Fault, opened: &Moment, expected: bool) -> TrackedFault {
     let (id, fault, opened) = (id_of(fault), fault.clone(), opened.clone());
-    TrackedFault { id, fault, opened, cleared: None, blast: None, expected, waiver: None }
+    TrackedFault { id, fault, opened, cleared: None, blast: None, expected, waiver: None, pages: false }
+}
+
+/// Leaves out what makes a fault large: its paths, and most of its destinations.
+pub(crate) fn abridge(fault: &mut Fault) {
+    let count = fault.prefix_count();
+    fault.witness.paths.clear();
+    fault.witness.addresses.truncate(STORED_ADDRESSES);
+    fault.prefixes = Some(count).filter(|&it| it > fault.witness.addresses.len() as u64);
+}
+
+/// Whether a fault was last seen for any of a destination, which is worded as an audit does.
+pub(crate) fn may_stand_in(fault: &Fault, destination: &str) -> bool {
+    let witness = &fault.witness;
+    let Some((prefix, vrf)) = destination.split_once(" in ") else { return true };
+    let Ok(prefix) = prefix.parse::<Prefix>() else { return true };
+    // Its list names no VRFs, and a broken intent lists one destination of many.
+    let meets = |own: Prefix| own == prefix || witness.header.vrf == vrf && own.overlaps(prefix);
+    witness.kind == Kind::Intent
+        || fault.prefix_count() > witness.addresses.len() as u64
+        || listed_prefixes(witness).any(meets)
 }
 
 impl Register {
@@ -101,10 +96,7 @@ impl Register {
         let mut stored = self.clone();
         for record in stored.open.values_mut().chain(&mut stored.cleared) {
             record.drop_paths();
-            let fault = &mut record.tracked.fault;
-            let count = fault.prefix_count();
-            fault.witness.addresses.truncate(STORED_ADDRESSES);
-            fault.prefixes = Some(count).filter(|&it| it > fault.witness.addresses.len() as u64);
+            abridge(&mut record.tracked.fault);
         }
         crate::stored::encode(&stored)
     }
@@ -126,10 +118,8 @@ impl Register {
 
     /// Whether the two differ in more than how far they have got.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        fn key(record: &Record) -> impl PartialEq {
-            let Record { tracked, meant, narrowed, is_doubted, additions, .. } = record;
-            let excuses = (tracked.expected, meant, narrowed);
-            (&tracked.opened, &tracked.cleared, excuses, is_doubted, additions)
+        fn key(Record { tracked, .. }: &Record) -> impl PartialEq {
+            (&tracked.opened, &tracked.cleared, tracked.expected)
         }
         let [own, stored] = [self, older].map(|it| it.open.values().chain(&it.cleared).map(key));
         (self.base, self.audited.is_some()) != (older.base, older.audited.is_some())
@@ -160,7 +150,11 @@ impl Register {
         self.open.len()
     }
 
-    /// The widest first.
+    pub fn is_open(&self, id: &Name) -> bool {
+        self.open.contains_key(id)
+    }
+
+    /// The widest first. None names a waiver: only a sweep can tell that one covers it.
     pub fn open_faults(&self, waivers: &[Waiver]) -> Vec<TrackedFault> {
         ranked(self.open.values().map(|record| record.shown(waivers)).collect())
     }
@@ -201,43 +195,18 @@ impl Register {
         let open = || {
             let (expected, waived) =
                 occasion.map(|it| it.expects(&fault.witness)).unwrap_or_default();
-            let mut record = Record {
+            Record {
                 tracked: tracked(fault, moment, expected),
                 probes: BTreeSet::new(),
-                meant: Some(Vec::new()),
-                age: None,
-                listed: Listed::default(),
-                narrowed: Vec::new(),
-                additions: Vec::new(),
-                delivered: Vec::new(),
-                is_doubted: false,
-                answer: None,
                 blames: Blames::default(),
                 blame: None,
                 waived: Some(waived).filter(|it| !it.is_empty()),
                 firing: false,
-            };
-            occasion.into_iter().for_each(|it| record.note_meant(it, None, fault));
-            record
+            }
         };
         let record = self.open.entry(id.clone()).or_insert_with(open);
-        let was_doubted = std::mem::take(&mut record.is_doubted);
-        if let Some(age) = record.age.as_mut().filter(|_| was_doubted) {
-            (age.position, age.unix_ms) = (moment.position, moment.unix_ms);
-            record.listed = Listed::default();
-        }
         occasion.into_iter().for_each(|it| record.blames.note(fault, moment, it.judgement));
         Some(record)
-    }
-
-    /// A release up to 0.5.0 stored only that a fault was expected, and not for which headers. The
-    /// others get theirs from [`recall_meant`](crate::probes::recall_meant).
-    pub(crate) fn upgrade(&mut self) {
-        for record in self.open.values_mut().filter(|it| it.meant.is_none()) {
-            let is_meant =
-                record.tracked.expected && record.waived.as_ref().is_none_or(Vec::is_empty);
-            record.meant = is_meant.then(|| vec![Match::ANY]);
-        }
     }
 
     pub(crate) fn has_expected(&self) -> bool {
@@ -250,7 +219,7 @@ impl Register {
     }
 
     /// Whether it seemed to clear, but may stand where nothing has looked since.
-    pub(crate) fn is_unconfirmed(&self, record: &Record) -> bool {
+    fn is_unconfirmed(&self, record: &Record) -> bool {
         record.tracked.cleared.as_ref().is_some_and(|at| Some(at.position) > self.audited)
     }
 
@@ -260,10 +229,6 @@ impl Register {
         record.drop_paths();
         record.blames = Blames::default();
         record.probes.clear();
-        record.additions.clear();
-        record.delivered.clear();
-        record.listed = Listed::default();
-        record.answer = None;
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {
             self.cleared.pop_front();
@@ -279,11 +244,11 @@ impl Register {
         occasion: Option<&Occasion>,
     ) {
         let standing: BTreeSet<Name> = faults.iter().map(id_of).collect();
-        let mut gone = Vec::new();
-        for (id, record) in self.open.iter_mut().filter(|(id, _)| !standing.contains(*id)) {
-            record.is_doubted = too_complex.iter().any(|it| record.may_stand_in(it));
-            gone.extend((!record.is_doubted).then(|| id.clone()));
-        }
+        let is_gone = |(id, record): &(&Name, &Record)| {
+            let fault = &record.tracked.fault;
+            !standing.contains(*id) && !too_complex.iter().any(|it| may_stand_in(fault, it))
+        };
+        let gone = Vec::from_iter(self.open.iter().filter(is_gone).map(|(id, _)| id.clone()));
         gone.iter().for_each(|id| self.clear(id, moment));
         for fault in faults {
             if let Some(record) = self.sight(fault, moment, occasion) {
@@ -306,14 +271,8 @@ impl Register {
         };
         let first = self.cleared.iter().find(|it| is_false(it));
         let first = first.filter(|it| it.tracked.opened.position <= since.opened.position);
-        // Its witness may be younger than the life that it carries on.
-        record.age = record.age.take().or_else(|| first?.age.clone());
-        let Record { tracked, waived, meant, .. } = first.unwrap_or(earlier).clone();
+        let Record { tracked, waived, .. } = first.unwrap_or(earlier).clone();
         (record.tracked.opened, record.tracked.expected) = (tracked.opened, tracked.expected);
-        let own = record.meant.get_or_insert_default();
-        for matching in meant.iter().chain(&earlier.meant).flatten() {
-            own.extend((!own.contains(matching)).then_some(*matching));
-        }
         record.waived = waived;
         record.blames.add_earlier(&earlier.blames);
         self.cleared.retain(|it| !is_false(it));
@@ -324,9 +283,9 @@ impl Record {
     /// `waivers` are those in force.
     pub fn shown(&self, waivers: &[Waiver]) -> TrackedFault {
         let fault = self.blamed(self.tracked.fault.clone());
-        let (expected, waiver) =
-            (self.is_expected(waivers), self.waiver(waivers).map(|it| it.id.clone()));
-        TrackedFault { fault, expected, waiver, ..self.tracked.clone() }
+        let is_still_waived = still_hold(self.waived.as_deref().unwrap_or_default(), waivers);
+        let expected = self.tracked.expected && is_still_waived;
+        TrackedFault { fault, expected, ..self.tracked.clone() }
     }
 
     pub fn blamed(&self, mut fault: Fault) -> Fault {
@@ -334,19 +293,6 @@ impl Record {
             fault.witness.blame.clone_from(&self.blame);
         }
         self.blames.given_to(fault)
-    }
-
-    /// Whether it was last seen for any of a destination, which is worded as an audit does.
-    fn may_stand_in(&self, destination: &str) -> bool {
-        let fault @ Fault { witness, .. } = &self.tracked.fault;
-        let Some((prefix, vrf)) = destination.split_once(" in ") else { return true };
-        let Ok(prefix) = prefix.parse::<Prefix>() else { return true };
-        // Its list names no VRFs, and a broken intent lists one destination of many.
-        let meets =
-            |own: Prefix| own == prefix || witness.header.vrf == vrf && own.overlaps(prefix);
-        witness.kind == Kind::Intent
-            || fault.prefix_count() > witness.addresses.len() as u64
-            || listed_prefixes(witness).any(meets)
     }
 
     fn drop_paths(&mut self) {
@@ -362,26 +308,4 @@ impl Record {
 fn ranked(mut faults: Vec<TrackedFault>) -> Vec<TrackedFault> {
     faults.sort_by_key(|fault| std::cmp::Reverse(fault.blast.map(|blast| blast.rank())));
     faults
-}
-
-#[cfg(test)]
-pub(crate) mod tests {
-    use hopcheck_model::{Family, Network, Violation, VrfId};
-
-    use super::*;
-
-    pub fn network() -> Network {
-        let mut network = Network::default();
-        network.add_vrf("default").unwrap();
-        network
-    }
-
-    pub fn a_loop() -> Fault {
-        let header = Header::to(VrfId(0), Family::V4, 0).named(&network());
-        Fault::new(Violation::new(Kind::Loop, header, Vec::new()), "a loop".into())
-    }
-
-    pub fn at(position: u64) -> Moment {
-        before(Position(position), 0)
-    }
 }

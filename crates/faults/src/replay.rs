@@ -6,7 +6,7 @@
 use foldhash::HashSet;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Header, Kind, Name, NamedHeader, Op, Position, Row, Scope, Step, SwitchId, Violation,
+    Expect, Header, Kind, LocalPrefixes, Name, NamedHeader, Op, Position, Row, Scope, Step, SwitchId, Violation,
 };
 use hopcheck_oracle::{Finding, Oracle, Site};
 use serde::{Deserialize, Serialize};
@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use crate::network_of;
 use crate::probes::meets;
 use crate::sieve::{Sieve, scope_of};
+use crate::waivers::Given;
 
 /// The findings of one topic that a header has from one switch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Probe {
+pub(crate) struct Probe {
     pub kind: Kind,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub intent: Option<Name>,
@@ -32,15 +33,13 @@ pub struct Probe {
     pub lost_at: Option<Name>,
 }
 
-/// How a probe's findings have fared between two positions.
-#[derive(Clone, Debug)]
-pub enum Life {
-    /// None stands at the end.
-    Gone,
-    /// No step was seen after which none stood. What is too complex to follow counts as standing.
-    Throughout,
-    /// None stood just before this step, and some have ever since.
-    Since(Placed),
+/// How a probe's findings have fared, if one stands at the end. What is too complex counts as standing.
+#[derive(Default)]
+pub(crate) struct Life {
+    /// None stood just before this step, and some have ever since. `None` if no break was seen.
+    pub began: Option<Placed>,
+    /// A step expected it, or the header is or was a link's. Only a sweep can tell whether that counts.
+    pub may_be_meant: bool,
 }
 
 impl Probe {
@@ -87,32 +86,29 @@ impl Probe {
 
 /// The life of each probe up to `to`, from the position that it comes with or the oldest that the
 /// ledger has. Once it `is_late` it looks at no further step, so a break may be missed.
-pub fn lives(
+pub(crate) fn lives(
     ledger: &Ledger,
     probes: &[(Position, &Probe)],
     to: Position,
     is_late: &dyn Fn() -> bool,
-) -> Result<Vec<Life>, Error> {
-    let (network, mut lives) = (network_of(ledger)?, vec![Life::Gone; probes.len()]);
-    let oldest = ledger.oldest().min(to);
+) -> Result<Vec<Option<Life>>, Error> {
+    let (network, oldest) = (network_of(ledger)?, ledger.oldest().min(to));
     let resolved = probes.iter().enumerate().filter_map(|(index, &(from, probe))| {
         let (header, from) = (probe.header.resolve(&network)?, from.clamp(oldest, to));
-        Some(Followed { index, probe, header, from, stands: true, began: None })
+        Some(Followed { index, probe, header, from, stands: true, life: Life::default() })
     });
     // Most findings are brief, and cost just this look.
     let mut followed = Vec::from_iter(resolved);
     if !followed.is_empty() {
         let now = Cut::read(ledger, to, &followed)?;
         followed.retain(|it| it.probe.stands(&it.header, &now.oracle));
+        followed.iter_mut().for_each(|it| it.note_links(&now));
     }
-    followed.iter().for_each(|it| lives[it.index] = Life::Throughout);
-    followed.retain(|it| it.from < to);
-    if let Some(from) = followed.iter().map(|it| it.from).min() {
+    if let Some(from) = followed.iter().map(|it| it.from).min().filter(|&it| it < to) {
         follow(ledger, &mut followed, (from, to), is_late)?;
     }
-    for Followed { index, began, .. } in followed.into_iter().filter(|it| it.stands) {
-        lives[index] = began.map_or(Life::Throughout, Life::Since);
-    }
+    let mut lives = Vec::from_iter(probes.iter().map(|_| None));
+    followed.into_iter().for_each(|it| lives[it.index] = Some(it.life));
     Ok(lives)
 }
 
@@ -123,7 +119,25 @@ struct Followed<'a> {
     from: Position,
     /// At the last look.
     stands: bool,
-    began: Option<Placed>,
+    life: Life,
+}
+
+impl Followed<'_> {
+    fn note_links(&mut self, cut: &Cut) {
+        let mut declared = cut.local.holding(&self.header);
+        self.life.may_be_meant |=
+            self.probe.kind == Kind::BlackHole && declared.any(|it| it.is_link);
+    }
+
+    /// Takes in a step that may have altered it. `cut` is the one after it.
+    fn look(&mut self, cut: &Cut, placed: &Placed, expected: &[Expect]) {
+        let stood = std::mem::replace(&mut self.stands, self.probe.stands(&self.header, &cut.oracle));
+        if self.stands && !stood {
+            self.life.began = Some(placed.clone());
+        }
+        let is_own = |it: &Expect| it.kind == self.probe.kind && it.matching.holds(&self.header);
+        self.life.may_be_meant |= expected.iter().any(is_own);
+    }
 }
 
 fn follow(
@@ -136,8 +150,12 @@ fn follow(
     let (mut cut, mut joined) = (Cut::read(ledger, from, followed)?, 0);
     for placed in ledger.steps(from).take((to.0 - from.0) as usize) {
         let placed = placed?;
+        if is_late() {
+            break;
+        }
         while let Some(it) = followed.get_mut(joined).filter(|it| it.from < placed.position) {
             it.stands = it.probe.stands(&it.header, &cut.oracle);
+            it.note_links(&cut);
             joined += 1;
         }
         if cut.sieve.is_spoilt_by(&placed.step) {
@@ -146,17 +164,9 @@ fn follow(
         if !cut.apply(&placed.step) {
             continue;
         }
-        let footprint = placed.step.footprint();
-        for it in followed[..joined].iter_mut().filter(|it| meets(&footprint, &it.header)) {
-            if is_late() {
-                return Ok(());
-            }
-            let stands = it.probe.stands(&it.header, &cut.oracle);
-            if stands && !it.stands {
-                it.began = Some(placed.clone());
-            }
-            it.stands = stands;
-        }
+        let (footprint, given) = (placed.step.footprint(), Given::to(ledger, &placed)?);
+        let met = followed[..joined].iter_mut().filter(|it| meets(&footprint, &it.header));
+        met.take_while(|_| !is_late()).for_each(|it| it.look(&cut, &placed, &given.own));
     }
     Ok(())
 }
@@ -164,6 +174,7 @@ fn follow(
 /// The tables, as far as some headers can meet them.
 struct Cut {
     oracle: Oracle,
+    local: LocalPrefixes,
     routed: Scope,
     sieve: Sieve,
     /// The filters that it has. To delete any other does nothing.
@@ -194,7 +205,7 @@ impl Cut {
         let mut oracle = Oracle::new(tables.setup.network.clone());
         oracle.apply(&Step { intents: Some(tables.setup.intents.clone()), ..Step::default() });
         let (sieve, filters) = (Sieve::new(unrewritten), HashSet::default());
-        let mut cut = Self { oracle, routed, sieve, filters };
+        let mut cut = Self { oracle, local: LocalPrefixes::default(), routed, sieve, filters };
         for rules in tables {
             rules?.for_each(|switch, op| _ = cut.load(switch, op));
         }
@@ -212,6 +223,7 @@ impl Cut {
     }
 
     fn load(&mut self, switch: SwitchId, op: &Op) -> bool {
+        self.local.apply(switch, op);
         let op = self.sieve.sifted(op);
         let matters = match &*op {
             Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Head, Ledger};
-use hopcheck_model::{Fault, Name, Position, Waiver};
+use hopcheck_model::{Fault, Name, Position};
 
 use crate::exact::Exact;
-use crate::growth::Listing;
 use crate::moments::before;
 use crate::network_of;
-use crate::probes::{Probes, date_faults, recall_meant};
+use crate::probes::{Probes, date_faults};
 use crate::register::{AUDIT_RULES, Record, Register, id_of};
 
 /// Small tables are audited after each step only if there are no more steps to follow than this.
@@ -44,8 +43,7 @@ pub struct Tracker {
 
 /// After an error a tracker is in no known state, so work on a [`Self::fork`].
 impl Tracker {
-    pub fn new(mut register: Register, limits: Limits) -> Self {
-        register.upgrade();
+    pub fn new(register: Register, limits: Limits) -> Self {
         Self { register, limits, ..Self::default() }
     }
 
@@ -65,10 +63,14 @@ impl Tracker {
         self.register.is_in_doubt()
     }
 
-    /// Whether the log has gone on since its last round, or the clock has gone back.
-    pub fn is_behind(&self, head: &Head, now_ms: u64) -> bool {
-        let Register { base, through, through_ms, .. } = self.register;
-        base != head.base || through < head.stored || !self.has_begun || now_ms < through_ms
+    /// Whether the log has gone on since its last round.
+    pub fn is_behind(&self, head: &Head) -> bool {
+        !self.has_begun(head) || self.register.through < head.stored
+    }
+
+    /// Whether it has had a round on this base, and so knows whether that [is large](Self::is_large).
+    pub fn has_begun(&self, head: &Head) -> bool {
+        self.has_begun && self.register.base == head.base
     }
 
     /// Follows the steps through `to`, whose verdicts must be stored. In small tables it does so
@@ -90,10 +92,8 @@ impl Tracker {
             self.register.through = ledger.oldest();
             (self.exact, self.probes) = Default::default();
         }
-        self.register.take_back(now_ms);
-        recall_meant(ledger, &mut self.register, self.limits.looks, now_ms)?;
-        let (to, listing) = (to.max(self.register.through), Listing::of(&self.register));
-        (self.has_begun, self.register.through_ms) = (true, now_ms);
+        let to = to.max(self.register.through);
+        self.has_begun = true;
         let exact = self.exact.take().filter(|it| it.is_usable(ledger, self.limits.whole));
         if !self.is_large && to.0 - self.register.through.0 <= MOST_EXACT_STEPS && !is_late() {
             self.follow_exactly(ledger, exact, (to, now_ms), is_late)?;
@@ -111,21 +111,7 @@ impl Tracker {
         for record in self.register.open.values_mut() {
             record.tracked.fault.witness.fill_seqs(|name| seq_of(name).unwrap_or_default());
         }
-        self.register.review_ages(ledger)?;
-        listing.review(ledger, &mut self.register)
-    }
-
-    /// Finds out what the waivers in force leave of each fault, if it holds the tables. Otherwise
-    /// the shards must answer [`Register::question`].
-    pub fn answer(&mut self, ledger: &Ledger, waivers: &[Waiver]) -> Result<(), Error> {
-        if let Some((exact, asked)) = self.exact.as_mut().zip(self.register.question(waivers)) {
-            self.register.handle_answer(&asked, &exact.audit_beyond(&asked), &*network_of(ledger)?);
-        }
         Ok(())
-    }
-
-    pub fn holds_the_tables(&self) -> bool {
-        self.exact.is_some()
     }
 
     fn follow_exactly(
@@ -153,9 +139,7 @@ impl Tracker {
     pub fn reconcile(&mut self, ledger: &Ledger, audit: &Audit, now_ms: u64) -> Result<(), Error> {
         let _held = ledger.hold_history();
         if self.is_in_doubt() {
-            let listing = Listing::of(&self.register);
             self.take_audit(ledger, audit, now_ms)?;
-            listing.review(ledger, &mut self.register)?;
             return self.probes.choose(ledger, &mut self.register, now_ms);
         }
         self.register.too_complex.clone_from(&audit.too_complex);
@@ -165,7 +149,7 @@ impl Tracker {
         for Record { tracked, .. } in self.register.open.values_mut() {
             tracked.blast.iter_mut().for_each(|it| it.prefixes = tracked.fault.prefix_count());
         }
-        self.register.review_ages(ledger)
+        Ok(())
     }
 
     /// Opens and clears faults by it, and looks back for the steps that opened those it didn't know.
@@ -182,7 +166,6 @@ impl Tracker {
         self.register.take_audit(&audit.faults, &audit.too_complex, &before(to, now_ms), None);
         (self.register.audited, self.register.audit_rules) = (Some(to), AUDIT_RULES);
         self.register.too_complex.clone_from(&audit.too_complex);
-        date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;
-        self.register.review_ages(ledger)
+        date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)
     }
 }

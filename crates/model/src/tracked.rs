@@ -24,6 +24,9 @@ pub struct TrackedFault {
     /// A waiver in force that covers it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub waiver: Option<Name>,
+    /// An alert with its id fires.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pages: bool,
 }
 
 /// The step at which a fault opened or cleared. Position 0 is the base.

@@ -2,22 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{
-    Fault, Kind, Name, NamedHeader, Prefix, Row, TrackedFault, Unmodelled, Violation,
-};
+use hopcheck_model::{Kind, Name, NamedHeader, Position, TrackedFault, Unmodelled};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::probes::prefix_of;
+use crate::pages::Loss;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
 const SHOWN_RULES: usize = 8;
-/// How the root cause ends when a port is neither linked nor an edge port.
-const UNLINKED: &str = "sends out of an unlinked port";
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
 const UNMODELLED: &str = "HopcheckUnmodelled";
-const BACKLOG: &str = "HopcheckBacklog";
+const UNCHECKED: &str = "HopcheckUnchecked";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Alert {
@@ -25,41 +21,29 @@ pub(crate) struct Alert {
     pub labels: BTreeMap<String, String>,
     pub annotations: BTreeMap<String, String>,
     pub starts_ms: u64,
-    /// For an alarm, the position of its step.
+    /// The step that it blames.
     pub position: Option<u64>,
-    /// The witnesses of its alarms, by which a restored cluster tells whether it still stands.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub losses: Vec<Loss>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<Loss>,
+    /// What 0.6.0 had in place of that.
+    #[serde(default, skip_serializing)]
+    pub losses: Vec<Witnessed>,
 }
 
-/// A header that is lost from these switches.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Loss {
+/// A header that is lost, and lines of changes that take its step back.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub(crate) struct Witnessed {
     pub header: NamedHeader,
+    /// Empty if it was mended, and only others of its step were left.
     pub from: Vec<Name>,
-    /// As its witness lists them.
     pub destinations: Vec<String>,
-    /// Lines of changes that take its step back, with what is excused as their `expect`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub undo: Vec<String>,
 }
 
-pub(crate) fn is_of_an_unlinked_port(fault: &Fault) -> bool {
-    fault.cause.ends_with(UNLINKED)
-}
-
 impl Alert {
-    /// An audit's witness speaks for just one of its destinations.
-    pub fn of_fault(tracked: &TrackedFault) -> Self {
-        let fault = &tracked.fault;
-        let is_undeclared =
-            fault.witness.finding == Some(Row::DeadEnd) && is_of_an_unlinked_port(fault);
-        Self::of(tracked, is_undeclared && fault.prefix_count() == 1)
-    }
-
-    fn of(tracked: &TrackedFault, is_mild: bool) -> Self {
+    pub fn of_fault(tracked: &TrackedFault, is_mild: bool) -> Self {
         let witness = &tracked.fault.witness;
-        let is_mild = is_mild || witness.kind == Kind::Inconsistent;
         let severity = if is_mild { "warning" } else { "critical" };
         let mut alert = Self::new(FAULT, severity, &tracked.fault.cause, tracked.opened.unix_ms);
         let labels = [
@@ -77,11 +61,13 @@ impl Alert {
         let given = |(key, value): (&str, Option<String>)| Some((key.to_owned(), value?));
         alert.labels.extend(labels.into_iter().filter_map(given));
         alert.annotations.extend(annotations.into_iter().filter_map(given));
-        alert
+        Self { position: Some(tracked.opened.position.0), ..alert }
     }
 
-    pub fn of_alarm(tracked: &TrackedFault, is_mild: bool) -> Self {
-        Self { position: Some(tracked.opened.position.0), ..Self::of(tracked, is_mild) }
+    /// Another outage with the same root cause needs other labels, or it would page no one.
+    pub fn apart(mut self, position: Position) -> Self {
+        self.labels.insert("position".into(), position.0.to_string());
+        self
     }
 
     pub fn of_blind_spot(switch: &str, why: &str, since_ms: u64) -> Self {
@@ -116,15 +102,17 @@ impl Alert {
         self.labels.get("switch").filter(|_| self.name() == BLIND_SPOT).map(String::as_str)
     }
 
-    pub fn of_backlog(since_ms: u64) -> Self {
-        let summary = "there are more unsafe changes than alerts can keep up with";
-        Self::new(BACKLOG, "critical", summary, since_ms)
+    pub fn of_unchecked(why: &str, since_ms: u64) -> Self {
+        let summary = "a fault may stand that no alert tells of";
+        let mut alert = Self::new(UNCHECKED, "warning", summary, since_ms);
+        alert.annotations.insert("why".into(), why.into());
+        alert
     }
 
     /// One of each name. Its end carries a post of that whole group, even if nothing in it fires.
     pub fn of_lost_groups(now_ms: u64) -> [Self; 4] {
         let summary = "any alert of this name that isn't listed as firing is over";
-        [FAULT, BLIND_SPOT, UNMODELLED, BACKLOG]
+        [FAULT, BLIND_SPOT, UNMODELLED, UNCHECKED]
             .map(|name| Self::new(name, "critical", summary, now_ms))
     }
 
@@ -132,7 +120,8 @@ impl Alert {
         let labels =
             [("alertname", name), ("severity", severity)].map(|(a, b)| (a.into(), b.into()));
         let annotations = [("summary".into(), summary.into())].into();
-        Self { labels: labels.into(), annotations, starts_ms, position: None, losses: Vec::new() }
+        let (position, loss, losses) = Default::default();
+        Self { labels: labels.into(), annotations, starts_ms, position, loss, losses }
     }
 
     /// Alerts are grouped by it.
@@ -146,12 +135,16 @@ impl Alert {
         self
     }
 
-    /// Whether it sends its reader to another rule, or to none of the destinations that it did.
-    pub fn blames_otherwise_than(&self, older: &Self) -> bool {
+    /// Whether it sends its reader to another cause or rule, or to none of the destinations that it did.
+    pub fn says_more_than(&self, older: &Self) -> bool {
         let has_moved = self.named().next().is_some()
             && self.named().all(|own| older.named().all(|it| it != own));
-        self.annotations.get("blame") != older.annotations.get("blame")
-            || self.position.is_some() && has_moved
+        let differs = |key: &str| self.annotations.get(key) != older.annotations.get(key);
+        differs("blame") || differs("summary") || has_moved
+    }
+
+    pub fn summary(&self) -> &str {
+        self.annotations.get("summary").map_or("", String::as_str)
     }
 
     pub fn is_critical(&self) -> bool {
@@ -162,39 +155,9 @@ impl Alert {
         self.is_critical() && !other.is_critical()
     }
 
-    /// Whether it has the witness's topic.
-    pub fn is_about(&self, witness: &Violation) -> bool {
-        self.labels.get("kind") == Some(&witness.kind.to_string())
-            && self.labels.get("intent").map(String::as_str) == witness.intent.as_deref()
-    }
-
-    /// The same, for only these destinations.
-    pub fn naming(mut self, destinations: &[&str]) -> Self {
-        let distinct = std::collections::BTreeSet::from_iter(destinations.iter().copied());
-        let shown = Vec::from_iter(distinct.into_iter().take(SHOWN_ADDRESSES)).join(", ");
-        self.annotations.insert("destinations".into(), shown);
-        self
-    }
-
     /// Its destinations, as witnesses word them.
     pub fn named(&self) -> impl Iterator<Item = &str> {
         self.annotations.get("destinations").into_iter().flat_map(|it| it.split(", "))
-    }
-
-    /// The prefixes that it names.
-    pub fn destinations(&self) -> impl Iterator<Item = Prefix> {
-        self.named().filter_map(prefix_of)
-    }
-
-    /// Whether one of its witnesses is for nothing that the other names.
-    pub fn has_a_loss_beyond(&self, other: &Self) -> bool {
-        // One that is named less its longer routes may lack any address.
-        let whole = Vec::from_iter(other.named().filter_map(|it| it.parse::<Prefix>().ok()));
-        self.losses.iter().any(|loss| {
-            let own = prefix_of(&loss.header.dst.to_string());
-            other.losses.iter().all(|it| it.header != loss.header)
-                && !own.is_some_and(|own| whole.iter().any(|it| it.covers(own)))
-        })
     }
 
     pub fn is_of_a_loop(&self) -> bool {

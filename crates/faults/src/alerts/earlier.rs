@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use hopcheck_model::Kind;
 use serde::Deserialize;
 
-use super::{Alert, Entry, Home, Outbox, Resync, Sightings, Webhook};
+use super::{Alert, Entry, Outbox, Resync, Sightings, Webhook};
 use crate::register::Register;
 
 /// An outbox of any release. 0.5.0 had one `webhook`, and kept what it was owed among the alerts.
@@ -12,12 +13,11 @@ use crate::register::Register;
 #[serde(default)]
 pub(super) struct Stored {
     generation: u64,
-    home: Option<Home>,
     resync: Option<Resync>,
     alerts: BTreeMap<String, StoredEntry>,
+    /// 0.6.0 kept here the losses that were waived, and those that it had yet to take over.
     waived: Vec<Alert>,
     lost: Vec<Alert>,
-    lost_count: u64,
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
     webhook: String,
@@ -36,7 +36,6 @@ impl From<Stored> for Outbox {
     fn from(stored: Stored) -> Self {
         let Stored {
             generation,
-            home,
             resync,
             alerts: entries,
             mut webhooks,
@@ -44,7 +43,6 @@ impl From<Stored> for Outbox {
             webhook,
             waived,
             lost,
-            lost_count,
         } = stored;
         let (mut alerts, mut only) = (BTreeMap::new(), Webhook::default());
         for (key, StoredEntry { entry, ended_ms, is_due }) in entries {
@@ -57,16 +55,15 @@ impl From<Stored> for Outbox {
             }
             alerts.insert(key, entry);
         }
+        // The last leader may have fallen before it had stored what these owe.
+        let untaken = alerts.values().filter(|it| it.is_lost).map(|it| it.alert.clone());
+        let lost = waived.into_iter().chain(lost).chain(untaken).collect();
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        webhooks.values_mut().for_each(Webhook::handle_takeover);
         Self {
             generation,
-            home,
             resync,
             alerts,
-            waived,
             lost,
-            lost_count,
             webhooks,
             blind,
             ..Self::default()
@@ -79,7 +76,7 @@ impl Outbox {
     pub fn inherited(register: &Register, urls: &[String]) -> Self {
         let firing = register.open.values().chain(&register.cleared).filter(|it| it.firing);
         let entries = firing.map(|it| Entry {
-            alert: Alert::of_fault(&it.tracked),
+            alert: Alert::of_fault(&it.tracked, it.tracked.fault.witness.kind == Kind::Inconsistent),
             over: None,
             is_lost: false,
         });

@@ -4,7 +4,6 @@
 
 mod alert;
 mod blind;
-mod causes;
 mod earlier;
 mod notification;
 mod restore;
@@ -18,19 +17,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Moment, Position};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::alert::{Alert, Loss, SHOWN_ADDRESSES, is_of_an_unlinked_port};
+pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
 use self::restore::Resync;
-pub use self::restore::{Home, Orphans};
+pub use self::restore::awaits_a_resync;
 pub use self::situation::Situation;
 use self::webhook::Webhook;
 use crate::register::Register;
 
-/// An alarm's end waits this long for the tracker to name the change that mended it.
+/// An alert's end waits this long for the tracker to name the change that mended it.
 const NAMING_MS: u64 = 3000;
-/// A post that the last leader had begun has timed out by then.
-const LATE_POST_MS: u64 = 30_000;
 /// A former webhook is tried for this long. Past so many, the one that left first is given up.
 const FORMER_MS: u64 = 86_400_000;
 const MOST_FORMER: usize = 32;
@@ -43,24 +40,20 @@ const BACKDATED_MS: u64 = 10_000;
 pub struct Outbox {
     /// Of the log. In a later one, it may lack alerts that have fired.
     generation: u64,
-    /// Where that generation runs. `None` from 0.5.0 or before.
-    home: Option<Home>,
     resync: Option<Resync>,
     alerts: Firing,
-    /// Those of lost prefixes that waivers have silenced. A restore may lose the waivers.
-    waived: Vec<Alert>,
-    /// The alerts with witnesses that a lost part of the log had, until the alarms have had them.
+    /// Those that a lost part of the log had, until [`Outbox::take_losses`].
+    #[serde(skip)]
     lost: Vec<Alert>,
-    /// How many it has ever taken in.
-    lost_count: u64,
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
     /// When this leader began to update it.
     #[serde(skip)]
     led_ms: Option<u64>,
+    /// Since when a fault may have been missing.
     #[serde(skip)]
-    awaits_an_audit: bool,
+    unchecked_ms: Option<u64>,
 }
 
 /// By fingerprint.
@@ -93,14 +86,13 @@ impl Outbox {
 
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> (&'a String, bool, &'a [Loss]) {
-            (key, entry.is_lost, &entry.alert.losses)
+        fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> impl PartialEq + use<'a> {
+            (key, entry.is_lost, &entry.alert.loss)
         }
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
-        (self.generation, &self.home) != (older.generation, &older.home)
+        self.generation != older.generation
             || self.resync.is_some() != older.resync.is_some()
             || !self.alerts.iter().map(brief).eq(older.alerts.iter().map(brief))
-            || (&self.waived, &self.lost) != (&older.waived, &older.lost)
             || self.blind.has_news_for(&older.blind)
             || !self.webhooks.keys().eq(older.webhooks.keys())
             || pairs.any(|(own, older)| own.has_news_for(older))
@@ -137,7 +129,7 @@ impl Outbox {
             }
         }
         if urls.is_empty() {
-            (self.alerts, self.waived, self.blind, self.resync) = Default::default();
+            (self.alerts, self.blind, self.resync) = Default::default();
         }
         let mut left = Vec::from_iter(self.webhooks.values().filter_map(|it| it.left_ms));
         left.sort_unstable();
@@ -151,69 +143,21 @@ impl Outbox {
 
     /// Begins and ends alerts.
     pub fn update(&mut self, situation: &Situation) {
-        let Situation { register, alarms, stored, now_ms, .. } = *situation;
+        let Situation { paging, register, stored, now_ms, .. } = *situation;
         self.take_back(now_ms);
-        let mut firing = BTreeSet::new();
-        let additions = situation.of_additions(&self.alerts);
-        let waived = alarms.with_losses(true).into_values().chain(alarms.unheard_losses());
-        self.waived = waived.filter(|it| !it.losses.is_empty()).collect();
-        let additions = additions.iter().map(|it| ((it.position, it.fault()), it.clone()));
-        let of_alarms = BTreeMap::from_iter(additions.chain(alarms.with_losses(false)));
-        for ((position, _), alert) in of_alarms {
-            // Another outage with the same root cause needs other labels, or it would page no one.
-            let mut apart = alert.clone();
-            apart.labels.extend(position.map(|it| ("position".into(), it.to_string())));
-            let first = self.alerts.get(&alert.fingerprint());
-            // An overdue alarm goes on as the alert of the cause that its step opened.
-            let record = alert.fault().and_then(|it| register.open.get(it));
-            let opened = record.map(|it| it.tracked.opened.position.0);
-            let is_taken = first.is_some_and(|it| match it.alert.position {
-                // With no root cause, only a lost alert's witnesses tell of its outage.
-                _ if it.is_lost => {
-                    alert.is_graver_than(&it.alert)
-                        || record.is_none() && it.alert.has_a_loss_beyond(&alert)
-                }
-                None if alert.is_graver_than(&it.alert) => true,
-                Some(_) => it.alert.position != position,
-                None => opened != position,
-            });
-            let is_apart = is_taken || self.alerts.contains_key(&apart.fingerprint());
-            firing.insert(self.fire(if is_apart { apart } else { alert }));
-        }
-        let unheld = self.alerts.iter().filter(|(key, it)| !firing.contains(*key) && !it.is_lost);
-        let causes = situation.of_causes(unheld.map(|(_, entry)| entry));
-        // A stored copy still lists verdicts that the last leader had looked at, so a new one counts afresh.
         let led_ms = *self.led_ms.get_or_insert(now_ms);
-        let has_backlog = self.alerts.contains_key(&Alert::of_backlog(0).fingerprint());
-        let mut of_service =
-            self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms);
-        of_service.extend(situation.of_backlog(if has_backlog { 0 } else { led_ms }));
-        let of_unmodelled = situation.of_unmodelled(self.alerts.values().map(|it| &it.alert));
-        for alert in causes.firing.into_iter().chain(of_service).chain(of_unmodelled) {
-            firing.insert(self.fire(alert));
-        }
-        let told = firing.iter().filter_map(|key| self.alerts[key].alert.fault());
-        let told: BTreeSet<String> = told.map(str::to_owned).collect();
-        let mut awaits_an_audit = causes.await_an_audit;
+        let mut due = Vec::from_iter(paging.alerts.iter().map(|it| self.told_apart(it.clone())));
+        due.extend(self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms));
+        due.extend(situation.of_unmodelled(self.firing()));
+        due.extend(self.of_unchecked(situation));
+        let firing = BTreeSet::from_iter(due.into_iter().map(|alert| self.fire(alert)));
         let ended = self.alerts.extract_if(.., |key, entry| {
-            let cause = entry.alert.fault();
             if firing.contains(key) || entry.is_lost {
                 return false;
             }
             let (since_ms, seen) = *entry.over.get_or_insert((now_ms, stored));
-            if cause.is_some_and(|it| causes.undecided.contains(it)) {
-                entry.over = Some((now_ms, seen));
-                return false;
-            }
-            if entry.alert.position.is_none() {
-                return true;
-            }
-            if cause.is_some_and(|it| told.contains(it)) {
-                return register.through >= seen || since_ms + NAMING_MS <= now_ms;
-            }
-            let is_confirmed = register.audited >= Some(seen);
-            awaits_an_audit |= !is_confirmed;
-            is_confirmed
+            let is_named = register.through >= seen || since_ms + NAMING_MS <= now_ms;
+            entry.alert.fault().is_none() || is_named
         });
         for (_, Entry { mut alert, over, .. }) in ended {
             let mended = mending_of(&alert, register).map(|at| ("cleared".into(), at.to_string()));
@@ -221,20 +165,14 @@ impl Outbox {
             let ended_ms = over.map_or(now_ms, |it| it.0);
             current(&mut self.webhooks).for_each(|it| it.owe_end(alert.clone(), ended_ms));
         }
-        self.awaits_an_audit = awaits_an_audit;
         self.follow_resync(situation);
     }
 
-    /// Has every firing alert sent again to each Alertmanager, which forgets them when it restarts.
-    /// Any webhook is told again of what a late post of the last leader would have undone.
+    /// Has what fires and what has just ended sent again: to an Alertmanager, which forgets them when
+    /// it restarts, and less often to any other webhook, which a paused leader's post may have reached late.
     pub fn repeat(&mut self, now_ms: u64) {
-        if self.led_ms.is_some_and(|it| it + LATE_POST_MS <= now_ms) {
-            current(&mut self.webhooks).for_each(|it| it.overrule_inherited(&self.alerts));
-        }
-        let all = self.webhooks.iter_mut().filter(|(url, _)| is_alertmanager(url));
-        for (_, webhook) in all.filter(|(_, it)| it.left_ms.is_none()) {
-            self.alerts.keys().for_each(|key| webhook.owe_firing(key));
-            webhook.repeat_ends(now_ms);
+        for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
+            webhook.repeat(&self.alerts, is_alertmanager(url), now_ms);
         }
     }
 
@@ -255,9 +193,29 @@ impl Outbox {
         }
     }
 
-    /// Whether an alert waits for an audit, to begin or to end, as of the last update.
-    pub fn awaits_an_audit(&self) -> bool {
-        self.awaits_an_audit
+    pub(crate) fn firing(&self) -> impl Iterator<Item = &Alert> {
+        self.alerts.values().map(|it| &it.alert)
+    }
+
+    /// An alert keeps its labels, so a warning that has yet to end would hide a graver one.
+    fn told_apart(&self, alert: Alert) -> Alert {
+        let apart = alert.clone().apart(Position(alert.position.unwrap_or_default()));
+        let earlier = self.alerts.get(&alert.fingerprint());
+        let is_apart = earlier.is_some_and(|it| alert.is_graver_than(&it.alert))
+            || earlier.is_none() && self.alerts.contains_key(&apart.fingerprint());
+        if is_apart { apart } else { alert }
+    }
+
+    fn of_unchecked(&mut self, situation: &Situation) -> Option<Alert> {
+        let earlier = self.alerts.get(&Alert::of_unchecked("", 0).fingerprint());
+        let Some(why) = situation.why_unchecked() else {
+            self.unchecked_ms = None;
+            // A new leader can't tell until its own sweep has ended.
+            return earlier.filter(|_| situation.paging.swept.is_none()).map(|it| it.alert.clone());
+        };
+        let since_ms = *self.unchecked_ms.get_or_insert(situation.now_ms);
+        let fires = earlier.is_some() || situation.is_lasting(since_ms);
+        fires.then(|| Alert::of_unchecked(&why, since_ms))
     }
 
     /// What a clock that was ahead has dated after this time counts from now.
@@ -267,14 +225,21 @@ impl Outbox {
         });
         let resync = self.resync.iter_mut().flat_map(|it| &mut it.done).map(|it| &mut it.0);
         let all = entries.chain(resync).chain(self.blind.times_ms()).chain(&mut self.led_ms);
-        all.for_each(|it| *it = now_ms.min(*it));
+        all.chain(&mut self.unchecked_ms).for_each(|it| *it = now_ms.min(*it));
     }
 
     fn fire(&mut self, alert: Alert) -> String {
         let key = alert.fingerprint();
+        if self.alerts.get(&key).is_some_and(Entry::is_cut_short) {
+            return key;
+        }
         let earlier = self.alerts.remove(&key);
-        if earlier.as_ref().is_none_or(|it| it.is_lost || alert.blames_otherwise_than(&it.alert)) {
+        if earlier.as_ref().is_none_or(|it| it.is_lost || alert.says_more_than(&it.alert)) {
             current(&mut self.webhooks).for_each(|it| it.owe_firing(&key));
+        } else if earlier.as_ref().is_some_and(|it| it.alert.loss != alert.loss) {
+            // Only an Alertmanager is told of that.
+            let told = self.webhooks.iter_mut().filter(|(url, it)| is_alertmanager(url) && it.left_ms.is_none());
+            told.for_each(|(_, it)| it.owe_firing(&key));
         }
         // A receiver knows it by its labels.
         let alert = match earlier {

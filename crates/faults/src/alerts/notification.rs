@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Alert, Loss};
+use super::Alert;
 
 /// A URL with this ending is Alertmanager itself.
 const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
@@ -17,10 +17,9 @@ const NEVER: &str = "0001-01-01T00:00:00Z";
 const VALID_MS: u64 = 30 * 86_400_000;
 /// The annotation that tells one cluster's alerts from another's in the same Alertmanager.
 const SOURCE: &str = "source";
-/// The one that has an alert's `losses`, which a restored cluster reads back.
+/// The one that has an alert's `loss`, which a restored cluster reads back, and the one that 0.6.0 had.
+const OWED: &str = "owed";
 const WITNESSES: &str = "witnesses";
-/// It has so much of what takes each one's step back.
-const UNDO_BYTES: usize = 16_384;
 
 pub fn is_alertmanager(url: &str) -> bool {
     url.ends_with(ALERTMANAGER_PATH)
@@ -53,11 +52,20 @@ impl Notification {
             "status": status(self.left_out > 0 || self.alerts.iter().any(|it| it.1.is_none())),
             "receiver": "hopcheck",
             "groupLabels": {"alertname": name},
-            "commonLabels": {"alertname": name},
-            "commonAnnotations": {},
+            "commonLabels": self.common(|it| &it.labels),
+            "commonAnnotations": self.common(|it| &it.annotations),
             "externalURL": "",
+            "sentAt": time(self.now_ms),
             "alerts": alerts.collect::<Vec<_>>(),
         })
+    }
+
+    /// The pairs that all its alerts share.
+    fn common(&self, of: fn(&Alert) -> &BTreeMap<String, String>) -> BTreeMap<&String, &String> {
+        let is_shared = |(key, value): &(&String, &String)| {
+            self.alerts.iter().all(|(alert, _)| of(alert).get(*key) == Some(value))
+        };
+        of(&self.alerts[0].0).iter().filter(is_shared).collect()
     }
 
     /// As Alertmanager itself takes them. `source` names this cluster.
@@ -65,9 +73,8 @@ impl Notification {
         let alerts = self.alerts.iter().map(|(alert, ended_ms)| {
             let mut words = words(alert, time(ended_ms.unwrap_or(self.now_ms + VALID_MS)));
             words["annotations"][SOURCE] = source.into();
-            if !alert.losses.is_empty() {
-                words["annotations"][WITNESSES] =
-                    json!(Vec::from_iter(alert.losses.iter().map(abridged))).to_string().into();
+            if let Some(loss) = &alert.loss {
+                words["annotations"][OWED] = json!(loss).to_string().into();
             }
             words
         });
@@ -88,24 +95,15 @@ impl Listed {
     /// `None` if it came from elsewhere.
     pub(super) fn of(self, source: &str) -> Option<Alert> {
         let Self { labels, mut annotations, starts_at } = self;
+        let loss = annotations.remove(OWED).and_then(|it| serde_json::from_str(&it).ok());
         let losses = annotations.remove(WITNESSES).and_then(|it| serde_json::from_str(&it).ok());
         let losses = losses.unwrap_or_default();
         let starts = humantime::parse_rfc3339(&starts_at).ok();
         let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let starts_ms = starts.unwrap_or_default().as_millis() as u64;
         let is_own = annotations.get(SOURCE).is_some_and(|it| it == source);
-        is_own.then_some(Alert { labels, annotations, starts_ms, position: None, losses })
+        is_own.then_some(Alert { labels, annotations, starts_ms, position: None, loss, losses })
     }
-}
-
-fn abridged(Loss { header, from, destinations, undo }: &Loss) -> Loss {
-    let mut bytes = 0;
-    let undo = undo.iter().take_while(|it| {
-        bytes += it.len();
-        bytes <= UNDO_BYTES
-    });
-    let (header, from, destinations) = (header.clone(), from.clone(), destinations.clone());
-    Loss { header, from, destinations, undo: undo.cloned().collect() }
 }
 
 fn words(Alert { labels, annotations, starts_ms, .. }: &Alert, ends: String) -> Value {

@@ -1,4 +1,4 @@
-//! What gives an alert a reason to fire, beside the alarms.
+//! What gives an alert a reason to fire.
 
 use std::collections::BTreeSet;
 
@@ -7,18 +7,24 @@ use hopcheck_cluster::{Standing, UnmodelledIndex};
 use hopcheck_model::{Match, Position, Waiver};
 
 use super::Alert;
-use crate::alarms::Alarms;
+use crate::pages::Paging;
 use crate::register::Register;
 
 /// A switch that stalls for a moment pages no one, however short `after_ms` is.
 const LEAST_BLIND_MS: u64 = 5000;
-/// It is an alert of its own if verdicts wait this much longer than they should to be looked at.
-const BACKLOG_MS: u64 = 60_000;
+/// A sweep is overdue once it has been wanted for this long.
+const OVERDUE_MS: u64 = 300_000;
+/// Steps that no sweep has read are told of for this long.
+const GAP_MS: u64 = 900_000;
+const SHOWN_DESTINATIONS: usize = 8;
 
 /// All that alerts follow from.
 pub struct Situation<'a> {
+    pub paging: &'a Paging,
+    /// Since when a sweep has been wanted, if one is.
+    pub unswept_ms: Option<u64>,
+    /// It only names the change that mended a fault.
     pub register: &'a Register,
-    pub alarms: &'a Alarms,
     /// Those in force for findings, and the matches of those for unmodelled rules.
     pub waivers: &'a [Waiver],
     pub accepted: &'a [Match],
@@ -53,14 +59,22 @@ impl Situation<'_> {
         alerts.collect()
     }
 
-    /// No verdict counts as waiting before `led_ms`.
-    pub(super) fn of_backlog(&self, led_ms: u64) -> Option<Alert> {
-        let most_ms = self.after_ms.saturating_add(BACKLOG_MS);
-        let is_old = |since_ms: &u64| led_ms.max(*since_ms).saturating_add(most_ms) <= self.now_ms;
-        self.alarms.waiting_since_ms().filter(is_old).map(Alert::of_backlog)
+    /// Why a fault may be missing from the alerts, if one may.
+    pub(super) fn why_unchecked(&self) -> Option<String> {
+        let Paging { too_complex, gap_ms, .. } = self.paging;
+        if self.unswept_ms.is_some_and(|it| it + OVERDUE_MS <= self.now_ms) {
+            return Some("the verifiers haven't finished an audit for five minutes".into());
+        }
+        if gap_ms.is_some_and(|it| self.now_ms < it + GAP_MS) {
+            return Some("the history reached max_mib before its changes were audited".into());
+        }
+        let shown = too_complex[..too_complex.len().min(SHOWN_DESTINATIONS)].join(", ");
+        let more = too_complex.len().checked_sub(SHOWN_DESTINATIONS).filter(|&it| it > 0);
+        let more = more.map(|it| format!(", and {it} more")).unwrap_or_default();
+        (!shown.is_empty()).then(|| format!("these destinations are too complex: {shown}{more}"))
     }
 
-    /// Whether a blind spot or an unmodelled rule is old enough to page.
+    /// Whether a blind spot, an unmodelled rule or a doubt is old enough to page.
     pub(super) fn is_lasting(&self, since_ms: u64) -> bool {
         since_ms.saturating_add(self.after_ms.max(LEAST_BLIND_MS)) <= self.now_ms
     }

@@ -9,6 +9,9 @@ use super::{Alert, Firing, Notification};
 const MOST_IN_A_POST: usize = 500;
 /// Alertmanager may take an end for a future one, if its clock is behind. So ends are repeated too.
 const ENDS_REPEATED_MS: u64 = 900_000;
+/// Any other webhook is told each group's whole state this often, until a day after its last alert.
+const GROUPS_EVERY_MS: u64 = 300_000;
+const GROUPS_REPEATED_MS: u64 = 86_400_000;
 /// Of those that are repeated, and of those that a dead webhook is owed.
 const MOST_ENDS: usize = 10_000;
 
@@ -23,9 +26,11 @@ pub(super) struct Webhook {
     news: BTreeMap<String, News>,
     #[serde(skip)]
     sent_ends: VecDeque<(Alert, u64)>,
-    /// The news that the last leader stored, and may yet post if it is paused: whether each fires.
+    /// The last alert of each name to have ended, and when. Its end carries a post of that whole group.
+    last_ends: BTreeMap<String, (Alert, u64)>,
+    /// When its groups were last repeated, or this leader began to.
     #[serde(skip)]
-    inherited: Vec<(String, bool)>,
+    repeated_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +53,10 @@ impl Webhook {
 
     pub fn owe_end(&mut self, alert: Alert, ended_ms: u64) {
         let ended_ms = ended_ms.max(alert.starts_ms);
+        let last = self.last_ends.get(alert.name());
+        if last.is_none_or(|(_, last_ms)| *last_ms <= ended_ms) {
+            self.last_ends.insert(alert.name().into(), (alert.clone(), ended_ms));
+        }
         self.news
             .insert(alert.fingerprint(), News { end: Some((alert, ended_ms)), is_posted: false });
     }
@@ -70,33 +79,21 @@ impl Webhook {
         }
     }
 
-    /// Has the recent ends sent again.
-    pub fn repeat_ends(&mut self, now_ms: u64) {
-        for (alert, ended_ms) in std::mem::take(&mut self.sent_ends) {
-            if ended_ms + ENDS_REPEATED_MS > now_ms && !self.news.contains_key(&alert.fingerprint())
-            {
-                self.owe_end(alert, ended_ms);
-            }
+    /// Has what fires sent again, and the recent ends.
+    pub fn repeat(&mut self, firing: &Firing, is_alertmanager: bool, now_ms: u64) {
+        self.sent_ends.retain(|(_, ended_ms)| ended_ms + ENDS_REPEATED_MS > now_ms);
+        self.last_ends.retain(|_, (_, ended_ms)| *ended_ms + GROUPS_REPEATED_MS > now_ms);
+        let last_ms = *self.repeated_ms.get_or_insert(now_ms);
+        if !is_alertmanager && (last_ms..last_ms + GROUPS_EVERY_MS).contains(&now_ms) {
+            return;
         }
-    }
-
-    pub fn handle_takeover(&mut self) {
-        self.inherited =
-            self.news.iter().map(|(key, it)| (key.clone(), it.end.is_none())).collect();
-    }
-
-    /// Has what contradicts the last leader's news sent once more, so that it is heard last.
-    pub fn overrule_inherited(&mut self, firing: &Firing) {
-        for (key, fired) in std::mem::take(&mut self.inherited) {
-            if fired == firing.contains_key(&key) || self.news.contains_key(&key) {
-                continue;
-            }
-            if !fired {
-                self.owe_firing(&key);
-            } else if let Some((alert, ended_ms)) =
-                self.sent_ends.iter().rfind(|it| it.0.fingerprint() == key)
-            {
-                self.owe_end(alert.clone(), *ended_ms);
+        self.repeated_ms = Some(now_ms);
+        firing.keys().for_each(|key| self.owe_firing(key));
+        let mut ends = Vec::from(std::mem::take(&mut self.sent_ends));
+        ends.extend(self.last_ends.values().filter(|_| !is_alertmanager).cloned());
+        for (alert, ended_ms) in ends.into_iter().rev() {
+            if !self.news.contains_key(&alert.fingerprint()) {
+                self.owe_end(alert, ended_ms);
             }
         }
     }

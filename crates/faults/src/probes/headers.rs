@@ -15,13 +15,7 @@ pub(crate) const PROBES_PER_FAULT: usize = 8;
 pub(crate) fn headers_of(judgement: &Judgement, network: &Network) -> Vec<Header> {
     let witnesses = judgement.violations.iter().chain(&judgement.suspected);
     let headers = BTreeSet::from_iter(witnesses.filter_map(|it| it.header.resolve(network)));
-    // An expected loss may be shown by a link's address, which has no root cause to take the excuse.
-    let meant = judgement.violations.iter().filter(|_| !judgement.unexpected);
-    let others = meant.filter(|it| it.kind == Kind::BlackHole).flat_map(|witness| {
-        listed_headers(witness, network).take(1).flat_map(|it| spread_over(it.0, it.1))
-    });
-    let others = Vec::from_iter(others.filter(|it| !headers.contains(it)));
-    headers.into_iter().chain(others).take(PROBES_PER_FAULT).collect()
+    headers.into_iter().take(PROBES_PER_FAULT).collect()
 }
 
 /// Each of a witness's addresses begins with a prefix that holds it.
@@ -39,36 +33,22 @@ pub(crate) fn headers_like(
     network: &Network,
 ) -> impl Iterator<Item = Header> + use<> {
     let own = witness.header.resolve(network);
-    let others = listed_headers(witness, network).map(|it| it.0).filter(|&it| Some(it) != own);
+    let others = listed_headers(witness, network).filter(|&it| Some(it) != own);
     own.into_iter().chain(others).take(PROBES_PER_FAULT).collect::<Vec<_>>().into_iter()
 }
 
 /// For each destination that a witness lists, its own header or the same for the first address.
-pub(crate) fn listed_headers<'a>(
+fn listed_headers<'a>(
     witness: &'a Violation,
     network: &Network,
-) -> impl Iterator<Item = (Header, &'a String)> + use<'a> {
+) -> impl Iterator<Item = Header> + use<'a> {
     let own = witness.header.resolve(network);
     witness.addresses.iter().filter_map(move |listed| {
         let (own, prefix) = (own?, prefix_of(listed)?);
         let src = if own.family == prefix.family() { own.src } else { 0 };
         let other = Header { family: prefix.family(), dst: prefix.bits(), src, ..own };
-        Some((if prefix.holds(own.family, own.dst) { own } else { other }, listed))
+        Some(if prefix.holds(own.family, own.dst) { own } else { other })
     })
-}
-
-/// The header, and the same for a few more addresses of the destination that it was listed for. A
-/// longer route or a link's subnet may have taken any of them out of it.
-pub(crate) fn spread_over(header: Header, listed: &str) -> impl Iterator<Item = Header> + use<> {
-    let addresses = prefix_of(listed).into_iter().flat_map(|prefix| {
-        let (first, last) = (prefix.bits(), prefix.last());
-        let family = prefix.family();
-        let lower = Prefix::new(family, first, (prefix.length() + 1).min(family.width()));
-        let second = Prefix::new(family, first, prefix.length().max(family.width() - 1));
-        [last, lower.last(), second.last()].map(|it| Prefix::host(family, it).bits())
-    });
-    let others = BTreeSet::from_iter(addresses.filter(|&it| it != header.dst));
-    [header].into_iter().chain(others.into_iter().map(move |dst| Header { dst, ..header }))
 }
 
 /// Whether a step with this footprint may alter how the header fares.

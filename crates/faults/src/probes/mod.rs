@@ -11,17 +11,15 @@ use hopcheck_model::{Header, Name, Network, Position, Violation};
 use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
-use headers::{PROBES_PER_FAULT, headers_like};
-pub(crate) use headers::{
-    causes_behind, headers_of, listed_headers, listed_prefixes, meets, prefix_of, spread_over,
-};
+use headers::{PROBES_PER_FAULT, headers_like, headers_of};
+pub(crate) use headers::{causes_behind, listed_prefixes, meets, prefix_of};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
 const MOST_WORK: usize = 3_000_000;
 
 /// On a small network, a probe's cost is in the steps and filters that it is compared with.
-pub(crate) fn most_probes(network: &Network) -> usize {
+fn most_probes(network: &Network) -> usize {
     MOST_WORK / network.switch_slots().max(500)
 }
 
@@ -110,28 +108,6 @@ impl Probes {
         }
         self.seen.retain(|header, _| kept.contains(header));
     }
-}
-
-/// Replays the steps that added to the faults which a release up to 0.5.0 stored, for their `expect`.
-pub(crate) fn recall_meant(
-    ledger: &Ledger,
-    register: &mut Register,
-    most_looks: usize,
-    now_ms: u64,
-) -> Result<(), Error> {
-    let earlier = || register.open.values().filter(|it| it.meant.is_none()).map(|it| &it.tracked);
-    let Some(first) = earlier().map(|it| it.opened.position.0).min() else { return Ok(()) };
-    let (network, to) = (network_of(ledger)?, register.through);
-    let from = Position(first.saturating_sub(1));
-    let mut past = Register { through: from.max(ledger.oldest()).min(to), ..Register::default() };
-    // With these, an `expect` doesn't excuse what stood before it.
-    let own = earlier().flat_map(|it| headers_like(&it.fault.witness, &network));
-    let seen = own.take(most_probes(&network)).map(|header| (header, None)).collect();
-    Probes { seen }.follow(ledger, &mut past, to, most_looks, now_ms)?;
-    for (id, record) in register.open.iter_mut().filter(|(_, it)| it.meant.is_none()) {
-        record.meant = Some(past.open.remove(id).and_then(|it| it.meant).unwrap_or_default());
-    }
-    Ok(())
 }
 
 /// Looks among the steps after `from` for those that opened the faults that an audit has just listed.

@@ -127,13 +127,7 @@ impl<'a> Replay<'a> {
             }
             self.engine.apply(&self.sieve.trimmed(&placed.step));
             let network = &self.engine.network().clone();
-            let occasion = Occasion {
-                position: placed.position,
-                step: &placed.step,
-                judgement,
-                given,
-                network,
-            };
+            let occasion = Occasion { judgement, given, network };
             return self.take_witnesses(&occasion, joining);
         }
         let is_thorough = self.work < THOROUGH_WORK;
@@ -153,7 +147,7 @@ impl<'a> Replay<'a> {
         let moment = Moment { unsure: true, ..moment_of(placed, self.engine.network(), now_ms) };
         let network = &self.engine.network().clone();
         let occasion =
-            Occasion { position: placed.position, step: &placed.step, judgement, given, network };
+            Occasion { judgement, given, network };
         let changed = self.changed_switches(&step);
         let mut due: BTreeSet<Header> = joining.iter().copied().collect();
         for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {
@@ -190,11 +184,6 @@ impl<'a> Replay<'a> {
     /// `headers` are those of the witnesses of the step that was just applied.
     fn take_witnesses(&mut self, occasion: &Occasion, headers: &[Header]) {
         let judgement = occasion.judgement;
-        let meant = headers.iter().filter(|_| !occasion.given.own.is_empty());
-        for fault in meant.filter_map(|it| self.engine.faults_of(it)).flatten() {
-            let Some(record) = self.register.open.get_mut(&id_of(&fault)) else { continue };
-            record.note_meant(occasion, Some(&record.tracked.fault.clone()), &fault);
-        }
         if judgement.unexpected && self.register.has_expected() {
             let kinds = judgement.kinds();
             let ids = headers.iter().flat_map(|it| causes_behind(&mut self.engine, it, &kinds));

@@ -1,6 +1,5 @@
-//! Histories and alarms on random networks, against audits and the from-scratch checker.
+//! Histories and pages on random networks, against audits and the from-scratch checker.
 
-mod alarms;
 mod history;
 mod paging;
 

@@ -1,28 +1,29 @@
 //! Runs the fault tracker through one term, and answers requests about faults.
 //!
 //! The register is in the log before anyone hears of what it says, so a new leader goes on from a
-//! state that is no older than any alert or answer.
+//! state that is no older than any answer. No page depends on it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hopcheck_cluster::message::Question;
+use hopcheck_cluster::message::{Question, Status};
 use hopcheck_cluster::reads::STACK_BYTES;
-use hopcheck_engine::{Audit, Excuses};
-use hopcheck_faults::{Alarms, Limits, Orphans, Register, Tracker, stored};
-use hopcheck_ledger::{Base, Entry, Error, Head, Ledger};
-use hopcheck_model::{Position, Scope, Waiver};
+use hopcheck_engine::Audit;
+use hopcheck_faults::{Limits, Register, Tracker, stored};
+use hopcheck_ledger::{Entry, Error, Head, Ledger};
+use hopcheck_model::{Position, Scope, TrackedFault, Waiver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, watch};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::inquiries::{line, too_complex, unmodelled};
+use super::office::Office;
 use super::requests::{Serving, Stop};
 use crate::process::{on_own_thread, thread_time};
 
-const BLOB: &str = "faults";
+pub const BLOB: &str = "faults";
 const UNAUDITED: &str = r#"{"incomplete":true,"unaudited":true}"#;
 /// A round has one thread, and is followed by a pause this many times its processor time.
 const PAUSE_FACTOR: u32 = 4;
@@ -31,14 +32,16 @@ const LEAST_PAUSE: Duration = Duration::from_millis(200);
 const EXACT: Duration = Duration::from_secs(2);
 /// The log is calm while it has fewer steps than this a second.
 const CALM_RATE: f64 = 200.0;
-/// A tracker in doubt has the shards audited at once if an alert waits for that, or else once the log
-/// has been calm for this long: in small tables, and in large ones.
+/// A tracker in doubt has the shards audited once the log has been calm for this long:
+/// in small tables, and in large ones.
 const CALM: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 /// But no sooner after the last audit than this many times as long as the shards and the tracker
 /// were at it.
-const AUDIT_PAUSE_FACTOR: u32 = 10;
+pub const AUDIT_PAUSE_FACTOR: u32 = 10;
 /// And this often if the log is never calm.
-const AUDIT_EVERY: Duration = Duration::from_secs(600);
+pub const AUDIT_EVERY: Duration = Duration::from_secs(600);
+/// A quick list waits this long for the verdicts of the changes before it.
+const VERDICT_WAIT: Duration = Duration::from_secs(1);
 /// With no news, the register is still stored after this many steps, to bound a new leader's replay.
 const STORE_STEPS: u64 = 200_000;
 
@@ -51,11 +54,8 @@ pub struct Tracking {
     latest: std::sync::Mutex<Option<Arc<Register>>>,
     /// When the last round that has ended began.
     round_at: std::sync::Mutex<Option<Instant>>,
-    pub alarms: watch::Sender<Option<Arc<Alarms>>>,
-    /// What the sender has for the alarms to take over.
-    pub orphans: watch::Sender<Option<Arc<Orphans>>>,
-    /// Whether an alert waits for an audit.
-    pub is_awaited: AtomicBool,
+    /// Whether the shards have time for an audit that nobody waits for.
+    pub is_calm: AtomicBool,
     /// Whether someone has been told that the base has yet to be audited.
     is_missed: AtomicBool,
 }
@@ -65,13 +65,8 @@ pub type Locked<'a> = MappedMutexGuard<'a, (Tracker, Register)>;
 pub type Background<'a> = Serving<'a, ()>;
 
 impl Tracking {
-    /// `None` until the base has been audited.
-    pub fn open_count(&self, base: Base) -> Option<u64> {
-        self.latest().filter(|it| it.knows(base)).map(|it| it.open_count() as u64)
-    }
-
     /// Whether a register's list may lack a fault that stands.
-    pub fn may_lack_a_fault(&self, register: &Register, head: &Head) -> bool {
+    fn may_lack_a_fault(&self, register: &Register, head: &Head) -> bool {
         let round_at = *self.round_at.lock().expect("nothing panics under it");
         let behind_ms = round_at.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64);
         register.may_lack_a_fault(head.stored, behind_ms)
@@ -120,9 +115,11 @@ pub async fn run(node: Arc<super::LogNode>) {
         node.office.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
     if let Some(office) = &office {
         let serving = Serving { node: &node, office, sender: () };
+        // The tracker would overwrite what an earlier release stored about pages.
+        super::pages::upgrade(&serving).await;
         tokio::join!(
             track(&serving),
-            super::alarms::follow(&serving),
+            super::pages::follow(&serving),
             super::alerts::follow_unmodelled(&serving),
             super::alerts::send(&serving)
         );
@@ -135,7 +132,6 @@ async fn track(serving: &Background<'_>) {
         (Default::default(), Instant::now(), Instant::now());
     loop {
         sleep(pause).await;
-        let Ok((waivers, now_ms)) = in_force(serving).await else { continue };
         let mut state = lock(serving).await;
         let (head, started) = (serving.node.ledger.head(), Instant::now());
         let (base, position) = std::mem::replace(&mut last, (head.base, head.position));
@@ -149,11 +145,9 @@ async fn track(serving: &Background<'_>) {
         if !tracker.is_in_doubt() {
             audited_at = audited_at.max(started - audit_time * AUDIT_PAUSE_FACTOR);
         }
-        let is_awaited = serving.office.desk.tracking.is_awaited.load(Ordering::Relaxed);
-        let is_calm = is_awaited || started - calm_since >= CALM[usize::from(tracker.is_large())];
-        let lacks_an_answer = tracker.register.lacks_an_answer(&waivers);
-        let needs_the_shards = tracker.is_in_doubt()
-            || !tracker.holds_the_tables() && (is_awaited || lacks_an_answer && tracker.is_large());
+        let is_calm = started - calm_since >= CALM[usize::from(tracker.is_large())];
+        let has_time = is_calm || !is_busy && !tracker.is_large() && tracker.has_begun(&head);
+        serving.office.desk.tracking.is_calm.store(has_time, Ordering::Relaxed);
         // The faults of a large base are unknown until then, so whoever wants them doesn't wait for calm.
         let is_urgent = tracker.is_large()
             && tracker.register.audited.is_none()
@@ -162,18 +156,16 @@ async fn track(serving: &Background<'_>) {
         let is_due = is_urgent
             || started - audited_at
                 >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
-        let round = match tracker.is_behind(&head, now_ms)
-            || lacks_an_answer && tracker.holds_the_tables()
-        {
+        let round = match tracker.is_behind(&head) {
             _ if head.is_loading() => Ok(Duration::ZERO),
-            _ if needs_the_shards && is_due => {
+            _ if tracker.is_in_doubt() && is_due => {
                 audit(serving, &mut state).await.map(|(.., cost)| {
                     audit_time = (cost.shards + cost.tracker).min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR);
                     audited_at = Instant::now();
                     cost.tracker
                 })
             }
-            true => advance(serving, &mut state, head.stored, Audited::No).await,
+            true => advance(serving, &mut state, head.stored, None).await,
             false => Ok(Duration::ZERO),
         };
         if round.is_ok() {
@@ -190,54 +182,90 @@ async fn track(serving: &Background<'_>) {
     }
 }
 
+/// For the status: how many faults are open, once the base has been audited, and whether others may be.
+pub fn count(node: &super::LogNode, office: &Office, status: &Status) -> (Option<u64>, bool) {
+    let (tracking, pager, head) = (&office.desk.tracking, &office.desk.pager, node.ledger.head());
+    let register = tracking.latest().filter(|it| it.knows(head.base));
+    let Some((register, paging)) = register.zip(pager.latest()) else { return (None, true) };
+    let unaudited = paging.ids().filter(|id| !register.is_open(id)).count();
+    let may_be_missing = !register.too_complex.is_empty()
+        || !paging.too_complex.is_empty()
+        || tracking.may_lack_a_fault(&register, &head)
+        || pager.is_behind(head.base)
+        || !status.ready;
+    (Some((register.open_count() + unaudited) as u64), may_be_missing)
+}
+
 pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<Vec<String>, Stop> {
     let _held = serving.node.ledger.hold_present();
-    let (audit, register) = match serving.office.desk.tracking.latest().filter(|_| quick) {
-        Some(register) => (None, register),
-        None => {
-            let mut state = lock(serving).await;
-            match quick {
-                true => (None, Arc::new(state.0.register.clone())),
-                false => audit(serving, &mut state).await.map(|it| (Some(it.0), it.1.into()))?,
+    let (register, (faults, mut gaps)) = match quick {
+        true => {
+            let register = match serving.office.desk.tracking.latest() {
+                Some(register) => register,
+                None => Arc::new(lock(serving).await.0.register.clone()),
+            };
+            let open = if cleared { Default::default() } else { tracked(serving, &register).await? };
+            (register, open)
+        }
+        false => {
+            let (audit, register, _) = audit(serving, &mut lock(serving).await).await?;
+            let open = if cleared { Default::default() } else { audited(serving, &register, audit).await? };
+            (register.into(), open)
+        }
+    };
+    if cleared {
+        return Ok(register.cleared_faults().iter().map(line).collect());
+    }
+    let paging = serving.office.desk.pager.latest().unwrap_or_default();
+    let faults = paging.complete(faults, &in_force(serving).await?.0, &*serving.network()?);
+    let unswept = paging.too_complex.iter().filter(|it| !register.too_complex.contains(it));
+    gaps.extend(too_complex(&Vec::from_iter(unswept.cloned())));
+    Ok(faults.iter().map(line).chain(gaps).collect())
+}
+
+/// Open faults, and the lines that say why there may be more.
+type Open = (Vec<TrackedFault>, Vec<String>);
+
+/// The register's open faults, which may be out of date.
+async fn tracked(serving: &Serving<'_>, register: &Register) -> Result<Open, Stop> {
+    let (ledger, desk) = (&serving.node.ledger, &serving.office.desk);
+    let (head, mut progress) = (ledger.head(), ledger.progress());
+    let status = serving.office.call(|leader| leader.status()).await?;
+    let is_judged = status.ready
+        && timeout(VERDICT_WAIT, progress.wait_for(|it| it.stored >= head.position)).await.is_ok();
+    let is_unswept = desk.pager.is_behind(head.base);
+    if is_unswept {
+        desk.pager.miss();
+    }
+    let mut gaps = Vec::new();
+    match register.audited.filter(|_| register.knows(head.base)) {
+        Some(at) => {
+            gaps.extend(too_complex(&register.too_complex));
+            if !is_judged || is_unswept || desk.tracking.may_lack_a_fault(register, &head) {
+                let swept = desk.pager.latest().and_then(|it| it.swept).map(|(_, at)| at);
+                let at = at.min(swept.unwrap_or(at));
+                gaps.push(format!(r#"{{"incomplete":true,"unaudited":true,"audited_at":{at}}}"#));
             }
         }
-    };
-    let (waivers, now_ms) = in_force(serving).await?;
-    let head = serving.node.ledger.head();
-    let (base, tracking) = (head.base, &serving.office.desk.tracking);
-    let is_behind =
-        quick && !cleared && register.knows(base) && tracking.may_lack_a_fault(&register, &head);
-    let audited = register.audited.filter(|_| is_behind);
-    let behind =
-        audited.map(|at| format!(r#"{{"incomplete":true,"unaudited":true,"audited_at":{at}}}"#));
-    let gap = match &audit {
-        Some(audit) => too_complex(&audit.too_complex),
-        None if cleared => None,
-        None if register.knows(base) => too_complex(&register.too_complex),
         None => {
-            serving.office.desk.tracking.is_missed.store(true, Ordering::Relaxed);
-            Some(UNAUDITED.into())
+            desk.tracking.is_missed.store(true, Ordering::Relaxed);
+            gaps.push(UNAUDITED.into());
         }
-    };
+    }
+    gaps.extend(unmodelled(status.unmodelled_switches as usize));
+    let (waivers, _) = in_force(serving).await?;
+    let faults = (register.base == head.base).then(|| register.open_faults(&waivers));
+    Ok((faults.unwrap_or_default(), gaps))
+}
+
+/// An audit's faults, once a sweep has got as far.
+async fn audited(serving: &Serving<'_>, register: &Register, audit: Audit) -> Result<Open, Stop> {
     let through = register.through;
-    let switches = match &audit {
-        _ if cleared => 0,
-        Some(_) => {
-            serving
-                .read(move |it| {
-                    super::past::unmodelled_switches(it, &[through], &Scope::everything())
-                })
-                .await?
-        }
-        None => serving.office.call(|leader| leader.status().unmodelled_switches).await? as usize,
-    };
-    let faults = match audit {
-        _ if cleared => register.cleared_faults(),
-        Some(audit) => register.annotate(audit.faults, &waivers, now_ms),
-        None if register.base != base => Vec::new(),
-        None => register.open_faults(&waivers),
-    };
-    Ok(faults.iter().map(line).chain(gap).chain(behind).chain(unmodelled(switches)).collect())
+    serving.office.desk.pager.await_a_sweep().await;
+    let count = move |it: &Ledger| super::past::unmodelled_switches(it, &[through], &Scope::everything());
+    let gaps = [too_complex(&audit.too_complex), unmodelled(serving.read(count).await?)];
+    let (waivers, now_ms) = in_force(serving).await?;
+    Ok((register.annotate(audit.faults, &waivers, now_ms), gaps.into_iter().flatten().collect()))
 }
 
 /// The waivers in force for findings, and the Unix time in milliseconds.
@@ -249,13 +277,6 @@ pub async fn in_force<S>(serving: &Serving<'_, S>) -> Result<(Vec<Waiver>, u64),
     Ok(waivers.await?)
 }
 
-/// What the shards have said of the position that the tracker is to reach.
-enum Audited {
-    No,
-    Whole(Audit),
-    Beyond(Arc<Excuses>, Audit),
-}
-
 /// What an audit cost. Waiting for a shard that is down costs nothing.
 struct Cost {
     /// How long they were at it.
@@ -264,60 +285,36 @@ struct Cost {
     tracker: Duration,
 }
 
-/// Has the shards audited, and brings the tracker to that cut. Then it asks them what the excuses
-/// leave of each fault, unless the tracker can tell. Returns the first audit, the register at its
-/// cut, and the cost of it all.
+/// Has the shards audited, and brings the tracker to that cut. Returns the audit, the register at its
+/// cut, and the cost.
 async fn audit<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
 ) -> Result<(Audit, Register, Cost), Stop> {
     let _held = serving.node.ledger.hold_present();
-    let (position, audit, mut shards) = ask(serving, Question::Audit).await?;
-    let mut spent = advance(serving, state, position, Audited::Whole(audit.clone())).await?;
-    let mut register = state.0.register.clone();
-    let asked = register.question(&in_force(serving).await?.0).map(Arc::new);
-    if let Some(asked) = asked.filter(|_| !state.0.holds_the_tables()) {
-        let (position, left, took) = ask(serving, Question::AuditBeyond(asked.clone())).await?;
-        shards += took;
-        register.handle_answer(&asked, &left, &*serving.network()?);
-        spent += advance(serving, state, position, Audited::Beyond(asked, left)).await?;
-    }
-    Ok((audit, register, Cost { shards, tracker: spent }))
-}
-
-/// Returns once the verdicts up to the audit's position are stored.
-async fn ask<S: Sync>(
-    serving: &Serving<'_, S>,
-    question: Question,
-) -> Result<(Position, Audit, Duration), Stop> {
     let base = serving.node.ledger.head().base;
-    let (position, audit, took) = serving.audit_by(question).await?;
+    let (position, audit, shards) = serving.audit_by(Question::Audit).await?;
     let mut progress = serving.node.ledger.progress();
     progress.wait_for(|it| it.stored >= position).await.map(drop).map_err(|_| Stop::Retry)?;
     if serving.node.ledger.head().base != base {
         return Err(Error::Loading.into());
     }
-    Ok((position, audit, took))
+    let tracker = advance(serving, state, position, Some(audit.clone())).await?;
+    Ok((audit, state.0.register.clone(), Cost { shards, tracker }))
 }
 
 async fn advance<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
     to: Position,
-    audited: Audited,
+    audit: Option<Audit>,
 ) -> Result<Duration, Stop> {
-    let ((waivers, now_ms), mut tracker) = (in_force(serving).await?, state.0.fork());
-    let network = serving.network()?;
+    let ((_, now_ms), mut tracker) = (in_force(serving).await?, state.0.fork());
     let ledger = serving.node.ledger.clone();
     // Requests wait for the lock that this holds, so it gives way by its pauses, and not by priority.
     let advanced = on_own_thread("faults".into(), STACK_BYTES, async move {
         tracker.advance(&ledger, to, now_ms, &|| thread_time() > EXACT)?;
-        match &audited {
-            Audited::No => {}
-            Audited::Whole(audit) => tracker.reconcile(&ledger, audit, now_ms)?,
-            Audited::Beyond(asked, audit) => tracker.register.handle_answer(asked, audit, &network),
-        }
-        tracker.answer(&ledger, &waivers)?;
+        audit.iter().try_for_each(|it| tracker.reconcile(&ledger, it, now_ms))?;
         Ok::<_, Error>((tracker, thread_time()))
     });
     let (tracker, spent) = advanced.await.ok_or(Stop::Retry)??;

@@ -1,6 +1,5 @@
 //! A log node: the log and its ledger, and the leader whenever this node is elected.
 
-mod alarms;
 mod alerts;
 mod amend;
 mod blind;
@@ -15,11 +14,12 @@ mod load;
 mod lost;
 mod metrics;
 mod office;
+mod old_clock;
+mod pages;
 mod past;
 mod plan;
 mod requests;
 mod restores;
-mod retrials;
 mod revocations;
 mod room;
 mod status;
@@ -141,7 +141,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
             bail!(node.log.failed().await)
         }
     };
-    alerts::lost::keep_copy(&node, &mut None).await;
+    alerts::lost::keep_copies(&node, &mut Default::default()).await;
     // Peers must still be heard while leadership is handed over.
     tokio::select! {
         () = node.log.shutdown() => {}

@@ -41,6 +41,7 @@ pub struct Desk {
     /// Read when an agent first asks.
     pub interfaces: std::sync::Arc<tokio::sync::Mutex<Option<hopcheck_cluster::InterfaceIndex>>>,
     pub tracking: super::faults::Tracking,
+    pub pager: super::pages::Pager,
     pub delivery: super::alerts::Delivery,
 }
 
@@ -52,6 +53,7 @@ impl Default for Desk {
             plans: tokio::sync::Semaphore::new(4),
             interfaces: Default::default(),
             tracking: Default::default(),
+            pager: Default::default(),
             delivery: Default::default(),
         }
     }

@@ -13,11 +13,7 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     status.leader = node.name.clone();
     let ancestry = super::restores::ancestry(node);
     (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
-    status.open_faults = office.desk.tracking.open_count(node.ledger.head().base);
-    let (tracking, head) = (&office.desk.tracking, node.ledger.head());
-    status.faults_may_be_missing = tracking.latest().is_none_or(|it| {
-        !it.knows(head.base) || !it.too_complex.is_empty() || tracking.may_lack_a_fault(&it, &head)
-    });
+    (status.open_faults, status.faults_may_be_missing) = super::faults::count(node, office, &status);
     status.webhooks = office.desk.delivery.statuses(&node.ledger);
     status.retained_from = node.ledger.oldest();
     status.history_cut_short = node.ledger.is_cut_short();

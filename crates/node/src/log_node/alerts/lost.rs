@@ -1,8 +1,9 @@
-//! Carries the outbox across a restore or a recovery, which loses the log's own latest copy.
+//! Carries the outbox and the pages across a restore or a recovery, which loses the log's own latest copies.
 //!
-//! Every log node keeps one beside its log, in a file for each generation. When the log goes on in
-//! another generation, it hands the file to the leader, which takes its alerts over.
+//! Every log node keeps them beside its log, in a file for each generation. When the log goes on in
+//! another generation, it hands the files to the leader, which takes their alerts and debts over.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,57 +14,59 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use hopcheck_faults::{Outbox, stored};
+use hopcheck_faults::stored;
 use hopcheck_log::Leadership;
 use hopcheck_net::{Link, Transport};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::OUTBOX_BLOB;
-use crate::log_node::LogNode;
+use crate::log_node::{LogNode, pages};
 use crate::process::blocking;
 
-/// Takes a stored outbox, and answers once its alerts are in the log.
+/// Takes a blob's name and its copy, and answers once what that holds is in the log.
 pub const SERVICE: &str = "lost-alerts";
-const FILE_PREFIX: &str = "outbox-";
+/// Each is kept in a file called `NAME-GENERATION`. The debts go first, so that no alert ends for lack of them.
+const BLOBS: [&str; 2] = [pages::BLOB, OUTBOX_BLOB];
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// An outbox of another generation, and who waits for it to be taken in.
-pub type Handover = (Outbox, oneshot::Sender<()>);
+/// A copy from another generation, and who waits for it to be taken in.
+pub type Handover<T> = (T, oneshot::Sender<()>);
 
 pub async fn follow(node: &LogNode, transport: &Transport) -> Infallible {
     tokio::select! {
         biased;
-        never = keep_copies(node) => never,
+        never = keep_copying(node) => never,
         never = hand_over_copies(node, transport) => never,
     }
 }
 
-/// Writes the outbox to its generation's file, unless that is the copy which was `written` last.
-pub async fn keep_copy(node: &LogNode, written: &mut Option<Bytes>) {
-    // Read first, so that no restored outbox replaces the file of the generation before.
-    let outbox = node.ledger.head().blobs.get(OUTBOX_BLOB).cloned();
-    let Some(outbox) = outbox.filter(|it| written.as_ref() != Some(it)) else { return };
-    let Some((folder, generation)) = whereabouts(node) else { return };
-    *written = Some(outbox.clone());
-    let path = folder.join(format!("{FILE_PREFIX}{generation}"));
-    if let Ok(Err(error)) = blocking(move || write(&path, &outbox)).await {
-        tracing::warn!(%error, "can't keep a copy of the alerts beside the log");
+/// Writes each blob to its generation's file, unless that is the copy which was `written` last.
+pub async fn keep_copies(node: &LogNode, written: &mut BTreeMap<&'static str, Bytes>) {
+    for name in BLOBS {
+        // Read first, so that no restored blob replaces the file of the generation before.
+        let blob = node.ledger.blob(name).filter(|it| written.get(name) != Some(it));
+        let Some((blob, (folder, generation))) = blob.zip(whereabouts(node)) else { continue };
+        written.insert(name, blob.clone());
+        let path = folder.join(format!("{name}-{generation}"));
+        if let Ok(Err(error)) = blocking(move || write(&path, &blob)).await {
+            tracing::warn!(%error, "can't keep a copy of the alerts beside the log");
+        }
     }
 }
 
 pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
-    let bytes: Bytes = link.receiver.recv().await?;
-    take(&node, bytes).await?;
+    let (name, bytes): (String, Bytes) = link.receiver.recv().await?;
+    take(&node, &name, bytes).await?;
     Ok(link.sender.send(&()).await?)
 }
 
-async fn keep_copies(node: &LogNode) -> Infallible {
-    let mut written = None;
+async fn keep_copying(node: &LogNode) -> Infallible {
+    let mut written = BTreeMap::new();
     loop {
-        keep_copy(node, &mut written).await;
+        keep_copies(node, &mut written).await;
         sleep(LOOK_EVERY).await;
     }
 }
@@ -88,28 +91,36 @@ async fn hand_over(
     folder: PathBuf,
     generation: u64,
 ) -> anyhow::Result<()> {
-    for (path, bytes) in blocking(move || others(&folder, generation)).await?? {
+    for (name, path) in blocking(move || others(&folder, generation)).await?? {
+        let own = path.clone();
+        let bytes = Bytes::from(blocking(move || fs::read(own)).await??);
         let leadership = node.log.leadership().borrow().clone();
         if let Leadership::Following(leader) = leadership {
             let mut link = transport.connect(&leader, SERVICE).await?;
-            link.sender.send(&bytes).await?;
+            link.sender.send(&(name, bytes)).await?;
             link.receiver.recv::<()>().await?;
         } else {
-            take(node, bytes).await?;
+            take(node, name, bytes).await?;
         }
         blocking(move || fs::remove_file(path)).await??;
     }
     Ok(())
 }
 
-async fn take(node: &LogNode, bytes: Bytes) -> anyhow::Result<()> {
-    let Some(outbox) = blocking(move || stored::decode(&bytes)).await? else {
-        tracing::warn!("a log node's copy of the alerts is damaged, and is passed over");
-        return Ok(());
-    };
+async fn take(node: &LogNode, name: &str, bytes: Bytes) -> anyhow::Result<()> {
     let office = node.office.borrow().clone().context("this node doesn't lead")?;
     let (giver, taken) = oneshot::channel();
-    office.desk.delivery.lost.lock().push((outbox, giver));
+    let is_whole = if name == OUTBOX_BLOB {
+        let outbox = blocking(move || stored::decode(&bytes)).await?;
+        outbox.map(|it| office.desk.delivery.lost.lock().push((it, giver))).is_some()
+    } else {
+        let pages = blocking(move || stored::decode(&bytes)).await?;
+        pages.map(|it| office.desk.pager.hand_over(it, giver)).is_some()
+    };
+    if !is_whole {
+        tracing::warn!("a log node's copy of the alerts is damaged, and is passed over");
+        return Ok(());
+    }
     tokio::select! {
         biased;
         taken = taken => Ok(taken?),
@@ -133,19 +144,20 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    // The new name is in the folder, which a power cut could otherwise take back.
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
-fn others(folder: &Path, own: u64) -> io::Result<Vec<(PathBuf, Bytes)>> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        let number = path.file_name().and_then(|it| it.to_str()?.strip_prefix(FILE_PREFIX));
-        if number.and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it != own) {
-            found.push((path.clone(), fs::read(path)?.into()));
-        }
-    }
-    Ok(found)
+/// The files of other generations, each with its blob's name.
+fn others(folder: &Path, own: u64) -> io::Result<Vec<(&'static str, PathBuf)>> {
+    let paths: Vec<PathBuf> = fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+    let is_of = |name: &str, path: &Path| {
+        let number = path.file_name().and_then(|it| it.to_str()?.strip_prefix(name)?.strip_prefix('-'));
+        number.and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it != own)
+    };
+    let all = BLOBS.into_iter().flat_map(|name| paths.iter().map(move |path| (name, path.clone())));
+    Ok(all.filter(|(name, path)| is_of(name, path)).collect())
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use hopcheck_cluster::message::{AlertSettings, WebhookStatus};
 use hopcheck_cluster::{Leader, Order, Taken};
+use hopcheck_faults::Outbox;
 use hopcheck_ledger::{Entry, Ledger};
 use serde_json::json;
 use tokio::sync::watch;
@@ -20,8 +21,6 @@ use super::inquiries::line;
 use super::requests::{Serving, Stop};
 
 const BLOB: &str = "alerts";
-/// Beside the settings: the log's generation when they were made.
-const GENERATION: &str = "generation";
 const OUTBOX_BLOB: &str = "outbox";
 const MOST_WEBHOOKS: usize = 16;
 /// A change of the settings waits this long for former webhooks to be tried: for a post that is
@@ -36,7 +35,7 @@ pub struct Delivery {
     /// The URLs of the settings that it follows, and every webhook that it posts to.
     webhooks: watch::Sender<(Vec<String>, ByUrl)>,
     unmodelled: watch::Sender<Option<std::sync::Arc<hopcheck_cluster::UnmodelledIndex>>>,
-    lost: parking_lot::Mutex<Vec<lost::Handover>>,
+    lost: parking_lot::Mutex<Vec<lost::Handover<Outbox>>>,
 }
 
 impl Delivery {
@@ -62,10 +61,12 @@ pub fn settings(ledger: &Ledger) -> AlertSettings {
     bare.or_else(|| faults::load(ledger, BLOB)).unwrap_or_default()
 }
 
-/// Whether the settings were made since the log was last restored.
-fn are_set_in(ledger: &Ledger, generation: u64) -> bool {
-    let stored = ledger.head().blobs.get(BLOB).and_then(|it| hopcheck_faults::stored::decode(it));
-    stored.is_some_and(|it: serde_json::Value| it[GENERATION] == generation)
+/// The stored outbox, or what stood for it up to release 0.4.0.
+pub fn stored_outbox(ledger: &Ledger) -> Outbox {
+    faults::load(ledger, OUTBOX_BLOB).unwrap_or_else(|| {
+        let register = faults::load(ledger, faults::BLOB).unwrap_or_default();
+        Outbox::inherited(&register, &settings(ledger).urls())
+    })
 }
 
 /// New settings come with their call's attempt.
@@ -76,9 +77,7 @@ pub async fn serve(
     let delivery = &serving.office.desk.delivery;
     if let Some((new, attempt)) = new {
         check(&new.urls())?;
-        let mut value = json!(new);
-        value[GENERATION] = serving.node.log.status().generation().into();
-        let value = Some(hopcheck_faults::stored::encode(&value).into());
+        let value = Some(hopcheck_faults::stored::encode(&new).into());
         let entry = Entry::Blob { name: BLOB.into(), value };
         let set = move |leader: &mut Leader| {
             leader.log(&entry);

@@ -3,22 +3,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
-use hopcheck_faults::{Home, Listed, Outbox, Situation, is_alertmanager};
+use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
 use hopcheck_model::Position;
-use hopcheck_net::Role;
 use tokio::time::{Instant, sleep};
 
-use super::{ByUrl, OUTBOX_BLOB, are_set_in, settings, web};
+use super::{ByUrl, OUTBOX_BLOB, settings, stored_outbox, web};
 use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
 use crate::log_node::lineage;
+use crate::log_node::office::Desk;
 use crate::log_node::requests::Stop;
 use crate::process::blocking;
 
@@ -31,19 +30,11 @@ const LONGEST_RETRY: Duration = Duration::from_secs(60);
 /// A webhook with nothing to take is probed, so that it isn't first found dead in an outage.
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 const REPEAT: Duration = Duration::from_secs(60);
-/// How often a restored cluster looks whether the one that it was copied from still runs.
-const ORIGINAL_EVERY: Duration = Duration::from_secs(10);
-const ORIGINAL_RUNS: &str = "nothing is posted, since the cluster that this one was restored from \
-    still runs; unless this is a drill, stop that one or set the webhooks again";
 
 /// Never returns.
 pub async fn send(serving: &Background<'_>) {
     let stored: Option<Outbox> = faults::load(&serving.node.ledger, OUTBOX_BLOB);
-    let inherited = async || {
-        let register = &faults::lock(serving).await.1;
-        Outbox::inherited(register, &settings(&serving.node.ledger).urls())
-    };
-    let outbox = if let Some(stored) = &stored { stored.clone() } else { inherited().await };
+    let outbox = stored_outbox(&serving.node.ledger);
     let (stored, now) = (Arc::new(stored.unwrap_or_default()), Instant::now());
     let (contacts, calls, blind_spots, placed) = Default::default();
     let mut sender = Sender {
@@ -55,8 +46,6 @@ pub async fn send(serving: &Background<'_>) {
         placed,
         ask_at: now,
         repeat_at: now,
-        held_at: None,
-        original_seen: None,
     };
     loop {
         let ended = tokio::select! {
@@ -82,10 +71,6 @@ struct Sender {
     placed: Position,
     ask_at: Instant,
     repeat_at: Instant,
-    /// Since when it has posted nothing, because this cluster may be a drill.
-    held_at: Option<Instant>,
-    /// When most log nodes of the cluster that it was restored from were last found listening.
-    original_seen: Option<Instant>,
 }
 
 /// How the calls to one webhook have gone.
@@ -110,9 +95,7 @@ type Call = Box<dyn FnOnce(&str) -> Result<Answer, String> + Send>;
 
 impl Sender {
     async fn round(&mut self, serving: &Background<'_>, ended: Option<Ended>) -> Result<(), Stop> {
-        // Read first, so that it is never said of earlier settings.
         let lineage = lineage::of(serving.node);
-        let is_set_anew = are_set_in(&serving.node.ledger, lineage.generation);
         let settings = settings(&serving.node.ledger);
         let (urls, source) = (settings.urls(), format!("hopcheck {:x}", lineage.founded_us));
         let (waivers, now_ms) = faults::in_force(serving).await?;
@@ -127,28 +110,11 @@ impl Sender {
             (self.blind_spots, self.placed) = listed.await?;
             self.ask_at = Instant::now() + ASK_EVERY;
         }
-        let (config, switches) = (&serving.node.config, serving.network()?.switches().count());
-        let addresses = config.nodes_with(Role::Log).map(|it| it.address.clone()).collect();
-        let home = Home { cluster: config.cluster.clone(), addresses };
-        let mut hold = self.outbox.hold((&home, lineage.generation), &self.blind_spots, switches);
-        if hold.is_none() && self.original_runs((&home, lineage.generation)).await {
-            hold = Some(ORIGINAL_RUNS);
-        }
-        if let Some(why) = hold {
-            if !is_set_anew {
-                self.show_hold(serving, urls, why);
-                return Ok(());
-            }
-            self.outbox.release_to(&urls);
-        }
-        self.held_at = None;
-        self.outbox.handle_generation(home, lineage.generation);
+        self.outbox.handle_generation(lineage.generation);
         self.outbox.handle_settings(&urls, now_ms);
 
-        // Neither a round of the tracker nor an audit holds up a page.
-        let (tracking, delivery) = (&serving.office.desk.tracking, &serving.office.desk.delivery);
-        let known = tracking.latest().zip(tracking.alarms.borrow().clone());
-        if let Some((register, alarms)) = known.filter(|_| !urls.is_empty()) {
+        let Desk { tracking, pager, delivery, .. } = &*serving.office.desk;
+        if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {
             let accepted = serving.office.call(|leader| {
                 let active = leader.waivers().iter().filter(|it| it.is_in_force(leader.now_us()));
                 Vec::from_iter(
@@ -158,8 +124,9 @@ impl Sender {
             let accepted = accepted.await?;
             let unmodelled = delivery.unmodelled.borrow().clone();
             self.outbox.update(&Situation {
-                register: &register,
-                alarms: &alarms,
+                paging: &paging,
+                unswept_ms: pager.unswept_for().map(|it| now_ms.saturating_sub(it.as_millis() as u64)),
+                register: &tracking.latest().unwrap_or_default(),
                 waivers: &waivers,
                 accepted: &accepted,
                 blind_spots: &self.blind_spots,
@@ -170,11 +137,9 @@ impl Sender {
                 now_ms,
             });
         }
-        let is_awaited = self.outbox.awaits_an_audit() && !urls.is_empty();
-        tracking.is_awaited.store(is_awaited, Ordering::Relaxed);
-        tracking.orphans.send_replace(self.outbox.orphans().map(Arc::new));
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
         lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
+        pager.hand_over_losses(self.outbox.take_losses(&*serving.network()?)).await?;
         if self.outbox.has_news_for(&self.stored) {
             let copy = Arc::new(self.outbox.clone());
             faults::store(serving, OUTBOX_BLOB, copy.clone()).await?;
@@ -199,29 +164,6 @@ impl Sender {
             self.calls.push(blocking(move || call(&own)).map(move |it| (url, ended(it))).boxed());
         }
         Ok(())
-    }
-
-    async fn original_runs(&mut self, own: (&Home, u64)) -> bool {
-        let Some(addresses) = self.outbox.original(own, &self.blind_spots) else { return false };
-        if self.original_seen.is_none_or(|at| at.elapsed() >= ORIGINAL_EVERY) {
-            let calls = addresses.iter().cloned().map(|it| blocking(move || web::listens(&it)));
-            let answers = join_all(calls).await.into_iter().filter(|it| matches!(it, Ok(true)));
-            self.original_seen = (2 * answers.count() > addresses.len()).then(Instant::now);
-        }
-        self.original_seen.is_some()
-    }
-
-    /// Each webhook shows as failing.
-    fn show_hold(&mut self, serving: &Background<'_>, urls: Vec<String>, why: &str) {
-        if self.held_at.is_none() && !urls.is_empty() {
-            tracing::warn!(why, "alerts are held back");
-        }
-        let failing_s = self.held_at.get_or_insert_with(Instant::now).elapsed().as_secs();
-        let status = WebhookStatus { failure: Some(why.into()), failing_s, ..Default::default() };
-        let statuses = urls.iter().map(|url| (url.clone(), status.clone())).collect();
-        serving.office.desk.delivery.webhooks.send_replace((urls, statuses));
-        // Their givers have timed out, and will ask again.
-        serving.office.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
     }
 
     fn poll_calls(&mut self, source: &str, now_ms: u64) -> Vec<(String, Call)> {

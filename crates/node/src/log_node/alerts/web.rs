@@ -1,6 +1,5 @@
 //! The sender's calls. They block, and their errors don't name a webhook's URL.
 
-use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use hopcheck_faults::{Listed, is_alertmanager};
@@ -8,7 +7,6 @@ use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MOST_LISTED_BYTES: u64 = 64 << 20;
 
 pub fn is_url(text: &str) -> bool {
@@ -41,12 +39,6 @@ pub fn list(url: &str) -> Result<Option<Vec<Listed>>, String> {
     }
     let body = response.body_mut().with_config().limit(MOST_LISTED_BYTES).read_to_vec();
     Ok(serde_json::from_slice(&body.map_err(|it| it.to_string())?).ok())
-}
-
-/// Whether a node is there. It is told nothing: a greeting would pass it this cluster's revocations.
-pub fn listens(address: &str) -> bool {
-    let mut all = address.to_socket_addrs().into_iter().flatten();
-    all.any(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT).is_ok())
 }
 
 fn agent() -> Agent {

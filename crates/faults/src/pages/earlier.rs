@@ -1,0 +1,170 @@
+//! Makes the first [`Pages`] of a log from what 0.6.0 and earlier releases stored.
+
+use std::collections::BTreeMap;
+
+use hopcheck_ledger::Ledger;
+use hopcheck_model::json::parse_proposal;
+use hopcheck_model::{
+    Action, Expect, Fault, Kind, Match, Moment, Name, Network, Op, Port, Position, Prefix, Row,
+    TrackedFault, Violation,
+};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::outage::Outage;
+use super::sample::{Origin, Sample};
+use super::verdicts::Reading;
+use super::{Loss, Pages};
+use crate::alerts::{Alert, Outbox};
+use crate::sweep::Debts;
+
+/// The blob `alarms`: each followed one kind of finding of one verdict.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Alarms {
+    through: Position,
+    is_off: bool,
+    alarms: BTreeMap<u64, Alarm>,
+}
+
+#[derive(Deserialize)]
+struct Alarm {
+    opened: Moment,
+    witness: Violation,
+    starts: Vec<Name>,
+    /// Empty if the witness was mended, and only others of its step were left.
+    findings: Vec<IgnoredAny>,
+    alert: Option<Alert>,
+    #[serde(default)]
+    is_homeless: Option<bool>,
+    #[serde(default)]
+    is_heir: bool,
+    /// Lines of changes that took its step back.
+    #[serde(default)]
+    undo: Vec<String>,
+    #[serde(default)]
+    retired: Vec<Expect>,
+}
+
+/// What the blob `faults` said about pages.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Excuses {
+    open: BTreeMap<Name, Record>,
+}
+
+#[derive(Deserialize)]
+struct Record {
+    tracked: TrackedFault,
+    /// The headers that its steps expected. `None` from 0.5.0 or before.
+    meant: Option<Vec<Match>>,
+    waived: Option<Vec<Expect>>,
+}
+
+impl Pages {
+    /// `outbox` has the alerts that fire. Each goes on under its labels until a sweep ends it.
+    pub fn upgraded(ledger: &Ledger, alarms: Alarms, excuses: Excuses, outbox: &Outbox) -> Self {
+        let head = ledger.head();
+        let Some(network) = head.setup.as_ref().map(|it| &*it.network) else {
+            return Self::default();
+        };
+        // The first sweep goes back over all that is retained, unless alarms and excuses have it.
+        let is_followed = !alarms.is_off && excuses.open.values().all(|it| it.meant.is_some());
+        let swept = if is_followed { alarms.through } else { Position(0) };
+        let swept = swept.max(ledger.oldest()).min(head.stored);
+        let (debts, reading) = (Debts::starting_at(swept), Reading::at(swept, &head));
+        let mut pages = Self { base: head.base, debts, reading, ..Self::default() };
+        for Record { tracked, meant, waived } in excuses.open.values() {
+            let is_meant = tracked.expected && waived.as_ref().is_none_or(Vec::is_empty);
+            for matching in meant.clone().unwrap_or(Vec::from_iter(is_meant.then_some(Match::ANY))) {
+                pages.debts.accept(tracked.fault.cause.clone(), matching, network);
+            }
+        }
+        for alarm in alarms.alarms.values() {
+            alarm.loss(network).add_to(&mut pages.debts, &alarm.opened, network);
+        }
+        for alert in outbox.firing() {
+            let Some(id) = alert.fault() else { continue };
+            let is_own = |it: &&Alarm| {
+                it.alert.as_ref().is_some_and(|own| (own.fault(), own.position) == (Some(id), alert.position))
+            };
+            let own = Vec::from_iter(alarms.alarms.values().filter(is_own));
+            let of_cause = excuses.open.get(id).map(|Record { tracked, .. }| {
+                Sample::new(tracked.fault.clone(), Origin::Cause, tracked.opened.clone(), network)
+            });
+            let Some(mut sample) = own.first().map(|it| it.sample(network)).or(of_cause) else {
+                continue;
+            };
+            sample.fault.cause = alert.summary().into();
+            sample.fault.witness.addresses = alert.named().map(str::to_owned).collect();
+            sample.part = super::sample::part_of(&sample.fault.witness, network);
+            sample.steps = own.iter().map(|it| it.opened.position).collect();
+            (sample.is_mild, sample.paged_ms) = (!alert.is_critical(), Some(alert.starts_ms));
+            let apart = alert.labels.get("position").and_then(|it| it.parse().ok()).map(Position);
+            let (id, fired) = (Name::from(id), head.stored);
+            pages.outages.push(Outage { sample, causes: [id.clone()].into(), id, apart, fired });
+        }
+        pages
+    }
+}
+
+impl Alarm {
+    fn sample(&self, network: &Network) -> Sample {
+        let fault = Fault::new(self.witness.clone(), String::new());
+        let mut sample = Sample::new(fault, Origin::Verdict, self.opened.clone(), network);
+        (sample.probe.entry, sample.has_stood) = (self.starts.first().cloned(), true);
+        sample
+    }
+
+    /// What it knows to have been delivered. A sweep drops whatever of that is still claimed.
+    fn loss(&self, network: &Network) -> Loss {
+        let witness = &self.witness;
+        let was_delivered = self.is_heir
+            || self.is_homeless == Some(true)
+            || witness.kind == Kind::BlackHole && witness.finding != Some(Row::DeadEnd);
+        let shown = (was_delivered && !self.findings.is_empty()).then_some(witness);
+        let shown = shown.map(|it| (&it.header, &it.addresses[..]));
+        Loss::of_earlier(shown, &self.undo, &self.retired, network)
+    }
+}
+
+impl Loss {
+    /// The destinations of a witness, and those that the lines of `undo` would deliver again.
+    pub(crate) fn of_earlier(
+        shown: Option<(&hopcheck_model::NamedHeader, &[String])>,
+        undo: &[String],
+        retired: &[Expect],
+        network: &Network,
+    ) -> Self {
+        let (mut routes, mut excused, mut switch) = (Vec::new(), retired.to_vec(), None);
+        if let Some((header, addresses)) = shown.and_then(|it| Some((it.0.resolve(network)?, it.1))) {
+            // One that is listed less its longer routes may lack any address but the witness's.
+            let whole = addresses.iter().filter_map(|it| it.parse().ok());
+            let all = whole.chain([Prefix::host(header.family, header.dst)]);
+            routes.extend(all.map(|dst| (header.vrf, dst)));
+        }
+        for change in undo.iter().filter_map(|it| parse_proposal(network, it.as_bytes()).ok()) {
+            switch.get_or_insert_with(|| network.switch_name(change.switch).clone());
+            let ports = &network.switch(change.switch).ports;
+            let delivers = |action: &Action| match action {
+                Action::Ports(own) => own.iter().any(|it| ports.get(it) == Some(&Port::Edge)),
+                _ => *action == Action::Deliver,
+            };
+            for op in &change.ops {
+                if let Op::SetRoute { vrf, dst, action } = op {
+                    routes.extend(delivers(action).then_some((*vrf, *dst)));
+                }
+            }
+            excused.extend(change.expect);
+        }
+        let mut loss = Self { switch, ..Self::default() };
+        for (vrf, dst) in routes {
+            let covers = |it: &Expect| it.kind == Kind::BlackHole && it.matching.covers(&Match::route(vrf, dst));
+            let own = loss.prefixes.entry(network.vrf_name(vrf).clone()).or_default();
+            if !excused.iter().any(covers) && !own.iter().take(8).any(|it| it.covers(dst)) {
+                own.push(dst);
+            }
+        }
+        loss
+    }
+}

@@ -1,0 +1,237 @@
+//! Holds the outages and samples against what a sweep has listed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
+
+use super::outage::Outage;
+use super::sample::{Origin, Sample, part_of};
+use super::{Asked, MOST_WATCHES, Pages};
+use crate::moments::before;
+use crate::probes::listed_prefixes;
+use crate::register::{id_of, may_stand_in};
+use crate::replay::Probe;
+use crate::sweep::{self, Found};
+
+/// A root cause whose witness keeps moving has this many samples at a time.
+const SAMPLES_PER_CAUSE: usize = 8;
+
+/// A sweep's findings, each as the sample that it would be.
+struct Listing<'a> {
+    /// By id.
+    causes: BTreeMap<Name, Sample>,
+    /// By the step that owes them, and kind.
+    owed: BTreeMap<(Position, Kind), Vec<Sample>>,
+    gained: Vec<Sample>,
+    watches: &'a [Scope],
+    watched: Vec<Vec<Fault>>,
+}
+
+impl<'a> Listing<'a> {
+    /// It was made `at` one position, and the sweep before it at an `earlier` one.
+    fn new(
+        (found, watched): (Vec<Found>, Vec<Vec<Fault>>),
+        asked: &'a Asked,
+        (earlier, at): (Position, Position),
+        network: &Network,
+    ) -> Self {
+        let (mut causes, mut owed, mut gained) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        for Found { fault, origin, is_mild } in found {
+            let sample = |origin, opened, seen| {
+                let own = Sample::new(fault, origin, opened, network);
+                Sample { is_mild: is_mild || own.is_mild, is_listed: true, seen, ..own }
+            };
+            match origin {
+                sweep::Origin::Cause => {
+                    let own = sample(Origin::Cause, before(at, asked.now_ms), earlier);
+                    causes.insert(id_of(&own.fault), own);
+                }
+                sweep::Origin::Owed(since) => {
+                    let steps = [since.position].into();
+                    let own = Sample { steps, ..sample(Origin::Part, since, at) };
+                    let key = (own.opened.position, own.probe.kind);
+                    owed.entry(key).or_insert_with(Vec::new).push(own);
+                }
+                sweep::Origin::Gained(since, part) => {
+                    gained.push(Sample { part, ..sample(Origin::Part, since, at) });
+                }
+            }
+        }
+        Self { causes, owed, gained, watches: &asked.watches, watched }
+    }
+
+    fn owed_by(&self, step: Position, kind: Kind) -> &[Sample] {
+        self.owed.get(&(step, kind)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The root cause, if it is listed: within the part, if that was watched.
+    fn cause_in(&self, id: &Name, part: &Scope) -> Option<&Fault> {
+        let whole = &self.causes.get(id)?.fault;
+        match self.watches.iter().position(|it| it == part) {
+            Some(index) => self.watched[index].iter().find(|it| id_of(it) == *id),
+            None => Some(whole),
+        }
+    }
+}
+
+impl Outage {
+    /// Takes in what a sweep lists of it, if that is anything.
+    fn follow(&mut self, listing: &Listing, is_shared: impl Fn(&Name) -> bool, network: &Network) -> bool {
+        let kind = self.sample.probe.kind;
+        self.sample.steps.retain(|&step| !listing.owed_by(step, kind).is_empty());
+        let owed = self.sample.steps.iter().flat_map(|&step| listing.owed_by(step, kind));
+        let mut owed = owed.map(|it| it.fault.clone());
+        if let Some(mut all) = owed.next() {
+            owed.for_each(|it| all.witness.addresses.extend(it.witness.addresses));
+            all.prefixes = None;
+            let addresses = all.witness.addresses.clone();
+            self.show(all, network);
+            self.sample.fault.witness.addresses = addresses;
+            return true;
+        }
+        let standing = [&self.id].into_iter().chain(&self.causes).find_map(|id| match is_shared(id) {
+            true => listing.cause_in(id, &self.sample.part),
+            false => listing.causes.get(id).map(|it| &it.fault),
+        });
+        standing.cloned().map(|it| self.show(it, network)).is_some()
+    }
+
+    /// It goes on naming what it has named, and the rule that its verdict blamed, while that is listed.
+    fn show(&mut self, mut fault: Fault, network: &Network) {
+        let own = &mut self.sample;
+        let listed = &fault.witness.addresses;
+        let is_whole = fault.prefix_count() == listed.len() as u64;
+        let prefixes = Vec::from_iter(listed_prefixes(&fault.witness));
+        let is_listed = |it: &String| {
+            let prefix = crate::probes::prefix_of(it);
+            !is_whole || listed.contains(it) || prefixes.iter().any(|all| Some(*all) == prefix)
+        };
+        let left = Vec::from_iter(own.fault.witness.addresses.iter().filter(|it| is_listed(it)).cloned());
+        if left.is_empty() {
+            own.part = part_of(&fault.witness, network);
+        } else {
+            let has_its_first = left.first() == own.fault.witness.addresses.first();
+            if fault.cause == own.fault.cause && has_its_first && own.fault.witness.blame.is_some() {
+                fault.witness.blame.clone_from(&own.fault.witness.blame);
+            }
+            fault.witness.addresses = left;
+        }
+        (own.probe, own.fault, own.is_listed) = (Probe::of(&fault.witness), fault, true);
+    }
+}
+
+impl Pages {
+    /// The parts that tell apart the outages of one root cause.
+    pub(super) fn watches(&self) -> Vec<Scope> {
+        let shared = self.shared_causes();
+        let outages = self.outages.iter().filter(|it| !it.causes.is_disjoint(&shared));
+        let gained = self.samples.iter().filter(|it| it.is_gained());
+        let parts = outages.map(|it| &it.sample).chain(gained).map(|it| it.part.clone());
+        parts.take(MOST_WATCHES).collect()
+    }
+
+    fn shared_causes(&self) -> BTreeSet<Name> {
+        let mut known = BTreeSet::new();
+        let all = self.outages.iter().flat_map(|it| &it.causes);
+        all.filter(|&it| !known.insert(it)).cloned().collect()
+    }
+
+    /// Ends the outages that it doesn't list, and samples what it lists beyond the others.
+    pub(super) fn take_listing(
+        &mut self,
+        answer: (Vec<Found>, Vec<Vec<Fault>>),
+        asked: &Asked,
+        earlier: Position,
+        network: &Network,
+    ) {
+        let at = self.debts.swept();
+        let listing = Listing::new(answer, asked, (earlier, at), network);
+        let ended = self.end_outages(&listing, at, network);
+        let mut gone = Vec::from_iter(ended.into_iter().map(Outage::into_sample));
+        gone.extend(self.samples.extract_if(.., |it| {
+            it.is_listed
+                && match it.origin {
+                    // The owed are sampled afresh, since their age is in the debts.
+                    _ if !it.steps.is_empty() => true,
+                    Origin::Part => listing.cause_in(&id_of(&it.fault), &it.part).is_none(),
+                    _ => !listing.causes.contains_key(&id_of(&it.fault)),
+                }
+        }));
+        gone.extend(self.samples.extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)));
+        self.sample_listing(listing, &gone);
+        // It can then page as soon as its waiver ends.
+        let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
+        self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));
+    }
+
+    fn end_outages(&mut self, listing: &Listing, at: Position, network: &Network) -> Vec<Outage> {
+        let shared = self.shared_causes();
+        let told = self.outages.iter().flat_map(|it| &it.sample.steps);
+        let (told, mut unlisted) = (BTreeSet::from_iter(told.copied()), Vec::new());
+        for mut outage in std::mem::take(&mut self.outages) {
+            let own = &mut outage.sample;
+            let header = own.header().resolve(network);
+            let owed = header.and_then(|it| self.debts.owed_since(&it)).map(|it| it.position);
+            let owed = owed.filter(|&step| !listing.owed_by(step, own.probe.kind).is_empty());
+            // A later loss of its destination gets an alert of its own, and hides this one's root cause.
+            let stands = outage.causes.iter().any(|id| self.listed.contains(id));
+            let is_hidden = owed.is_some_and(|step| stands || !told.contains(&step));
+            own.steps.extend(owed.filter(|&step| step <= outage.fired));
+            if own.is_lost_everywhere() {
+                let named = listing.causes.iter().filter(|(_, it)| it.shows(own));
+                outage.causes.extend(named.map(|(id, _)| id.clone()));
+            }
+            let goes_on = own.seen > at
+                || outage.follow(listing, |id| shared.contains(id), network)
+                || is_hidden
+                || self.too_complex.iter().any(|it| may_stand_in(&outage.sample.fault, it));
+            if goes_on { &mut self.outages } else { &mut unlisted }.push(outage);
+        }
+        // What is left of a root cause outside all the parts goes on with its first alert.
+        let mut ended = Vec::new();
+        for mut outage in unlisted {
+            let is_told = |id: &Name| self.outages.iter().any(|it| it.causes.contains(id));
+            let left = outage.causes.iter().filter_map(|id| listing.causes.get(id).filter(|_| !is_told(id)));
+            match left.map(|it| it.fault.clone()).next() {
+                Some(fault) => {
+                    outage.show(fault, network);
+                    self.outages.push(outage);
+                }
+                None => ended.push(outage),
+            }
+        }
+        ended
+    }
+
+    /// `gone` are the outages and samples that it has ended.
+    fn sample_listing(&mut self, listing: Listing, gone: &[Sample]) {
+        let mut telling = BTreeMap::<&Name, Vec<&Outage>>::new();
+        let mut told = BTreeSet::new();
+        for outage in &self.outages {
+            outage.causes.iter().for_each(|id| telling.entry(id).or_default().push(outage));
+            told.extend(outage.sample.steps.iter().map(|&it| (it, outage.sample.probe.kind)));
+        }
+        let mut sampled = BTreeMap::<Name, Vec<Probe>>::new();
+        for sample in self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause) {
+            sampled.entry(id_of(&sample.fault)).or_default().push(sample.probe.clone());
+        }
+        for (id, mut sample) in listing.causes {
+            if telling.get(&id).is_some_and(|all| all.iter().any(|it| it.is_as_grave_as(&sample))) {
+                continue;
+            }
+            // An outage that has only changed its root cause keeps its age, if a look finds no break.
+            if let Some(earlier) = gone.iter().find(|it| sample.shows(it) || it.shows(&sample)) {
+                (sample.opened, sample.paged_ms) = (earlier.opened.clone(), earlier.paged_ms);
+                if sample.shows(earlier) {
+                    sample.probe = Probe::of(&earlier.fault.witness);
+                }
+            }
+            let known = sampled.get(&id).map_or(&[][..], Vec::as_slice);
+            if known.len() < SAMPLES_PER_CAUSE && !known.contains(&sample.probe) {
+                self.samples.push(sample);
+            }
+        }
+        let untold = listing.owed.into_iter().filter(|(key, _)| !told.contains(key));
+        self.samples.extend(untold.flat_map(|(_, all)| all).chain(listing.gained));
+    }
+}

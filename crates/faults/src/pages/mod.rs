@@ -1,0 +1,307 @@
+//! Decides which faults page.
+//!
+//! - Only a [`Sample`] begins an alert: a witness whose finding has stood for the time that alerts ask.
+//! - Only a sweep ends one, by not listing it.
+//! - Each sweep samples whatever it lists that doesn't page yet. So any sample may be dropped, in a
+//!   storm or in doubt, at the cost of a later page.
+//!
+//! An alert therefore depends on the present tables, the waivers and this one record.
+
+pub mod earlier;
+mod listing;
+mod losses;
+mod outage;
+mod paging;
+mod sample;
+mod verdicts;
+
+use std::collections::BTreeSet;
+
+use hopcheck_ledger::{Base, Error, Head, Ledger};
+use hopcheck_model::{Name, Position, Scope, Waiver};
+use serde::{Deserialize, Serialize};
+
+use self::losses::Inherited;
+pub use self::losses::Loss;
+use self::outage::Outage;
+pub use self::paging::Paging;
+use self::sample::Sample;
+use self::verdicts::Reading;
+use crate::register::{abridge, id_of};
+use crate::sweep::{Debts, Sweep, Swept};
+use crate::{network_of, stored};
+
+/// Of samples, and of outages.
+const MOST_KEPT: usize = 10_000;
+/// So many of the samples may wait for a waiver to end.
+const MOST_WAIVED: usize = 1000;
+/// A round looks at this many samples.
+const ROUND_SAMPLES: usize = 250;
+/// A sweep audits the parts of this many outages that share a root cause.
+const MOST_WATCHES: usize = 1024;
+
+/// Store it before anyone hears of what it says.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Pages {
+    base: Base,
+    debts: Debts,
+    reading: Reading,
+    /// Oldest first.
+    samples: Vec<Sample>,
+    outages: Vec<Outage>,
+    /// The waivers that a sweep has had the chance to retire something by.
+    weighed: BTreeSet<Name>,
+    /// What parts of the log owed that a restore has lost.
+    inherited: Vec<Inherited>,
+    /// The destinations that the last sweep gave up on.
+    too_complex: Vec<String>,
+    /// When a sweep last found that retention had dropped steps which none had read.
+    gap_ms: Option<u64>,
+    /// The sweep that is under way, and the last that this leader has taken in.
+    #[serde(skip)]
+    asked: Option<Asked>,
+    #[serde(skip)]
+    answered: Option<Asked>,
+    /// The ids of the root causes that this last one listed.
+    #[serde(skip)]
+    listed: BTreeSet<Name>,
+    /// A sample has fired or been dropped since the last sweep began.
+    #[serde(skip)]
+    is_stale: bool,
+}
+
+/// All that pages depend on beside the ledger.
+#[derive(Clone, Default)]
+pub struct Conditions {
+    /// For findings, with those that have ended.
+    pub waivers: Vec<Waiver>,
+    /// How long a finding must have stood. `None` while alerts are off.
+    pub after_ms: Option<u64>,
+    /// Some switch has yet to send its tables again after a restore.
+    pub awaits_a_resync: bool,
+    pub now_ms: u64,
+}
+
+/// What a sweep was asked.
+#[derive(Clone)]
+struct Asked {
+    base: Base,
+    now_ms: u64,
+    in_force: Vec<Waiver>,
+    weighed: BTreeSet<Name>,
+    watches: Vec<Scope>,
+    /// How many of the inherited debts it had, and whether the switches had resynced.
+    inherited: usize,
+    is_resynced: bool,
+}
+
+/// A sweep that has yet to read the verdicts since the last, which may take long.
+pub struct Errand {
+    asked: Asked,
+    debts: Debts,
+    retiring: Vec<Waiver>,
+}
+
+impl Errand {
+    pub fn into_sweep(self, ledger: &Ledger) -> Result<Sweep, Error> {
+        let mut sweep = Sweep::new(ledger, self.debts, self.asked.now_ms)?;
+        sweep.waivers = self.asked.in_force.into_iter().map(|it| it.expect).collect();
+        (sweep.retiring, sweep.watches) = (self.retiring, self.asked.watches);
+        Ok(sweep)
+    }
+}
+
+impl Conditions {
+    pub fn in_force(&self) -> Vec<Waiver> {
+        self.waivers.iter().filter(|it| it.is_in_force(self.now_ms * 1000)).cloned().collect()
+    }
+}
+
+impl Pages {
+    /// Leaves out the witnesses' paths, which the next sweep finds again.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut own = self.clone();
+        let outages = own.outages.iter_mut().map(|it| &mut it.sample);
+        own.samples.iter_mut().chain(outages).for_each(|it| abridge(&mut it.fault));
+        stored::encode(&own)
+    }
+
+    pub fn debts(&self) -> &Debts {
+        &self.debts
+    }
+
+    /// Whether a new leader would page otherwise by the older copy. How far each has read is no news.
+    pub fn has_news_for(&self, older: &Self) -> bool {
+        fn brief(own: &Pages) -> impl PartialEq {
+            let samples = own.samples.iter().filter(|it| it.is_listed || it.has_stood);
+            let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms));
+            let outages = own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps));
+            let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
+            let doubts = (&own.too_complex, own.gap_ms);
+            let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
+            (own.base, firing, &own.weighed, inherited, doubts)
+        }
+        brief(self) != brief(older) || self.debts.has_news_for(&older.debts)
+    }
+
+    /// Notes the time of the verdicts so far. Call it often, and before anything else in a round.
+    pub fn handle_progress(&mut self, head: &Head, conditions: &Conditions) {
+        if std::mem::replace(&mut self.base, head.base) != head.base {
+            // The first sweep of the new base says whether the outages go on.
+            (self.reading, self.samples) = (Reading::at(Position(0), head), Vec::new());
+            self.outages.iter_mut().for_each(|it| it.sample.seen = Position(0));
+        }
+        // A later time is by a clock that was ahead of this one.
+        let outages = self.outages.iter_mut().map(|it| &mut it.sample);
+        let opened = self.samples.iter_mut().chain(outages).map(|it| &mut it.opened.unix_ms);
+        opened.chain(&mut self.gap_ms).for_each(|it| *it = conditions.now_ms.min(*it));
+        if conditions.after_ms.is_none() {
+            // Sweeps go on, so their samples are there when alerts are turned on.
+            self.reading = Reading::at(self.debts.swept().min(head.stored), head);
+            self.samples.extend(self.outages.drain(..).map(Outage::into_sample));
+        }
+        self.reading.mark(head, conditions.now_ms);
+    }
+
+    /// Whether [`Self::look`] would do anything.
+    pub fn has_work(&self, ledger: &Ledger, conditions: &Conditions) -> bool {
+        conditions.after_ms.zip(network_of(ledger).ok()).is_some_and(|(after_ms, network)| {
+            let (old_ms, waivers) =
+                (conditions.now_ms.saturating_sub(after_ms), conditions.in_force());
+            self.reading.has_aged(old_ms)
+                || self.samples.iter().any(|it| it.is_due(old_ms, &waivers, &network))
+        })
+    }
+
+    /// Samples the verdicts that are old enough, and fires the newest samples that have stood since.
+    /// Once it `is_late` it looks for no further break. After an error it may be called again.
+    pub fn look(
+        &mut self,
+        ledger: &Ledger,
+        conditions: &Conditions,
+        is_late: &dyn Fn() -> bool,
+    ) -> Result<(), Error> {
+        let Some(after_ms) = conditions.after_ms else { return Ok(()) };
+        let (_held, network) = (ledger.hold_history(), network_of(ledger)?);
+        let (old_ms, waivers) = (conditions.now_ms.saturating_sub(after_ms), conditions.in_force());
+        self.samples.extend(self.reading.take(ledger, old_ms, &waivers)?);
+        self.drop_spare_samples();
+
+        let mut due = Vec::from_iter(0..self.samples.len());
+        due.retain(|&it| self.samples[it].is_due(old_ms, &waivers, &network));
+        // What a sweep has listed is known to be real, so no storm of verdicts holds it up.
+        due.sort_by_key(|&it| (self.samples[it].is_listed, self.samples[it].opened.position));
+        let due = BTreeSet::from_iter(due.into_iter().rev().take(ROUND_SAMPLES));
+        let looked = Vec::from_iter(due.iter().map(|&it| self.samples[it].clone()));
+        let now = ledger.head().stored;
+        let standing = self.examine(ledger, looked, (now, conditions.now_ms), is_late)?;
+
+        self.is_stale |= due.iter().any(|&it| self.samples[it].is_listed);
+        let mut indexes = 0..;
+        self.samples.retain(|_| !indexes.next().is_some_and(|it| due.contains(&it)));
+        let (firing, waiting): (Vec<_>, Vec<_>) =
+            standing.into_iter().partition(|it| it.is_due(old_ms, &waivers, &network));
+        self.samples.extend(waiting);
+        self.is_stale |= !firing.is_empty();
+        self.fire(firing, conditions.now_ms);
+        Ok(())
+    }
+
+    /// Whether a sweep could say anything new. One that was begun and has failed still could.
+    pub fn needs_a_sweep(&self, head: &Head, conditions: &Conditions) -> bool {
+        let is_adopted = |it: &Inherited| it.is_adopted && conditions.awaits_a_resync;
+        self.is_stale
+            || self.asked.is_some()
+            || self.debts.swept() != head.stored
+            || !self.inherited.iter().all(is_adopted)
+            || self.has_other_terms(head, conditions)
+    }
+
+    /// Whether this leader's last sweep, if any, was of another base or under other waivers.
+    pub fn has_other_terms(&self, head: &Head, conditions: &Conditions) -> bool {
+        self.answered.as_ref().is_none_or(|last| {
+            last.base != head.base
+                || last.in_force != conditions.in_force()
+                || conditions.waivers.iter().any(|it| !last.weighed.contains(&it.id))
+        })
+    }
+
+    /// Whether some alert fires, and so waits for a sweep to end it.
+    pub fn is_paging(&self) -> bool {
+        !self.outages.is_empty()
+    }
+
+    /// What to ask the shards. It takes the place of any sweep that is under way.
+    pub fn begin_sweep(&mut self, head: &Head, conditions: &Conditions) -> Errand {
+        self.handle_progress(head, conditions);
+        let (mut debts, is_resynced) = (self.debts.clone(), !conditions.awaits_a_resync);
+        if let Some(setup) = &head.setup {
+            let due = self.inherited.iter().filter(|it| is_resynced || !it.is_adopted);
+            Inherited::add_all(due, &mut debts, &setup.network);
+        }
+        let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
+        let fresh = granted.clone().filter(|it| !self.weighed.contains(&it.id));
+        let retiring = fresh.filter(|it| self.follows_a_page(it)).cloned().collect();
+        let asked = Asked {
+            base: head.base,
+            now_ms: conditions.now_ms,
+            in_force: conditions.in_force(),
+            weighed: granted.map(|it| it.id.clone()).collect(),
+            watches: self.watches(),
+            inherited: self.inherited.len(),
+            is_resynced,
+        };
+        (self.is_stale, self.asked) = (false, Some(asked.clone()));
+        Errand { asked, debts, retiring }
+    }
+
+    /// Takes in the answer to the sweep that is under way. [Look](Self::look) before telling anyone,
+    /// so that an outage which has only changed its root cause has an alert throughout.
+    pub fn handle_swept(&mut self, ledger: &Ledger, swept: Swept) -> Result<(), Error> {
+        let network = network_of(ledger)?;
+        let Some(asked) = self.asked.take().filter(|it| it.base == self.base) else {
+            return Ok(());
+        };
+        let Swept { debts, found, standing, watched, too_complex, has_gap } = swept;
+        let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
+        (self.too_complex, self.weighed) = (too_complex, asked.weighed.clone());
+        self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
+        match asked.is_resynced {
+            true => _ = self.inherited.drain(..asked.inherited),
+            false => self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true),
+        }
+        self.listed = standing.iter().map(id_of).collect();
+        self.take_listing((found, watched), &asked, earlier, &network);
+        self.drop_spare_samples();
+        self.answered = Some(asked);
+        Ok(())
+    }
+
+    /// Only a waiver that is granted after a page can retire what that was about.
+    fn follows_a_page(&self, waiver: &Waiver) -> bool {
+        let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+        all.any(|it| {
+            it.paged_ms.is_some_and(|at| at <= waiver.granted_us / 1000)
+                && it.is_about(&waiver.expect.matching, &self.debts)
+        })
+    }
+
+    /// The oldest go, and of several with one probe all but the latest.
+    fn drop_spare_samples(&mut self) {
+        let (mut known, mut waived, mut kept) = (foldhash::HashSet::default(), 0, Vec::new());
+        for sample in self.samples.drain(..).rev() {
+            waived += usize::from(sample.is_dormant());
+            let is_wanted = match sample.is_listed {
+                true => true,
+                false if sample.has_stood => waived <= MOST_WAIVED,
+                false => known.insert(sample.probe.clone()),
+            };
+            kept.extend(is_wanted.then_some(sample));
+        }
+        // It is stable, so those that a sweep has listed stay.
+        kept.sort_by_key(|it| !it.is_listed);
+        kept.truncate(MOST_KEPT);
+        self.samples = kept.into_iter().rev().collect();
+    }
+}

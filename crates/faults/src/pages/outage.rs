@@ -1,0 +1,109 @@
+//! A sample that has fired, and which samples share its alert.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::{Name, Position, TrackedFault};
+use serde::{Deserialize, Serialize};
+
+use super::sample::{Origin, Sample};
+use super::{MOST_KEPT, Pages};
+use crate::alerts::{Alert, SHOWN_ADDRESSES};
+use crate::register::{id_of, tracked};
+
+/// A root cause has this many alerts beside its first. Further outages share the last.
+const MOST_APART: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Outage {
+    pub sample: Sample,
+    /// Its alert's label `fault`, which stays while it fires.
+    pub id: Name,
+    /// Its label `position`, if that root cause had an alert already.
+    pub apart: Option<Position>,
+    /// The ids of the root causes that it speaks for.
+    pub causes: BTreeSet<Name>,
+    /// The last step when it fired.
+    pub fired: Position,
+}
+
+impl Outage {
+    pub fn tracked(&self) -> TrackedFault {
+        let Sample { fault, opened, blast, .. } = &self.sample;
+        TrackedFault { id: self.id.clone(), blast: *blast, ..tracked(fault, opened, false) }
+    }
+
+    pub fn alert(&self) -> Alert {
+        let alert = Alert::of_fault(&self.tracked(), self.sample.is_mild);
+        self.apart.into_iter().fold(alert, Alert::apart)
+    }
+
+    pub fn into_sample(self) -> Sample {
+        self.sample
+    }
+
+    /// A warning doesn't speak for anything graver.
+    pub fn is_as_grave_as(&self, other: &Sample) -> bool {
+        (other.is_mild || !self.sample.is_mild)
+            && self.sample.fault.witness.topic() == other.fault.witness.topic()
+    }
+
+    /// Whether the sample would tell nobody of anything new. `is_fresh` if this has only just fired.
+    fn speaks_for(&self, other: &Sample, id: &Name, is_fresh: bool) -> bool {
+        let own = &self.sample;
+        let is_of_its_step = own.origin == Origin::Verdict
+            && !other.opened.or_before
+            && other.opened.position == own.opened.position;
+        let is_of_its_cause = self.causes.contains(id)
+            && (is_fresh || other.origin == Origin::Cause || own.shows(other));
+        // A prefix that several switches withdraw is one outage, and is named after the first.
+        let is_lost_alike = other.is_lost_everywhere() && own.is_lost_everywhere() && own.shows(other);
+        let is_owed_alike = !own.steps.is_disjoint(&other.steps);
+        self.is_as_grave_as(other)
+            && (is_of_its_step || is_of_its_cause || is_lost_alike || is_owed_alike)
+    }
+
+    fn add(&mut self, other: Sample, id: Name) {
+        let own = &mut self.sample;
+        let known = &mut own.fault.witness.addresses;
+        for address in other.fault.witness.addresses {
+            if known.len() < SHOWN_ADDRESSES && !known.contains(&address) {
+                known.push(address);
+            }
+        }
+        if other.origin != Origin::Cause {
+            own.part = own.part.ranges().iter().chain(other.part.ranges()).copied().collect();
+        }
+        own.steps.extend(other.steps);
+        own.seen = own.seen.max(other.seen);
+        self.causes.insert(id);
+    }
+}
+
+impl Pages {
+    /// Gives each sample an alert: one that fires already, or its own.
+    pub(super) fn fire(&mut self, mut samples: Vec<Sample>, now_ms: u64) {
+        // A verdict knows best which change and rule to blame.
+        samples.sort_by_key(|it| (it.is_mild, it.origin != Origin::Verdict, it.opened.position));
+        let older = self.outages.len();
+        for mut sample in samples {
+            let (id, position) = (id_of(&sample.fault), sample.opened.position);
+            let namesakes = (0..self.outages.len()).filter(|&it| self.outages[it].id == id);
+            let namesakes = Vec::from_iter(namesakes);
+            let has_label = |apart| namesakes.iter().find(|&&it| self.outages[it].apart == apart);
+            let apart = has_label(None).map(|_| position);
+            let mut all = self.outages.iter().enumerate();
+            let shared = (all.position(|(index, it)| it.speaks_for(&sample, &id, index >= older)))
+                .or(has_label(apart).copied())
+                .or(namesakes.get(MOST_APART).copied());
+            match shared {
+                Some(index) => self.outages[index].add(sample, id),
+                None if self.outages.len() >= MOST_KEPT => {}
+                None => {
+                    sample.paged_ms.get_or_insert(now_ms);
+                    let (causes, fired) = ([id.clone()].into(), sample.seen);
+                    self.outages.push(Outage { sample, id, apart, causes, fired });
+                }
+            }
+        }
+    }
+}

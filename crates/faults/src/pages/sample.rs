@@ -1,0 +1,259 @@
+//! A witness that pages if its finding lasts, and the look that decides it.
+
+use std::collections::BTreeSet;
+
+use hopcheck_engine::Engine;
+use hopcheck_ledger::{Error, Ledger, Placed};
+use hopcheck_model::{
+    Blast, End, Family, Fault, Footprint, Header, KeyRange, Kind, Match, Moment, Name, NamedHeader,
+    Network, Op, Position, Prefix, Row, Scope, Violation, Waiver,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Pages;
+use crate::moments::moment_of;
+use crate::probes::listed_prefixes;
+use crate::replay::{Life, Probe, lives};
+use crate::sieve::engine_for;
+use crate::sweep::{Debts, LOST};
+use crate::waivers::covers;
+use crate::{network_of, step_at};
+
+/// An outage's part is its step's routes, if they are no more than this.
+const MOST_ROUTES: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Sample {
+    /// Its cause is empty until a look or a sweep has named it.
+    pub fault: Fault,
+    pub probe: Probe,
+    pub origin: Origin,
+    /// The step to blame. Its age counts from this time.
+    pub opened: Moment,
+    /// Its finding needn't be followed before here.
+    pub seen: Position,
+    /// The destinations that tell it from another outage with the same root cause.
+    pub part: Scope,
+    /// The steps that have lost the claims which it is about.
+    pub steps: BTreeSet<Position>,
+    /// It is only worth a warning.
+    pub is_mild: bool,
+    /// The last sweep listed it, so it is known to count.
+    pub is_listed: bool,
+    /// A look has found it standing. If it is still a sample, a waiver holds it or it began anew.
+    pub has_stood: bool,
+    /// When it first paged.
+    pub paged_ms: Option<u64>,
+    pub blast: Option<Blast>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Origin {
+    /// A verdict or a late finding. It speaks for all root causes that its step opened.
+    Verdict,
+    /// A sweep's root cause. Any alert for that speaks for it.
+    Cause,
+    /// A sweep's owed destinations, or those that have begun to count under an older root cause.
+    Part,
+}
+
+impl Sample {
+    pub fn new(fault: Fault, origin: Origin, opened: Moment, network: &Network) -> Self {
+        Self {
+            probe: Probe::of(&fault.witness),
+            origin,
+            seen: opened.position,
+            opened,
+            part: part_of(&fault.witness, network),
+            steps: BTreeSet::new(),
+            is_mild: fault.witness.kind == Kind::Inconsistent,
+            is_listed: false,
+            has_stood: false,
+            paged_ms: None,
+            blast: None,
+            fault,
+        }
+    }
+
+    pub fn of_verdict(witness: Violation, opened: Moment, network: &Network) -> Self {
+        // A port that isn't declared may well lead to where the header belongs. If its step has done
+        // worse too, a sweep says so.
+        let is_undeclared = witness.finding == Some(Row::DeadEnd)
+            && witness.paths.iter().any(|it| it.end == End::UnlinkedPort);
+        let probe = Probe::of_finding(&witness);
+        let own = Self::new(Fault::new(witness, String::new()), Origin::Verdict, opened, network);
+        Self { probe, is_mild: own.is_mild || is_undeclared, ..own }
+    }
+
+    pub fn header(&self) -> &NamedHeader {
+        &self.fault.witness.header
+    }
+
+    pub fn is_waived(&self, in_force: &[Waiver], network: &Network) -> bool {
+        let waived = in_force.iter().map(|it| &it.expect);
+        covers(waived, &self.fault.witness, self.header().resolve(network))
+    }
+
+    /// Whether it has been looked at, and no sweep lists it: it waits for a waiver to end.
+    pub fn is_dormant(&self) -> bool {
+        self.has_stood && !self.is_listed
+    }
+
+    /// Whether it is a sweep's destinations that have begun to count under an older root cause.
+    pub fn is_gained(&self) -> bool {
+        self.origin == Origin::Part && self.is_listed && self.steps.is_empty()
+    }
+
+    pub fn is_due(&self, old_ms: u64, in_force: &[Waiver], network: &Network) -> bool {
+        self.opened.unix_ms <= old_ms && !(self.has_stood && self.is_waived(in_force, network))
+    }
+
+    /// Whether its root cause is only that a destination is lost everywhere.
+    pub fn is_lost_everywhere(&self) -> bool {
+        self.fault.cause.ends_with(LOST)
+    }
+
+    /// Whether it has the other's topic, and is known to stand for the other's header.
+    pub fn shows(&self, other: &Sample) -> bool {
+        let (own, header) = (&self.fault.witness, other.header());
+        let (family, dst) = Family::split(header.dst);
+        // One that is listed less its longer routes may lack any address.
+        let mut whole = own.addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+        own.topic() == other.fault.witness.topic()
+            && (own.header == *header
+                || own.header.vrf == header.vrf && whole.any(|it| it.holds(family, dst)))
+    }
+
+    /// Whether the match has any of its destinations.
+    pub fn is_about(&self, matching: &Match, debts: &Debts) -> bool {
+        let Some(dst) = matching.dst.map(|it| it.enclosing()) else { return false };
+        let mut owed = self.steps.iter().flat_map(|&step| debts.owed_by(step));
+        listed_prefixes(&self.fault.witness).any(|it| it.overlaps(dst))
+            || owed.any(|(_, it)| it.overlaps(dst))
+    }
+
+    /// Whether it has yet to be given its verdict's step.
+    fn lacks_its_step(&self) -> bool {
+        self.origin == Origin::Verdict && !self.has_stood && self.opened.switch.is_none()
+    }
+
+    /// Says whether it may page with no sweep: the end of an unmodelled rule shows losses that it hid.
+    fn take_step(&mut self, placed: &Placed, network: &Network) -> bool {
+        self.opened = moment_of(placed, network, self.opened.unix_ms);
+        if let Footprint::Routes(routes) = placed.step.footprint()
+            && routes.len() <= MOST_ROUTES
+        {
+            self.part = routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect();
+        }
+        !placed.step.ops().any(|(_, op)| matches!(op, Op::DeleteUnmodelled { .. }))
+    }
+
+    /// Of its header's root causes, the one that has most to do with its step and its witness.
+    fn nearest(&self, faults: Vec<Fault>) -> Option<Fault> {
+        let is_shown = |switch: &Name| self.fault.witness.hops().any(|it| it.switch == *switch);
+        let nearness = |fault: &Fault| {
+            let path = fault.witness.paths.last()?;
+            let is_loop = fault.witness.kind == Kind::Loop;
+            let hops = if is_loop { path.cycle() } else { path.hops.rchunks(1).next()? };
+            let is_changed = hops.iter().any(|it| self.opened.switch.as_ref() == Some(&it.switch));
+            Some((fault.cause == self.fault.cause, is_changed, hops.iter().any(|it| is_shown(&it.switch))))
+        };
+        let own = faults.into_iter().filter(|it| it.witness.topic() == self.fault.witness.topic());
+        own.max_by_key(nearness)
+    }
+}
+
+/// The destinations that a witness lists.
+pub(super) fn part_of(witness: &Violation, network: &Network) -> Scope {
+    let vrf = network.past_vrf_id(&witness.header.vrf);
+    listed_prefixes(witness).filter_map(|dst| Some(KeyRange::of(vrf?, dst))).collect()
+}
+
+impl Pages {
+    /// Those of the samples that stand at `now` and count, each with its root cause. One whose finding
+    /// has had a break is dated anew.
+    pub(super) fn examine(
+        &self,
+        ledger: &Ledger,
+        samples: Vec<Sample>,
+        (now, now_ms): (Position, u64),
+        is_late: &dyn Fn() -> bool,
+    ) -> Result<Vec<Sample>, Error> {
+        let network = network_of(ledger)?;
+        // Steps up to here are old enough to page, and their `expect` is in the debts.
+        let settled = self.reading.through.min(self.debts.swept());
+        let start = |it: &Sample| match it.has_stood {
+            true => it.seen.max(settled),
+            // Its own step may have expected it, or ended its link's declaration.
+            false if it.lacks_its_step() => Position(it.seen.0.saturating_sub(1)),
+            false => it.seen,
+        };
+        let probes = Vec::from_iter(samples.iter().map(|it| (start(it), &it.probe)));
+        let (lives, mut standing) = (lives(ledger, &probes, now, is_late)?, Vec::new());
+        for (mut sample, life) in samples.into_iter().zip(lives) {
+            let Some(Life { began, may_be_meant }) = life else { continue };
+            let Some(header) = sample.header().resolve(&network) else { continue };
+            let mut is_plain = sample.is_listed || !may_be_meant;
+            let position = sample.opened.position;
+            if is_plain && sample.lacks_its_step() && position > ledger.oldest() {
+                is_plain = sample.take_step(&step_at(ledger, position)?, &network);
+            }
+            match began {
+                Some(placed) if placed.position > position => {
+                    let is_young = placed.position > self.reading.through;
+                    let young_ms = self.reading.time_of(placed.position).unwrap_or(now_ms);
+                    let unix_ms = if is_young { young_ms } else { sample.opened.unix_ms };
+                    sample.opened = moment_of(&placed, &network, unix_ms);
+                }
+                Some(placed) if sample.opened.or_before => {
+                    sample.opened = moment_of(&placed, &network, sample.opened.unix_ms);
+                }
+                _ => {}
+            }
+            (sample.seen, sample.has_stood) = (now, true);
+            standing.extend(is_plain.then_some((sample, header)));
+        }
+        if standing.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut engine, _) = engine_for(ledger, now, standing.iter().map(|it| it.1).collect())?;
+        let named = standing.into_iter().filter_map(|(mut sample, header)| {
+            let counts = self.name(&mut sample, &header, &mut engine);
+            counts.then_some(sample)
+        });
+        Ok(named.collect())
+    }
+
+    /// Gives a sample that stands its root cause and its blast radius, and says whether it counts.
+    fn name(&self, sample: &mut Sample, header: &Header, engine: &mut Engine) -> bool {
+        let faults = engine.faults_of(header);
+        let is_too_complex = faults.is_none();
+        let nearest = sample.nearest(faults.unwrap_or_default());
+        sample.blast = nearest.as_ref().and_then(|it| engine.blast(it));
+        sample.blast.iter_mut().for_each(|it| it.prefixes = sample.fault.prefix_count());
+        if sample.is_listed {
+            return true;
+        }
+        let is_unswept = sample.opened.position > self.debts.swept();
+        let owed = self.debts.owed_since(header).map(|it| it.position);
+        sample.steps.extend(owed.or(is_unswept.then_some(sample.opened.position)));
+        let is_lost = sample.probe.kind == Kind::BlackHole && (is_unswept || owed.is_some());
+        sample.fault.cause = match nearest {
+            Some(fault) if !is_unswept && self.debts.accepts(&fault, header) => return false,
+            Some(fault) => fault.cause,
+            None if is_lost || is_too_complex => {
+                let switch = sample.opened.switch.as_ref().or(sample.probe.entry.as_ref());
+                format!("{} {LOST}", switch.map_or("the network", Name::as_str))
+            }
+            // Nothing delivers it, but it may be claimed all the same, as by a translation.
+            None => {
+                let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+                let Some(listed) = all.find(|it| it.is_listed && it.shows(sample)) else {
+                    return false;
+                };
+                listed.fault.cause.clone()
+            }
+        };
+        true
+    }
+}
