@@ -1,97 +1,24 @@
-use hopcheck_ledger::{Base, Head};
+use hopcheck_cluster::message::BlindSpot;
+use hopcheck_ledger::Base;
 
 use super::*;
-use crate::register::id_of;
-use crate::register::tests::{a_loop, at, network};
-use crate::{Alarms, stored};
+use crate::{Paging, stored};
 
-/// Sends what is due at a time, with the log at a position, and returns whether each alert fires.
-fn send(outbox: &mut Outbox, register: &Register, (now_ms, stored): (u64, u64)) -> Vec<bool> {
-    // Alarms that have read past every fault answer for none.
-    let read =
-        serde_json::json!({"base": Base::default(), "through": 99, "deferred": {"through": 99}});
-    let alarms: Alarms = serde_json::from_value(read).unwrap();
-    let mut register = register.clone();
-    register.note_ages(&network());
-    let register = &register;
-    let (alarms, stored, waivers, blind_spots) = (&alarms, Position(stored), &[][..], &[][..]);
-    outbox.handle_settings(&["w".into()], now_ms);
+/// What a round knows, with nothing in the way of a page.
+fn update(outbox: &mut Outbox, paging: &Paging, unswept_ms: Option<u64>, spots: &[BlindSpot], now_ms: u64) {
     outbox.update(&Situation {
-        register,
-        alarms,
-        waivers,
-        blind_spots,
+        paging,
+        unswept_ms,
+        register: &Register::default(),
+        waivers: &[],
         accepted: &[],
-        placed: Default::default(),
+        placed: Position(0),
+        blind_spots: spots,
         unmodelled: None,
-        stored,
-        after_ms: 10,
+        stored: Position(0),
+        after_ms: 10_000,
         now_ms,
     });
-    let Some(due) = outbox.poll_notification("w", now_ms) else { return Vec::new() };
-    let fires = due.alerts.iter().map(|alert| alert.1.is_none()).collect();
-    outbox.handle_sent("w");
-    fires
-}
-
-const LATER: (u64, u64) = (10, 0);
-
-#[test]
-fn an_alert_outlasts_clearings_that_no_audit_has_confirmed() {
-    let (fault, mut register, outbox) = (a_loop(), Register::default(), &mut Outbox::default());
-    register.sight(&fault, &at(1), None);
-    assert_eq!(send(outbox, &register, LATER), [true]);
-    for position in [2, 4] {
-        register.sight(&fault, &at(position - 1), None);
-        register.clear(&id_of(&fault), &at(position));
-        assert!(send(outbox, &register, LATER).is_empty() && outbox.awaits_an_audit());
-    }
-    register.audited = Some(Position(4));
-    assert_eq!(send(outbox, &register, LATER), [false]);
-    assert!(send(outbox, &register, LATER).is_empty() && !outbox.awaits_an_audit());
-}
-
-#[test]
-fn an_alert_is_resolved_by_a_new_base_unless_that_has_the_fault_too() {
-    for (faults, sent) in [(&[][..], &[false][..]), (&[a_loop()], &[])] {
-        let (mut register, outbox) = (Register::default(), &mut Outbox::default());
-        register.sight(&a_loop(), &at(0), None);
-        assert_eq!(send(outbox, &register, LATER), [true]);
-        register = register.rebased(Base::Done { load: 2 }, 0);
-        assert!(send(outbox, &register, LATER).is_empty());
-        register.take_audit(faults, &[], &at(0), None);
-        register.audited = Some(Position(0));
-        assert_eq!(send(outbox, &register, LATER), sent);
-        assert_eq!(outbox.alerts.len(), faults.len());
-    }
-}
-
-#[test]
-fn a_fault_pages_only_once_the_tracker_has_seen_it_last() {
-    let (mut register, outbox) = (Register::default(), &mut Outbox::default());
-    register.sight(&a_loop(), &at(1), None);
-    assert!(send(outbox, &register, (9, 0)).is_empty());
-    assert!(send(outbox, &register, (1000, 5)).is_empty());
-    register.through_ms = 10;
-    assert_eq!(send(outbox, &register, (1000, 5)), [true]);
-}
-
-#[test]
-fn an_alert_that_an_older_release_fired_is_not_sent_again_but_is_resolved() {
-    let mut register = Register::default();
-    register.sight(&a_loop(), &at(1), None);
-    let mut old = serde_json::to_value(&register).unwrap();
-    let record = &mut old["open"][id_of(&a_loop()).as_str()];
-    record.as_object_mut().unwrap().retain(|key, _| key != "meant" && key != "age");
-    record["firing"] = true.into();
-    for bytes in [[&[1], old.to_string().as_bytes()].concat(), stored::encode(&old)] {
-        let mut register: Register = stored::decode(&bytes).unwrap();
-        let outbox = &mut Outbox::inherited(&register, &["w".into()]);
-        assert!(send(outbox, &register, LATER).is_empty());
-        register.take_audit(&[], &[], &at(2), None);
-        register.audited = Some(Position(2));
-        assert_eq!(send(outbox, &register, LATER), [false]);
-    }
 }
 
 fn blind(number: usize) -> Alert {
@@ -167,29 +94,30 @@ fn the_outbox_of_release_0_5_0_keeps_what_fires_and_what_is_owed() {
 }
 
 #[test]
-fn a_new_leader_pages_for_no_backlog_that_it_has_not_had_time_for_and_ends_none_that_stands() {
-    let mut alarms = Alarms::default();
-    alarms.handle_progress(&Head { stored: Position(5), ..Head::default() }, 0);
-    let fires = |outbox: &mut Outbox, now_ms| {
-        outbox.update(&Situation {
-            register: &Register::default(),
-            alarms: &alarms,
-            waivers: &[],
-            blind_spots: &[],
-            accepted: &[],
-            placed: Default::default(),
-            unmodelled: None,
-            stored: Position(5),
-            after_ms: 0,
-            now_ms,
-        });
-        outbox.alerts.contains_key(&Alert::of_backlog(0).fingerprint())
+fn an_overdue_sweep_is_a_warning_that_only_a_sweep_ends() {
+    let fires = |outbox: &mut Outbox, paging: &Paging, unswept_ms, now_ms| {
+        update(outbox, paging, unswept_ms, &[], now_ms);
+        outbox.firing().any(|it| it.name() == "HopcheckUnchecked" && !it.is_critical())
     };
-    let mut outbox = Outbox::default();
-    assert!(!fires(&mut outbox, 300_000) && !fires(&mut outbox, 359_000));
-    assert!(fires(&mut outbox, 360_000));
-    let stored = serde_json::to_string(&outbox).unwrap();
-    assert!(fires(&mut serde_json::from_str(&stored).unwrap(), 361_000));
+    let (outbox, mut paging) = (&mut Outbox::default(), Paging::default());
+    for (now_ms, is_due) in [(299_000, false), (300_000, false), (310_000, true)] {
+        assert_eq!(fires(outbox, &paging, Some(0), now_ms), is_due, "at {now_ms}");
+    }
+    fail_over(outbox);
+    assert!(fires(outbox, &paging, Some(311_000), 311_000));
+    paging.swept = Some((Base::Empty, Position(0)));
+    assert!(!fires(outbox, &paging, None, 312_000));
+}
+
+#[test]
+fn a_receiver_is_told_what_all_alerts_of_a_post_share() {
+    let outbox = &mut Outbox::default();
+    outbox.handle_settings(&["w".into()], 0);
+    (0..2).for_each(|number| _ = outbox.fire(blind(number)));
+    let post = outbox.poll_notification("w", 0).unwrap().for_receiver();
+    let labels = serde_json::json!({"alertname": "HopcheckBlindSpot", "severity": "critical"});
+    assert_eq!(post["commonLabels"], labels);
+    assert_eq!(post["commonAnnotations"], serde_json::json!({"why": ""}));
 }
 
 #[test]
@@ -199,18 +127,7 @@ fn a_blind_spot_is_as_old_as_the_leaders_have_seen_it_whatever_its_own_date() {
             let own = serde_json::json!({"switch": "s0", "cause": "stale", "since_us": since_ms * 1000, "why": ""});
             serde_json::from_value(own).unwrap()
         };
-        outbox.update(&Situation {
-            register: &Register::default(),
-            alarms: &Alarms::default(),
-            waivers: &[],
-            accepted: &[],
-            placed: Default::default(),
-            blind_spots: &Vec::from_iter(since_ms.map(spot)),
-            unmodelled: None,
-            stored: Position(0),
-            after_ms: 10_000,
-            now_ms,
-        });
+        update(outbox, &Paging::default(), None, &Vec::from_iter(since_ms.map(spot)), now_ms);
         !outbox.alerts.is_empty()
     };
     // Its date moves along, or is an hour ahead. Every third second has a new leader.
@@ -241,67 +158,27 @@ fn post(outbox: &mut Outbox) -> Option<bool> {
     Some(due.alerts[0].1.is_none())
 }
 
-/// The former leader may have been paused just before it posted what it had stored.
-#[test]
-fn news_that_a_former_leader_may_post_late_is_put_right() {
-    for (is_firing, has_turned) in [(true, true), (false, true), (true, false), (false, false)] {
-        let (alert, mut outbox) = (Alert::of_backlog(0), Outbox::default());
-        outbox.handle_settings(&["w".into()], 0);
-        let tell = |outbox: &mut Outbox, is_firing: bool| match is_firing {
-            true => _ = outbox.fire(alert.clone()),
-            false => {
-                outbox.alerts.clear();
-                current(&mut outbox.webhooks).for_each(|it| it.owe_end(alert.clone(), 1));
-            }
-        };
-        tell(&mut outbox, is_firing != has_turned);
-        let next: &mut Outbox = &mut stored::decode(&stored::encode(&outbox)).unwrap();
-        next.led_ms = Some(0);
-        assert_eq!(post(next), Some(is_firing != has_turned));
-        if has_turned {
-            tell(next, is_firing);
-            assert_eq!(post(next), Some(is_firing));
-        }
-        for (now_ms, is_due) in [(0, false), (60_000, has_turned), (120_000, false)] {
-            next.repeat(now_ms);
-            assert_eq!(post(next), is_due.then_some(is_firing), "at {now_ms}");
-        }
-    }
-}
-
-/// A leader stores an alert's end, and is paused before it posts that. The alert fires again under
-/// its successor. The old post arrives after `meanwhile`. Returns whether the receiver is put right.
-fn is_late_end_overruled(meanwhile: fn(&mut Outbox)) -> bool {
-    let (alert, outbox) = (Alert::of_backlog(0), &mut Outbox::default());
-    outbox.handle_settings(&["w".into()], 0);
-    current(&mut outbox.webhooks).for_each(|it| it.owe_end(alert.clone(), 1));
-    fail_over(outbox);
-    assert_eq!(post(outbox), Some(false));
-    outbox.fire(alert);
-    assert_eq!(post(outbox), Some(true));
-    meanwhile(outbox);
-    outbox.repeat(120_000);
-    post(outbox) == Some(true)
-}
-
 fn fail_over(outbox: &mut Outbox) {
     *outbox = stored::decode(&stored::encode(outbox)).unwrap();
-    outbox.led_ms = Some(0);
 }
 
+/// A paused leader's post may arrive at any time, whichever leaders and repeats have come since.
 #[test]
-#[should_panic = "the receiver takes it for resolved"]
-fn known_issue_so_is_a_post_that_comes_after_a_second_failover() {
-    assert!(is_late_end_overruled(|_| ()));
-    assert!(is_late_end_overruled(fail_over), "the receiver takes it for resolved");
-}
-
-#[test]
-#[should_panic = "the receiver takes it for resolved"]
-fn known_issue_and_one_that_comes_after_the_repeat() {
-    let repeat = |outbox: &mut Outbox| {
-        outbox.repeat(60_000);
-        assert_eq!(post(outbox), Some(true));
-    };
-    assert!(is_late_end_overruled(repeat), "the receiver takes it for resolved");
+fn a_receiver_hears_each_group_whole_every_five_minutes_until_a_day_after_its_last_alert() {
+    const MINUTE_MS: u64 = 60_000;
+    for (is_firing, failovers) in [true, false].into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+        let outbox = &mut Outbox::default();
+        outbox.handle_settings(&["w".into()], 0);
+        current(&mut outbox.webhooks).for_each(|it| it.owe_end(blind(0), 0));
+        if is_firing {
+            outbox.fire(blind(0));
+        }
+        assert_eq!(post(outbox), Some(is_firing));
+        (0..failovers).for_each(|_| fail_over(outbox));
+        for minute in 0..25 * 60 {
+            outbox.repeat(minute * MINUTE_MS);
+            let is_due = minute > 0 && minute % 5 == 0 && (is_firing || minute < 24 * 60);
+            assert_eq!(post(outbox), is_due.then_some(is_firing), "in minute {minute}");
+        }
+    }
 }

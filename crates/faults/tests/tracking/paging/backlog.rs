@@ -1,7 +1,5 @@
 //! However much there is to look at, a new outage pages at once, and an old one in the end.
 
-use std::time::Duration;
-
 use hopcheck_ledger::Settings;
 use serde_json::json;
 
@@ -93,24 +91,26 @@ fn an_outage_in_the_midst_of_a_storm_pages_at_once_too() {
 }
 
 #[test]
-#[should_panic = "it waits behind the storm"]
-fn known_issue_so_does_one_whose_rule_has_been_replaced() {
+fn so_does_one_whose_rule_has_been_replaced() {
     assert_pages_at_once_amid_a_storm(|scene| lose_by_a_rule_that_goes(scene, HOSTS[0]));
 }
 
 #[test]
-fn findings_that_take_long_to_look_at_hold_up_no_later_page() {
+fn a_first_page_waits_for_no_sweep_and_an_end_does() {
     let mut scene = Scene::new(Settings::default());
     scene.settle();
-    scene.leader.look_takes = Duration::from_millis(300);
+    scene.leader.is_overtaxed = true;
     scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
     flap(&mut scene, 100);
+    scene.lead("spine1", HOSTS[1], &[]);
     (0..2).for_each(|_| scene.round());
-    scene.world.submit("tor2", vec![route(HOSTS[1], "discard".into())]);
-    (0..2).for_each(|_| scene.round());
-    assert!(scene.leader.paged("destinations").contains("10.0.0.7/32"));
+    assert_eq!(scene.leader.paged("destinations"), ["10.0.0.6/32", "10.0.0.7/32"].into());
+    let labels = Vec::from_iter(scene.leader.paged.keys().cloned());
+    scene.lead("spine1", HOSTS[1], &["t2"]);
     assert_eq!(scene.settle(), 2);
-    assert!(scene.leader.longest_round < Duration::from_secs(6));
+    scene.leader.is_overtaxed = false;
+    assert_eq!(scene.settle(), 1);
+    assert!(scene.leader.paged.keys().all(|it| labels.contains(it)));
 }
 
 #[test]

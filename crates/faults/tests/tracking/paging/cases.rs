@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use hopcheck_faults::Limits;
-use hopcheck_ledger::Settings;
-use hopcheck_model::{Expect, Judgement, Kind, Match, VrfId};
+use hopcheck_ledger::{Ledger, Settings};
+use hopcheck_model::{Expect, Judgement, Kind, Match, Position, VrfId};
 use serde_json::{Value, json};
 
 use super::leader::{AFTER_MS, Leader};
@@ -53,11 +53,12 @@ impl Scene {
         self.leader.track(&ledger, waivers, self.now_ms, false);
         self.leader.follow(&ledger, waivers, self.now_ms);
         self.leader.send(&ledger, waivers, self.now_ms);
+        self.world.log(self.leader.pages.debts().hold());
     }
 
-    /// Something happens between the retrials and the next round.
+    /// Something happens between a sweep and the next round.
     pub fn round_with(&mut self, event: impl FnOnce(&mut Self)) {
-        self.leader.retry(&self.world.ledger());
+        self.leader.sweep(&self.world.ledger(), &self.world.waivers, self.now_ms);
         event(self);
         self.round();
     }
@@ -76,13 +77,16 @@ impl Scene {
         self.leader.paged.len()
     }
 
-    /// Records harmless steps until the ledger has dropped all, those too. It drops them on another
-    /// thread, so some would otherwise be left by chance.
+    /// Records harmless steps until the ledger has dropped all before them. No time passes.
     pub fn age(&mut self) {
         let ledger = self.world.ledger();
         let last = ledger.head().position;
-        while ledger.oldest() <= last || ledger.oldest() < ledger.head().position {
-            self.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
+        while ledger.oldest() <= last {
+            self.leader.follow(&ledger, &self.world.waivers, self.now_ms);
+            self.world.log(self.leader.pages.debts().hold());
+            for _ in 0..10 {
+                self.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
+            }
             while ledger.usage().backlog > 0 {
                 std::thread::sleep(Duration::from_millis(1));
             }
@@ -108,9 +112,8 @@ impl Scene {
 }
 
 #[test]
-fn a_second_outage_with_a_standing_root_cause_pages_although_its_retrial_is_too_complex() {
+fn a_second_outage_with_a_standing_root_cause_pages() {
     let mut scene = Scene::new(Settings::default());
-    scene.leader.is_overtaxed = true;
     scene.lead("spine1", "10.0.0.5", &[]);
     assert_eq!(scene.settle(), 1);
     let [shown, other] = scene.lose_both("spine1", json!({"ports": []}));
@@ -310,8 +313,7 @@ fn so_does_one_that_a_group_or_a_filter_makes_count_beside_many_other_routes() {
 }
 
 #[test]
-#[should_panic = "its route wasn't read"]
-fn known_issue_so_does_one_whose_route_is_past_the_first_250_000_rules() {
+fn so_does_one_whose_route_is_past_the_first_250_000_rules() {
     let raise_behind = |rules: u32| {
         let [_, mut scene] = Scene::of_both_sizes();
         let group = |it: u32| json!({"op": "set_group", "id": it.to_string(), "ports": ["t1"]});
@@ -360,14 +362,13 @@ fn a_loss_that_only_translated_sources_meet_pages_and_is_tracked() {
 }
 
 #[test]
-fn each_part_of_a_route_is_tried_if_the_retrial_is_too_complex() {
+fn a_lost_route_pages_until_each_part_of_it_is_back() {
     let (mut scene, whole) = (Scene::new(Settings::default()), "10.9.0.0/24");
     for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
         scene.lead(switch, whole, &[port]);
     }
     scene.world.submit("tor2", vec![route(whole, "discard".into())]);
     assert_eq!(scene.settle(), 1);
-    scene.leader.is_overtaxed = true;
     for back in ["10.9.0.0/25", "10.9.0.192/26"] {
         scene.lead("tor2", back, &["h"]);
     }
@@ -377,10 +378,9 @@ fn each_part_of_a_route_is_tried_if_the_retrial_is_too_complex() {
 }
 
 #[test]
-fn so_is_each_filter() {
+fn so_do_two_filters_until_each_is_gone_or_waived() {
     for back in HOSTS {
         let mut scene = Scene::new(Settings::default());
-        scene.leader.is_overtaxed = true;
         scene.world.submit("tor2", HOSTS.map(null_filter).into());
         scene.world.submit("tor2", vec![json!({"op": "delete_filter", "id": back})]);
         assert_eq!(scene.settle(), 1);
@@ -409,6 +409,7 @@ fn a_loss_pages_in_its_time_although_the_history_is_shorter_than_that() {
 fn a_round_of_the_tracker_ends_although_retention_would_drop_what_it_reads() {
     let mut scene = Scene::forgetful();
     scene.age();
+    scene.world.log(Ledger::hold_for_sweeps(Position(u64::MAX)));
     scene.lead("tor2", HOSTS[0], &["nowhere"]);
     let (ledger, world) = (scene.world.ledger(), RefCell::new(&mut scene.world));
     let to = ledger.head().stored;

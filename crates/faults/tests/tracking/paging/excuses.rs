@@ -4,7 +4,6 @@ use hopcheck_ledger::Settings;
 use serde_json::{Value, json};
 
 use super::cases::{HOSTS, Scene};
-use super::leader::AFTER_MS;
 use super::world::{port, route};
 
 fn lose_on_purpose(scene: &mut Scene, dst: &str) {
@@ -79,61 +78,6 @@ fn a_blanket_expect_excuses_all_that_it_adds_to_a_cause_with_more_prefixes_than_
 fn so_it_does_long_after_its_change() {
     let left = mend_what_stood_before_a_blanket_expect(Scene::new(Settings::default()), 20_001);
     assert_eq!(left, 0);
-}
-
-#[test]
-fn after_an_upgrade_a_cause_that_a_mistake_opened_pages_only_for_what_was_not_expected() {
-    for is_mended in [true, false] {
-        let mut scene = Scene::new(Settings::default());
-        scene.lead("spine1", HOSTS[0], &[]);
-        lose_on_purpose(&mut scene, HOSTS[1]);
-        if is_mended {
-            scene.lead("spine1", HOSTS[0], &["t2"]);
-        }
-        assert_eq!(scene.settle(), usize::from(!is_mended));
-        scene.leader.upgrade();
-        assert_eq!(scene.settle(), usize::from(!is_mended));
-    }
-}
-
-#[test]
-#[should_panic = "the expected loss pages"]
-fn known_issue_an_expect_that_had_aged_out_before_an_upgrade_holds() {
-    let mut scene = Scene::forgetful();
-    scene.lead("spine1", HOSTS[0], &[]);
-    lose_on_purpose(&mut scene, HOSTS[1]);
-    scene.lead("spine1", HOSTS[0], &["t2"]);
-    assert_eq!(scene.settle(), 0);
-    scene.age();
-    assert_eq!(scene.settle(), 0);
-    scene.leader.upgrade();
-    assert_eq!(scene.settle(), 0, "the expected loss pages");
-}
-
-#[test]
-fn a_cause_that_an_incomplete_audit_leaves_out_begins_no_alert_and_stays_open_only_if_it_may_stand()
-{
-    for (too_complex, may_stand) in [("10.0.0.0/8 in default", true), ("10.0.0.0/8 in red", false)]
-    {
-        for has_paged in [false, true] {
-            let mut scene = Scene::new(Settings::default());
-            let ledger = scene.world.ledger();
-            scene.settle();
-            scene.lead("tor2", "10.7.0.0/24", &["h"]);
-            scene.leader.track(&ledger, &[], scene.now_ms, false);
-            if has_paged {
-                assert_eq!(scene.settle(), 1);
-            }
-            scene.leader.hear_nothing_but(&ledger, too_complex, scene.now_ms);
-            for _ in 0..3 {
-                scene.now_ms += AFTER_MS;
-                scene.leader.follow(&ledger, &[], scene.now_ms);
-                scene.leader.send(&ledger, &[], scene.now_ms);
-            }
-            assert_eq!(scene.leader.paged.len(), usize::from(has_paged && may_stand));
-            assert_eq!(scene.leader.faults(&[]).contains("to None"), may_stand);
-        }
-    }
 }
 
 #[test]

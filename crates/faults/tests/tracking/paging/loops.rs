@@ -214,18 +214,6 @@ fn a_loop_that_is_stopped_before_it_pages_is_not_forgotten_with_its_witness() {
     }
 }
 
-/// Nothing tells such a loop from one of unused addresses any more.
-#[test]
-#[should_panic = "it is still lost"]
-fn known_issue_a_null_route_ends_the_alert_of_a_loop_that_had_aged_out_before_an_upgrade() {
-    let mut scene = Scene::forgetful();
-    make_a_loop(&mut scene, &HOSTS[..1]);
-    scene.age();
-    scene.leader.upgrade_alarms();
-    scene.world.submit("tor2", each(&HOSTS[..1], "discard".into()));
-    assert_ne!(scene.settle(), 0, "it is still lost");
-}
-
 #[test]
 fn a_filter_for_another_prefix_excuses_no_stopped_loop() {
     let wide = [json!({}), json!({"dst": "10.0.0.0/8"}), json!({"vrf": "default"})];
@@ -254,8 +242,7 @@ fn a_filter_that_stops_a_loop_and_expects_the_loss_leaves_no_page() {
 }
 
 #[test]
-#[should_panic = "only an expected loss is left"]
-fn known_issue_an_alert_of_two_prefixes_goes_on_for_one_whose_loop_an_expected_change_stopped() {
+fn an_alert_of_two_prefixes_goes_on_for_one_whose_loop_an_expected_change_stopped() {
     for [looped, other] in [HOSTS, [HOSTS[1], HOSTS[0]]] {
         let mut scene = Scene::new(Default::default());
         scene.lose_both("tor2", "discard".into());

@@ -14,6 +14,7 @@ mod retirements;
 mod stops;
 mod truth;
 mod unheard;
+mod upgrades;
 mod world;
 
 use std::collections::BTreeSet;

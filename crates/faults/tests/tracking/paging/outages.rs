@@ -260,11 +260,10 @@ fn a_later_expect_excuses_neither_another_prefix_nor_a_loss_that_it_only_repeats
 }
 
 #[test]
-fn withdrawn_prefixes_page_until_the_last_is_back_or_waived_although_dry_runs_are_too_complex() {
+fn withdrawn_prefixes_page_until_the_last_is_back_or_waived() {
     let all = subnets(3, 3);
     for (last, has_paged) in all.iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut scene = rack(&[("h", &all)]);
-        scene.leader.is_overtaxed = true;
         scene.world.submit("tor2", all.iter().map(|it| unroute(it)).collect());
         assert!(!has_paged || scene.settle() == 1);
         // By another port, so that something is left of the change.
@@ -281,7 +280,7 @@ fn withdrawn_prefixes_page_until_the_last_is_back_or_waived_although_dry_runs_ar
 }
 
 #[test]
-fn a_route_that_goes_in_a_flap_pages_behind_more_losses_than_dry_runs_rule_out() {
+fn a_route_that_goes_in_a_flap_pages_behind_hundreds_of_other_losses() {
     let (pair, others) = (subnets(9, 2), [2, 3, 4].map(|it| subnets(it, 100)).concat());
     let mut scene = rack(&[("h", &pair), ("h2", &others)]);
     scene.world.submit_with_expect("tor2", vec![unroute("10.0.0.4/30")], json!({}));
@@ -319,8 +318,7 @@ fn a_second_break_on_the_only_way_to_an_address_does_not_hide_the_first() {
 }
 
 #[test]
-#[should_panic = "it is cut off"]
-fn known_issue_nor_does_it_in_a_busy_log() {
+fn nor_does_it_in_a_busy_log() {
     assert_ne!(break_twice(5000).settle(), 0, "it is cut off");
 }
 
@@ -333,11 +331,10 @@ fn break_twice(later_changes: usize) -> Scene {
 }
 
 #[test]
-fn a_loss_of_two_ports_pages_until_both_are_back_although_dry_runs_are_too_complex() {
-    let mend_one = |is_overtaxed| {
+fn a_loss_of_two_ports_pages_until_both_are_back() {
+    let mend_one = || {
         let dsts = subnets(3, 1);
         let mut scene = rack(&[("h", &dsts)]);
-        scene.leader.is_overtaxed = is_overtaxed;
         let filters = [22, 23].map(|dport| {
             json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "action": "discard",
                 "match": {"dst": dsts[0], "dport": dport}})
@@ -347,16 +344,13 @@ fn a_loss_of_two_ports_pages_until_both_are_back_although_dry_runs_are_too_compl
         scene.world.submit("tor2", vec![json!({"op": "delete_filter", "id": shown.to_string()})]);
         scene.settle()
     };
-    assert_eq!(mend_one(false), 1);
-    assert_eq!(mend_one(true), 1, "the other port is still lost");
+    assert_eq!(mend_one(), 1, "the other port is still lost");
 }
 
 #[test]
-#[should_panic = "the other port is still lost"]
-fn known_issue_so_does_one_of_two_ports_that_only_older_filters_tell_apart() {
+fn so_does_one_of_two_ports_that_only_older_filters_tell_apart() {
     let dsts = subnets(3, 1);
     let mut scene = rack(&[("h", &dsts)]);
-    scene.leader.is_overtaxed = true;
     let filters = [22, 23].map(|dport| {
         json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "action": "discard",
             "match": {"dst": dsts[0], "dport": dport}})

@@ -108,8 +108,7 @@ fn with_a_part_of_a_loop_stopped() -> Scene {
 }
 
 #[test]
-#[should_panic = "the expected loss pages"]
-fn known_issue_its_own_loss_stays_quiet_although_retention_has_passed_the_tracker() {
+fn its_own_loss_stays_quiet_although_retention_has_passed_the_tracker() {
     let mut scene = with_a_part_of_a_loop_stopped();
     assert_eq!(scene.settle(), 1);
     scene.age();
@@ -208,8 +207,7 @@ fn the_looping_switch_puts_its_own_back_by_a_route_that_leads_on() {
 }
 
 #[test]
-#[should_panic = "is still lost"]
-fn known_issue_a_withdrawal_is_put_back_after_the_loop_was_stopped() {
+fn a_withdrawal_is_put_back_after_the_loop_was_stopped() {
     let mut scene = withdrawn_from_a_loop();
     play(&mut scene, [("tor2", both("discard".into())), ("tor1", HOSTS.map(unroute).into())]);
     assert_pages_until_both_are_back(&mut scene, "it was put back late");
@@ -237,8 +235,7 @@ fn a_route_to_a_group_that_is_filled_later_puts_a_withdrawal_back() {
 }
 
 #[test]
-#[should_panic = "with the ports []"]
-fn known_issue_a_resync_puts_back_no_route_to_a_group_that_stays_empty() {
+fn a_resync_puts_back_no_route_to_a_group_that_stays_empty() {
     for (ports, paged) in [(&["up1"][..], 1), (&[], 0)] {
         let tables = vec![
             json!({"op": "clear"}),
@@ -258,8 +255,7 @@ fn known_issue_a_resync_puts_back_no_route_to_a_group_that_stays_empty() {
 }
 
 #[test]
-#[should_panic = "it is retired"]
-fn known_issue_a_retired_prefix_pages_once_its_null_route_moves_to_another_switch() {
+fn a_retired_prefix_pages_once_its_null_route_moves_to_another_switch() {
     let null = ("spine1", vec![route(HOSTS[1], "discard".into())]);
     let up = ("tor2", vec![route(HOSTS[1], json!({"ports": ["up1"]}))]);
     assert_eq!(pages_after_a_retirement("discard".into(), vec![null.clone()]), 0);
@@ -267,8 +263,7 @@ fn known_issue_a_retired_prefix_pages_once_its_null_route_moves_to_another_switc
 }
 
 #[test]
-#[should_panic = "it is retired"]
-fn known_issue_a_retired_prefix_pages_once_the_spines_resync_without_its_null_route() {
+fn a_retired_prefix_pages_once_the_spines_resync_without_its_null_route() {
     for keeps_it in [true, false] {
         let mut scene = Scene::new(Default::default());
         play(&mut scene, [("tor2", both(json!({"ports": ["up1"]})))]);

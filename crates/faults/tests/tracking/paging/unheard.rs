@@ -82,15 +82,6 @@ fn so_it_does_after_a_second_restore() {
 }
 
 #[test]
-fn so_it_does_if_an_earlier_build_stored_its_alarm() {
-    let changes = [both("discard".into())];
-    let mut lost = after(&changes);
-    lost.leader.upgrade_alarms_without("is_homeless");
-    lost.settle();
-    assert_pages_for_the_second(restored(lost, &changes));
-}
-
-#[test]
 fn so_does_a_loop_that_an_expected_shut_had_stopped_for_a_while() {
     let mut lost = after(&[both(json!({"ports": ["up1"]}))]);
     lost.world.waivers.clear();
@@ -128,8 +119,7 @@ fn it_does_not_if_a_change_has_retired_it() {
 }
 
 #[test]
-#[should_panic = "the second is still lost"]
-fn known_issue_an_expected_withdrawal_is_put_back_after_a_restore() {
+fn an_expected_withdrawal_is_put_back_after_a_restore() {
     let changes = [both(json!({"ports": ["up1"]}))];
     let mut lost = after(&changes);
     let null = vec![route(BOTH[1], "discard".into())];
@@ -143,8 +133,7 @@ fn known_issue_an_expected_withdrawal_is_put_back_after_a_restore() {
 }
 
 #[test]
-#[should_panic = "the second is still lost"]
-fn known_issue_a_filter_has_lost_it_again_just_before_the_restore() {
+fn a_filter_has_lost_it_again_just_before_the_restore() {
     let changes = [both("discard".into()), vec![null_filter(BOTH[1])]];
     assert_pages_for_the_second(restored(after(&changes), &changes));
 }
@@ -176,20 +165,17 @@ fn pages_after_retiring(index: usize, meant: &str) -> usize {
 }
 
 #[test]
-#[should_panic = "it is retired"]
-fn known_issue_it_does_not_if_it_came_back_and_was_then_retired() {
+fn it_does_not_if_it_came_back_and_was_then_retired() {
     assert_eq!(pages_after_retiring(0, BOTH[0]), 0, "it is retired");
 }
 
 #[test]
-#[should_panic = "both are retired"]
-fn known_issue_two_that_came_back_page_although_one_change_retired_them() {
+fn two_that_came_back_page_although_one_change_retired_them() {
     assert_eq!(pages_after_retiring(1, "10.9.4.0/22"), 0, "both are retired");
 }
 
 #[test]
-#[should_panic = "after a drain: true"]
-fn known_issue_an_expected_drain_that_is_put_back_retires_no_waived_loss_inside_it() {
+fn an_expected_drain_that_is_put_back_retires_no_waived_loss_inside_it() {
     let (whole, parts) = ("10.0.0.4/30", ["10.0.0.5", "10.0.0.7"]);
     let up = || vec![route(whole, json!({"ports": ["h2"]}))];
     for drains in [false, true] {

@@ -248,7 +248,7 @@ impl World {
         (own, judgement)
     }
 
-    fn log(&mut self, entry: Entry) {
+    pub fn log(&mut self, entry: Entry) {
         self.entries += 1;
         self.machine.apply(self.entries, entry.encode()).unwrap();
     }
