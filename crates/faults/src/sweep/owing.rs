@@ -115,12 +115,9 @@ impl Account {
         }
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
         let given_up = Vec::from_iter(moves.routes.iter().filter(|it| occasion.loses(it)));
-        for RouteMove { range, after, .. } in &given_up {
-            match after.is_some_and(|it| it.handling == Handling::Denies) {
-                true => self.forget(*range, |_| true),
-                false => expected.whole.within(*range).for_each(|it| self.forget(it, |_| true)),
-            }
-        }
+        given_up
+            .iter()
+            .for_each(|it| self.forget(it.range, |it| matches!(it, Demand::Delivery(_))));
         given_up.iter().for_each(|it| self.lose_route(occasion, &expected.whole, it));
         moves.filters.iter().for_each(|it| self.lose_filter(occasion, it));
         if let Some(witness) = occasion.witness {

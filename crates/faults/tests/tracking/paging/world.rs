@@ -1,13 +1,14 @@
 //! A small fabric that is broken and mended at random. It has so few headers that each can be followed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
 use hopcheck_model::{
-    Change, Edit, Expect, Header, Judgement, Kind, Match, Network, Position, Prefix, Scope, Seq,
-    Step, Targets, VrfId, Waiver, json,
+    Change, Edit, Expect, Header, Judgement, Kind, Match, Network, Op, Position, Prefix, Scope,
+    Seq, Step, Targets, VrfId, Waiver, json,
 };
 use hopcheck_oracle::Oracle;
 use rand::prelude::*;
@@ -18,7 +19,8 @@ const NETWORK: &str = r#"{"switches": [{"name": "tor1", "edge_ports": ["h", "h2"
     {"name": "spine1", "transit": true}, {"name": "spine2", "transit": true}],
     "links": [["tor1", "up1", "spine1", "t1"], ["tor1", "up2", "spine2", "t1"],
               ["tor2", "up1", "spine1", "t2"], ["tor2", "up2", "spine2", "t2"]]}"#;
-const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
+pub const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
+const HOST_PORTS: [&str; 2] = ["h", "h2"];
 /// tor1 has the first four addresses, and tor2 the next four.
 const PREFIXES: [&str; 9] = [
     "10.0.0.0/29",
@@ -34,7 +36,7 @@ const PREFIXES: [&str; 9] = [
 pub const SECOND_RACK: &str = PREFIXES[2];
 pub const LINK_SUBNETS: [&str; 2] = ["10.0.0.0", "10.0.0.4"];
 /// tor1 may translate it into one of tor2's.
-const OUTSIDE: &str = "10.0.0.8";
+pub const OUTSIDE: &str = "10.0.0.8";
 /// By the log's dates, steps are this far apart.
 const STEP_US: u64 = 2_000_000;
 
@@ -46,6 +48,8 @@ pub struct World {
     granted: Vec<Waiver>,
     /// Whether host ports go down and up, while other harm comes and goes.
     pub has_flaps: bool,
+    /// Whether prefixes also move between racks, and filters, groups and resyncs come in.
+    pub is_varied: bool,
     /// The rack whose host port is down.
     down: Option<&'static str>,
     engine: Engine,
@@ -61,6 +65,12 @@ pub struct World {
 pub fn headers() -> impl Iterator<Item = Header> {
     let hosts = (0..=8).map(|it| format!("10.0.0.{it}").parse::<Prefix>().unwrap());
     hosts.map(|it| Header::to(VrfId(0), it.family(), it.bits()))
+}
+
+/// Retention drops whatever nothing holds.
+pub fn forgetful() -> Settings {
+    let (time, rewind) = (Duration::ZERO, Duration::ZERO);
+    Settings { changes: 0, time, rewind, segment_bytes: 3000, ..Settings::default() }
 }
 
 pub fn route(dst: &str, action: Value) -> Value {
@@ -128,6 +138,7 @@ impl World {
             waivers,
             granted: Vec::new(),
             has_flaps: false,
+            is_varied: false,
             down: None,
             engine,
             targets,
@@ -195,6 +206,7 @@ impl World {
         }
         let own = match self.rng.random_ratio(self.undos.len().min(4) as u32, 5) {
             true => self.random_mend(),
+            false if self.is_varied && self.rng.random_bool(0.5) => self.random_oddity(),
             false if self.has_flaps && self.rng.random_ratio(4, 5) => self.random_loss(),
             false => self.random_harm(),
         };
@@ -283,6 +295,36 @@ impl World {
         let matching = Match::route(VrfId(0), dst.parse().unwrap());
         let expect = Expect { kind: Kind::BlackHole, matching, intent: None };
         step.changes[0].expect.extend(self.down.is_none().then_some(expect));
+        self.undos.push(self.engine.inverse(&step));
+        step
+    }
+
+    fn random_oddity(&mut self) -> Step {
+        let (network, ledger) = (self.oracle.network().clone(), self.ledger());
+        let rng = &mut self.rng;
+        let (rack, dst) = (SWITCHES[rng.random_range(..2usize)], PREFIXES.choose(rng).unwrap());
+        let group = |ports: &[&str]| json!({"op": "set_group", "id": "g", "ports": ports});
+        let (switch, ops) = match rng.random_range(0..8) {
+            0 | 1 => (rack, vec![route(dst, json!({"ports": [HOST_PORTS.choose(rng)]}))]),
+            2 => (*SWITCHES.choose(rng).unwrap(), vec![null_filter(dst)]),
+            3 => (rack, port(HOST_PORTS.choose(rng).unwrap(), false)),
+            4 => (rack, vec![route(dst, json!({"group": "g"}))]),
+            5 | 6 => (rack, vec![group([&[][..], &["h2"], &["up1"]].choose(rng).unwrap())]),
+            _ => (*SWITCHES.choose(rng).unwrap(), Vec::new()),
+        };
+        let mut own = change(&network, switch, ops);
+        if own.ops.is_empty() {
+            // A resync that leaves some routes out.
+            let mut tables = ledger.switch_tables(own.switch, ledger.head().position).unwrap();
+            tables
+                .routes
+                .retain(|(_, dst), _| *dst == OUTSIDE.parse().unwrap() || rng.random_bool(0.7));
+            own.ops = [vec![Op::Clear], tables.to_ops()].concat();
+        }
+        if self.rng.random_ratio(1, 3) {
+            own.expect.push(self.random_expect());
+        }
+        let step = Step::from(own);
         self.undos.push(self.engine.inverse(&step));
         step
     }

@@ -1,0 +1,274 @@
+//! What must page, worked out for each header by itself after every step. It shares no code with
+//! sweeps, and asks the from-scratch checker where packets go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{
+    Action, End, Expect, Header, Kind, Match, Network, Op, Port, Position, Prefix, Row, Step,
+    SwitchId, Tables, VrfId,
+};
+use hopcheck_oracle::{Finding, Oracle, Site};
+
+use super::world::{LINK_SUBNETS, OUTSIDE, World, headers};
+
+const RACKS: [SwitchId; 2] = [SwitchId(0), SwitchId(1)];
+const ALL: [SwitchId; 4] = [SwitchId(0), SwitchId(1), SwitchId(2), SwitchId(3)];
+
+/// In the words of an audit.
+pub type Cause = (Kind, String);
+
+pub struct Model {
+    now: Cut,
+    facts: BTreeMap<Header, Facts>,
+}
+
+/// What the tables don't say of a header.
+#[derive(Default)]
+struct Facts {
+    /// It was delivered, and no longer is, and nobody meant that.
+    debt: Option<Debt>,
+    meant: BTreeSet<Cause>,
+}
+
+struct Debt {
+    since: Position,
+    rack: SwitchId,
+    claimed: Prefix,
+    lost: Prefix,
+    /// The switch that withdrew it on purpose, and the length of the route that this replaced.
+    retired: Option<(SwitchId, u8)>,
+}
+
+#[derive(Clone)]
+struct Cut {
+    oracle: Oracle,
+    tables: Vec<Tables>,
+}
+
+impl Model {
+    pub fn new(world: &World) -> Self {
+        let tables = ALL.map(|it| world.ledger().switch_tables(it, Position(0)).unwrap());
+        let now = Cut { oracle: world.oracle.clone(), tables: tables.into() };
+        Self { now, facts: headers().map(|it| (it, Facts::default())).collect() }
+    }
+
+    /// `step` is without the waivers.
+    pub fn note_step(&mut self, position: Position, step: &Step) {
+        let before = self.now.clone();
+        self.now.oracle.apply(step);
+        step.ops().for_each(|(switch, op)| self.now.tables[switch.index()].apply(op));
+        for (header, facts) in &mut self.facts {
+            facts.follow_debt(header, (position, step), [&before, &self.now]);
+            for kind in [Kind::Loop, Kind::BlackHole] {
+                facts.follow_causes(header, (kind, step), [&before, &self.now]);
+            }
+        }
+    }
+
+    /// The waiver was granted for something that had paged.
+    pub fn note_retiring(&mut self, Expect { kind, matching, .. }: &Expect) {
+        for (header, facts) in self.facts.iter_mut().filter(|_| *kind == Kind::BlackHole) {
+            let is_just =
+                |it: &mut Debt| matching.dst.is_some_and(|dst| it.lost.covers(dst.enclosing()));
+            facts.debt.take_if(|it| matching.holds(header) && is_just(it));
+        }
+    }
+
+    /// A missing route that counts for nothing is no longer anyone's intent.
+    pub fn note_sweep(&mut self) {
+        for (header, facts) in &mut self.facts {
+            let counted = self.now.causes(header, facts.is_due(header, &self.now));
+            facts.meant.retain(|it| !it.1.ends_with("has no route") || counted.contains(it));
+        }
+    }
+
+    /// The root causes that must page for each header.
+    pub fn paging(&self, waivers: &[Expect]) -> BTreeMap<Header, BTreeSet<Cause>> {
+        let causes = |(header, facts): (&Header, &Facts)| {
+            let is_waived =
+                |kind| waivers.iter().any(|it| it.kind == kind && it.matching.holds(header));
+            let is_a_links = link_owner(header).is_some_and(|owner| {
+                facts.owed().is_none() && self.now.claimers(header).iter().all(|it| *it == owner)
+            });
+            let mut causes = self.now.causes(header, facts.is_due(header, &self.now));
+            causes.retain(|it| !facts.meant.contains(it) && !is_waived(it.0));
+            causes.retain(|it| !(is_a_links && it.0 == Kind::BlackHole));
+            (*header, causes)
+        };
+        self.facts.iter().map(causes).collect()
+    }
+
+    /// The step that lost a header which is still owed.
+    pub fn owed_since(&self, header: &Header) -> Option<Position> {
+        self.facts[header].owed().map(|it| it.since)
+    }
+
+    /// How many headers are retired, and how many have a cause that is meant.
+    pub fn excused(&self) -> [usize; 2] {
+        let retired = self.facts.values().filter(|it| it.debt.is_some() && it.owed().is_none());
+        [retired.count(), self.facts.values().filter(|it| !it.meant.is_empty()).count()]
+    }
+}
+
+impl Facts {
+    fn owed(&self) -> Option<&Debt> {
+        self.debt.as_ref().filter(|it| it.retired.is_none())
+    }
+
+    /// Whether it should be delivered.
+    fn is_due(&self, header: &Header, cut: &Cut) -> bool {
+        let is_translated = cut.tables[0].routes.contains_key(&(VrfId(0), host(header)))
+            && host(header) == OUTSIDE.parse().unwrap();
+        self.owed().is_some() || is_translated || !cut.claimers(header).is_empty()
+    }
+
+    fn follow_debt(
+        &mut self,
+        header: &Header,
+        (since, step): (Position, &Step),
+        [old, new]: [&Cut; 2],
+    ) {
+        let expected = Vec::from_iter(expecting(step, Kind::BlackHole, header));
+        if !new.claimers(header).is_empty() {
+            self.debt = None;
+        } else if let Some(&rack) = old.claimers(header).first() {
+            let claimed = old.route(rack, header).unwrap().0;
+            let longer = new.route(rack, header).map(|it| it.0).filter(|it| claimed.covers(*it));
+            let debt =
+                Debt { since, rack, claimed, lost: longer.unwrap_or(claimed), retired: None };
+            self.debt = (expected.is_empty() && link_owner(header) != Some(rack)).then_some(debt);
+        } else if let Some(debt) = &mut self.debt {
+            debt.retired.take_if(|(switch, length)| new.leads_on(*switch, header, *length));
+            let writes = |op: &Op| {
+                *op == Op::Clear || op.route().is_some_and(|it| it.1.covers(host(header)))
+            };
+            for (switch, _) in step.ops().filter(|it| writes(it.1)) {
+                let is_about_it = |it: &&Match| {
+                    switch == debt.rack
+                        || it.dst.is_some_and(|dst| debt.claimed.covers(dst.enclosing()))
+                };
+                let length = old.route(switch, header).map_or(0, |it| it.0.length());
+                let is_withdrawn = old.route(switch, header) != new.route(switch, header)
+                    && !new.leads_on(switch, header, length);
+                if is_withdrawn && expected.iter().any(is_about_it) {
+                    debt.retired.get_or_insert((switch, length));
+                }
+            }
+        }
+    }
+
+    fn follow_causes(&mut self, header: &Header, (kind, step): (Kind, &Step), cuts: [&Cut; 2]) {
+        let of_kind = |cut: &Cut, is_due| {
+            BTreeSet::from_iter(cut.causes(header, is_due).into_iter().filter(|it| it.0 == kind))
+        };
+        let [old, new] = cuts.map(|cut| of_kind(cut, true));
+        let [was_listed, is_listed] = cuts.map(|cut| of_kind(cut, cut.is_delivered(header)));
+        let is_worse =
+            cuts[0].oracle.new_findings_of(step, header).iter().any(|it| it.kind == kind);
+        let begun = &new - &old;
+        if expecting(step, kind, header).next().is_some() {
+            self.meant.extend(begun);
+        } else if is_worse && begun.is_empty() {
+            self.meant.retain(|it| it.0 != kind);
+        } else if !is_worse && !was_listed.is_empty() && was_listed.is_subset(&self.meant) {
+            self.meant.extend(&begun & &is_listed);
+        }
+        self.meant.retain(|it| it.0 != kind || new.contains(it));
+    }
+}
+
+impl Cut {
+    fn network(&self) -> &Network {
+        self.oracle.network()
+    }
+
+    fn route(&self, switch: SwitchId, header: &Header) -> Option<(Prefix, &Action)> {
+        let prefix = self.oracle.route_of(switch, header)?;
+        Some((prefix, &self.tables[switch.index()].routes[&(header.vrf, prefix)]))
+    }
+
+    /// The ports by which a switch's route sends the header on.
+    fn ways(&self, switch: SwitchId, header: &Header) -> Vec<&Port> {
+        let tables = &self.tables[switch.index()];
+        let names = match self.route(switch, header) {
+            Some((_, Action::Ports(ports))) => Some(ports),
+            Some((_, Action::Group(id))) => tables.groups.get(id),
+            _ => None,
+        };
+        let up = names.into_iter().flat_map(|it| it.iter()).filter(|it| !tables.down.contains(*it));
+        up.filter_map(|it| self.network().switch(switch).ports.get(it)).collect()
+    }
+
+    fn claimers(&self, header: &Header) -> Vec<SwitchId> {
+        RACKS.into_iter().filter(|&it| self.ways(it, header).contains(&&Port::Edge)).collect()
+    }
+
+    fn leads_on(&self, switch: SwitchId, header: &Header, length: u8) -> bool {
+        self.route(switch, header).is_some_and(|it| it.0.length() >= length)
+            && !self.ways(switch, header).is_empty()
+    }
+
+    fn is_delivered(&self, header: &Header) -> bool {
+        self.oracle.ends_from(header, &ALL).iter().any(|it| it.1 == End::Delivered)
+    }
+
+    /// Unless the header `is_due`, a loss counts only at a dead end.
+    fn causes(&self, header: &Header, is_due: bool) -> BTreeSet<Cause> {
+        let named = |it: SwitchId| self.network().switch_name(it);
+        let (mut causes, mut knots) = (BTreeSet::new(), Vec::<BTreeSet<&str>>::new());
+        for Finding { row, site, .. } in self.oracle.all_findings_of(header) {
+            let (Row::On, Site::Step(switch, Some(port))) = (row, site) else { continue };
+            let Port::Link { peer, .. } = self.network().switch(switch).ports[&port] else {
+                continue;
+            };
+            let mut knot = BTreeSet::from([switch, peer].map(|it| named(it).as_str()));
+            let ends = knot.clone();
+            knot.extend(knots.extract_if(.., |it| !it.is_disjoint(&ends)).flatten());
+            knots.push(knot);
+        }
+        let round = |knot| format!("packets go round {}", Vec::from_iter(knot).join(", "));
+        causes.extend(knots.into_iter().map(|it| (Kind::Loop, round(it))));
+        for entry in RACKS {
+            for (switch, end) in self.oracle.ends_from(header, &[entry]) {
+                // Only the translated header gets any further than its entry.
+                let is_outside = host(header) == OUTSIDE.parse().unwrap();
+                let is_translated = is_outside && self.route(RACKS[0], header).is_some();
+                let seen = if is_translated { headers().nth(6).unwrap() } else { *header };
+                let mut filters = self.tables[switch.index()].filters.values();
+                let what = match end {
+                    End::UnlinkedPort => "sends out of an unlinked port".into(),
+                    _ if !is_due && (end == End::Discard || switch == entry) => continue,
+                    End::NoRoute => "has no route".into(),
+                    End::NoLivePort => "has no live port".into(),
+                    End::Discard if filters.any(|it| it.matching.holds(&seen)) => {
+                        "has a filter that discards".into()
+                    }
+                    End::Discard => {
+                        format!(
+                            "has a null route for {} in default",
+                            self.route(switch, &seen).unwrap().0
+                        )
+                    }
+                    End::Loop | End::Delivered | End::Denied => continue,
+                };
+                causes.insert((Kind::BlackHole, format!("{} {what}", named(switch))));
+            }
+        }
+        causes
+    }
+}
+
+fn host(header: &Header) -> Prefix {
+    Prefix::host(header.family, header.dst)
+}
+
+fn link_owner(header: &Header) -> Option<SwitchId> {
+    LINK_SUBNETS.iter().position(|it| host(header) == it.parse().unwrap()).map(|it| RACKS[it])
+}
+
+fn expecting<'a>(step: &'a Step, kind: Kind, header: &Header) -> impl Iterator<Item = &'a Match> {
+    let header = *header;
+    step.expectations()
+        .filter(move |it| it.kind == kind && it.matching.holds(&header))
+        .map(|it| &it.matching)
+}
