@@ -224,6 +224,7 @@ impl Cut {
 
     fn load(&mut self, switch: SwitchId, op: &Op) -> bool {
         self.local.apply(switch, op);
+        self.sieve.note(op);
         let op = self.sieve.sifted(op);
         let matters = match &*op {
             Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {

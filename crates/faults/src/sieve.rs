@@ -64,8 +64,14 @@ impl Sieve {
 
     /// Whether the step may bring the first rewrite of one of them.
     pub fn is_spoilt_by(&mut self, step: &Step) -> bool {
-        step.ops().filter(|(_, op)| op.rewrite().is_some()).for_each(|(_, op)| _ = self.keeps(op));
+        step.ops().for_each(|(_, op)| self.note(op));
         self.has_met_a_rewrite
+    }
+
+    pub fn note(&mut self, op: &Op) {
+        if op.rewrite().is_some() {
+            self.keeps(op);
+        }
     }
 
     /// A filter that is dropped still replaces the one that had its id.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::outage::Outage;
-use super::sample::{Origin, Sample};
+use super::sample::{Culprit, Origin, Sample};
 use super::verdicts::Reading;
 use super::{Loss, Pages};
 use crate::alerts::{Alert, Outbox};
@@ -98,7 +98,7 @@ impl Pages {
             sample.fault.cause = alert.summary().into();
             sample.fault.witness.addresses = alert.named().map(str::to_owned).collect();
             sample.part = super::sample::part_of(&sample.fault.witness, network);
-            sample.steps = own.iter().map(|it| it.opened.position).collect();
+            sample.steps = own.iter().map(|it| Culprit::of(&it.opened)).collect();
             (sample.is_mild, sample.paged_ms) = (!alert.is_critical(), Some(alert.starts_ms));
             let apart = alert.labels.get("position").and_then(|it| it.parse().ok()).map(Position);
             let (id, fired) = (Name::from(id), head.stored);

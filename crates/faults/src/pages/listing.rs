@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
 
 use super::outage::Outage;
-use super::sample::{Origin, Sample, part_of};
+use super::sample::{Culprit, Origin, Sample, part_of};
 use super::{Asked, MOST_WATCHES, Pages};
 use crate::moments::before;
-use crate::probes::listed_prefixes;
+use crate::probes::{listed_headers, listed_prefixes};
 use crate::register::{id_of, may_stand_in};
 use crate::replay::Probe;
 use crate::sweep::{self, Found};
@@ -21,7 +21,7 @@ struct Listing<'a> {
     /// By id.
     causes: BTreeMap<Name, Sample>,
     /// By the step that owes them, and kind.
-    owed: BTreeMap<(Position, Kind), Vec<Sample>>,
+    owed: BTreeMap<(Culprit, Kind), Vec<Sample>>,
     gained: Vec<Sample>,
     watches: &'a [Scope],
     watched: Vec<Vec<Fault>>,
@@ -47,9 +47,9 @@ impl<'a> Listing<'a> {
                     causes.insert(id_of(&own.fault), own);
                 }
                 sweep::Origin::Owed(since) => {
-                    let steps = [since.position].into();
+                    let steps = [Culprit::of(&since)].into();
                     let own = Sample { steps, ..sample(Origin::Part, since, at) };
-                    let key = (own.opened.position, own.probe.kind);
+                    let key = (Culprit::of(&own.opened), own.probe.kind);
                     owed.entry(key).or_insert_with(Vec::new).push(own);
                 }
                 sweep::Origin::Gained(since, part) => {
@@ -60,8 +60,8 @@ impl<'a> Listing<'a> {
         Self { causes, owed, gained, watches: &asked.watches, watched }
     }
 
-    fn owed_by(&self, step: Position, kind: Kind) -> &[Sample] {
-        self.owed.get(&(step, kind)).map_or(&[], Vec::as_slice)
+    fn owed_by(&self, step: &Culprit, kind: Kind) -> &[Sample] {
+        self.owed.get(&(step.clone(), kind)).map_or(&[], Vec::as_slice)
     }
 
     /// The root cause, if it is listed: within the part, if that was watched.
@@ -74,12 +74,33 @@ impl<'a> Listing<'a> {
     }
 }
 
+impl Sample {
+    /// One for each destination that it lists beyond the `earlier` ones. A second outage whose verdict
+    /// was dropped, or showed a witness that has been mended since, is found so.
+    fn growth(&self, earlier: &[String], network: &Network) -> Vec<Sample> {
+        let witness = &self.fault.witness;
+        let listed = listed_headers(witness, network).zip(&witness.addresses);
+        let new = listed.filter(|(_, address)| !earlier.contains(address)).map(|(header, address)| {
+            let mut own = Sample { origin: Origin::Growth, ..self.clone() };
+            (own.fault.witness.addresses, own.fault.prefixes) = (vec![address.clone()], None);
+            own.fault.witness.header = header.named(network);
+            (own.probe, own.part) = (Probe::of(&own.fault.witness), part_of(&own.fault.witness, network));
+            // Its paths and its rule are another header's.
+            if own.header() != self.header() {
+                (own.fault.witness.paths, own.fault.witness.blame) = Default::default();
+            }
+            own
+        });
+        new.collect()
+    }
+}
+
 impl Outage {
     /// Takes in what a sweep lists of it, if that is anything.
     fn follow(&mut self, listing: &Listing, is_shared: impl Fn(&Name) -> bool, network: &Network) -> bool {
         let kind = self.sample.probe.kind;
-        self.sample.steps.retain(|&step| !listing.owed_by(step, kind).is_empty());
-        let owed = self.sample.steps.iter().flat_map(|&step| listing.owed_by(step, kind));
+        self.sample.steps.retain(|step| !listing.owed_by(step, kind).is_empty());
+        let owed = self.sample.steps.iter().flat_map(|step| listing.owed_by(step, kind));
         let mut owed = owed.map(|it| it.fault.clone());
         if let Some(mut all) = owed.next() {
             owed.for_each(|it| all.witness.addresses.extend(it.witness.addresses));
@@ -153,12 +174,12 @@ impl Pages {
                 && match it.origin {
                     // The owed are sampled afresh, since their age is in the debts.
                     _ if !it.steps.is_empty() => true,
-                    Origin::Part => listing.cause_in(&id_of(&it.fault), &it.part).is_none(),
+                    Origin::Part | Origin::Growth => listing.cause_in(&id_of(&it.fault), &it.part).is_none(),
                     _ => !listing.causes.contains_key(&id_of(&it.fault)),
                 }
         }));
         gone.extend(self.samples.extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)));
-        self.sample_listing(listing, &gone);
+        self.sample_listing(listing, &gone, network);
         // It can then page as soon as its waiver ends.
         let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
         self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));
@@ -167,16 +188,16 @@ impl Pages {
     fn end_outages(&mut self, listing: &Listing, at: Position, network: &Network) -> Vec<Outage> {
         let shared = self.shared_causes();
         let told = self.outages.iter().flat_map(|it| &it.sample.steps);
-        let (told, mut unlisted) = (BTreeSet::from_iter(told.copied()), Vec::new());
+        let (told, mut unlisted) = (BTreeSet::from_iter(told.cloned()), Vec::new());
         for mut outage in std::mem::take(&mut self.outages) {
             let own = &mut outage.sample;
             let header = own.header().resolve(network);
-            let owed = header.and_then(|it| self.debts.owed_since(&it)).map(|it| it.position);
-            let owed = owed.filter(|&step| !listing.owed_by(step, own.probe.kind).is_empty());
+            let owed = header.and_then(|it| self.debts.owed_since(&it)).map(Culprit::of);
+            let owed = owed.filter(|step| !listing.owed_by(step, own.probe.kind).is_empty());
             // A later loss of its destination gets an alert of its own, and hides this one's root cause.
             let stands = outage.causes.iter().any(|id| self.listed.contains(id));
-            let is_hidden = owed.is_some_and(|step| stands || !told.contains(&step));
-            own.steps.extend(owed.filter(|&step| step <= outage.fired));
+            let is_hidden = owed.as_ref().is_some_and(|step| stands || !told.contains(step));
+            own.steps.extend(owed.filter(|step| step.position <= outage.fired));
             if own.is_lost_everywhere() {
                 let named = listing.causes.iter().filter(|(_, it)| it.shows(own));
                 outage.causes.extend(named.map(|(id, _)| id.clone()));
@@ -204,19 +225,25 @@ impl Pages {
     }
 
     /// `gone` are the outages and samples that it has ended.
-    fn sample_listing(&mut self, listing: Listing, gone: &[Sample]) {
+    fn sample_listing(&mut self, listing: Listing, gone: &[Sample], network: &Network) {
         let mut telling = BTreeMap::<&Name, Vec<&Outage>>::new();
         let mut told = BTreeSet::new();
         for outage in &self.outages {
             outage.causes.iter().for_each(|id| telling.entry(id).or_default().push(outage));
-            told.extend(outage.sample.steps.iter().map(|&it| (it, outage.sample.probe.kind)));
+            told.extend(outage.sample.steps.iter().map(|it| (it.clone(), outage.sample.probe.kind)));
         }
         let mut sampled = BTreeMap::<Name, Vec<Probe>>::new();
         for sample in self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause) {
             sampled.entry(id_of(&sample.fault)).or_default().push(sample.probe.clone());
         }
+        let earlier = std::mem::take(&mut self.destinations);
         for (id, mut sample) in listing.causes {
-            if telling.get(&id).is_some_and(|all| all.iter().any(|it| it.is_as_grave_as(&sample))) {
+            self.destinations.insert(id.clone(), sample.fault.witness.addresses.clone());
+            let told = telling.get(&id).map_or(&[][..], Vec::as_slice);
+            if told.iter().any(|it| it.is_as_grave_as(&sample)) {
+                let mut new = sample.growth(earlier.get(&id).map_or(&[], Vec::as_slice), network);
+                new.retain(|own| told.iter().all(|it| !it.sample.shows(own)));
+                self.samples.extend(new.into_iter().take(SAMPLES_PER_CAUSE));
                 continue;
             }
             // An outage that has only changed its root cause keeps its age, if a look finds no break.

@@ -15,7 +15,7 @@ mod paging;
 mod sample;
 mod verdicts;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Base, Error, Head, Ledger};
 use hopcheck_model::{Name, Position, Scope, Waiver};
@@ -66,6 +66,9 @@ pub struct Pages {
     /// The ids of the root causes that this last one listed.
     #[serde(skip)]
     listed: BTreeSet<Name>,
+    /// The destinations that it listed for each of those that are worth an alert.
+    #[serde(skip)]
+    destinations: BTreeMap<Name, Vec<String>>,
     /// A sample has fired or been dropped since the last sweep began.
     #[serde(skip)]
     is_stale: bool,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Pages;
 use crate::moments::moment_of;
-use crate::probes::listed_prefixes;
+use crate::probes::{listed_headers, listed_prefixes};
 use crate::replay::{Life, Probe, lives};
 use crate::sieve::engine_for;
 use crate::sweep::{Debts, LOST};
@@ -35,7 +35,7 @@ pub(super) struct Sample {
     /// The destinations that tell it from another outage with the same root cause.
     pub part: Scope,
     /// The steps that have lost the claims which it is about.
-    pub steps: BTreeSet<Position>,
+    pub steps: BTreeSet<Culprit>,
     /// It is only worth a warning.
     pub is_mild: bool,
     /// The last sweep listed it, so it is known to count.
@@ -47,6 +47,19 @@ pub(super) struct Sample {
     pub blast: Option<Blast>,
 }
 
+/// A step that has lost claims. Its switch tells it from one that a lost log had at the same position.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Culprit {
+    pub position: Position,
+    switch: Option<Name>,
+}
+
+impl Culprit {
+    pub fn of(moment: &Moment) -> Self {
+        Self { position: moment.position, switch: moment.switch.clone() }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Origin {
     /// A verdict or a late finding. It speaks for all root causes that its step opened.
@@ -55,6 +68,8 @@ pub(super) enum Origin {
     Cause,
     /// A sweep's owed destinations, or those that have begun to count under an older root cause.
     Part,
+    /// A destination that a root cause which pages has begun to list. It counts if its finding is new.
+    Growth,
 }
 
 impl Sample {
@@ -66,7 +81,7 @@ impl Sample {
             opened,
             part: part_of(&fault.witness, network),
             steps: BTreeSet::new(),
-            is_mild: fault.witness.kind == Kind::Inconsistent,
+            is_mild: fault.witness.kind == Kind::Inconsistent || is_undeclared(&fault.witness),
             is_listed: false,
             has_stood: false,
             paged_ms: None,
@@ -76,13 +91,9 @@ impl Sample {
     }
 
     pub fn of_verdict(witness: Violation, opened: Moment, network: &Network) -> Self {
-        // A port that isn't declared may well lead to where the header belongs. If its step has done
-        // worse too, a sweep says so.
-        let is_undeclared = witness.finding == Some(Row::DeadEnd)
-            && witness.paths.iter().any(|it| it.end == End::UnlinkedPort);
         let probe = Probe::of_finding(&witness);
         let own = Self::new(Fault::new(witness, String::new()), Origin::Verdict, opened, network);
-        Self { probe, is_mild: own.is_mild || is_undeclared, ..own }
+        Self { probe, ..own }
     }
 
     pub fn header(&self) -> &NamedHeader {
@@ -99,9 +110,9 @@ impl Sample {
         self.has_stood && !self.is_listed
     }
 
-    /// Whether it is a sweep's destinations that have begun to count under an older root cause.
+    /// Whether it is a sweep's destinations that an older root cause has gained.
     pub fn is_gained(&self) -> bool {
-        self.origin == Origin::Part && self.is_listed && self.steps.is_empty()
+        matches!(self.origin, Origin::Part | Origin::Growth) && self.is_listed && self.steps.is_empty()
     }
 
     pub fn is_due(&self, old_ms: u64, in_force: &[Waiver], network: &Network) -> bool {
@@ -127,7 +138,7 @@ impl Sample {
     /// Whether the match has any of its destinations.
     pub fn is_about(&self, matching: &Match, debts: &Debts) -> bool {
         let Some(dst) = matching.dst.map(|it| it.enclosing()) else { return false };
-        let mut owed = self.steps.iter().flat_map(|&step| debts.owed_by(step));
+        let mut owed = self.steps.iter().flat_map(|it| debts.owed_by(it.position));
         listed_prefixes(&self.fault.witness).any(|it| it.overlaps(dst))
             || owed.any(|(_, it)| it.overlaps(dst))
     }
@@ -148,6 +159,17 @@ impl Sample {
         !placed.step.ops().any(|(_, op)| matches!(op, Op::DeleteUnmodelled { .. }))
     }
 
+    /// An undeclared port is worth a warning only if nothing delivers any of its destinations.
+    fn weigh(&mut self, engine: &mut Engine, network: &Network) {
+        let witness = &self.fault.witness;
+        if is_undeclared(witness) {
+            let all = listed_headers(witness, network).filter_map(|it| engine.faults_of(&it));
+            let is_delivered = all.flatten().any(|it| it.witness.finding != Some(Row::DeadEnd));
+            let is_whole = self.fault.prefix_count() == witness.addresses.len() as u64;
+            self.is_mild = is_whole && !is_delivered;
+        }
+    }
+
     /// Of its header's root causes, the one that has most to do with its step and its witness.
     fn nearest(&self, faults: Vec<Fault>) -> Option<Fault> {
         let is_shown = |switch: &Name| self.fault.witness.hops().any(|it| it.switch == *switch);
@@ -161,6 +183,11 @@ impl Sample {
         let own = faults.into_iter().filter(|it| it.witness.topic() == self.fault.witness.topic());
         own.max_by_key(nearness)
     }
+}
+
+/// A port that isn't declared may well lead to where a header belongs that nothing else delivers.
+fn is_undeclared(witness: &Violation) -> bool {
+    witness.finding == Some(Row::DeadEnd) && witness.paths.iter().any(|it| it.end == End::UnlinkedPort)
 }
 
 /// The destinations that a witness lists.
@@ -194,6 +221,7 @@ impl Pages {
             let Some(Life { began, may_be_meant }) = life else { continue };
             let Some(header) = sample.header().resolve(&network) else { continue };
             let mut is_plain = sample.is_listed || !may_be_meant;
+            is_plain &= began.is_some() || sample.has_stood || sample.origin != Origin::Growth;
             let position = sample.opened.position;
             if is_plain && sample.lacks_its_step() && position > ledger.oldest() {
                 is_plain = sample.take_step(&step_at(ledger, position)?, &network);
@@ -216,8 +244,12 @@ impl Pages {
         if standing.is_empty() {
             return Ok(Vec::new());
         }
-        let (mut engine, _) = engine_for(ledger, now, standing.iter().map(|it| it.1).collect())?;
+        let doubtful = standing.iter().map(|it| &it.0.fault.witness).filter(|it| is_undeclared(it));
+        let others = doubtful.flat_map(|it| listed_headers(it, &network));
+        let headers = standing.iter().map(|it| it.1).chain(others).collect();
+        let (mut engine, _) = engine_for(ledger, now, headers)?;
         let named = standing.into_iter().filter_map(|(mut sample, header)| {
+            sample.weigh(&mut engine, &network);
             let counts = self.name(&mut sample, &header, &mut engine);
             counts.then_some(sample)
         });
@@ -230,13 +262,18 @@ impl Pages {
         let is_too_complex = faults.is_none();
         let nearest = sample.nearest(faults.unwrap_or_default());
         sample.blast = nearest.as_ref().and_then(|it| engine.blast(it));
+        if let Some(own) = nearest.as_ref().filter(|it| it.cause == sample.fault.cause) {
+            let witness = &mut sample.fault.witness;
+            witness.paths.clone_from(&own.witness.paths);
+            witness.blame = witness.blame.take().or(own.witness.blame.clone());
+        }
         sample.blast.iter_mut().for_each(|it| it.prefixes = sample.fault.prefix_count());
         if sample.is_listed {
             return true;
         }
         let is_unswept = sample.opened.position > self.debts.swept();
-        let owed = self.debts.owed_since(header).map(|it| it.position);
-        sample.steps.extend(owed.or(is_unswept.then_some(sample.opened.position)));
+        let owed = self.debts.owed_since(header);
+        sample.steps.extend(owed.or(is_unswept.then_some(&sample.opened)).map(Culprit::of));
         let is_lost = sample.probe.kind == Kind::BlackHole && (is_unswept || owed.is_some());
         sample.fault.cause = match nearest {
             Some(fault) if !is_unswept && self.debts.accepts(&fault, header) => return false,

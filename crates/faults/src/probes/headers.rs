@@ -38,7 +38,7 @@ pub(crate) fn headers_like(
 }
 
 /// For each destination that a witness lists, its own header or the same for the first address.
-fn listed_headers<'a>(
+pub(crate) fn listed_headers<'a>(
     witness: &'a Violation,
     network: &Network,
 ) -> impl Iterator<Item = Header> + use<'a> {

@@ -12,7 +12,7 @@ use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
 use headers::{PROBES_PER_FAULT, headers_like, headers_of};
-pub(crate) use headers::{causes_behind, listed_prefixes, meets, prefix_of};
+pub(crate) use headers::{causes_behind, listed_headers, listed_prefixes, meets, prefix_of};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.

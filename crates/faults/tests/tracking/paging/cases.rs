@@ -306,7 +306,8 @@ fn so_does_one_that_a_group_or_a_filter_makes_count_beside_many_other_routes() {
             [group("up", &["up1"]), group("g", &["h2"]), route(dst, json!({"group": "g"})), before];
         scene.world.submit("spine1", vec![route("8.0.0.0/8", "deny".into())]);
         scene.world.submit("tor2", own.into_iter().chain(racks).chain(others).collect());
-        assert_eq!(scene.settle(), 1);
+        // The filter loses a claimed address, which is a warning.
+        assert_eq!(scene.settle(), 1 + usize::from(after["op"] == "delete_filter"));
         scene.world.submit("tor2", vec![after.clone()]);
         assert_eq!(scene.settle(), 2, "{after}");
     }
@@ -336,8 +337,10 @@ fn nor_does_it_end_the_alert_of_a_second_outage() {
         scene.lead("spine1", host, &[]);
         assert_eq!(scene.settle(), alerts);
     }
+    assert!(!scene.leader.is_unchecked);
     count_without_end(&mut scene);
     assert_eq!(scene.settle(), 2);
+    assert!(scene.leader.is_unchecked);
 }
 
 #[test]

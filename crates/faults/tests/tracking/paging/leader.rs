@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::reads;
-use hopcheck_faults::sweep::Swept;
+use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Key, Scope, TrackedFault, Waiver};
@@ -25,6 +25,8 @@ pub struct Leader {
     pub cuts: Vec<Key>,
     /// What the webhook takes to be firing: each alert, by its labels.
     pub paged: BTreeMap<String, Value>,
+    /// Whether it takes `HopcheckUnchecked` to be, which isn't among those.
+    pub is_unchecked: bool,
     /// Whether the shards are too slow to finish a sweep.
     pub is_overtaxed: bool,
     /// Whether alerts are off.
@@ -44,6 +46,7 @@ impl Leader {
             swept,
             cuts,
             paged,
+            is_unchecked: false,
             is_overtaxed: false,
             is_off: false,
             after_ms: AFTER_MS,
@@ -93,8 +96,8 @@ impl Leader {
     }
 
     /// The first leader of this release finds these blobs of an earlier one.
-    pub fn upgrade(&mut self, ledger: &Ledger, alarms: Value, faults: Value) {
-        let (alarms, faults) = (serde_json::from_value(alarms), serde_json::from_value(faults));
+    pub fn upgrade(&mut self, ledger: &Ledger, alarms: Value, faults: &str) {
+        let (alarms, faults) = (serde_json::from_value(alarms), serde_json::from_str(faults));
         self.stored_pages = Pages::upgraded(ledger, alarms.unwrap(), faults.unwrap(), &self.outbox);
         self.fail_over();
     }
@@ -167,7 +170,13 @@ impl Leader {
         let (head, conditions) = (ledger.head(), self.conditions(waivers, now_ms));
         if self.swept.is_none() && !self.is_overtaxed && self.pages.needs_a_sweep(&head, &conditions) {
             let sweep = self.pages.begin_sweep(&head, &conditions).into_sweep(ledger).unwrap();
-            self.swept = Some(sweep.run_on(ledger, &self.cuts).unwrap());
+            let swept = sweep.run_on(ledger, &self.cuts).unwrap();
+            for Found { fault, origin, .. } in &swept.found {
+                let (addresses, header) = (&fault.witness.addresses, fault.witness.header.dst);
+                let origin = match origin { Origin::Cause => "stands".into(), Origin::Owed(it) => format!("owed {it}"), Origin::Gained(it, _) => format!("gained {it}") };
+                println!("    swept {}: {} {:?} {header}, {origin}", sweep.at, fault.cause, &addresses[..addresses.len().min(4)]);
+            }
+            self.swept = Some(swept);
         }
     }
 
@@ -198,7 +207,14 @@ impl Leader {
             for alert in due.for_receiver()["alerts"].as_array().unwrap() {
                 let (labels, is_firing) =
                     (alert["labels"].to_string(), alert["status"] == "firing");
-                self.paged.remove(&labels);
+                if alert["labels"]["alertname"] == "HopcheckUnchecked" {
+                    self.is_unchecked = is_firing;
+                    continue;
+                }
+                if self.paged.remove(&labels).is_some() != is_firing {
+                    let (status, about) = (&alert["status"], &alert["annotations"]);
+                    println!("    {status} at {now_ms}: {} {} {}", about["summary"], about["destinations"], about["opened"]);
+                }
                 self.paged.extend(is_firing.then(|| (labels, alert.clone())));
             }
             self.outbox.handle_sent(URL);

@@ -48,10 +48,11 @@ fn a_loss_that_the_resync_shows_again_keeps_its_one_alert() {
 #[test]
 fn a_null_route_does_not_end_the_alert_of_a_loop_that_has_lasted_through_a_restore() {
     let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
-    lost.lead("tor2", NEW, &["h"]);
+    deliver(&mut lost, NEW);
     for each in [&mut lost, &mut scene] {
         each.settle();
         each.lead("spine1", NEW, &["t2"]);
+        each.lead("tor1", NEW, &["up1"]);
         each.world.submit("tor2", vec![route(NEW, json!({"ports": ["up1"]}))]);
     }
     assert_eq!(lost.settle(), 1);

@@ -50,6 +50,7 @@ fn assert_pages_for_the_second(mut scene: Scene) {
     let mend = |scene: &mut Scene, dst| {
         scene.lead("tor1", dst, &["up1"]);
         scene.lead("tor2", dst, &["h2"]);
+        scene.world.submit("tor2", vec![json!({"op": "delete_filter", "id": dst})]);
     };
     mend(&mut scene, BOTH[0]);
     scene.world.waivers.clear();
@@ -85,7 +86,8 @@ fn so_it_does_after_a_second_restore() {
 fn so_does_a_loop_that_an_expected_shut_had_stopped_for_a_while() {
     let mut lost = after(&[both(json!({"ports": ["up1"]}))]);
     lost.world.waivers.clear();
-    assert_eq!(lost.settle(), 1);
+    // tor1 has no route to what loops, and that is owed.
+    assert_eq!(lost.settle(), 2);
     lost.world.submit_with_expect("tor2", port("up1", false), json!({}));
     assert_eq!(lost.settle(), 0);
     let mut scene = restored(lost, &[both(json!({"ports": ["up1"]})), port("up1", false)]);
@@ -125,7 +127,8 @@ fn an_expected_withdrawal_is_put_back_after_a_restore() {
     let null = vec![route(BOTH[1], "discard".into())];
     lost.world.submit_with_expect("tor1", null, json!({"dst": BOTH[1]}));
     lost.world.waivers.clear();
-    assert_eq!(lost.settle(), 1);
+    // tor1 has no route to what loops, and that is owed.
+    assert_eq!(lost.settle(), 2);
     let mut scene = restored(lost, &changes);
     scene.lead("tor1", BOTH[1], &["up1"]);
     scene.world.submit("tor2", both("discard".into()));

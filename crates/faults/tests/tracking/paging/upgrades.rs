@@ -22,12 +22,11 @@ fn upgrade(scene: &mut Scene, verdicts: &[(u64, Judgement, Value)], meant: Optio
         (position.to_string(), alarm)
     });
     let alarms = Value::from_iter(alarms);
-    let mut faults = json!(scene.leader.tracker.register);
     let route = |it: &&str| Match::route(VrfId(0), it.parse().unwrap());
-    for record in faults["open"].as_object_mut().unwrap().values_mut() {
-        record["meant"] = json!(meant.map(|all| Vec::from_iter(all.iter().map(route))));
-    }
-    scene.leader.upgrade(&ledger, json!({"through": ledger.head().stored, "alarms": alarms}), faults);
+    let meant = serde_json::to_string(&meant.map(|all| Vec::from_iter(all.iter().map(route))));
+    let faults = serde_json::to_string(&scene.leader.tracker.register).unwrap();
+    let faults = faults.replace(r#""probes":"#, &format!(r#""meant":{},"probes":"#, meant.unwrap()));
+    scene.leader.upgrade(&ledger, json!({"through": ledger.head().stored, "alarms": alarms}), &faults);
 }
 
 fn each(hosts: &[&str], action: Value) -> Vec<Value> {
