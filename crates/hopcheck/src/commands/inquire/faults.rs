@@ -54,6 +54,7 @@ fn plain(tracked: &TrackedFault) -> String {
     text += if tracked.expected { ", as expected" } else { "" };
     text.extend(tracked.cleared.iter().map(|moment| format!("\n  cleared: {}", when(moment))));
     text.extend(tracked.waiver.iter().map(|id| format!("\n  waiver:  {id}")));
+    text += if tracked.pages { "\n  alert:   firing" } else { "" };
     text.extend(tracked.blast.iter().map(|blast| format!("\n  affects: {blast}")));
     format!("{text}\n  {}", Plain(&tracked.fault.witness))
 }

@@ -46,6 +46,7 @@ pub async fn send(serving: &Background<'_>) {
         placed,
         ask_at: now,
         repeat_at: now,
+        began: now,
     };
     loop {
         let ended = tokio::select! {
@@ -71,6 +72,7 @@ struct Sender {
     placed: Position,
     ask_at: Instant,
     repeat_at: Instant,
+    began: Instant,
 }
 
 /// How the calls to one webhook have gone.
@@ -101,7 +103,7 @@ impl Sender {
         let (waivers, now_ms) = faults::in_force(serving).await?;
         ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
         if crate::log_node::restores::is_drill(serving.node) {
-            self.show_hold(serving, urls, "nothing is posted, since this cluster is a drill");
+            self.show_a_drill(serving, urls);
             return Ok(());
         }
         let is_restored = self.outbox.generation() != lineage.generation;
@@ -164,6 +166,17 @@ impl Sender {
             self.calls.push(blocking(move || call(&own)).map(move |it| (url, ended(it))).boxed());
         }
         Ok(())
+    }
+
+    /// Each webhook shows as failing.
+    fn show_a_drill(&self, serving: &Background<'_>, urls: Vec<String>) {
+        let failure = Some("nothing is posted, since this cluster is a drill".to_owned());
+        let failing_s = self.began.elapsed().as_secs();
+        let status = WebhookStatus { failure, failing_s, ..Default::default() };
+        let statuses = urls.iter().map(|url| (url.clone(), status.clone())).collect();
+        serving.office.desk.delivery.webhooks.send_replace((urls, statuses));
+        // Their givers have timed out, and will ask again.
+        serving.office.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
     }
 
     fn poll_calls(&mut self, source: &str, now_ms: u64) -> Vec<(String, Call)> {
