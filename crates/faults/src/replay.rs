@@ -6,7 +6,8 @@
 use foldhash::HashSet;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Expect, Header, Kind, LocalPrefixes, Name, NamedHeader, Op, Position, Row, Scope, Step, SwitchId, Violation,
+    Expect, Header, Kind, LocalPrefixes, Name, NamedHeader, Op, Position, Row, Scope, Step,
+    SwitchId, Violation,
 };
 use hopcheck_oracle::{Finding, Oracle, Site};
 use serde::{Deserialize, Serialize};
@@ -131,7 +132,8 @@ impl Followed<'_> {
 
     /// Takes in a step that may have altered it. `cut` is the one after it.
     fn look(&mut self, cut: &Cut, placed: &Placed, expected: &[Expect]) {
-        let stood = std::mem::replace(&mut self.stands, self.probe.stands(&self.header, &cut.oracle));
+        let stood =
+            std::mem::replace(&mut self.stands, self.probe.stands(&self.header, &cut.oracle));
         if self.stands && !stood {
             self.life.began = Some(placed.clone());
         }

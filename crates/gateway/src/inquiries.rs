@@ -125,9 +125,16 @@ impl Questions {
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {
         check_size(&request)?;
-        let api::AlertsRequest { webhook, after_ms, more_webhooks, attempt } = request;
+        let api::AlertsRequest { webhook, after_ms, more_webhooks, attempt, test } = request;
         if webhook.is_none() && !more_webhooks.is_empty() {
             return Err(Status::invalid_argument("`more_webhooks` needs `webhook`"));
+        }
+        match (test, &webhook) {
+            (true, Some(_)) => {
+                return Err(Status::invalid_argument("set `webhook` first, and then `test`"));
+            }
+            (true, None) => return self.inquire(Inquiry::TestAlerts).await,
+            (false, _) => {}
         }
         let settings = webhook.map(|webhook| AlertSettings { webhook, after_ms, more_webhooks });
         let attempt = self.attempt(attempt).await?;

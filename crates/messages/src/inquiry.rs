@@ -41,6 +41,8 @@ pub enum Inquiry {
     Waivers(Option<WaiverOrder>),
     /// Sets where alerts go, or with `None`, only tells.
     Alerts(Option<(AlertSettings, u64)>),
+    /// Posts a trial alert to each webhook.
+    TestAlerts,
     History(Search),
     /// Gets one line: the latest position that had been logged by then.
     Locate {

@@ -191,6 +191,9 @@ pub struct WebhookStatus {
     pub unsent: u64,
     /// It is no longer in the settings, and has yet to hear that its alerts are over.
     pub former: bool,
+    /// It has yet to take a post, so its URL may be wrong although nothing fails.
+    #[serde(default)]
+    pub unproved: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

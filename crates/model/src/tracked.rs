@@ -27,6 +27,9 @@ pub struct TrackedFault {
     /// An alert with its id fires.
     #[serde(default, skip_serializing_if = "is_default")]
     pub pages: bool,
+    /// An audit doesn't list it, as when nothing delivers its destinations any more.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub beyond_audit: bool,
 }
 
 /// The step at which a fault opened or cleared. Position 0 is the base.

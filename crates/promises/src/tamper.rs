@@ -297,6 +297,14 @@ const LIES: &[(&str, Promise, Lie)] = &[
         }
         Some(())
     }),
+    ("a fault that never stood is listed as beyond an audit", Promise::Faults, |record| {
+        let (id, _) = record.requests().rfind(|(_, it)| it.way == Way::Faults)?;
+        let lines = reply_to(record, id)?;
+        let mut fault: Value = lines.first()?.parse().ok()?;
+        (fault["kind"], fault["beyond_audit"]) = (json!("inconsistent"), json!(true));
+        lines.push(fault.to_string());
+        Some(())
+    }),
     ("a sound base is blamed for the last fault", Promise::Faults, |record| {
         let (id, _) = record.requests().rfind(|(_, it)| it.way == Way::Faults)?;
         let line = reply_to(record, id)?.first_mut()?;

@@ -324,6 +324,7 @@ class Client:
     def faults(self, *, quick: bool = False) -> list[Json]:
         """The open faults, the widest first, each with its id and the change that opened it.
 
+        Those with `beyond_audit` come last: an audit leaves out a prefix that is lost everywhere.
         `quick` answers from what is tracked, without an audit. Last lines with `incomplete` say
         that there may be more, and why: `unaudited`, `too_complex`, `blind_spots` or
         `unmodelled_switches`.

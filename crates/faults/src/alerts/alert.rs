@@ -13,6 +13,7 @@ const SHOWN_RULES: usize = 8;
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
 const UNMODELLED: &str = "HopcheckUnmodelled";
+const TRIAL: &str = "HopcheckTest";
 const UNCHECKED: &str = "HopcheckUnchecked";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,6 +108,10 @@ impl Alert {
         let mut alert = Self::new(UNCHECKED, "warning", summary, since_ms);
         alert.annotations.insert("why".into(), why.into());
         alert
+    }
+
+    pub fn of_trial(now_ms: u64) -> Self {
+        Self::new(TRIAL, "info", "a trial by `hopcheck alerts --test`; nothing is wrong", now_ms)
     }
 
     /// One of each name. Its end carries a post of that whole group, even if nothing in it fires.

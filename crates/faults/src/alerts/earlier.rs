@@ -59,15 +59,7 @@ impl From<Stored> for Outbox {
         let untaken = alerts.values().filter(|it| it.is_lost).map(|it| it.alert.clone());
         let lost = waived.into_iter().chain(lost).chain(untaken).collect();
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self {
-            generation,
-            resync,
-            alerts,
-            lost,
-            webhooks,
-            blind,
-            ..Self::default()
-        }
+        Self { generation, resync, alerts, lost, webhooks, blind, ..Self::default() }
     }
 }
 
@@ -76,7 +68,10 @@ impl Outbox {
     pub fn inherited(register: &Register, urls: &[String]) -> Self {
         let firing = register.open.values().chain(&register.cleared).filter(|it| it.firing);
         let entries = firing.map(|it| Entry {
-            alert: Alert::of_fault(&it.tracked, it.tracked.fault.witness.kind == Kind::Inconsistent),
+            alert: Alert::of_fault(
+                &it.tracked,
+                it.tracked.fault.witness.kind == Kind::Inconsistent,
+            ),
             over: None,
             is_lost: false,
         });

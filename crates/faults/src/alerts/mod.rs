@@ -77,6 +77,8 @@ pub struct Addressee<'a> {
     pub owed: usize,
     /// It is to be asked which alerts it has. See [`Outbox::handle_listed`].
     pub must_be_listed: bool,
+    /// It has taken a post.
+    pub is_proved: bool,
 }
 
 impl Outbox {
@@ -104,6 +106,7 @@ impl Outbox {
             is_former: it.left_ms.is_some(),
             owed: it.owed(),
             must_be_listed: it.must_be_listed,
+            is_proved: it.is_proved,
         })
     }
 
@@ -181,6 +184,11 @@ impl Outbox {
         self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), now_ms)
     }
 
+    /// The webhook has taken a post that didn't come from here.
+    pub fn handle_proved(&mut self, url: &str) {
+        self.webhooks.get_mut(url).into_iter().for_each(|it| it.is_proved = true);
+    }
+
     /// The webhook has taken its last post.
     pub fn handle_sent(&mut self, url: &str) {
         let Some(webhook) = self.webhooks.get_mut(url) else { return };
@@ -238,7 +246,10 @@ impl Outbox {
             current(&mut self.webhooks).for_each(|it| it.owe_firing(&key));
         } else if earlier.as_ref().is_some_and(|it| it.alert.loss != alert.loss) {
             // Only an Alertmanager is told of that.
-            let told = self.webhooks.iter_mut().filter(|(url, it)| is_alertmanager(url) && it.left_ms.is_none());
+            let told = self
+                .webhooks
+                .iter_mut()
+                .filter(|(url, it)| is_alertmanager(url) && it.left_ms.is_none());
             told.for_each(|(_, it)| it.owe_firing(&key));
         }
         // A receiver knows it by its labels.

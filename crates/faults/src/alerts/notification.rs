@@ -15,6 +15,8 @@ const NEVER: &str = "0001-01-01T00:00:00Z";
 /// Alertmanager resolves an alert at its `endsAt`, or five minutes after it last heard of one with
 /// none. So a firing alert ends this far ahead, and outlasts an outage of this service.
 const VALID_MS: u64 = 30 * 86_400_000;
+/// An Alertmanager waits before it notifies, so a trial must outlast that.
+const TRIAL_MS: u64 = 120_000;
 /// The annotation that tells one cluster's alerts from another's in the same Alertmanager.
 const SOURCE: &str = "source";
 /// The one that has an alert's `loss`, which a restored cluster reads back, and the one that 0.6.0 had.
@@ -34,6 +36,16 @@ pub struct Notification {
 }
 
 impl Notification {
+    /// The posts of a trial alert, which ends by itself. It has no `source`, so no restore takes it over.
+    pub fn trial(is_alertmanager: bool, now_ms: u64) -> Vec<Value> {
+        let alert = Alert::of_trial(now_ms);
+        let post = |ended_ms| Self { alerts: vec![(alert.clone(), ended_ms)], left_out: 0, now_ms };
+        match is_alertmanager {
+            true => vec![json!([words(&alert, time(now_ms + TRIAL_MS))])],
+            false => [None, Some(now_ms)].map(|it| post(it).for_receiver()).into(),
+        }
+    }
+
     /// As Alertmanager posts a group to a webhook receiver: it is resolved only if none of it fires.
     pub fn for_receiver(&self) -> Value {
         let status = |fires| if fires { "firing" } else { "resolved" };

@@ -7,7 +7,9 @@ use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_model::{Kind, Match, Network, Position, Waiver};
 use serde::{Deserialize, Serialize};
 
-use super::{Alert, BACKDATED_MS, Entry, Listed, Outbox, Situation, Webhook, current, is_alertmanager};
+use super::{
+    Alert, BACKDATED_MS, Entry, Listed, Outbox, Situation, Webhook, current, is_alertmanager,
+};
 use crate::pages::Loss;
 
 /// What has come of age has fired by then.
@@ -63,7 +65,9 @@ impl Outbox {
     /// Takes in the alerts that an Alertmanager has from `source`.
     pub fn handle_listed(&mut self, url: &str, listed: Vec<Listed>, source: &str, now_ms: u64) {
         let mut alerts = Vec::from_iter(listed.into_iter().filter_map(|it| it.of(source)));
-        for alert in alerts.iter_mut().filter(|it| it.loss.as_ref().is_some_and(|it| it.is_cut_short)) {
+        for alert in
+            alerts.iter_mut().filter(|it| it.loss.as_ref().is_some_and(|it| it.is_cut_short))
+        {
             alert.annotations.insert(UNSURE.into(), CUT_SHORT.into());
         }
         self.take_lost(url, alerts, now_ms);
@@ -119,7 +123,8 @@ impl Outbox {
     /// Nothing can show that an alert is over if its destinations aren't all known, so a waiver ends it.
     fn end_waived_losses(&mut self, waivers: &[Waiver], now_ms: u64) {
         let is_waived = |entry: &Entry| {
-            let first = entry.alert.loss.iter().flat_map(|it| it.prefixes.values()).flatten().next();
+            let first =
+                entry.alert.loss.iter().flat_map(|it| it.prefixes.values()).flatten().next();
             let own = Match { dst: first.map(|&it| it.into()), ..Match::ANY };
             let mut waived = waivers.iter().filter(|it| it.expect.kind == Kind::BlackHole);
             waived.any(|it| it.expect.matching.overlaps(&own))

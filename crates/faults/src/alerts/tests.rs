@@ -5,7 +5,13 @@ use super::*;
 use crate::{Paging, stored};
 
 /// What a round knows, with nothing in the way of a page.
-fn update(outbox: &mut Outbox, paging: &Paging, unswept_ms: Option<u64>, spots: &[BlindSpot], now_ms: u64) {
+fn update(
+    outbox: &mut Outbox,
+    paging: &Paging,
+    unswept_ms: Option<u64>,
+    spots: &[BlindSpot],
+    now_ms: u64,
+) {
     outbox.update(&Situation {
         paging,
         unswept_ms,

@@ -22,6 +22,8 @@ pub(super) struct Webhook {
     pub left_ms: Option<u64>,
     /// It is an Alertmanager, which may have alerts that were lost with a part of the log.
     pub must_be_listed: bool,
+    /// It has taken a post.
+    pub is_proved: bool,
     /// By fingerprint.
     news: BTreeMap<String, News>,
     #[serde(skip)]
@@ -100,7 +102,8 @@ impl Webhook {
 
     pub fn has_news_for(&self, older: &Self) -> bool {
         let brief = |(key, it): (&String, &News)| (key.clone(), it.end.as_ref().map(|end| end.1));
-        (self.left_ms, self.must_be_listed) != (older.left_ms, older.must_be_listed)
+        (self.left_ms, self.must_be_listed, self.is_proved)
+            != (older.left_ms, older.must_be_listed, older.is_proved)
             || !self.news.iter().map(brief).eq(older.news.iter().map(brief))
     }
 
@@ -129,6 +132,7 @@ impl Webhook {
 
     /// It has taken the last poll's post. What has changed since then is still owed.
     pub fn handle_sent(&mut self) {
+        self.is_proved = true;
         let sent = self.news.extract_if(.., |_, it| it.is_posted);
         self.sent_ends.extend(sent.filter_map(|(_, it)| it.end));
         self.sent_ends.drain(..self.sent_ends.len().saturating_sub(MOST_ENDS));

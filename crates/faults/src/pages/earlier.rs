@@ -76,7 +76,8 @@ impl Pages {
         let mut pages = Self { base: head.base, debts, reading, ..Self::default() };
         for Record { tracked, meant, waived } in excuses.open.values() {
             let is_meant = tracked.expected && waived.as_ref().is_none_or(Vec::is_empty);
-            for matching in meant.clone().unwrap_or(Vec::from_iter(is_meant.then_some(Match::ANY))) {
+            for matching in meant.clone().unwrap_or(Vec::from_iter(is_meant.then_some(Match::ANY)))
+            {
                 pages.debts.accept(tracked.fault.cause.clone(), matching, network);
             }
         }
@@ -86,7 +87,9 @@ impl Pages {
         for alert in outbox.firing() {
             let Some(id) = alert.fault() else { continue };
             let is_own = |it: &&Alarm| {
-                it.alert.as_ref().is_some_and(|own| (own.fault(), own.position) == (Some(id), alert.position))
+                it.alert
+                    .as_ref()
+                    .is_some_and(|own| (own.fault(), own.position) == (Some(id), alert.position))
             };
             let own = Vec::from_iter(alarms.alarms.values().filter(is_own));
             let of_cause = excuses.open.get(id).map(|Record { tracked, .. }| {
@@ -137,7 +140,8 @@ impl Loss {
         network: &Network,
     ) -> Self {
         let (mut routes, mut excused, mut switch) = (Vec::new(), retired.to_vec(), None);
-        if let Some((header, addresses)) = shown.and_then(|it| Some((it.0.resolve(network)?, it.1))) {
+        if let Some((header, addresses)) = shown.and_then(|it| Some((it.0.resolve(network)?, it.1)))
+        {
             // One that is listed less its longer routes may lack any address but the witness's.
             let whole = addresses.iter().filter_map(|it| it.parse().ok());
             let all = whole.chain([Prefix::host(header.family, header.dst)]);
@@ -159,7 +163,9 @@ impl Loss {
         }
         let mut loss = Self { switch, ..Self::default() };
         for (vrf, dst) in routes {
-            let covers = |it: &Expect| it.kind == Kind::BlackHole && it.matching.covers(&Match::route(vrf, dst));
+            let covers = |it: &Expect| {
+                it.kind == Kind::BlackHole && it.matching.covers(&Match::route(vrf, dst))
+            };
             let own = loss.prefixes.entry(network.vrf_name(vrf).clone()).or_default();
             if !excused.iter().any(covers) && !own.iter().take(8).any(|it| it.covers(dst)) {
                 own.push(dst);

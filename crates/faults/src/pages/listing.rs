@@ -80,24 +80,31 @@ impl Sample {
     fn growth(&self, earlier: &[String], network: &Network) -> Vec<Sample> {
         let witness = &self.fault.witness;
         let listed = listed_headers(witness, network).zip(&witness.addresses);
-        let new = listed.filter(|(_, address)| !earlier.contains(address)).map(|(header, address)| {
-            let mut own = Sample { origin: Origin::Growth, ..self.clone() };
-            (own.fault.witness.addresses, own.fault.prefixes) = (vec![address.clone()], None);
-            own.fault.witness.header = header.named(network);
-            (own.probe, own.part) = (Probe::of(&own.fault.witness), part_of(&own.fault.witness, network));
-            // Its paths and its rule are another header's.
-            if own.header() != self.header() {
-                (own.fault.witness.paths, own.fault.witness.blame) = Default::default();
-            }
-            own
-        });
+        let new =
+            listed.filter(|(_, address)| !earlier.contains(address)).map(|(header, address)| {
+                let mut own = Sample { origin: Origin::Growth, ..self.clone() };
+                (own.fault.witness.addresses, own.fault.prefixes) = (vec![address.clone()], None);
+                own.fault.witness.header = header.named(network);
+                (own.probe, own.part) =
+                    (Probe::of(&own.fault.witness), part_of(&own.fault.witness, network));
+                // Its paths and its rule are another header's.
+                if own.header() != self.header() {
+                    (own.fault.witness.paths, own.fault.witness.blame) = Default::default();
+                }
+                own
+            });
         new.collect()
     }
 }
 
 impl Outage {
     /// Takes in what a sweep lists of it, if that is anything.
-    fn follow(&mut self, listing: &Listing, is_shared: impl Fn(&Name) -> bool, network: &Network) -> bool {
+    fn follow(
+        &mut self,
+        listing: &Listing,
+        is_shared: impl Fn(&Name) -> bool,
+        network: &Network,
+    ) -> bool {
         let kind = self.sample.probe.kind;
         self.sample.steps.retain(|step| !listing.owed_by(step, kind).is_empty());
         let owed = self.sample.steps.iter().flat_map(|step| listing.owed_by(step, kind));
@@ -110,10 +117,11 @@ impl Outage {
             self.sample.fault.witness.addresses = addresses;
             return true;
         }
-        let standing = [&self.id].into_iter().chain(&self.causes).find_map(|id| match is_shared(id) {
-            true => listing.cause_in(id, &self.sample.part),
-            false => listing.causes.get(id).map(|it| &it.fault),
-        });
+        let standing =
+            [&self.id].into_iter().chain(&self.causes).find_map(|id| match is_shared(id) {
+                true => listing.cause_in(id, &self.sample.part),
+                false => listing.causes.get(id).map(|it| &it.fault),
+            });
         standing.cloned().map(|it| self.show(it, network)).is_some()
     }
 
@@ -127,12 +135,14 @@ impl Outage {
             let prefix = crate::probes::prefix_of(it);
             !is_whole || listed.contains(it) || prefixes.iter().any(|all| Some(*all) == prefix)
         };
-        let left = Vec::from_iter(own.fault.witness.addresses.iter().filter(|it| is_listed(it)).cloned());
+        let left =
+            Vec::from_iter(own.fault.witness.addresses.iter().filter(|it| is_listed(it)).cloned());
         if left.is_empty() {
             own.part = part_of(&fault.witness, network);
         } else {
             let has_its_first = left.first() == own.fault.witness.addresses.first();
-            if fault.cause == own.fault.cause && has_its_first && own.fault.witness.blame.is_some() {
+            if fault.cause == own.fault.cause && has_its_first && own.fault.witness.blame.is_some()
+            {
                 fault.witness.blame.clone_from(&own.fault.witness.blame);
             }
             fault.witness.addresses = left;
@@ -174,11 +184,16 @@ impl Pages {
                 && match it.origin {
                     // The owed are sampled afresh, since their age is in the debts.
                     _ if !it.steps.is_empty() => true,
-                    Origin::Part | Origin::Growth => listing.cause_in(&id_of(&it.fault), &it.part).is_none(),
+                    Origin::Part | Origin::Growth => {
+                        listing.cause_in(&id_of(&it.fault), &it.part).is_none()
+                    }
                     _ => !listing.causes.contains_key(&id_of(&it.fault)),
                 }
         }));
-        gone.extend(self.samples.extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)));
+        gone.extend(
+            self.samples
+                .extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)),
+        );
         self.sample_listing(listing, &gone, network);
         // It can then page as soon as its waiver ends.
         let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
@@ -212,7 +227,10 @@ impl Pages {
         let mut ended = Vec::new();
         for mut outage in unlisted {
             let is_told = |id: &Name| self.outages.iter().any(|it| it.causes.contains(id));
-            let left = outage.causes.iter().filter_map(|id| listing.causes.get(id).filter(|_| !is_told(id)));
+            let left = outage
+                .causes
+                .iter()
+                .filter_map(|id| listing.causes.get(id).filter(|_| !is_told(id)));
             match left.map(|it| it.fault.clone()).next() {
                 Some(fault) => {
                     outage.show(fault, network);
@@ -230,7 +248,9 @@ impl Pages {
         let mut told = BTreeSet::new();
         for outage in &self.outages {
             outage.causes.iter().for_each(|id| telling.entry(id).or_default().push(outage));
-            told.extend(outage.sample.steps.iter().map(|it| (it.clone(), outage.sample.probe.kind)));
+            told.extend(
+                outage.sample.steps.iter().map(|it| (it.clone(), outage.sample.probe.kind)),
+            );
         }
         let mut sampled = BTreeMap::<Name, Vec<Probe>>::new();
         for sample in self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause) {

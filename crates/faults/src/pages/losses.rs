@@ -45,7 +45,8 @@ enum Source {
 impl Loss {
     /// `None` if nothing of it is owed.
     pub(super) fn of(sample: &Sample, debts: &Debts, network: &Network) -> Option<Self> {
-        let (mut loss, mut bytes) = (Self { switch: sample.opened.switch.clone(), ..Self::default() }, 0);
+        let (mut loss, mut bytes) =
+            (Self { switch: sample.opened.switch.clone(), ..Self::default() }, 0);
         for (vrf, prefix) in sample.steps.iter().flat_map(|it| debts.owed_by(it.position)) {
             bytes += prefix.to_string().len() + r#""","#.len();
             loss.is_cut_short = bytes > MOST_BYTES;

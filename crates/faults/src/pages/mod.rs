@@ -18,7 +18,7 @@ mod verdicts;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Name, Position, Scope, Waiver};
+use hopcheck_model::{Fault, Name, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
 use self::losses::Inherited;
@@ -69,6 +69,9 @@ pub struct Pages {
     /// The destinations that it listed for each of those that are worth an alert.
     #[serde(skip)]
     destinations: BTreeMap<Name, Vec<String>>,
+    /// The witnesses that it gave for those, which are newer than the samples'.
+    #[serde(skip)]
+    found: BTreeMap<Name, Fault>,
     /// A sample has fired or been dropped since the last sweep began.
     #[serde(skip)]
     is_stale: bool,
@@ -272,9 +275,12 @@ impl Pages {
         self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
         match asked.is_resynced {
             true => _ = self.inherited.drain(..asked.inherited),
-            false => self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true),
+            false => {
+                self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true)
+            }
         }
         self.listed = standing.iter().map(id_of).collect();
+        self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
         self.take_listing((found, watched), &asked, earlier, &network);
         self.drop_spare_samples();
         self.answered = Some(asked);

@@ -56,7 +56,8 @@ impl Outage {
         let is_of_its_cause = self.causes.contains(id)
             && (is_fresh || other.origin == Origin::Cause || own.shows(other));
         // A prefix that several switches withdraw is one outage, and is named after the first.
-        let is_lost_alike = other.is_lost_everywhere() && own.is_lost_everywhere() && own.shows(other);
+        let is_lost_alike =
+            other.is_lost_everywhere() && own.is_lost_everywhere() && own.shows(other);
         let is_owed_alike = !own.steps.is_disjoint(&other.steps);
         self.is_as_grave_as(other)
             && (is_of_its_step || is_of_its_cause || is_lost_alike || is_owed_alike)

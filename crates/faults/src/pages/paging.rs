@@ -7,7 +7,7 @@ use hopcheck_model::{Name, Network, Position, TrackedFault, Waiver};
 
 use super::{Loss, Pages};
 use crate::alerts::Alert;
-use crate::register::tracked;
+use crate::register::{id_of, tracked};
 use crate::waivers::covers;
 
 #[derive(Clone, Default)]
@@ -34,14 +34,19 @@ impl Pages {
         });
         let firing = self.outages.iter().map(|it| TrackedFault { pages: true, ..it.tracked() });
         let young = self.samples.iter().filter(|it| it.is_listed);
-        let young = young.map(|it| tracked(&it.fault, &it.opened, false));
+        let young = young.map(|it| {
+            let latest = self.found.get(&id_of(&it.fault)).filter(|_| it.steps.is_empty());
+            tracked(latest.unwrap_or(&it.fault), &it.opened, false)
+        });
         let mut faults = BTreeMap::<Name, TrackedFault>::new();
         for fault in firing.chain(young) {
             match faults.get_mut(&fault.id) {
                 Some(known) => {
                     let known = &mut known.fault.witness.addresses;
                     let listed = BTreeSet::from_iter(known.clone());
-                    known.extend(fault.fault.witness.addresses.into_iter().filter(|it| !listed.contains(it)));
+                    known.extend(
+                        fault.fault.witness.addresses.into_iter().filter(|it| !listed.contains(it)),
+                    );
                 }
                 None => _ = faults.insert(fault.id.clone(), fault),
             }
@@ -59,7 +64,7 @@ impl Pages {
 }
 
 impl Paging {
-    /// Marks those of an audit's faults that page or are waived. Ahead of them it puts those that no
+    /// Marks those of an audit's faults that page or are waived. After them it puts those that no
     /// audit lists, such as a prefix that is lost everywhere.
     pub fn complete(
         &self,
@@ -72,11 +77,13 @@ impl Paging {
             fault.pages = others.remove(&fault.id).is_some_and(|it| it.pages);
             let (witness, is_listed) = (&fault.fault.witness, self.listed.contains(&fault.id));
             let header = witness.header.resolve(network);
-            let waiver = in_force.iter().find(|it| covers([&it.expect].into_iter(), witness, header));
+            let waiver =
+                in_force.iter().find(|it| covers([&it.expect].into_iter(), witness, header));
             fault.waiver = waiver.filter(|_| !is_listed).map(|it| it.id.clone());
             fault.expected &= !is_listed;
         }
-        others.into_values().chain(audited).collect()
+        audited.extend(others.into_values().map(|it| TrackedFault { beyond_audit: true, ..it }));
+        audited
     }
 
     /// The ids that [`Self::complete`] lists whatever the audit has.

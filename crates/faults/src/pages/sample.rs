@@ -112,7 +112,9 @@ impl Sample {
 
     /// Whether it is a sweep's destinations that an older root cause has gained.
     pub fn is_gained(&self) -> bool {
-        matches!(self.origin, Origin::Part | Origin::Growth) && self.is_listed && self.steps.is_empty()
+        matches!(self.origin, Origin::Part | Origin::Growth)
+            && self.is_listed
+            && self.steps.is_empty()
     }
 
     pub fn is_due(&self, old_ms: u64, in_force: &[Waiver], network: &Network) -> bool {
@@ -178,7 +180,11 @@ impl Sample {
             let is_loop = fault.witness.kind == Kind::Loop;
             let hops = if is_loop { path.cycle() } else { path.hops.rchunks(1).next()? };
             let is_changed = hops.iter().any(|it| self.opened.switch.as_ref() == Some(&it.switch));
-            Some((fault.cause == self.fault.cause, is_changed, hops.iter().any(|it| is_shown(&it.switch))))
+            Some((
+                fault.cause == self.fault.cause,
+                is_changed,
+                hops.iter().any(|it| is_shown(&it.switch)),
+            ))
         };
         let own = faults.into_iter().filter(|it| it.witness.topic() == self.fault.witness.topic());
         own.max_by_key(nearness)
@@ -187,7 +193,8 @@ impl Sample {
 
 /// A port that isn't declared may well lead to where a header belongs that nothing else delivers.
 fn is_undeclared(witness: &Violation) -> bool {
-    witness.finding == Some(Row::DeadEnd) && witness.paths.iter().any(|it| it.end == End::UnlinkedPort)
+    witness.finding == Some(Row::DeadEnd)
+        && witness.paths.iter().any(|it| it.end == End::UnlinkedPort)
 }
 
 /// The destinations that a witness lists.

@@ -146,8 +146,7 @@ impl<'a> Replay<'a> {
         // The fault may have stood before, or stand still, for a header that is no probe.
         let moment = Moment { unsure: true, ..moment_of(placed, self.engine.network(), now_ms) };
         let network = &self.engine.network().clone();
-        let occasion =
-            Occasion { judgement, given, network };
+        let occasion = Occasion { judgement, given, network };
         let changed = self.changed_switches(&step);
         let mut due: BTreeSet<Header> = joining.iter().copied().collect();
         for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {

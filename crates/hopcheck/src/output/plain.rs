@@ -231,12 +231,22 @@ fn columns(hop: &Hop) -> [String; 3] {
 /// Follows the webhook's name.
 impl Display for Plain<'_, hopcheck_cluster::message::WebhookStatus> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let hopcheck_cluster::message::WebhookStatus { failure, failing_s, unsent, former } =
-            self.0;
+        let hopcheck_cluster::message::WebhookStatus {
+            failure,
+            failing_s,
+            unsent,
+            former,
+            unproved,
+        } = self.0;
         if *former {
             f.write_str("(a former one) ")?;
         }
         write!(f, "has {unsent} alerts waiting")?;
+        if *unproved && !*former && failure.is_none() {
+            f.write_str(
+                ", and is unproved: it has taken no post yet; try `hopcheck alerts --test`",
+            )?;
+        }
         let mut failure = failure.iter().map(Escaped);
         failure.try_for_each(|why| write!(f, ", and has failed for {failing_s} s: {why}"))
     }

@@ -1,6 +1,8 @@
 //! Faults that open and clear.
 
+use crate::harness::webhook::Pager;
 use crate::harness::{Cluster, Run, change, eventually, fabric, route};
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use std::net::Ipv6Addr;
 
@@ -171,4 +173,49 @@ fn an_audit_that_is_too_complex_is_unknown_in_files_and_on_a_cluster() {
     for run in [files, cluster.run("audit", &[], "")] {
         assert!(run.exits(3).stderr.contains("::/0 in default is too complex to audit"));
     }
+}
+
+#[test]
+fn a_prefix_that_is_lost_everywhere_is_listed_under_its_alerts_id() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&null("tor1", 1, "10.1.1.0/24")).exits(1);
+    cluster.run("audit", &[], "").exits(0);
+    let unheard = cluster.run("faults", &[], "").exits(1).json();
+    assert_eq!((unheard.len(), &unheard[0]["pages"]), (1, &Value::Null));
+    let mut pager = Pager::of(&cluster, "0s");
+    let alert = pager.until("firing", "10.1.1.0/24");
+    for flags in [&[][..], &["--quick"]] {
+        let listed = cluster.run("faults", flags, "").exits(1).json().remove(0);
+        assert_eq!((&listed["id"], &listed["id"]), (&alert["labels"]["fault"], &unheard[0]["id"]));
+        assert_eq!((&listed["pages"], &listed["beyond_audit"]), (&json!(true), &json!(true)));
+        assert_eq!(listed["opened"]["switch"], "tor1");
+    }
+    assert_eq!(cluster.status()["open_faults"], 1);
+    cluster.submit(&change("tor1", 2, &[route("10.1.1.0/24", &["h"])])).exits(0);
+    cluster.run("faults", &[], "").exits(0);
+}
+
+#[test]
+fn a_quick_list_is_not_known_while_the_verifiers_are_dead_or_behind() {
+    let mut cluster = Cluster::fabric(&["--verifiers", "1", "--replicas", "1"]);
+    let quick = |cluster: &Cluster| {
+        let run =
+            Run::new(cluster.dir.path(), &["faults", "--quick", "--server", &cluster.server], "");
+        (run.code, run.stdout.lines().last().unwrap().to_owned())
+    };
+    let until = |cluster: &Cluster, code, count: &str| {
+        let due = (code, format!("Open faults: {count}."));
+        eventually(&due.1, || (quick(cluster) == due).then_some(()));
+    };
+    let unknown = (3, "Open faults: not known.".to_owned());
+    until(&cluster, 0, "0");
+    cluster.signal("verifier1", Signal::SIGSTOP);
+    let line = null("spine1", 1, "10.1.2.0/24");
+    cluster.run("submit", &["--deadline-ms", "100", "-"], &line).exits(3);
+    assert_eq!(quick(&cluster), unknown);
+    cluster.kill("verifier1");
+    assert_eq!(quick(&cluster), unknown);
+    assert_eq!(cluster.status()["faults_may_be_missing"], true);
+    cluster.restart("verifier1");
+    until(&cluster, 1, "1");
 }

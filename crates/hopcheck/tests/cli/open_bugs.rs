@@ -1,8 +1,4 @@
-//! Known issues of the API and of webhooks. Each test asks for the right answer, and is expected to fail.
-
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
-use std::sync::{Arc, Mutex};
+//! Known issues of the API. Each test asks for the right answer, and is expected to fail.
 
 use hopcheck_api::{Change, SubmitOptions, SubmitRequest, VerdictJoiner, WatchRequest};
 use hopcheck_client::Stub;
@@ -10,7 +6,6 @@ use serde_json::json;
 
 use crate::harness::*;
 use crate::overload::sizes::stock_client;
-use crate::webhooks::{alert_to, until_failing};
 
 /// Sends one line in a call of its own, and returns its verdict.
 pub async fn call(
@@ -67,31 +62,4 @@ async fn a_stock_client_gets_a_verdict_with_very_long_witnesses() {
         cluster.run("watch", &["--from", "1", "--until", "1"], ""),
     ];
     assert!(by_command.iter().all(|it| it.json()[0]["violations"] == witnesses));
-}
-
-/// A healthy receiver may answer a probe in the same way.
-#[test]
-#[should_panic = "the webhook looks healthy"]
-fn a_receiver_with_a_wrong_path_shows_before_any_alert() {
-    let cluster = Cluster::fabric(&[]);
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}/typo", listener.local_addr().unwrap());
-    let status = Arc::new(Mutex::new("401 Unauthorized"));
-    let answer = status.clone();
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let head = BufReader::new(&stream).lines().map_while(Result::ok);
-            head.take_while(|it| !it.is_empty()).for_each(drop);
-            let status = answer.lock().unwrap();
-            _ = write!(stream, "HTTP/1.1 {status}\r\nconnection: close\r\n\r\n");
-        }
-    });
-    alert_to(&cluster, &[&url]).exits(0);
-    // The end of this failure shows that the next answer has been read.
-    until_failing(&cluster, "401 Unauthorized");
-    *status.lock().unwrap() = "404 Not Found";
-    let webhooks = eventually("it is probed again", || {
-        Some(cluster.status()["webhooks"].to_string()).filter(|it| !it.contains("Unauthorized"))
-    });
-    assert!(webhooks.contains("404 Not Found"), "the webhook looks healthy");
 }

@@ -392,3 +392,23 @@ fn lose_two_hosts_and_every_disk(after: &str) {
     resync_with(&cluster, "10.9.0.2");
     manager.until_firing(&["10.9.0.1/32"]);
 }
+
+/// A healthy receiver may answer a probe with 404 too, so only a post can tell.
+#[test]
+fn a_receiver_is_unproved_until_it_takes_a_post_and_a_trial_shows_a_wrong_path() {
+    let cluster = Cluster::fabric(&[]);
+    let listen = || TcpListener::bind("127.0.0.1:0").unwrap();
+    let (wrong, _) = webhook_that_answers(listen(), Some("404 Not Found"));
+    alert_to(&cluster, &[&wrong]).exits(0);
+    assert_eq!(cluster.status()["webhooks"][0]["unproved"], true);
+    let trial = cluster.run("alerts", &["--test"], "").exits(2).json();
+    assert_eq!(trial[0]["failure"], "it answered 404 Not Found");
+
+    let (right, posts) = webhook_that_answers(listen(), Some("200 OK"));
+    alert_to(&cluster, &[&right]).exits(0);
+    cluster.run("alerts", &["--test"], "").exits(0);
+    Pager::new(posts).until("resolved", "HopcheckTest");
+    eventually("it is proved", || {
+        (cluster.status()["webhooks"][0]["unproved"] == false).then_some(())
+    });
+}

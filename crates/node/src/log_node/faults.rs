@@ -204,12 +204,17 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
                 Some(register) => register,
                 None => Arc::new(lock(serving).await.0.register.clone()),
             };
-            let open = if cleared { Default::default() } else { tracked(serving, &register).await? };
+            let open =
+                if cleared { Default::default() } else { tracked(serving, &register).await? };
             (register, open)
         }
         false => {
             let (audit, register, _) = audit(serving, &mut lock(serving).await).await?;
-            let open = if cleared { Default::default() } else { audited(serving, &register, audit).await? };
+            let open = if cleared {
+                Default::default()
+            } else {
+                audited(serving, &register, audit).await?
+            };
             (register.into(), open)
         }
     };
@@ -217,7 +222,13 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         return Ok(register.cleared_faults().iter().map(line).collect());
     }
     let paging = serving.office.desk.pager.latest().unwrap_or_default();
-    let faults = paging.complete(faults, &in_force(serving).await?.0, &*serving.network()?);
+    let network = serving.network()?;
+    let mut faults = paging.complete(faults, &in_force(serving).await?.0, &network);
+    if let Some((_, at)) = paging.swept.filter(|_| faults.iter().any(|it| it.beyond_audit)) {
+        let seqs = serving.read(move |it| it.cut(at.max(it.oldest()))).await?;
+        let others = faults.iter_mut().filter(|it| it.beyond_audit);
+        others.for_each(|it| super::past::fill_seqs(&mut it.fault.witness.paths, &network, &seqs));
+    }
     let unswept = paging.too_complex.iter().filter(|it| !register.too_complex.contains(it));
     gaps.extend(too_complex(&Vec::from_iter(unswept.cloned())));
     Ok(faults.iter().map(line).chain(gaps).collect())
@@ -262,7 +273,8 @@ async fn tracked(serving: &Serving<'_>, register: &Register) -> Result<Open, Sto
 async fn audited(serving: &Serving<'_>, register: &Register, audit: Audit) -> Result<Open, Stop> {
     let through = register.through;
     serving.office.desk.pager.await_a_sweep().await;
-    let count = move |it: &Ledger| super::past::unmodelled_switches(it, &[through], &Scope::everything());
+    let count =
+        move |it: &Ledger| super::past::unmodelled_switches(it, &[through], &Scope::everything());
     let gaps = [too_complex(&audit.too_complex), unmodelled(serving.read(count).await?)];
     let (waivers, now_ms) = in_force(serving).await?;
     Ok((register.annotate(audit.faults, &waivers, now_ms), gaps.into_iter().flatten().collect()))

@@ -96,6 +96,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Trust(order) => trust(serving, order).await?,
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
+        Inquiry::TestAlerts => super::alerts::test(serving).await?,
     };
     lines.extend(blind);
     serving.send(Reply::Lines(lines)).await

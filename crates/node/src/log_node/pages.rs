@@ -141,8 +141,14 @@ pub async fn upgrade(serving: &Background<'_>) {
 
 /// Never returns.
 pub async fn follow(serving: &Background<'_>) {
-    let (pages, now): (Pages, _) = (load(&serving.node.ledger, BLOB).unwrap_or_default(), Instant::now());
-    serving.office.desk.pager.latest.send_replace(Some(pages.paging(&serving.node.ledger.head()).into()));
+    let (pages, now): (Pages, _) =
+        (load(&serving.node.ledger, BLOB).unwrap_or_default(), Instant::now());
+    serving
+        .office
+        .desk
+        .pager
+        .latest
+        .send_replace(Some(pages.paging(&serving.node.ledger.head()).into()));
     let mut driver = Driver {
         stored: pages.clone(),
         pages: Arc::new(pages.into()),
@@ -192,7 +198,11 @@ struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    async fn round(&mut self, serving: &'a Background<'_>, answer: Option<Answer>) -> Result<(), Stop> {
+    async fn round(
+        &mut self,
+        serving: &'a Background<'_>,
+        answer: Option<Answer>,
+    ) -> Result<(), Stop> {
         let (ledger, pager) = (&serving.node.ledger, &serving.office.desk.pager);
         let mut swept = None;
         if let Some(answer) = answer {
@@ -210,7 +220,9 @@ impl<'a> Driver<'a> {
             let mut pages = self.pages.lock();
             match lost {
                 Lost::Record(lost) => pages.handle_lost(*lost),
-                Lost::Alerts(all) => all.into_iter().for_each(|(loss, ms)| pages.handle_lost_alert(loss, ms)),
+                Lost::Alerts(all) => {
+                    all.into_iter().for_each(|(loss, ms)| pages.handle_lost_alert(loss, ms))
+                }
             }
             self.answered.push(giver);
             self.has_changed = true;
@@ -254,7 +266,9 @@ impl<'a> Driver<'a> {
             let mut pages = pages.lock();
             swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it))?;
             let start = thread_time();
-            pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK).map(|()| thread_time())
+            pages
+                .look(&ledger, &conditions, &|| thread_time() > start + LOOK)
+                .map(|()| thread_time())
         });
         let spent = looked.await.ok_or(Stop::Retry)??;
         self.look_at = Instant::now() + spent * LOOK_PAUSE_FACTOR;
@@ -289,7 +303,9 @@ impl<'a> Driver<'a> {
         let pause = match conditions.after_ms {
             _ if !self.waiting.is_empty() => Duration::ZERO,
             Some(_) if pages.has_other_terms(&head, &conditions) => Duration::ZERO,
-            Some(_) if pages.is_paging() => (self.sweep_took * PAGING_PAUSE_FACTOR).min(LONGEST_PAUSE),
+            Some(_) if pages.is_paging() => {
+                (self.sweep_took * PAGING_PAUSE_FACTOR).min(LONGEST_PAUSE)
+            }
             Some(_) => (self.sweep_took * AUDIT_PAUSE_FACTOR).min(LONGEST_PAUSE),
             None if desk.tracking.is_calm.load(Ordering::Relaxed)
                 || desk.pager.is_missed.load(Ordering::Relaxed)

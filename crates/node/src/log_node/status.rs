@@ -13,7 +13,8 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     status.leader = node.name.clone();
     let ancestry = super::restores::ancestry(node);
     (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
-    (status.open_faults, status.faults_may_be_missing) = super::faults::count(node, office, &status);
+    (status.open_faults, status.faults_may_be_missing) =
+        super::faults::count(node, office, &status);
     status.webhooks = office.desk.delivery.statuses(&node.ledger);
     status.retained_from = node.ledger.oldest();
     status.history_cut_short = node.ledger.is_cut_short();

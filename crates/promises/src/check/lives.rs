@@ -4,7 +4,7 @@
 //! has no finding of its kind, and as there if a true witness settles its cause.
 
 use super::history::History;
-use super::reads::{parse_all, place_of, places_of};
+use super::reads::{parse_all, place_of, places_of, split_off_beyond_audit};
 use super::{Findings, Promise, show};
 use crate::record::{Event, Way};
 use crate::world::Mix;
@@ -37,6 +37,8 @@ pub fn check(history: &History, findings: &Findings) {
     for (index, event) in history.record.iter() {
         let Event::Replied(id, lines) = event else { continue };
         if matches!(history.record.request(*id).way, Way::Faults | Way::ClearedFaults) {
+            // Only an audit's faults have histories.
+            let (lines, _) = &split_off_beyond_audit(lines);
             match parse_all::<Life>(lines).and_then(|it| Ok((it, parse_all::<Fault>(lines)?))) {
                 Ok((listed, faults)) => {
                     for (Life { id, opened, cleared }, fault) in listed.into_iter().zip(faults) {

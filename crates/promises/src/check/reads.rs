@@ -105,7 +105,28 @@ fn tables(history: &History, position: Position, lines: &[String]) -> Result<(),
     }
 }
 
+/// The lines of a list of faults that an audit has too, and the others.
+pub fn split_off_beyond_audit(lines: &[String]) -> (Vec<String>, Vec<String>) {
+    let is_beyond =
+        |it: &String| it.parse::<serde_json::Value>().is_ok_and(|it| it["beyond_audit"] == true);
+    lines.iter().cloned().partition(|it| !is_beyond(it))
+}
+
+/// Such a fault's header has findings of its kind on some cut in the call's time, delivered or not.
+fn stood_in_time(history: &History, earliest: Position, event: usize, fault: &Fault) -> bool {
+    let first = history.count_through(earliest);
+    let (mut oracle, mut seqs) = history.after(first);
+    let mut later = history.entries[first..].iter().take_while(|entry| entry.request < event);
+    let Some(header) = fault.witness.header.resolve(&history.network) else { return false };
+    while oracle.all_findings_of(&header).iter().all(|it| it.kind != fault.witness.kind) {
+        let Some(entry) = later.next() else { return false };
+        history.advance(&mut oracle, &mut seqs, &entry.step);
+    }
+    true
+}
+
 /// They are an audit, and the change that opened each is one of the history's, and left such a fault.
+/// Any others say that they are beyond an audit, and stand.
 fn open_faults(
     history: &History,
     earliest: Position,
@@ -124,6 +145,11 @@ fn open_faults(
         seq: Option<Seq>,
         #[serde(default)]
         or_before: bool,
+    }
+    let (lines, others) = &split_off_beyond_audit(lines);
+    let others: Vec<Fault> = parse_all(others)?;
+    if let Some(false_one) = others.iter().find(|it| !stood_in_time(history, earliest, event, it)) {
+        return Err(format!("from position {earliest} on, {} didn't stand", show(false_one)));
     }
     let mut blamed = BTreeSet::new();
     for Open { kind, opened: Opened { position, switch, seq, or_before } } in parse_all(lines)? {

@@ -60,7 +60,10 @@ fn an_outage_after_a_storm_of_unsafe_changes_pages_at_once_and_those_within_it_p
     flap(&mut scene, 1500);
     scene.world.submit("tor2", vec![route(HOSTS[1], "discard".into())]);
     (0..2).for_each(|_| scene.round());
-    assert_eq!(scene.leader.paged("destinations"), ["10.0.0.5/32", "10.0.0.6/32", "10.0.0.7/32"].into());
+    assert_eq!(
+        scene.leader.paged("destinations"),
+        ["10.0.0.5/32", "10.0.0.6/32", "10.0.0.7/32"].into()
+    );
     scene.leader.fail_over();
     assert_eq!(scene.settle(), 3);
 }

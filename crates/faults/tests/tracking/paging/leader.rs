@@ -168,13 +168,25 @@ impl Leader {
     /// Has the shards sweep, if that is needed. Their answer waits for the next round.
     pub fn sweep(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
         let (head, conditions) = (ledger.head(), self.conditions(waivers, now_ms));
-        if self.swept.is_none() && !self.is_overtaxed && self.pages.needs_a_sweep(&head, &conditions) {
+        if self.swept.is_none()
+            && !self.is_overtaxed
+            && self.pages.needs_a_sweep(&head, &conditions)
+        {
             let sweep = self.pages.begin_sweep(&head, &conditions).into_sweep(ledger).unwrap();
             let swept = sweep.run_on(ledger, &self.cuts).unwrap();
             for Found { fault, origin, .. } in &swept.found {
                 let (addresses, header) = (&fault.witness.addresses, fault.witness.header.dst);
-                let origin = match origin { Origin::Cause => "stands".into(), Origin::Owed(it) => format!("owed {it}"), Origin::Gained(it, _) => format!("gained {it}") };
-                println!("    swept {}: {} {:?} {header}, {origin}", sweep.at, fault.cause, &addresses[..addresses.len().min(4)]);
+                let origin = match origin {
+                    Origin::Cause => "stands".into(),
+                    Origin::Owed(it) => format!("owed {it}"),
+                    Origin::Gained(it, _) => format!("gained {it}"),
+                };
+                println!(
+                    "    swept {}: {} {:?} {header}, {origin}",
+                    sweep.at,
+                    fault.cause,
+                    &addresses[..addresses.len().min(4)]
+                );
             }
             self.swept = Some(swept);
         }
@@ -213,7 +225,10 @@ impl Leader {
                 }
                 if self.paged.remove(&labels).is_some() != is_firing {
                     let (status, about) = (&alert["status"], &alert["annotations"]);
-                    println!("    {status} at {now_ms}: {} {} {}", about["summary"], about["destinations"], about["opened"]);
+                    println!(
+                        "    {status} at {now_ms}: {} {} {}",
+                        about["summary"], about["destinations"], about["opened"]
+                    );
                 }
                 self.paged.extend(is_firing.then(|| (labels, alert.clone())));
             }

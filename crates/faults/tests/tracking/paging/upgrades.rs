@@ -25,8 +25,13 @@ fn upgrade(scene: &mut Scene, verdicts: &[(u64, Judgement, Value)], meant: Optio
     let route = |it: &&str| Match::route(VrfId(0), it.parse().unwrap());
     let meant = serde_json::to_string(&meant.map(|all| Vec::from_iter(all.iter().map(route))));
     let faults = serde_json::to_string(&scene.leader.tracker.register).unwrap();
-    let faults = faults.replace(r#""probes":"#, &format!(r#""meant":{},"probes":"#, meant.unwrap()));
-    scene.leader.upgrade(&ledger, json!({"through": ledger.head().stored, "alarms": alarms}), &faults);
+    let faults =
+        faults.replace(r#""probes":"#, &format!(r#""meant":{},"probes":"#, meant.unwrap()));
+    scene.leader.upgrade(
+        &ledger,
+        json!({"through": ledger.head().stored, "alarms": alarms}),
+        &faults,
+    );
 }
 
 fn each(hosts: &[&str], action: Value) -> Vec<Value> {

@@ -23,6 +23,9 @@ pub struct Args {
     /// Resolve the alerts that fire, and send no more
     #[arg(long, conflicts_with = "webhook")]
     off: bool,
+    /// Post the alert HopcheckTest to each webhook, and fail unless all take it
+    #[arg(long, conflicts_with_all = ["webhook", "off"])]
+    test: bool,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +54,7 @@ impl Args {
             webhook: urls.next().or(self.off.then(String::new)),
             more_webhooks: urls.collect(),
             after_ms: self.after.as_millis().try_into()?,
+            test: self.test,
         };
         let lines = self
             .server
@@ -67,6 +71,11 @@ impl Args {
         for Webhook { url, status } in &webhooks {
             plain += &format!("\n  {} {}", Escaped(url), Plain(status));
         }
-        Ok(printer.either(&answer, plain)?)
+        printer.either(&answer, plain)?;
+        if self.test {
+            anyhow::ensure!(answer["failure"].is_null(), "a webhook didn't take the trial");
+            printer.text(format_args!("Each has taken the trial."))?;
+        }
+        Ok(())
     }
 }

@@ -96,7 +96,8 @@ impl Overview<'_> {
     fn alerts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let is_on = self.0.webhooks.iter().any(|it| !it.former);
         write!(f, "\nAlerts are {}.", if is_on { "on" } else { "off" })?;
-        let mut troubled = (1..).zip(&self.0.webhooks).filter(|(_, it)| it.failure.is_some());
+        let mut troubled =
+            (1..).zip(&self.0.webhooks).filter(|(_, it)| it.failure.is_some() || it.unproved);
         troubled.try_for_each(|(number, it)| write!(f, "\n  webhook {number} {}", Plain(it)))
     }
 

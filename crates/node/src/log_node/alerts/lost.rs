@@ -151,9 +151,11 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// The files of other generations, each with its blob's name.
 fn others(folder: &Path, own: u64) -> io::Result<Vec<(&'static str, PathBuf)>> {
-    let paths: Vec<PathBuf> = fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
+    let paths: Vec<PathBuf> =
+        fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
     let is_of = |name: &str, path: &Path| {
-        let number = path.file_name().and_then(|it| it.to_str()?.strip_prefix(name)?.strip_prefix('-'));
+        let number =
+            path.file_name().and_then(|it| it.to_str()?.strip_prefix(name)?.strip_prefix('-'));
         number.and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it != own)
     };
     let all = BLOBS.into_iter().flat_map(|name| paths.iter().map(move |path| (name, path.clone())));

@@ -7,9 +7,10 @@ mod web;
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use hopcheck_cluster::message::{AlertSettings, WebhookStatus};
 use hopcheck_cluster::{Leader, Order, Taken};
-use hopcheck_faults::Outbox;
+use hopcheck_faults::{Notification, Outbox, is_alertmanager};
 use hopcheck_ledger::{Entry, Ledger};
 use serde_json::json;
 use tokio::sync::watch;
@@ -19,9 +20,11 @@ pub use self::unmodelled::follow_unmodelled;
 use super::faults;
 use super::inquiries::line;
 use super::requests::{Serving, Stop};
+use crate::process::blocking;
 
 const BLOB: &str = "alerts";
 const OUTBOX_BLOB: &str = "outbox";
+const DRILL: &str = "nothing is posted, since this cluster is a drill";
 const MOST_WEBHOOKS: usize = 16;
 /// A change of the settings waits this long for former webhooks to be tried: for a post that is
 /// under way, and the next.
@@ -35,6 +38,8 @@ pub struct Delivery {
     /// The URLs of the settings that it follows, and every webhook that it posts to.
     webhooks: watch::Sender<(Vec<String>, ByUrl)>,
     unmodelled: watch::Sender<Option<std::sync::Arc<hopcheck_cluster::UnmodelledIndex>>>,
+    /// The URLs that have taken a trial, until the outbox has noted that.
+    proved: parking_lot::Mutex<Vec<String>>,
     lost: parking_lot::Mutex<Vec<lost::Handover<Outbox>>>,
 }
 
@@ -48,7 +53,8 @@ impl Delivery {
         let known = &self.webhooks.borrow().1;
         let current = urls.iter().map(|url| {
             let status = known.iter().find(|it| it.0 == *url).map(|it| it.1.clone());
-            (url.clone(), WebhookStatus { former: false, ..status.unwrap_or_default() })
+            let status = status.unwrap_or(WebhookStatus { unproved: true, ..Default::default() });
+            (url.clone(), WebhookStatus { former: false, ..status })
         });
         let former = known.iter().filter(|(url, it)| it.former && !urls.contains(url));
         current.chain(former.cloned()).collect()
@@ -93,19 +99,49 @@ pub async fn serve(
         _ = tokio::time::timeout(FAREWELL, are_tried).await;
     }
     let settings = settings(&serving.node.ledger);
-    let all = delivery.of(&settings.urls());
+    Ok(describe(&settings, &delivery.of(&settings.urls())))
+}
+
+/// Posts a trial to each webhook, whose failure then says how that went.
+pub async fn test(serving: &Serving<'_>) -> Result<Vec<String>, Stop> {
+    let (settings, delivery) = (settings(&serving.node.ledger), &serving.office.desk.delivery);
+    if settings.urls().is_empty() {
+        return Err("alerts are off; set a webhook first".to_owned().into());
+    }
+    if super::restores::is_drill(serving.node) {
+        return Err(DRILL.to_owned().into());
+    }
+    let (_, now_ms) = faults::in_force(serving).await?;
+    let mut all = delivery.of(&settings.urls());
+    let trials = all.iter_mut().filter(|(_, it)| !it.former).map(async |(url, status)| {
+        let own = url.clone();
+        let posted = blocking(move || {
+            let mut posts = Notification::trial(is_alertmanager(&own), now_ms).into_iter();
+            posts.try_for_each(|body| web::post(&own, line(&body)))
+        });
+        status.failure = posted.await.unwrap_or_else(|_| Err("the call broke off".into())).err();
+        if status.failure.is_none() {
+            status.unproved = false;
+            delivery.proved.lock().push(url.clone());
+        }
+    });
+    join_all(trials).await;
+    Ok(describe(&settings, &all))
+}
+
+fn describe(settings: &AlertSettings, all: &ByUrl) -> Vec<String> {
     let failure = all.iter().filter(|it| !it.1.former).find_map(|it| it.1.failure.as_ref());
     let webhooks = all.iter().map(|(url, status)| {
         let mut described = json!(status);
         described["url"] = json!(url);
         described
     });
-    Ok(vec![line(&json!({
+    vec![line(&json!({
         "webhook": settings.webhook,
         "after_ms": settings.after_ms,
         "failure": failure,
         "webhooks": Vec::from_iter(webhooks),
-    }))])
+    }))]
 }
 
 fn check(urls: &[String]) -> Result<(), String> {

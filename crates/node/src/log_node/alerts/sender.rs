@@ -13,7 +13,7 @@ use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
 use hopcheck_model::Position;
 use tokio::time::{Instant, sleep};
 
-use super::{ByUrl, OUTBOX_BLOB, settings, stored_outbox, web};
+use super::{ByUrl, DRILL, OUTBOX_BLOB, settings, stored_outbox, web};
 use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
 use crate::log_node::lineage;
@@ -127,7 +127,9 @@ impl Sender {
             let unmodelled = delivery.unmodelled.borrow().clone();
             self.outbox.update(&Situation {
                 paging: &paging,
-                unswept_ms: pager.unswept_for().map(|it| now_ms.saturating_sub(it.as_millis() as u64)),
+                unswept_ms: pager
+                    .unswept_for()
+                    .map(|it| now_ms.saturating_sub(it.as_millis() as u64)),
                 register: &tracking.latest().unwrap_or_default(),
                 waivers: &waivers,
                 accepted: &accepted,
@@ -139,6 +141,7 @@ impl Sender {
                 now_ms,
             });
         }
+        delivery.proved.lock().drain(..).for_each(|url| self.outbox.handle_proved(&url));
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
         lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
         pager.hand_over_losses(self.outbox.take_losses(&*serving.network()?)).await?;
@@ -170,7 +173,7 @@ impl Sender {
 
     /// Each webhook shows as failing.
     fn show_a_drill(&self, serving: &Background<'_>, urls: Vec<String>) {
-        let failure = Some("nothing is posted, since this cluster is a drill".to_owned());
+        let failure = Some(DRILL.to_owned());
         let failing_s = self.began.elapsed().as_secs();
         let status = WebhookStatus { failure, failing_s, ..Default::default() };
         let statuses = urls.iter().map(|url| (url.clone(), status.clone())).collect();
@@ -217,6 +220,8 @@ impl Sender {
                 }
                 self.outbox.handle_listed(&url, listed.unwrap_or_default(), source, now_ms);
             }
+            // An Alertmanager's probe is a post.
+            Ok(Answer::Alive) if is_alertmanager(&url) => self.outbox.handle_proved(&url),
             Ok(Answer::Alive) => {}
             Err(reason) => {
                 if before.as_ref().is_none_or(|it| it.0 != reason) {
@@ -236,6 +241,7 @@ impl Sender {
                 failing_s: failure.map_or(0, |it| it.1.elapsed().as_secs()),
                 unsent: it.owed as u64,
                 former: it.is_former,
+                unproved: !it.is_proved,
             };
             (it.url.to_owned(), status)
         });
