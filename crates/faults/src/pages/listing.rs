@@ -194,7 +194,7 @@ impl Pages {
             self.samples
                 .extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)),
         );
-        self.sample_listing(listing, &gone, network);
+        self.sample_listing(listing, &gone);
         // It can then page as soon as its waiver ends.
         let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
         self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));

@@ -55,6 +55,8 @@ pub(super) struct Acceptances<'a> {
     wanted: Scope,
     /// The first keys of classes that have been replayed, with their last keys.
     decided: BTreeMap<Key, KeyRange>,
+    /// What the steps may have brought into or out of an acceptance, less those classes.
+    undecided: Scope,
     replayed: BTreeSet<Header>,
     pub current: Vec<Accepted>,
 }
@@ -74,6 +76,7 @@ struct Sight {
     /// Those that an audit lists.
     listed: Vec<Fault>,
     findings: Vec<Finding>,
+    is_delivered: bool,
 }
 
 impl<'a> Acceptances<'a> {
@@ -85,7 +88,7 @@ impl<'a> Acceptances<'a> {
         wanted: Scope,
     ) -> Self {
         let old = accepted.iter().map(|it| (it.cause.clone(), Arc::new(it.headers.clone())));
-        let (decided, replayed) = Default::default();
+        let (decided, undecided, replayed) = Default::default();
         let old = old.collect();
         Self {
             window,
@@ -95,6 +98,7 @@ impl<'a> Acceptances<'a> {
             witnesses,
             wanted,
             decided,
+            undecided,
             replayed,
             current: accepted,
         }
@@ -142,7 +146,9 @@ impl<'a> Acceptances<'a> {
         let decided = headers.iter().filter_map(|it| class_of(Key::of(it)));
         self.decided.extend(decided.map(|class| (class.first, class)));
         // What was rerouted is accepted again only if a replay says so.
-        let doubted = union([&suspended, &self.decided.values().copied().collect()]);
+        let decided = self.decided.values().copied().collect();
+        self.undecided = difference(&whole, &decided);
+        let doubted = union([&suspended, &decided]);
         for it in &mut self.current {
             it.headers.within = difference(&it.headers.within, &doubted);
         }
@@ -221,7 +227,6 @@ impl<'a> Acceptances<'a> {
         let trails = self.follow(&mut replay, &headers);
         self.replayed.extend(headers);
 
-        let decided = Scope::from_iter(self.decided.values().copied());
         let mut generalised = BTreeSet::new();
         for Trail { header, meant, seen } in trails {
             let class = self.decided.range(..=Key::of(&header)).next_back().map(|it| *it.1);
@@ -243,7 +248,7 @@ impl<'a> Acceptances<'a> {
                     Scope::from(class.unwrap_or_else(|| listed_range(&header, &fault)));
                 if generalised.insert((fault.cause.clone(), Arc::as_ptr(all) as usize)) {
                     let alike = intersection(&all.within, &reach_of(&header, &fault.witness));
-                    within = union([&within, &difference(&alike, &decided)]);
+                    within = union([&within, &intersection(&alike, &self.undecided)]);
                 }
                 let headers = Headers { matching: all.matching, within };
                 self.current.push(Accepted { cause: fault.cause, headers });
@@ -388,8 +393,7 @@ fn has(faults: &[Fault], cause: &str) -> bool {
 impl Sight {
     /// Whether a verdict would call one of its findings new.
     fn has_news_for(&self, before: &Sight, topic: (Kind, Option<&Name>)) -> bool {
-        let mut listed = self.listed.iter().chain(&before.listed);
-        let is_wanted = listed.any(|it| it.witness.finding == Some(Row::At));
+        let is_wanted = self.is_delivered || before.is_delivered;
         let counts =
             |it: &Finding| it.kind != Kind::BlackHole || it.row == Row::DeadEnd || is_wanted;
         let mut own = self.findings.iter().filter(|it| (it.kind, it.intent.as_ref()) == topic);
@@ -430,7 +434,9 @@ impl Replay {
             false => self.oracle.findings_from(header, &switches)?,
         };
         findings.sort_unstable();
-        Some(Sight { faults, listed, findings })
+        let is_delivered =
+            self.oracle.ends_from(header, &switches).iter().any(|it| it.1 == End::Delivered);
+        Some(Sight { faults, listed, findings, is_delivered })
     }
 }
 
