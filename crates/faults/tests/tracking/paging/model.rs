@@ -37,6 +37,7 @@ struct Debt {
     lost: Prefix,
     /// The switch that withdrew it on purpose, and the length of the route that this replaced.
     retired: Option<(SwitchId, u8)>,
+    is_in_doubt: bool,
 }
 
 #[derive(Clone)]
@@ -66,12 +67,29 @@ impl Model {
     }
 
     /// The waiver was granted for something that had paged.
-    pub fn note_retiring(&mut self, Expect { kind, matching, .. }: &Expect) {
-        for (header, facts) in self.facts.iter_mut().filter(|_| *kind == Kind::BlackHole) {
-            let is_just =
-                |it: &mut Debt| matching.dst.is_some_and(|dst| it.lost.covers(dst.enclosing()));
-            facts.debt.take_if(|it| matching.holds(header) && is_just(it));
+    pub fn note_retiring(&mut self, waiver: &Expect) {
+        self.just(waiver).for_each(|it| it.debt = None);
+    }
+
+    /// It was granted when some of that may have paged, or may not.
+    pub fn note_perhaps_retiring(&mut self, waiver: &Expect) {
+        self.just(waiver).flat_map(|it| &mut it.debt).for_each(|it| it.is_in_doubt = true);
+    }
+
+    /// Settles such doubts.
+    pub fn learn_what_was_retired(&mut self, is_retired: impl Fn(&Header) -> bool) {
+        for (header, facts) in &mut self.facts {
+            facts.debt.take_if(|it| std::mem::take(&mut it.is_in_doubt) && is_retired(header));
         }
+    }
+
+    /// The headers whose lost prefix the waiver is just for.
+    fn just(&mut self, waiver: &Expect) -> impl Iterator<Item = &mut Facts> {
+        let Expect { kind, matching, .. } = *waiver;
+        let dst = matching.dst.filter(|_| kind == Kind::BlackHole).map(|it| it.enclosing());
+        self.facts.iter_mut().filter(move |it| matching.holds(it.0)).map(|it| it.1).filter(
+            move |facts| facts.debt.as_ref().zip(dst).is_some_and(|(it, dst)| it.lost.covers(dst)),
+        )
     }
 
     /// A missing route that counts for nothing is no longer anyone's intent.
@@ -134,8 +152,14 @@ impl Facts {
         } else if let Some(&rack) = old.claimers(header).first() {
             let claimed = old.route(rack, header).unwrap().0;
             let longer = new.route(rack, header).map(|it| it.0).filter(|it| claimed.covers(*it));
-            let debt =
-                Debt { since, rack, claimed, lost: longer.unwrap_or(claimed), retired: None };
+            let debt = Debt {
+                since,
+                rack,
+                claimed,
+                lost: longer.unwrap_or(claimed),
+                retired: None,
+                is_in_doubt: false,
+            };
             self.debt = (expected.is_empty() && link_owner(header) != Some(rack)).then_some(debt);
         } else if let Some(debt) = &mut self.debt {
             debt.retired.take_if(|(switch, length)| new.leads_on(*switch, header, *length));

@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 
 use hopcheck_faults::stored;
-use hopcheck_faults::sweep::{Debts, Origin, Sweep, Swept};
+use hopcheck_faults::sweep::{Debts, Found, Origin, Sweep, Swept};
 use hopcheck_model::{Expect, Header, Key, KeyRange, Kind, Prefix, Scope, Waiver};
 use rand::prelude::*;
 
+use super::alerts::brief;
 use super::model::Model;
 use super::world::{World, forgetful, headers};
 
@@ -46,9 +47,7 @@ fn check(seed: u64, counts: &mut Counts) {
         } else {
             let (step, judgement) = world.step();
             let position = world.ledger().head().position;
-            let expects = Vec::from_iter(
-                step.expectations().map(|it| (it.kind, it.matching.dst.map(|it| it.enclosing()))),
-            );
+            let expects = Vec::from_iter(step.expectations().map(brief));
             println!(
                 "{position}: {:?} {:?} {expects:?}: {}",
                 Vec::from_iter(step.ops()),
@@ -98,7 +97,7 @@ fn compare(swept: &Swept, model: &Model, waivers: &[Expect], place: &str, counts
     let owing: BTreeSet<(_, Kind)> =
         owing.flat_map(|(since, all)| all.iter().map(move |it| (since, it.0))).collect();
     for &(step, kind) in &owing {
-        let is_its = |it: &&_| matches!(it, hopcheck_faults::sweep::Found { origin: Origin::Owed(since), fault, .. } if since.position == step && fault.witness.kind == kind);
+        let is_its = |it: &&_| matches!(it, Found { origin: Origin::Owed(since), fault, .. } if since.position == step && fault.witness.kind == kind);
         assert_eq!(swept.found.iter().filter(is_its).count(), 1, "{place}: {step} {kind}");
     }
     let kinds = BTreeSet::from_iter(swept.found.iter().map(|it| it.fault.witness.kind));

@@ -33,7 +33,6 @@ const PREFIXES: [&str; 9] = [
     "10.0.0.3",
     "10.0.0.5",
 ];
-pub const SECOND_RACK: &str = PREFIXES[2];
 pub const LINK_SUBNETS: [&str; 2] = ["10.0.0.0", "10.0.0.4"];
 /// tor1 may translate it into one of tor2's.
 pub const OUTSIDE: &str = "10.0.0.8";
@@ -154,9 +153,9 @@ impl World {
         self.machine.ledger()
     }
 
-    pub fn causes_of(&mut self, (header, kind): (Header, Kind)) -> Vec<String> {
-        let faults = self.engine.faults_of(&header).unwrap().into_iter();
-        faults.filter(|it| it.witness.kind == kind).map(|it| it.cause).collect()
+    /// Whether an audit would list a fault for the header.
+    pub fn has_faults(&mut self, header: &Header) -> bool {
+        !self.engine.faults_of(header).unwrap().is_empty()
     }
 
     /// Grants a waiver, or ends one.

@@ -1,0 +1,267 @@
+//! What a webhook is told equals what the model pages: through expects, waivers, flaps, edits,
+//! rewrites, failovers, retention and any cut of shards.
+//!
+//! - Once all has stood long enough, every header that must page has an alert, and every alert
+//!   has such a header.
+//! - No alert begins before some finding of its kind has stood long enough.
+//! - While a header goes on having to page, its kind never stops firing, even for a round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_faults::Limits;
+use hopcheck_faults::sweep::LOST;
+use hopcheck_model::{Expect, Header, Key, Kind, Prefix};
+use rand::prelude::*;
+use serde_json::Value;
+
+use super::leader::{AFTER_MS, Leader};
+use super::model::{Cause, Model};
+use super::world::{World, forgetful, headers};
+
+const KINDS: [Kind; 2] = [Kind::Loop, Kind::BlackHole];
+
+struct Run {
+    world: World,
+    leader: Leader,
+    model: Model,
+    now_ms: u64,
+    /// Since when each header has had a finding of each kind, with no break.
+    since_ms: BTreeMap<(Header, Kind), u64>,
+    /// Those that had an alert when last compared, and have had to page ever since.
+    told: BTreeSet<(Header, Kind)>,
+    place: String,
+}
+
+impl Run {
+    fn waivers(&self) -> Vec<Expect> {
+        self.world.waivers.iter().map(|it| it.expect.clone()).collect()
+    }
+
+    fn paging(&self) -> BTreeMap<(Header, Kind), BTreeSet<Cause>> {
+        let mut paging = BTreeMap::<_, BTreeSet<_>>::new();
+        for (header, causes) in self.model.paging(&self.waivers()) {
+            causes
+                .into_iter()
+                .for_each(|it| _ = paging.entry((header, it.0)).or_default().insert(it));
+        }
+        paging
+    }
+
+    fn happen(&mut self) {
+        match self.world.rng.random_range(0..10) {
+            0 => {
+                println!("a new leader");
+                self.leader.fail_over();
+            }
+            1 | 2 => {
+                let before = self.world.waivers.len();
+                self.world.toggle_waiver(self.now_ms);
+                println!("waived: {:?}", Vec::from_iter(self.waivers().iter().map(brief)));
+                let Some(new) = self.world.waivers.get(before).map(|it| &it.expect) else { return };
+                let has_paged = |it: &Header| self.told.contains(&(*it, Kind::BlackHole));
+                let is_owed = |it: &Header| self.model.owed_since(it).is_some();
+                let own =
+                    Vec::from_iter(headers().filter(|it| new.matching.holds(it)).filter(is_owed));
+                if own.iter().any(has_paged) {
+                    self.model.note_retiring(new);
+                } else {
+                    self.model.note_perhaps_retiring(new);
+                }
+            }
+            _ => {
+                let (step, judgement) = self.world.step();
+                let position = self.world.ledger().head().position;
+                let expects = Vec::from_iter(step.expectations().map(brief));
+                let ops = Vec::from_iter(step.ops());
+                println!(
+                    "{position}: {ops:?} {:?} {expects:?}: {}",
+                    step.edits,
+                    judgement.outcome()
+                );
+                self.model.note_step(position, &step);
+            }
+        }
+    }
+
+    fn note_ages(&mut self) {
+        for header in headers() {
+            let findings = self.world.oracle.all_findings_of(&header);
+            for kind in KINDS {
+                match findings.iter().any(|it| it.kind == kind) {
+                    true => _ = self.since_ms.entry((header, kind)).or_insert(self.now_ms),
+                    false => _ = self.since_ms.remove(&(header, kind)),
+                }
+            }
+        }
+        let paging = self.paging();
+        self.told.retain(|it| paging.contains_key(it));
+    }
+
+    /// Says whether another would do nothing.
+    fn round(&mut self) -> bool {
+        let (ledger, waivers) = (self.world.ledger(), self.world.waivers.clone());
+        let before = BTreeSet::from_iter(self.leader.paged.keys().cloned());
+        let fired = BTreeSet::from_iter(self.leader.paged.values().map(kind_of));
+        self.leader.track(&ledger, &waivers, self.now_ms, false);
+        self.leader.follow(&ledger, &waivers, self.now_ms);
+        self.leader.send(&ledger, &waivers, self.now_ms);
+        self.world.log(self.leader.pages.debts().hold());
+        self.model.note_sweep();
+        self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
+        let place = &self.place;
+        for (_, alert) in self.leader.paged.iter().filter(|it| !before.contains(it.0)) {
+            let mut ages = self.since_ms.iter().filter(|it| it.0.1 == kind_of(alert));
+            let is_old = ages.any(|(_, since_ms)| since_ms + AFTER_MS <= self.now_ms);
+            assert!(is_old || fired.contains(&kind_of(alert)), "{place}: {alert} is early");
+        }
+        for (header, kind) in &self.told {
+            let fires = self.leader.paged.values().any(|it| kind_of(it) == *kind);
+            assert!(fires, "{place}: the {kind} of {} has stopped firing", dst_of(header));
+        }
+        self.leader.is_idle(&ledger, &waivers, self.now_ms)
+    }
+
+    /// An alert speaks for the headers that have its root cause, and for what its step lost.
+    fn speaks_for(
+        &self,
+        alert: &Value,
+        (header, kind): (Header, Kind),
+        causes: &BTreeSet<Cause>,
+    ) -> bool {
+        let text = |name| alert["annotations"][name].as_str().unwrap();
+        let mut named = text("destinations").split([',', ' ']).filter_map(|it| it.parse().ok());
+        let is_named = named.any(|it: Prefix| it.holds(header.family, header.dst));
+        let is_owed = self.model.owed_since(&header).is_some();
+        let is_of_its_step = |other: Header| {
+            self.model.owed_since(&other) == self.model.owed_since(&header)
+                && (text("destinations").split([',', ' ']).filter_map(|it| it.parse().ok()))
+                    .any(|it: Prefix| it.holds(other.family, other.dst))
+        };
+        kind_of(alert) == kind
+            && (causes.iter().any(|it| it.1 == text("summary"))
+                || is_named && (is_owed || text("summary").ends_with(LOST))
+                || is_owed && headers().any(is_of_its_step))
+    }
+
+    /// Returns how many headers page.
+    fn compare(&mut self, is_all_old: bool) -> usize {
+        let (paging, place) = (self.paging(), &self.place);
+        let alerts = Vec::from_iter(self.leader.paged.values());
+        let shown = Vec::from_iter(
+            alerts
+                .iter()
+                .map(|it| &it["annotations"])
+                .map(|it| (&it["summary"], &it["destinations"])),
+        );
+        println!("  {place}, {} ms: {shown:?}", self.now_ms);
+        for alert in &alerts {
+            let is_right = paging.iter().any(|(&own, causes)| self.speaks_for(alert, own, causes));
+            assert!(
+                is_right,
+                "{place}: {alert} fires, but only {:?} stand",
+                Vec::from_iter(paging.values())
+            );
+        }
+        if is_all_old {
+            for (&(header, kind), causes) in &paging {
+                let is_told = alerts.iter().any(|it| self.speaks_for(it, (header, kind), causes));
+                assert!(
+                    is_told,
+                    "{place}: no alert is about {}, which has {causes:?}",
+                    dst_of(&header)
+                );
+            }
+            self.told = paging.keys().copied().collect();
+        }
+        self.told.len()
+    }
+}
+
+fn kind_of(alert: &Value) -> Kind {
+    serde_json::from_value(alert["labels"]["kind"].clone()).unwrap()
+}
+
+fn dst_of(header: &Header) -> Prefix {
+    Prefix::host(header.family, header.dst)
+}
+
+pub fn brief(expect: &Expect) -> (Kind, Option<Prefix>) {
+    (expect.kind, expect.matching.dst.map(|it| it.enclosing()))
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mix {
+    has_flaps: bool,
+    is_varied: bool,
+}
+
+/// Returns how often a header paged, and how often all was quiet although findings stood.
+fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
+    let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
+    (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
+    let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
+    let (since_ms, told, place) = Default::default();
+    let mut run = Run { world, leader, model, now_ms: 1_000_000, since_ms, told, place };
+    let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
+    run.round();
+    for turn in 0..40 {
+        run.place = format!("seed {seed}, turn {turn}");
+        run.happen();
+        run.note_ages();
+        run.leader.cuts =
+            headers().filter(|_| shards.random_ratio(1, 8)).map(|it| Key::of(&it)).collect();
+        if !run.world.rng.random_bool(0.6) {
+            // The next event comes before the leader has caught up, or before it has even looked.
+            shards.random_bool(0.5).then(|| run.round());
+            continue;
+        }
+        for pause_ms in [0, [0, 4000, AFTER_MS][run.world.rng.random_range(..3usize)]] {
+            run.now_ms += pause_ms;
+            assert!((0..100).any(|round| run.round() && round > 1), "the rounds don't end");
+            counts[0] += run.compare(pause_ms == AFTER_MS);
+            let has_findings = run.since_ms.keys().any(|it| run.world.has_faults(&it.0));
+            counts[1] += usize::from(run.leader.paged.is_empty() && has_findings);
+        }
+    }
+    counts
+}
+
+fn check_many(mix: Mix) {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 60);
+    let counts = seeds.map(|seed| check(seed, mix));
+    let [paging, quiet] = counts.fold([0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
+    assert!(paging > 100 && quiet > 100, "{paging} {quiet}");
+}
+
+#[test]
+fn just_the_unexcused_faults_that_last_page() {
+    check_many(Mix::default());
+}
+
+#[test]
+fn so_they_do_when_hosts_flap() {
+    check_many(Mix { has_flaps: true, is_varied: false });
+}
+
+#[test]
+fn so_they_do_when_prefixes_move_and_filters_groups_and_resyncs_come_in() {
+    check_many(Mix { has_flaps: false, is_varied: true });
+}
+
+#[test]
+fn so_they_do_with_all_of_that() {
+    check_many(Mix { has_flaps: true, is_varied: true });
+}
+
+/// Each of these once paged wrongly, or too early, or ended an alert too soon.
+#[test]
+fn so_they_do_in_histories_that_once_went_wrong() {
+    let seeds = [
+        550, 574, 629, 805, 873, 1079, 1193, 1371, 2215, 2256, 2279, 2420, 2907, 3198, 3402, 3586,
+        3804, 5074, 5751, 6125, 7010, 8156, 21024, 21798,
+    ];
+    for (seed, has_flaps) in seeds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        check(seed, Mix { has_flaps, is_varied: false });
+    }
+}
