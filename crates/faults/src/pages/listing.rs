@@ -231,8 +231,13 @@ impl Pages {
                 .causes
                 .iter()
                 .filter_map(|id| listing.causes.get(id).filter(|_| !is_told(id)));
-            match left.map(|it| it.fault.clone()).next() {
+            // So does another root cause that has taken over its destinations.
+            let heirs = listing.causes.iter().filter(|(id, it)| {
+                !is_told(id) && outage.is_as_grave_as(it) && outage.sample.may_share_a_header(it)
+            });
+            match left.chain(heirs.map(|it| it.1)).map(|it| it.fault.clone()).next() {
                 Some(fault) => {
+                    outage.causes.insert(id_of(&fault));
                     outage.show(fault, network);
                     self.outages.push(outage);
                 }

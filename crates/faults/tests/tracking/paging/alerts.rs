@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_faults::Limits;
 use hopcheck_faults::sweep::LOST;
-use hopcheck_model::{Expect, Header, Key, Kind, Prefix};
+use hopcheck_model::{Expect, Header, Key, Kind, Position, Prefix};
 use rand::prelude::*;
 use serde_json::Value;
 
@@ -29,6 +29,10 @@ struct Run {
     since_ms: BTreeMap<(Header, Kind), u64>,
     /// Those that had an alert when last compared, and have had to page ever since.
     told: BTreeSet<(Header, Kind)>,
+    /// When each step was made, and the root causes that it gave some header.
+    steps: BTreeMap<Position, (u64, BTreeSet<Cause>)>,
+    /// By labels, the root causes that each alert has named, and the others of the steps that it blamed.
+    spoken: BTreeMap<String, BTreeSet<String>>,
     place: String,
 }
 
@@ -78,7 +82,10 @@ impl Run {
                     step.edits,
                     judgement.outcome()
                 );
+                let before = self.model.latent();
                 self.model.note_step(position, &step);
+                let begun = (&self.model.latent() - &before).into_iter().map(|it| it.1);
+                self.steps.insert(position, (self.now_ms, begun.collect()));
             }
         }
     }
@@ -108,11 +115,22 @@ impl Run {
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
+        self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
+        for (labels, alert) in &self.leader.paged {
+            let blamed = text(alert, "opened").split("position ").nth(1);
+            let blamed = blamed.and_then(|it| it.split(' ').next()?.parse().ok()).map(Position);
+            let siblings = blamed.iter().flat_map(|it| &self.steps[it].1).map(|it| it.1.clone());
+            let own = self.spoken.entry(labels.clone()).or_default();
+            own.extend(siblings.chain([text(alert, "summary").to_owned()]));
+        }
         let place = &self.place;
+        // A lost prefix is one outage, however loops and black holes take turns.
+        let mut debts = headers().filter_map(|it| self.model.owed_since(&it));
+        let has_an_old_debt = debts.any(|it| self.steps[&it].0 + AFTER_MS <= self.now_ms);
         for (_, alert) in self.leader.paged.iter().filter(|it| !before.contains(it.0)) {
             let mut ages = self.since_ms.iter().filter(|it| it.0.1 == kind_of(alert));
             let is_old = ages.any(|(_, since_ms)| since_ms + AFTER_MS <= self.now_ms);
-            assert!(is_old || fired.contains(&kind_of(alert)), "{place}: {alert} is early");
+            assert!(is_old || has_an_old_debt || fired.contains(&kind_of(alert)), "{place}: {alert} is early");
         }
         for (header, kind) in &self.told {
             let fires = self.leader.paged.values().any(|it| kind_of(it) == *kind);
@@ -128,19 +146,15 @@ impl Run {
         (header, kind): (Header, Kind),
         causes: &BTreeSet<Cause>,
     ) -> bool {
-        let text = |name| alert["annotations"][name].as_str().unwrap();
-        let mut named = text("destinations").split([',', ' ']).filter_map(|it| it.parse().ok());
-        let is_named = named.any(|it: Prefix| it.holds(header.family, header.dst));
-        let is_owed = self.model.owed_since(&header).is_some();
-        let is_of_its_step = |other: Header| {
-            self.model.owed_since(&other) == self.model.owed_since(&header)
-                && (text("destinations").split([',', ' ']).filter_map(|it| it.parse().ok()))
-                    .any(|it: Prefix| it.holds(other.family, other.dst))
+        let names = |header: &Header| {
+            let mut named = text(alert, "destinations").split([',', ' ']).filter_map(|it| it.parse().ok());
+            named.any(|it: Prefix| it.holds(header.family, header.dst))
         };
+        let (spoken, owed) = (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
         kind_of(alert) == kind
-            && (causes.iter().any(|it| it.1 == text("summary"))
-                || is_named && (is_owed || text("summary").ends_with(LOST))
-                || is_owed && headers().any(is_of_its_step))
+            && (causes.iter().any(|it| spoken.contains(&it.1))
+                || names(&header) && text(alert, "summary").ends_with(LOST)
+                || owed.is_some() && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
     }
 
     /// Returns how many headers page.
@@ -177,6 +191,10 @@ impl Run {
     }
 }
 
+fn text<'a>(alert: &'a Value, annotation: &str) -> &'a str {
+    alert["annotations"][annotation].as_str().unwrap()
+}
+
 fn kind_of(alert: &Value) -> Kind {
     serde_json::from_value(alert["labels"]["kind"].clone()).unwrap()
 }
@@ -200,8 +218,8 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
-    let (since_ms, told, place) = Default::default();
-    let mut run = Run { world, leader, model, now_ms: 1_000_000, since_ms, told, place };
+    let (since_ms, told, steps, spoken, place) = Default::default();
+    let mut run = Run { world, leader, model, now_ms: 1_000_000, since_ms, told, steps, spoken, place };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
     run.round();
     for turn in 0..40 {

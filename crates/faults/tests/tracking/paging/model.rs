@@ -116,6 +116,12 @@ impl Model {
         self.facts.iter().map(causes).collect()
     }
 
+    /// The root causes that each header would have if it were delivered somewhere.
+    pub fn latent(&self) -> BTreeSet<(Header, Cause)> {
+        let own = |header| self.now.causes(&header, true).into_iter().map(move |it| (header, it));
+        headers().flat_map(own).collect()
+    }
+
     /// The step that lost a header which is still owed.
     pub fn owed_since(&self, header: &Header) -> Option<Position> {
         self.facts[header].owed().map(|it| it.since)
