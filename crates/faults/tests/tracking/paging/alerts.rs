@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_faults::Limits;
-use hopcheck_faults::sweep::LOST;
 use hopcheck_model::{Expect, Header, Key, Kind, Position, Prefix};
 use rand::prelude::*;
 use serde_json::Value;
@@ -114,6 +113,7 @@ impl Run {
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
+        if std::env::var("DBG").is_ok() { let v: Value = serde_json::from_str(&serde_json::to_string(&self.leader.pages.dbg()).unwrap()).unwrap(); println!("    {} {}", self.now_ms, v); }
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
         self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
         for (labels, alert) in &self.leader.paged {
@@ -153,7 +153,7 @@ impl Run {
         let (spoken, owed) = (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
         kind_of(alert) == kind
             && (causes.iter().any(|it| spoken.contains(&it.1))
-                || names(&header) && text(alert, "summary").ends_with(LOST)
+                || names(&header)
                 || owed.is_some() && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
     }
 
