@@ -194,7 +194,7 @@ impl Pages {
             self.samples
                 .extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)),
         );
-        self.sample_listing(listing, &gone);
+        self.sample_listing(listing, &gone, network);
         // It can then page as soon as its waiver ends.
         let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
         self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));
@@ -231,14 +231,25 @@ impl Pages {
                 .causes
                 .iter()
                 .filter_map(|id| listing.causes.get(id).filter(|_| !is_told(id)));
-            // So does another root cause that has taken over its destinations.
-            let heirs = listing.causes.iter().filter(|(id, it)| {
-                !is_told(id) && outage.is_as_grave_as(it) && outage.sample.may_share_a_header(it)
-            });
-            match left.chain(heirs.map(|it| it.1)).map(|it| it.fault.clone()).next() {
-                Some(fault) => {
-                    outage.causes.insert(id_of(&fault));
-                    outage.show(fault, network);
+            // So does another root cause, or a debt, that has taken over some of its destinations.
+            let listed = outage.causes.iter().filter_map(|id| self.destinations.get(id)).flatten();
+            let had =
+                listed.chain(&outage.sample.fault.witness.addresses).filter_map(|it| prefix_of(it));
+            let had = Vec::from_iter(had);
+            let is_heir = |it: &&Sample| {
+                let is_shared = |dst: Prefix| had.iter().any(|own| own.overlaps(dst));
+                outage.is_as_grave_as(it)
+                    && it.header().vrf == outage.sample.header().vrf
+                    && listed_prefixes(&it.fault.witness).any(is_shared)
+            };
+            let causes = listing.causes.iter().filter(|it| !is_told(it.0)).map(|it| it.1);
+            let is_untold = |step| self.outages.iter().all(|it| !it.sample.steps.contains(step));
+            let debts = listing.owed.iter().filter(|it| is_untold(&it.0.0)).flat_map(|it| it.1);
+            match left.chain(causes.chain(debts).filter(is_heir)).next() {
+                Some(Sample { fault, steps, .. }) => {
+                    outage.causes.insert(id_of(fault));
+                    outage.sample.steps.extend(steps.iter().cloned());
+                    outage.show(fault.clone(), network);
                     self.outages.push(outage);
                 }
                 None => ended.push(outage),

@@ -47,7 +47,7 @@ impl Loss {
     pub(super) fn of(sample: &Sample, debts: &Debts, network: &Network) -> Option<Self> {
         let (mut loss, mut bytes) =
             (Self { switch: sample.opened.switch.clone(), ..Self::default() }, 0);
-        for (vrf, prefix) in sample.steps.iter().flat_map(|&step| debts.owed_by(step)) {
+        for (vrf, prefix) in sample.steps.iter().flat_map(|it| debts.owed_by(it.position)) {
             bytes += prefix.to_string().len() + r#""","#.len();
             loss.is_cut_short = bytes > MOST_BYTES;
             if loss.is_cut_short {

@@ -113,7 +113,12 @@ impl Run {
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
-        if std::env::var("DBG").is_ok() { let v: Value = serde_json::from_str(&serde_json::to_string(&self.leader.pages.dbg()).unwrap()).unwrap(); println!("    {} {}", self.now_ms, v); }
+        if std::env::var("DBG").is_ok() {
+            let v: Value =
+                serde_json::from_str(&serde_json::to_string(&self.leader.pages.dbg()).unwrap())
+                    .unwrap();
+            println!("    {} {}", self.now_ms, v);
+        }
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
         self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
         for (labels, alert) in &self.leader.paged {
@@ -130,7 +135,10 @@ impl Run {
         for (_, alert) in self.leader.paged.iter().filter(|it| !before.contains(it.0)) {
             let mut ages = self.since_ms.iter().filter(|it| it.0.1 == kind_of(alert));
             let is_old = ages.any(|(_, since_ms)| since_ms + AFTER_MS <= self.now_ms);
-            assert!(is_old || has_an_old_debt || fired.contains(&kind_of(alert)), "{place}: {alert} is early");
+            assert!(
+                is_old || has_an_old_debt || fired.contains(&kind_of(alert)),
+                "{place}: {alert} is early"
+            );
         }
         for (header, kind) in &self.told {
             let fires = self.leader.paged.values().any(|it| kind_of(it) == *kind);
@@ -147,14 +155,17 @@ impl Run {
         causes: &BTreeSet<Cause>,
     ) -> bool {
         let names = |header: &Header| {
-            let mut named = text(alert, "destinations").split([',', ' ']).filter_map(|it| it.parse().ok());
+            let mut named =
+                text(alert, "destinations").split([',', ' ']).filter_map(|it| it.parse().ok());
             named.any(|it: Prefix| it.holds(header.family, header.dst))
         };
-        let (spoken, owed) = (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
+        let (spoken, owed) =
+            (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
         kind_of(alert) == kind
             && (causes.iter().any(|it| spoken.contains(&it.1))
                 || names(&header)
-                || owed.is_some() && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
+                || owed.is_some()
+                    && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
     }
 
     /// Returns how many headers page.
@@ -219,7 +230,8 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
     let (since_ms, told, steps, spoken, place) = Default::default();
-    let mut run = Run { world, leader, model, now_ms: 1_000_000, since_ms, told, steps, spoken, place };
+    let mut run =
+        Run { world, leader, model, now_ms: 1_000_000, since_ms, told, steps, spoken, place };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
     run.round();
     for turn in 0..40 {
