@@ -194,7 +194,11 @@ impl Pages {
             self.samples
                 .extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)),
         );
-        self.sample_listing(listing, &gone, network);
+        let is_over = |it: &&Sample| {
+            it.steps.iter().all(|step| listing.owed_by(step, it.probe.kind).is_empty())
+        };
+        let over = Vec::from_iter(gone.iter().filter(is_over));
+        self.sample_listing(listing, &over, network);
         // It can then page as soon as its waiver ends.
         let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
         self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));
@@ -259,7 +263,7 @@ impl Pages {
     }
 
     /// `gone` are the outages and samples that it has ended.
-    fn sample_listing(&mut self, listing: Listing, gone: &[Sample], network: &Network) {
+    fn sample_listing(&mut self, listing: Listing, gone: &[&Sample], network: &Network) {
         let mut telling = BTreeMap::<&Name, Vec<&Outage>>::new();
         let mut told = BTreeSet::new();
         for outage in &self.outages {

@@ -168,10 +168,15 @@ impl Sample {
         !placed.step.ops().any(|(_, op)| matches!(op, Op::DeleteUnmodelled { .. }))
     }
 
+    fn is_of_an_unlinked_port(&self) -> bool {
+        // One that a root cause has grown by may have no paths.
+        is_undeclared(&self.fault.witness) || self.fault.cause.ends_with("out of an unlinked port")
+    }
+
     /// An undeclared port is worth a warning only if nothing delivers any of its destinations.
     fn weigh(&mut self, engine: &mut Engine, network: &Network) {
         let witness = &self.fault.witness;
-        if is_undeclared(witness) {
+        if self.is_of_an_unlinked_port() {
             let all = listed_headers(witness, network).filter_map(|it| engine.faults_of(&it));
             let is_delivered = all.flatten().any(|it| it.witness.finding != Some(Row::DeadEnd));
             let is_whole = self.fault.prefix_count() == witness.addresses.len() as u64;
@@ -258,8 +263,8 @@ impl Pages {
         if standing.is_empty() {
             return Ok(Vec::new());
         }
-        let doubtful = standing.iter().map(|it| &it.0.fault.witness).filter(|it| is_undeclared(it));
-        let others = doubtful.flat_map(|it| listed_headers(it, &network));
+        let doubtful = standing.iter().map(|it| &it.0).filter(|it| it.is_of_an_unlinked_port());
+        let others = doubtful.flat_map(|it| listed_headers(&it.fault.witness, &network));
         let headers = standing.iter().map(|it| it.1).chain(others).collect();
         let (mut engine, _) = engine_for(ledger, now, headers)?;
         let named = standing.into_iter().filter_map(|(mut sample, header)| {

@@ -82,7 +82,7 @@ impl Auditor<'_> {
     fn run(mut self) -> Findings {
         let Agenda { scope, claims, owed, .. } = *self.agenda;
         let (mut deliveries, mut routes) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
-        for (index, it) in owed.iter().enumerate().filter(|it| it.1.retired_by.is_none()) {
+        for (index, it) in owed.iter().enumerate().filter(|it| it.1.retired_by.is_empty()) {
             match it.demand {
                 Demand::Delivery(_) => {
                     deliveries.entry(step_of(&it.since)).or_default().push(index)

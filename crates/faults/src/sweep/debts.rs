@@ -32,7 +32,10 @@ pub(super) struct Owed {
     /// The switch that claimed them last, if that is known.
     pub switch: Option<Name>,
     pub demand: Demand,
-    pub retired_by: Option<Retirement>,
+    /// It isn't due while any of these lasts.
+    pub retired_by: Vec<Retirement>,
+    /// It comes from a log that was given up.
+    pub is_adopted: bool,
     pub parts: Vec<Part>,
 }
 
@@ -138,13 +141,14 @@ impl Debts {
     /// For a destination that is known to have been delivered, though not from this log's steps.
     pub fn owe(&mut self, vrf: VrfId, dst: Prefix, since: Moment) {
         let part = Part { vrf, dst, names: Names::only(dst) };
-        match self.owed.last_mut().filter(|it| it.since == since && it.retired_by.is_none()) {
+        match self.owed.last_mut().filter(|it| it.since == since && it.retired_by.is_empty()) {
             Some(owed) => owed.parts.push(part),
             None => self.owed.push(Owed {
                 switch: since.switch.clone(),
                 since,
                 demand: Demand::Delivery(Match::ANY),
-                retired_by: None,
+                retired_by: Vec::new(),
+                is_adopted: false,
                 parts: vec![part],
             }),
         }
@@ -156,16 +160,16 @@ impl Debts {
         self.accepted.push(Accepted { cause, headers });
     }
 
-    /// Takes over the debts of a log that was given up. It knew what became of the older ones
-    /// here, so those go.
+    /// Takes over the debts of a log that was given up. It knew what became of the backup's, so
+    /// those go.
     pub fn adopt(&mut self, lost: Debts, network: &Network) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
-        self.owed.retain(|it| it.since.unix_ms > lost.swept_ms);
+        self.owed.retain(|it| it.is_adopted || it.since.unix_ms > lost.swept_ms);
         let newer = std::mem::take(&mut self.owed);
         for mut owed in lost.owed {
             let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
             owed.parts = owed.parts.iter().filter_map(renumbered).collect();
-            self.owed.push(owed);
+            self.owed.push(Owed { is_adopted: true, ..owed });
         }
         for Accepted { cause, headers: Headers { matching, within } } in lost.accepted {
             let routes = within.ranges().iter().copied().flat_map(prefixes);
@@ -186,13 +190,15 @@ impl Debts {
     /// The step that lost the header's destination, if that is owed.
     pub fn owed_since(&self, header: &Header) -> Option<&Moment> {
         let holds = |it: &&Owed| it.parts.iter().any(|part| part.range().holds(Key::of(header)));
-        self.owed.iter().filter(|it| it.retired_by.is_none()).find(holds).map(|it| &it.since)
+        self.owed.iter().filter(|it| it.retired_by.is_empty()).find(holds).map(|it| &it.since)
     }
 
     /// What is still owed of the destinations that a step lost.
     pub fn owed_by(&self, step: Position) -> impl Iterator<Item = (VrfId, Prefix)> {
-        let own =
-            self.owed.iter().filter(move |it| it.since.position == step && it.retired_by.is_none());
+        let own = self
+            .owed
+            .iter()
+            .filter(move |it| it.since.position == step && it.retired_by.is_empty());
         own.flat_map(|it| &it.parts).map(|it| (it.vrf, it.dst))
     }
 

@@ -19,13 +19,16 @@ use super::moves::{FilterMove, Moves, Route, RouteMove};
 use super::ranges::{RangeMap, destinations, difference, host_of, intersection, outside, prefixes};
 
 const WHOLE: Demand = Demand::Delivery(Match::ANY);
+/// A debt remembers the first so many switches that withdrew it on purpose.
+const MOST_RETIREMENTS: usize = 8;
 
 #[derive(Clone)]
 struct Debt {
     since: Arc<Moment>,
     switch: Option<Name>,
     names: Names,
-    retired_by: Option<Retirement>,
+    retired_by: Vec<Retirement>,
+    is_adopted: bool,
     /// It was leaked to this VRF, and is owed only as far as that has a claim for it.
     leaked_to: Option<VrfId>,
 }
@@ -51,12 +54,17 @@ impl Account {
     /// Of two debts for one destination, the later in the list counts.
     pub fn open(owed: &[Owed], scope: &Scope) -> Self {
         let mut account = Self::default();
-        for Owed { since, switch, demand, retired_by, parts } in owed {
+        for Owed { since, switch, demand, retired_by, is_adopted, parts } in owed {
             let since = Arc::new(since.clone());
             for part in parts {
-                let (since, switch, retired_by) =
-                    (since.clone(), switch.clone(), retired_by.clone());
-                let debt = Debt { since, switch, names: part.names, retired_by, leaked_to: None };
+                let debt = Debt {
+                    since: since.clone(),
+                    switch: switch.clone(),
+                    names: part.names,
+                    retired_by: retired_by.clone(),
+                    is_adopted: *is_adopted,
+                    leaked_to: None,
+                };
                 scope.within(part.range()).for_each(|range| account.owe(demand, range, &debt));
             }
         }
@@ -66,12 +74,13 @@ impl Account {
     pub fn close(self) -> Vec<Owed> {
         let mut all = BTreeMap::<_, Owed>::new();
         for (demand, debts) in &self.0 {
-            for (range, Debt { since, switch, names, retired_by, .. }) in debts.iter() {
+            for (range, Debt { since, switch, names, retired_by, is_adopted, .. }) in debts.iter() {
                 let new = || Owed {
                     since: Moment::clone(since),
                     switch: switch.clone(),
                     demand: demand.clone(),
                     retired_by: retired_by.clone(),
+                    is_adopted: *is_adopted,
                     parts: Vec::new(),
                 };
                 let owed = all.entry((step_of(since), switch, demand, retired_by));
@@ -196,13 +205,18 @@ impl Account {
             return;
         }
         let switch = occasion.network.switch_name(moved.switch);
-        let retired_by = Some(Retirement { switch: switch.clone(), length });
+        let retirement = Retirement { switch: switch.clone(), length };
         for (range, matching) in expected.within(moved.range) {
             self.alter(range, |demand, debt| {
                 let is_about_it = debt.switch.as_ref() == Some(switch)
                     || matching.dst.is_some_and(|it| debt.names.claimed.covers(it.enclosing()));
-                (is_about_it && debt.retired_by.is_none() && is_within(demand, matching))
-                    .then(|| Some(Debt { retired_by: retired_by.clone(), ..debt.clone() }))
+                let has_room = debt.retired_by.len() < MOST_RETIREMENTS
+                    && debt.retired_by.iter().all(|it| it.switch != *switch);
+                (is_about_it && has_room && is_within(demand, matching)).then(|| {
+                    let mut debt = debt.clone();
+                    debt.retired_by.push(retirement.clone());
+                    Some(debt)
+                })
             });
         }
     }
@@ -210,9 +224,12 @@ impl Account {
     fn end_retirements(&mut self, occasion: &Occasion, moved: &RouteMove) {
         let switch = occasion.network.switch_name(moved.switch);
         self.alter(moved.range, |_, debt| {
-            let retirement = debt.retired_by.as_ref()?;
-            (retirement.switch == *switch && leads_on(moved.after, retirement.length))
-                .then(|| Some(Debt { retired_by: None, ..debt.clone() }))
+            let is_back =
+                |it: &Retirement| it.switch == *switch && leads_on(moved.after, it.length);
+            let place = debt.retired_by.iter().position(is_back)?;
+            let mut debt = debt.clone();
+            debt.retired_by.remove(place);
+            Some(Some(debt))
         });
     }
 
@@ -275,7 +292,8 @@ impl Account {
 impl Occasion<'_> {
     fn debt(&self, switch: Option<SwitchId>, names: Names) -> Debt {
         let switch = switch.map(|it| self.network.switch_name(it).clone());
-        Debt { since: self.moment.clone(), switch, names, retired_by: None, leaked_to: None }
+        let (since, retired_by) = (self.moment.clone(), Vec::new());
+        Debt { since, switch, names, retired_by, is_adopted: false, leaked_to: None }
     }
 
     fn black_holes(&self) -> impl Iterator<Item = &Match> {

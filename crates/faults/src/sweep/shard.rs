@@ -75,7 +75,7 @@ pub(super) async fn sweep(
     };
     let accepted = tidy(sweep.debts.accepted.iter().cloned().map(clipped));
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
-    let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_none()).map(Owed::scope));
+    let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted = union(unpaid.iter().chain([&claims.fragile]));
     let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
     let mut acceptances =

@@ -264,7 +264,9 @@ fn it_goes_on_if_that_change_expected_another_loss_or_only_repeated_this_one() {
             let mut scene = Scene::new(Default::default());
             scene.lose_both("tor2", "discard".into());
             assert_eq!(scene.settle(), 1);
-            scene.lead("tor2", looped, if loops { &["up1"] } else { &[] });
+            if loops {
+                scene.lead("tor2", looped, &["up1"]);
+            }
             scene.settle();
             let null = each(&[looped], "discard".into());
             scene.world.submit_with_expect("tor2", null, json!({"dst": meant}));

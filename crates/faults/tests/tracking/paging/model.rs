@@ -35,8 +35,8 @@ struct Debt {
     rack: SwitchId,
     claimed: Prefix,
     lost: Prefix,
-    /// The switch that withdrew it on purpose, and the length of the route that this replaced.
-    retired: Option<(SwitchId, u8)>,
+    /// The switches that withdrew it on purpose, each with the length of the route that it replaced.
+    retired: BTreeMap<SwitchId, u8>,
     is_in_doubt: bool,
 }
 
@@ -136,7 +136,7 @@ impl Model {
 
 impl Facts {
     fn owed(&self) -> Option<&Debt> {
-        self.debt.as_ref().filter(|it| it.retired.is_none())
+        self.debt.as_ref().filter(|it| it.retired.is_empty())
     }
 
     /// Whether it should be delivered.
@@ -163,12 +163,12 @@ impl Facts {
                 rack,
                 claimed,
                 lost: longer.unwrap_or(claimed),
-                retired: None,
+                retired: BTreeMap::new(),
                 is_in_doubt: false,
             };
             self.debt = (expected.is_empty() && link_owner(header) != Some(rack)).then_some(debt);
         } else if let Some(debt) = &mut self.debt {
-            debt.retired.take_if(|(switch, length)| new.leads_on(*switch, header, *length));
+            debt.retired.retain(|switch, length| !new.leads_on(*switch, header, *length));
             let writes = |op: &Op| {
                 *op == Op::Clear || op.route().is_some_and(|it| it.1.covers(host(header)))
             };
@@ -181,7 +181,7 @@ impl Facts {
                 let is_withdrawn = old.route(switch, header) != new.route(switch, header)
                     && !new.leads_on(switch, header, length);
                 if is_withdrawn && expected.iter().any(is_about_it) {
-                    debt.retired.get_or_insert((switch, length));
+                    debt.retired.entry(switch).or_insert(length);
                 }
             }
         }

@@ -130,10 +130,14 @@ fn an_expected_withdrawal_at_an_ingress_excuses_a_stopped_loop_until_it_is_put_b
     let backs =
         [both(json!({"ports": ["up1"]})), HOSTS.map(unroute).into(), both("discard".into())];
     for (back, is_put_back) in backs.into_iter().zip([true, true, false]) {
-        for (mut scene, matching, ages) in scenes() {
+        for (mut scene, _, ages) in scenes().take(2) {
             scene.world.submit("tor2", both(json!({"ports": ["up1"]})));
             assert_eq!(scene.settle(), 1);
-            scene.world.submit_with_expect("tor1", both("discard".into()), matching);
+            scene.world.submit_with_expect(
+                "tor1",
+                both("discard".into()),
+                json!({"dst": "10.0.0.6/31"}),
+            );
             settle(&mut scene, ages);
             scene.world.submit("tor1", back.clone());
             settle(&mut scene, ages);
@@ -143,6 +147,18 @@ fn an_expected_withdrawal_at_an_ingress_excuses_a_stopped_loop_until_it_is_put_b
                 false => assert_eq!(scene.settle(), 0, "{ages}"),
             }
         }
+    }
+}
+
+/// Otherwise one rack's decommissioning would end the alerts of every other's lost prefixes.
+#[test]
+fn a_wide_expect_on_another_switch_retires_nothing() {
+    for (mut scene, matching, ages) in scenes() {
+        scene.world.submit("tor2", both("discard".into()));
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit_with_expect("tor1", vec![json!({"op": "clear"})], matching.clone());
+        assert_eq!(settle(&mut scene, ages), 1);
+        assert_pages_until_both_are_back(&mut scene, &format!("{matching} {ages}"));
     }
 }
 
@@ -255,15 +271,23 @@ fn a_resync_puts_back_no_route_to_a_group_that_stays_empty() {
 }
 
 #[test]
-fn a_retired_prefix_pages_once_its_null_route_moves_to_another_switch() {
-    let null = ("spine1", vec![route(HOSTS[1], "discard".into())]);
-    let up = ("tor2", vec![route(HOSTS[1], json!({"ports": ["up1"]}))]);
-    assert_eq!(pages_after_a_retirement("discard".into(), vec![null.clone()]), 0);
-    assert_eq!(pages_after_a_retirement("discard".into(), vec![null, up]), 0, "it is retired");
+fn a_prefix_stays_retired_when_its_null_route_moves_with_an_expect() {
+    for is_meant in [true, false] {
+        let mut scene = Scene::new(Default::default());
+        let null = || vec![route(HOSTS[1], "discard".into())];
+        play(&mut scene, [("tor2", vec![route(HOSTS[1], json!({"ports": ["up1"]}))])]);
+        scene.world.submit_with_expect("tor2", null(), json!({"dst": HOSTS[1]}));
+        assert_eq!(scene.settle(), 0);
+        let meant = if is_meant { HOSTS[1] } else { HOSTS[0] };
+        scene.world.submit_with_expect("spine1", null(), json!({"dst": meant}));
+        assert_eq!(scene.settle(), 0);
+        scene.lead("tor2", HOSTS[1], &["up1"]);
+        assert_eq!(scene.settle(), usize::from(!is_meant), "the first is put back");
+    }
 }
 
 #[test]
-fn a_retired_prefix_pages_once_the_spines_resync_without_its_null_route() {
+fn a_prefix_stays_retired_when_the_spines_resync_without_its_null_route() {
     for keeps_it in [true, false] {
         let mut scene = Scene::new(Default::default());
         play(&mut scene, [("tor2", both(json!({"ports": ["up1"]})))]);
@@ -275,9 +299,14 @@ fn a_retired_prefix_pages_once_the_spines_resync_without_its_null_route() {
         let mut tables =
             vec![json!({"op": "clear"}), route("10.0.0.0/30", json!({"ports": ["t1"]}))];
         tables.extend(["10.0.0.4/31", HOSTS[0]].map(|it| route(it, json!({"ports": ["t2"]}))));
-        tables.extend(keeps_it.then_some(null));
+        tables.extend(keeps_it.then_some(null.clone()));
         play(&mut scene, [("spine1", tables.clone()), ("spine2", tables)]);
         scene.lead("tor2", HOSTS[0], &["h"]);
-        assert_eq!(scene.settle(), 0, "{}", if keeps_it { "the control" } else { "it is retired" });
+        scene.settle();
+        // The racks still send it to the spines, and a dead end counts for any header.
+        let dead_ends = ["spine1 has no route", "spine2 has no route"].into_iter();
+        assert_eq!(scene.leader.paged("summary"), dead_ends.filter(|_| !keeps_it).collect());
+        play(&mut scene, ["tor1", "tor2"].map(|it| (it, vec![null.clone()])));
+        assert_eq!(scene.settle(), 0, "it is retired");
     }
 }

@@ -85,9 +85,9 @@ fn so_it_does_after_a_second_restore() {
 #[test]
 fn so_does_a_loop_that_an_expected_shut_had_stopped_for_a_while() {
     let mut lost = after(&[both(json!({"ports": ["up1"]}))]);
+    BOTH.iter().for_each(|dst| lost.lead("tor1", dst, &["up1"]));
     lost.world.waivers.clear();
-    // tor1 has no route to what loops, and that is owed.
-    assert_eq!(lost.settle(), 2);
+    assert_eq!(lost.settle(), 1);
     lost.world.submit_with_expect("tor2", port("up1", false), json!({}));
     assert_eq!(lost.settle(), 0);
     let mut scene = restored(lost, &[both(json!({"ports": ["up1"]})), port("up1", false)]);
