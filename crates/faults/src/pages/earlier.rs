@@ -104,8 +104,9 @@ impl Pages {
             sample.steps = own.iter().map(|it| Culprit::of(&it.opened)).collect();
             (sample.is_mild, sample.paged_ms) = (!alert.is_critical(), Some(alert.starts_ms));
             let apart = alert.labels.get("position").and_then(|it| it.parse().ok()).map(Position);
-            let (id, fired) = (Name::from(id), head.stored);
-            pages.outages.push(Outage { sample, causes: [id.clone()].into(), id, apart, fired });
+            pages
+                .outages
+                .push(Outage { fired: head.stored, ..Outage::new(sample, id.into(), apart) });
         }
         pages
     }

@@ -147,6 +147,10 @@ impl Outage {
             }
             fault.witness.addresses = left;
         }
+        // Its id follows from those words, and its blame says what else is known.
+        if own.is_lost_everywhere() {
+            fault.cause.clone_from(&own.fault.cause);
+        }
         (own.probe, own.fault, own.is_listed) = (Probe::of(&fault.witness), fault, true);
     }
 }
@@ -272,9 +276,12 @@ impl Pages {
                 outage.sample.steps.iter().map(|it| (it.clone(), outage.sample.probe.kind)),
             );
         }
-        let mut sampled = BTreeMap::<Name, Vec<Probe>>::new();
+        let mut sampled = BTreeMap::<Name, Vec<(Probe, Position)>>::new();
         for sample in self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause) {
-            sampled.entry(id_of(&sample.fault)).or_default().push(sample.probe.clone());
+            sampled
+                .entry(id_of(&sample.fault))
+                .or_default()
+                .push((sample.probe.clone(), sample.seen));
         }
         let earlier = std::mem::take(&mut self.destinations);
         for (id, mut sample) in listing.causes {
@@ -294,7 +301,9 @@ impl Pages {
                 }
             }
             let known = sampled.get(&id).map_or(&[][..], Vec::as_slice);
-            if known.len() < SAMPLES_PER_CAUSE && !known.contains(&sample.probe) {
+            if known.len() < SAMPLES_PER_CAUSE && known.iter().all(|it| it.0 != sample.probe) {
+                // Its step may be the one that opened the root cause, whose first witness is mended.
+                sample.seen = known.iter().map(|it| it.1).fold(sample.seen, Position::min);
                 self.samples.push(sample);
             }
         }

@@ -9,6 +9,7 @@ use super::sample::{Origin, Sample};
 use super::{MOST_KEPT, Pages};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
+use crate::replay::Probe;
 
 /// A root cause has this many alerts beside its first. Further outages share the last.
 const MOST_APART: usize = 16;
@@ -24,9 +25,16 @@ pub(super) struct Outage {
     pub causes: BTreeSet<Name>,
     /// The last step when it fired.
     pub fired: Position,
+    /// The finding by which it did.
+    pub finding: Probe,
 }
 
 impl Outage {
+    pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
+        let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
+        Self { sample, id, apart, causes, fired, finding }
+    }
+
     pub fn tracked(&self) -> TrackedFault {
         let Sample { fault, opened, blast, .. } = &self.sample;
         TrackedFault { id: self.id.clone(), blast: *blast, ..tracked(fault, opened, false) }
@@ -63,6 +71,14 @@ impl Outage {
             && (is_of_its_step || is_of_its_cause || is_lost_alike || is_owed_alike)
     }
 
+    /// Whether a later verdict has found its finding new. It was mended then, though no sweep saw that.
+    fn has_come_back_as(&self, other: &Sample, id: &Name) -> bool {
+        other.origin == Origin::Verdict
+            && other.opened.position > self.fired
+            && other.probe == self.finding
+            && self.causes.contains(id)
+    }
+
     fn add(&mut self, other: Sample, id: Name) {
         let own = &mut self.sample;
         let known = &mut own.fault.witness.addresses;
@@ -92,6 +108,16 @@ impl Pages {
             let namesakes = Vec::from_iter(namesakes);
             let has_label = |apart| namesakes.iter().find(|&&it| self.outages[it].apart == apart);
             let apart = has_label(None).map(|_| position);
+            let again = self.outages.iter().position(|it| it.has_come_back_as(&sample, &id));
+            if let Some(index) = again.filter(|_| has_label(apart).is_none()) {
+                // Another change is to blame, so it pages anew, and the new alert speaks for the old.
+                let earlier = &mut self.outages[index];
+                sample.steps.append(&mut earlier.sample.steps);
+                sample.paged_ms = earlier.sample.paged_ms;
+                let causes = std::mem::take(&mut earlier.causes);
+                *earlier = Outage { causes, ..Outage::new(sample, id, apart) };
+                continue;
+            }
             let mut all = self.outages.iter().enumerate();
             let shared = (all.position(|(index, it)| it.speaks_for(&sample, &id, index >= older)))
                 .or(has_label(apart).copied())
@@ -101,8 +127,7 @@ impl Pages {
                 None if self.outages.len() >= MOST_KEPT => {}
                 None => {
                     sample.paged_ms.get_or_insert(now_ms);
-                    let (causes, fired) = ([id.clone()].into(), sample.seen);
-                    self.outages.push(Outage { sample, id, apart, causes, fired });
+                    self.outages.push(Outage::new(sample, id, apart));
                 }
             }
         }
