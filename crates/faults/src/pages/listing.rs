@@ -15,6 +15,9 @@ use crate::sweep::{self, Found};
 
 /// A root cause whose witness keeps moving has this many samples at a time.
 const SAMPLES_PER_CAUSE: usize = 8;
+/// The step to blame is sought so far before the last sweep, since a waiver or another witness may
+/// have hidden the finding from that.
+const BLAME_STEPS: u64 = 20_000;
 
 /// A sweep's findings, each as the sample that it would be.
 struct Listing<'a> {
@@ -276,12 +279,9 @@ impl Pages {
                 outage.sample.steps.iter().map(|it| (it.clone(), outage.sample.probe.kind)),
             );
         }
-        let mut sampled = BTreeMap::<Name, Vec<(Probe, Position)>>::new();
+        let mut sampled = BTreeMap::<Name, Vec<Probe>>::new();
         for sample in self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause) {
-            sampled
-                .entry(id_of(&sample.fault))
-                .or_default()
-                .push((sample.probe.clone(), sample.seen));
+            sampled.entry(id_of(&sample.fault)).or_default().push(sample.probe.clone());
         }
         let earlier = std::mem::take(&mut self.destinations);
         for (id, mut sample) in listing.causes {
@@ -301,9 +301,8 @@ impl Pages {
                 }
             }
             let known = sampled.get(&id).map_or(&[][..], Vec::as_slice);
-            if known.len() < SAMPLES_PER_CAUSE && known.iter().all(|it| it.0 != sample.probe) {
-                // Its step may be the one that opened the root cause, whose first witness is mended.
-                sample.seen = known.iter().map(|it| it.1).fold(sample.seen, Position::min);
+            if known.len() < SAMPLES_PER_CAUSE && !known.contains(&sample.probe) {
+                sample.seen = Position(sample.seen.0.saturating_sub(BLAME_STEPS));
                 self.samples.push(sample);
             }
         }

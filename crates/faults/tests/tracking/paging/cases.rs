@@ -431,3 +431,61 @@ fn a_round_of_the_tracker_ends_although_retention_would_drop_what_it_reads() {
     assert!(scene.leader.tracker.register.open_count() > 0);
     scene.age();
 }
+
+#[test]
+fn a_filters_loss_is_blamed_on_its_change_although_its_witness_was_mended_with_alerts_off() {
+    for is_swept_between in [false, true] {
+        let mut scene = Scene::new(Settings::default());
+        scene.leader.is_off = true;
+        let filter = |id: &str, priority, matching, action| json!({"op": "set_filter", "id": id, "priority": priority, "match": matching, "action": action});
+        let discard = |proto: u8| {
+            filter(
+                &proto.to_string(),
+                1,
+                json!({"dst": HOSTS[0], "proto": proto}),
+                json!("discard"),
+            )
+        };
+        let over = filter("all", 2, json!({"dst": HOSTS[0]}), json!({"ports": ["h"]}));
+        scene.world.submit("tor2", vec![discard(6), discard(17), over]);
+        let delete = |id: &str| vec![json!({"op": "delete_filter", "id": id})];
+        let shown = scene.world.submit("tor2", delete("all")).violations[0].header.proto;
+        is_swept_between.then(|| scene.settle());
+        scene.world.submit("tor2", delete(&shown.to_string()));
+        scene.settle();
+        scene.leader.is_off = false;
+        assert_eq!(scene.settle(), 1);
+        assert_eq!(scene.leader.paged("opened"), ["by tor2 #2 at position 2"].into());
+        assert_eq!(scene.leader.paged("severity"), ["critical"].into());
+    }
+}
+
+#[test]
+fn a_waiver_that_retires_one_prefix_of_a_change_leaves_the_other_to_page_under_its_own_cause() {
+    for settles in 0..16 {
+        let mut scene = Scene::new(Settings::default());
+        let settle =
+            |scene: &mut Scene, bit: u32| (settles >> bit & 1 == 1).then(|| scene.settle());
+        scene.waive(HOSTS[0]);
+        scene
+            .world
+            .submit("tor1", ["10.0.0.2/31", HOSTS[0]].map(|it| route(it, "discard".into())).into());
+        assert_eq!(scene.settle(), 1);
+        scene.world.waivers.clear();
+        settle(&mut scene, 0);
+        scene.waive("10.0.0.2/31");
+        settle(&mut scene, 1);
+        scene.waive("10.0.0.0/16");
+        assert_eq!(scene.settle(), 0);
+        for bit in [2, 3] {
+            scene.world.waivers.pop();
+            settle(&mut scene, bit);
+        }
+        scene.settle();
+        let cause = "tor1 has a null route for 10.0.0.6/32 in default";
+        assert_eq!(scene.leader.paged("summary"), [cause].into(), "{settles}");
+        assert_eq!(scene.leader.paged("opened"), ["by tor1 #1 at position 1"].into());
+        let listed = scene.leader.open_faults(&scene.world.ledger(), &[]);
+        assert!(listed.iter().any(|it| it.pages && scene.leader.paged("fault").contains(&*it.id)));
+    }
+}
