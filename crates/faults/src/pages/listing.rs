@@ -67,6 +67,20 @@ impl<'a> Listing<'a> {
         self.owed.get(&(step.clone(), kind)).map_or(&[], Vec::as_slice)
     }
 
+    /// A lost prefix is one outage, however loops and black holes take turns, so what is owed has the
+    /// age of its debt. But a later loop beside its black hole, or under a waiver, waits its own time.
+    fn date_loops(&mut self, gone: &[Sample], firing: &[Outage], (earlier, now_ms): (Position, u64)) {
+        let loops = self.owed.iter_mut().filter(|it| it.0.1 == Kind::Loop && it.0.0.position <= earlier);
+        for ((step, _), samples) in loops {
+            let is_told = firing.iter().any(|it| it.sample.steps.contains(step));
+            let goes_on_as_it = |it: &&Sample| {
+                it.steps.contains(step) && (it.probe.kind == Kind::Loop || !is_told && it.paged_ms.is_some())
+            };
+            let since_ms = gone.iter().filter(goes_on_as_it).map(|it| it.opened.unix_ms).min();
+            samples.iter_mut().for_each(|it| it.opened.unix_ms = since_ms.unwrap_or(now_ms));
+        }
+    }
+
     /// The root cause, if it is listed: within the part, if that was watched.
     fn cause_in(&self, id: &Name, part: &Scope) -> Option<&Fault> {
         let whole = &self.causes.get(id)?.fault;
@@ -183,7 +197,7 @@ impl Pages {
         network: &Network,
     ) {
         let at = self.debts.swept();
-        let listing = Listing::new(answer, asked, (earlier, at), network);
+        let mut listing = Listing::new(answer, asked, (earlier, at), network);
         let ended = self.end_outages(&listing, at, network);
         let mut gone = Vec::from_iter(ended.into_iter().map(Outage::into_sample));
         gone.extend(self.samples.extract_if(.., |it| {
@@ -201,6 +215,7 @@ impl Pages {
             self.samples
                 .extract_if(.., |it| it.is_listed && it.is_waived(&asked.in_force, network)),
         );
+        listing.date_loops(&gone, &self.outages, (earlier, asked.now_ms));
         let is_over = |it: &&Sample| {
             it.steps.iter().all(|step| listing.owed_by(step, it.probe.kind).is_empty())
         };

@@ -28,6 +28,7 @@ struct Run {
     since_ms: BTreeMap<(Header, Kind), u64>,
     /// Those that had an alert when last compared, and have had to page ever since.
     told: BTreeSet<(Header, Kind)>,
+    unnamed: BTreeSet<(Header, Kind)>,
     /// When each step was made, and the root causes that it gave some header.
     steps: BTreeMap<Position, (u64, BTreeSet<Cause>)>,
     /// By labels, the root causes that each alert has named, and the others of the steps that it blamed.
@@ -101,6 +102,14 @@ impl Run {
         }
         let paging = self.paging();
         self.told.retain(|it| paging.contains_key(it));
+        // An alert is handed from one root cause to the next by the destinations that audits name,
+        // and a missing route doesn't always name all of its own.
+        for (own, causes) in paging {
+            let mut missing = causes.iter().filter(|it| it.1.ends_with("has no route"));
+            if missing.any(|it| self.world.leaves_out(&it.1, &own.0)) {
+                self.unnamed.insert(own);
+            }
+        }
     }
 
     /// Says whether another would do nothing.
@@ -109,7 +118,7 @@ impl Run {
         let before = BTreeSet::from_iter(self.leader.paged.keys().cloned());
         let fired = BTreeSet::from_iter(self.leader.paged.values().map(kind_of));
         self.leader.track(&ledger, &waivers, self.now_ms, false);
-        self.leader.follow(&ledger, &waivers, self.now_ms);
+        self.leader.follow(&ledger, &self.world.all_waivers(), self.now_ms);
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
@@ -130,21 +139,24 @@ impl Run {
         }
         let place = &self.place;
         // A lost prefix is one outage, however loops and black holes take turns.
-        let mut debts = headers().filter_map(|it| self.model.owed_since(&it));
-        let has_an_old_debt = debts.any(|it| self.steps[&it].0 + AFTER_MS <= self.now_ms);
+        let debts = headers().filter_map(|it| self.leader.pages.debts().owed_since(&it));
+        let mut debts = debts.map(|it| self.steps[&it.position].0);
+        let has_an_old_debt = debts.any(|since_ms| since_ms + AFTER_MS <= self.now_ms);
+        let has_ended_one = before.iter().any(|it| !self.leader.paged.contains_key(it));
         for (_, alert) in self.leader.paged.iter().filter(|it| !before.contains(it.0)) {
             let mut ages = self.since_ms.iter().filter(|it| it.0.1 == kind_of(alert));
             let is_old = ages.any(|(_, since_ms)| since_ms + AFTER_MS <= self.now_ms);
+            let takes_its_turn = has_an_old_debt && (has_ended_one || kind_of(alert) != Kind::Loop);
             assert!(
-                is_old || has_an_old_debt || fired.contains(&kind_of(alert)),
+                is_old || takes_its_turn || fired.contains(&kind_of(alert)),
                 "{place}: {alert} is early"
             );
         }
-        for (header, kind) in &self.told {
+        for (header, kind) in self.told.difference(&self.unnamed) {
             let fires = self.leader.paged.values().any(|it| kind_of(it) == *kind);
             assert!(fires, "{place}: the {kind} of {} has stopped firing", dst_of(header));
         }
-        self.leader.is_idle(&ledger, &waivers, self.now_ms)
+        self.leader.is_idle(&ledger, &self.world.all_waivers(), self.now_ms)
     }
 
     /// An alert speaks for the headers that have its root cause, and for what its step lost.
@@ -196,7 +208,8 @@ impl Run {
                     dst_of(&header)
                 );
             }
-            self.told = paging.keys().copied().collect();
+            (self.told, self.unnamed) = (paging.keys().copied().collect(), BTreeSet::new());
+            self.note_ages();
         }
         self.told.len()
     }
@@ -229,9 +242,9 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
-    let (since_ms, told, steps, spoken, place) = Default::default();
+    let (since_ms, told, unnamed, steps, spoken, place) = Default::default();
     let mut run =
-        Run { world, leader, model, now_ms: 1_000_000, since_ms, told, steps, spoken, place };
+        Run { world, leader, model, now_ms: 1_000_000, since_ms, told, unnamed, steps, spoken, place };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
     run.round();
     for turn in 0..40 {
