@@ -1,0 +1,44 @@
+# Samples begin an alert, and only a sweep ends it
+
+This is the leader's half of the paging design. What a sweep lists, and why, has its own entry.
+
+## The problem
+
+In 0.6.0 each unsafe verdict became an *alarm*, which was followed until a dry run on the shards showed that nothing of its change was left. Audits backed the alarms up, with excuses and ages of their own.
+Two mechanisms could each begin and end an alert, and neither knew what had once been delivered. About thirty entries in `bugs/` mend the seams between them, and 22 tests of wrong pages were still expected to fail (rows L35 to L63).
+
+## What was built
+
+One record, `pages`, holds the sweep's debts, the samples and the outages.
+
+- A **sample** is one witness. It fires if a replay of its header finds no break for `--after`.
+- An **outage** is a sample that has fired. Only a sweep that doesn't list it ends it.
+- Each sweep samples whatever it lists that doesn't page yet.
+
+The third rule is what made the code small. A sample may be dropped for any reason, since the cost is only a later page. So there is no queue for storms, and a sample that meets an `expect`, a link's declaration or the end of an unmodelled rule is simply left to the sweep.
+
+## Options
+
+| question | tried or weighed | chosen |
+|---|---|---|
+| Are verdicts sampled at once, or when they come of age? | At once needs no record of times. But with 10,000 kept and `--after 10s`, over 1,000 unsafe changes a second evict every sample before it is due | When they come of age. A new leader has no times and waits afresh, while the sweep's samples, which are stored, keep their age |
+| Do waived witnesses become samples? | Without them the code is shorter, but a page at a waiver's end would wait for a sweep and then for `--after` | Yes, up to 1,000 |
+| Does an alert get new labels when its root cause changes? | 0.6.0 did so, which paged twice for one outage and left a gap between the two (L46) | It keeps them. `faults` lists the id as long as it pages |
+| Does `faults` list a lost prefix with alerts off? | Listing only what fires keeps `faults` equal to `audit` for those who have no webhook. But the console then calls a network healthy whose rack is lost | Always, after the audit's lines, marked `beyond_audit`. So a full `faults` waits for a sweep too |
+| When do sweeps run with alerts off? | Always, at a tenth of the time, would cost every cluster that never pages | When the log is calm, someone asks, the history is half full, or ten minutes have passed |
+| How is a late post put right (L48)? | Numbering posts helps only receivers that look at the number, and a number doesn't survive a restore | Each group's whole state is repeated every 5 minutes. Posts carry `sentAt`, by the cluster's time |
+
+## Wrong guesses
+
+The old scenes were kept as the judge. On the first run 31 of 159 failed.
+
+- **"A sweep's list of root causes is enough for second outages."** If the second change's witness is mended and another of its prefixes isn't, no sample is left. Now a destination that a paging cause begins to list is sampled, and counts if its finding began since the last sweep.
+- **"A finding that comes back can join its alert."** If another rule brings it back between two sweeps, the alert blamed a rule that was gone. A later verdict for the same finding now takes the alert's place.
+- **"The step to blame lies after the last sweep."** Not if a waiver, or another witness, hid the finding from that sweep. The replay goes 20,000 steps further back.
+- **"A position names a step."** After a restore the lost log's debts and the new log's share positions, and two outages shared an alert. The switch is now part of the key.
+- **The sieve missed a rewrite that was a route.** The replay dropped the filters that only a translated source meets. The scene for it was there already.
+
+## Memory
+
+Once, on one saturated core, 0.6.0's leader grew to 2.2 GiB and dropped no history. Its alarms held the whole history while they ran on a thread of the lowest priority, which such a core never runs. That is by reading; it wasn't reproduced.
+A look now runs at normal priority, seeks breaks for a second at most, and then rests. Between looks only the position of the last stored sweep is held, and `max_mib` wins over that.
