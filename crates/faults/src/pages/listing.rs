@@ -69,12 +69,19 @@ impl<'a> Listing<'a> {
 
     /// A lost prefix is one outage, however loops and black holes take turns, so what is owed has the
     /// age of its debt. But a later loop beside its black hole, or under a waiver, waits its own time.
-    fn date_loops(&mut self, gone: &[Sample], firing: &[Outage], (earlier, now_ms): (Position, u64)) {
-        let loops = self.owed.iter_mut().filter(|it| it.0.1 == Kind::Loop && it.0.0.position <= earlier);
+    fn date_loops(
+        &mut self,
+        gone: &[Sample],
+        firing: &[Outage],
+        (earlier, now_ms): (Position, u64),
+    ) {
+        let loops =
+            self.owed.iter_mut().filter(|it| it.0.1 == Kind::Loop && it.0.0.position <= earlier);
         for ((step, _), samples) in loops {
             let is_told = firing.iter().any(|it| it.sample.steps.contains(step));
             let goes_on_as_it = |it: &&Sample| {
-                it.steps.contains(step) && (it.probe.kind == Kind::Loop || !is_told && it.paged_ms.is_some())
+                it.steps.contains(step)
+                    && (it.probe.kind == Kind::Loop || !is_told && it.paged_ms.is_some())
             };
             let since_ms = gone.iter().filter(goes_on_as_it).map(|it| it.opened.unix_ms).min();
             samples.iter_mut().for_each(|it| it.opened.unix_ms = since_ms.unwrap_or(now_ms));

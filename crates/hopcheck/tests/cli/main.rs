@@ -34,6 +34,7 @@ mod quiet;
 mod remote;
 mod replay;
 mod searches;
+mod short_history;
 mod stalled_client;
 mod storage;
 mod stored_data;

@@ -243,8 +243,18 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
     let (since_ms, told, unnamed, steps, spoken, place) = Default::default();
-    let mut run =
-        Run { world, leader, model, now_ms: 1_000_000, since_ms, told, unnamed, steps, spoken, place };
+    let mut run = Run {
+        world,
+        leader,
+        model,
+        now_ms: 1_000_000,
+        since_ms,
+        told,
+        unnamed,
+        steps,
+        spoken,
+        place,
+    };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
     run.round();
     for turn in 0..40 {

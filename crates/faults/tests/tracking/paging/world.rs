@@ -160,7 +160,14 @@ impl World {
 
     /// Whether an audit has the cause, and leaves the header out of the destinations that it names.
     pub fn leaves_out(&mut self, cause: &str, header: &Header) -> bool {
-        let holds = |it: &String| it.split(' ').next().unwrap().parse::<Prefix>().unwrap().holds(header.family, header.dst);
+        let holds = |it: &String| {
+            it.split(' ')
+                .next()
+                .unwrap()
+                .parse::<Prefix>()
+                .unwrap()
+                .holds(header.family, header.dst)
+        };
         let faults = self.engine.audit().faults;
         faults.iter().any(|it| it.cause == cause && !it.witness.addresses.iter().any(holds))
     }
