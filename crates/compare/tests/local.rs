@@ -1,7 +1,7 @@
 //! The engine against the checker, where some routed prefixes are declared local.
 
 use hopcheck_compare::{Features, compare, random_case};
-use hopcheck_model::{Local, Op};
+use hopcheck_model::{Local, Op, Prefix};
 use rayon::prelude::*;
 
 #[test]
@@ -9,6 +9,7 @@ fn local_prefixes_excuse_the_same_losses_in_both_audits() {
     (0..150).into_par_iter().for_each(|seed| {
         let mut case = random_case(seed, Features { tiers: seed % 2 == 0, ..Features::default() });
         let steps = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
+        let mut narrow = None;
         for (number, change) in case.base.iter_mut().chain(steps).enumerate() {
             let Some((vrf, dst)) = change.ops.iter().find_map(Op::route) else { continue };
             let (id, is_link) = (format!("{}", number % 3).into(), number % 2 == 0);
@@ -16,6 +17,14 @@ fn local_prefixes_excuse_the_same_losses_in_both_audits() {
                 0 => Op::DeleteLocal { id },
                 _ => Op::SetLocal(Local { id, vrf, dst, is_link }.into()),
             });
+            // Several switches declare one narrow subnet inside an earlier route.
+            if number % 4 == 0 {
+                let length = dst.family().width() - [1, 2, 3, 8, 9][seed as usize % 5];
+                narrow = Some((vrf, Prefix::new(dst.family(), dst.bits(), length)));
+            }
+            let link =
+                narrow.map(|(vrf, dst)| Local { id: "narrow".into(), vrf, dst, is_link: true });
+            change.ops.extend(link.filter(|_| seed % 3 > 0).map(|it| Op::SetLocal(it.into())));
         }
         compare(&case).unwrap_or_else(|mismatch| panic!("seed {seed}: {mismatch}"));
     });

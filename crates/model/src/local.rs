@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{End, Expect, Family, Header, Kind, Match, Name, Op, Prefix, SwitchId, Tables, VrfId};
+use crate::{
+    End, Expect, Family, Header, Kind, Match, Name, Network, Op, Port, Prefix, SwitchId, Tables,
+    VrfId,
+};
 
 /// Declarations cover a route between them only if they are at most this many bits longer.
 const MOST_PART_BITS: u8 = 8;
@@ -33,13 +36,10 @@ impl Local {
         self.is_link || end == End::NoRoute
     }
 
-    /// Whether a switch that delivers an address, and has this route to it, has the address as its own.
-    /// A default route or a summary also holds the links and loopbacks of others, which are narrower than it.
-    pub fn is_claimed_by(
-        (vrf, route): (VrfId, Prefix),
-        mut declared: impl Iterator<Item = Match>,
-    ) -> bool {
-        !Self::is_summary(route) || declared.any(|it| it.covers(&Match::route(vrf, route)))
+    /// Whether it is left over from a link whose subnet now serves hosts: its switch sends it out of
+    /// a live edge port by this route.
+    pub fn is_outdated_by(&self, edge_route: Prefix) -> bool {
+        self.is_link && self.dst == edge_route
     }
 
     /// Whether a route is so wide that it may hold addresses which aren't its switch's own.
@@ -127,12 +127,39 @@ impl LocalPrefixes {
         around.chain(inside).flatten().map(|(switch, local)| (*switch, &**local))
     }
 
-    /// Whether one switch has declarations inside the route that `count`, and that add up to all of it.
-    /// The route is then no summary either.
-    pub fn fill(&self, route: (VrfId, Prefix), count: impl Fn(&Local) -> bool) -> bool {
-        !self.filling(route, MOST_PART_BITS, &count).is_empty()
+    /// The declarations in a prefix that hold although a switch which doesn't share them delivers
+    /// their addresses by this route. Only those that `count` are looked at.
+    ///
+    /// No switch speaks for another's addresses. But a default route or a summary also holds the
+    /// links and loopbacks of others, and the two ends of a link vouch for each other.
+    pub fn overruling(
+        &self,
+        route: Prefix,
+        (vrf, dst): (VrfId, Prefix),
+        network: &Network,
+        count: impl Fn(&Local) -> bool,
+    ) -> Vec<&Local> {
+        let counting = |within| self.declarations(vrf, within).filter(|it| count(it.1));
+        let host = Prefix::host(route.family(), route.bits());
+        let is_a_summary = Local::is_summary(route)
+            && !counting(host).any(|(_, it)| it.dst.covers(route))
+            && self.filling((vrf, route), MOST_PART_BITS, &count).is_empty();
+        let is_confirmed = |switch: SwitchId, own: &Local| {
+            let alike = counting(own.dst).filter(|(_, it)| it.is_link && it.dst == own.dst);
+            let others = Vec::from_iter(alike.map(|it| it.0).filter(|&it| it != switch));
+            let mut ports = network.switch(switch).ports.values();
+            ports.any(|it| matches!(it, Port::Link { peer, .. } if others.contains(peer)))
+        };
+        let holds = |&(switch, it): &(SwitchId, &Local)| {
+            let host_bits = it.dst.family().width() - it.dst.length();
+            let is_narrow = host_bits <= if it.dst.family() == Family::V4 { 8 } else { 64 };
+            is_a_summary && (is_narrow || route.length() == 0)
+                || it.is_link && matches!(host_bits, 1 | 2) && is_confirmed(switch, it)
+        };
+        counting(dst).filter(holds).map(|it| it.1).collect()
     }
 
+    /// The switches whose declarations add up to all of a route, which is then no summary.
     fn filling(
         &self,
         (vrf, dst): (VrfId, Prefix),

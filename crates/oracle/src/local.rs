@@ -3,16 +3,14 @@
 use crate::bdd::Bdd;
 use crate::graph::{Graph, PerNode};
 use crate::sets::Sets;
-use hopcheck_model::{End, Family, Prefix};
+use hopcheck_model::{Action, End, Family, Port, Prefix, SwitchId};
 use std::collections::BTreeSet;
 
 /// The headers whose loss in this way a local prefix excuses: some switch declares them, and none that
 /// doesn't both delivers and claims them.
 pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
-    let declared = graph.cut.tables.iter().map(|table| {
-        let excusing = table.local.values().filter(|it| it.excuses(end));
-        sets.first_match(excusing.map(|it| (it.matching(), true)))
-    });
+    let declared =
+        (0..graph.cut.tables.len() as u32).map(|it| declared_by(graph, sets, SwitchId(it), end));
     let declared = Vec::from_iter(declared);
     let mut excused = sets.any(declared.iter().copied());
     if excused == Bdd::FALSE {
@@ -30,24 +28,79 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
     });
     let by_switch = Vec::from_iter(by_switch.filter(|it| !it.is_empty()));
     let prefixes = BTreeSet::from_iter(by_switch.iter().flatten().copied());
-    let claims = |route: Prefix| {
+    let is_a_summary = |route: Prefix| {
         let (family, length) = (route.family(), route.length());
-        length > if family == Family::V4 { 16 } else { 48 }
-            || (0..=length).any(|it| prefixes.contains(&Prefix::new(family, route.bits(), it)))
-            || add_up_to(&prefixes, route, 8) && by_switch.iter().any(|it| add_up_to(it, route, 8))
+        length <= if family == Family::V4 { 16 } else { 48 }
+            && !(0..=length).any(|it| prefixes.contains(&Prefix::new(family, route.bits(), it)))
+            && !(add_up_to(&prefixes, route, 8)
+                && by_switch.iter().any(|it| add_up_to(it, route, 8)))
     };
+    let all =
+        || graph.cut.tables.iter().flat_map(|it| it.local.values()).filter(|it| it.excuses(end));
+    let narrow =
+        all().filter(|it| it.dst.length() >= if it.dst.family() == Family::V4 { 24 } else { 64 });
+    let narrow = sets.first_match(narrow.map(|it| (it.matching(), true)));
+    let confirmed = confirmed_links(graph, sets);
     for ((table, delivered), own) in graph.cut.tables.iter().zip(delivered).zip(declared) {
         let undeclared = sets.minus(delivered, own);
+        let undeclared = sets.minus(undeclared, confirmed);
         if sets.and(undeclared, excused) == Bdd::FALSE {
             continue;
         }
-        let routes = table.routes.overlapping(sets.block.range);
-        let longest = sets.longest_match(routes.map(|it| (it.0, claims(it.0))));
-        let claimed = sets.any(longest.into_iter().filter(|it| it.1 == Some(true)).map(|it| it.0));
-        let anothers = sets.and(undeclared, claimed);
-        excused = sets.minus(excused, anothers);
+        let routes = table.routes.overlapping(sets.block.range).map(|it| it.0);
+        let kinds = routes.map(|it| (it, (is_a_summary(it), it.length() == 0)));
+        for (headers, kind) in sets.longest_match(kinds) {
+            let claimed = match kind {
+                Some((false, _)) => headers,
+                Some((true, false)) => sets.minus(headers, narrow),
+                Some((true, true)) | None => continue,
+            };
+            let anothers = sets.and(undeclared, claimed);
+            excused = sets.minus(excused, anothers);
+        }
     }
     excused
+}
+
+/// A link's subnet doesn't count where its switch sends just that subnet out of a live edge port.
+fn declared_by(graph: &Graph, sets: &mut Sets, switch: SwitchId, end: End) -> Bdd {
+    let (table, mut all) = (graph.cut.table(switch), Bdd::FALSE);
+    for local in table.local.values().filter(|it| it.excuses(end)) {
+        let mut own = sets.first_match([(local.matching(), true)]);
+        let route = table.routes.longest(local.vrf, local.dst).filter(|it| it.0 == local.dst);
+        let ports = route.and_then(|(_, action)| match action.forwarding() {
+            Action::Ports(ports) => Some(ports),
+            Action::Group(id) => table.groups.get(id),
+            _ => None,
+        });
+        let is_edge = |port: &str| {
+            !table.down.contains(port)
+                && graph.cut.network.switch(switch).ports.get(port) == Some(&Port::Edge)
+        };
+        if local.is_link && own != Bdd::FALSE && ports.is_some_and(|it| it.iter().any(is_edge)) {
+            let routes =
+                table.routes.overlapping(sets.block.range).map(|it| (it.0, it.0 == local.dst));
+            for (headers, _) in
+                sets.longest_match(routes).into_iter().filter(|it| it.1 == Some(true))
+            {
+                own = sets.minus(own, headers);
+            }
+        }
+        all = sets.or(all, own);
+    }
+    all
+}
+
+/// The subnets of two or four addresses that both ends of some link declare as a link's.
+fn confirmed_links(graph: &Graph, sets: &mut Sets) -> Bdd {
+    let subnets = |switch| {
+        let own = graph.cut.table(switch).local.values().filter(|it| it.is_link);
+        let small = own.filter(|it| (1..=2).contains(&(it.dst.family().width() - it.dst.length())));
+        BTreeSet::from_iter(small.map(|it| it.matching()))
+    };
+    let links = graph.cut.network.links().filter(|[a, b]| a.0 != b.0);
+    let shared = links.flat_map(|[a, b]| &subnets(a.0) & &subnets(b.0));
+    sets.first_match(shared.map(|it| (it, true)))
 }
 
 /// Whether those of the parts that are at most `bits` longer make the whole.

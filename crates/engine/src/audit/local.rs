@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Local, Match, SwitchId};
+use hopcheck_model::{End, Local, Match, Port, SwitchId};
 
 use crate::sets::{Bdd, Set};
 use crate::store::Side;
@@ -13,33 +13,41 @@ use crate::walk::{Analysis, VertexId};
 /// The headers that may be lost in this way, short of a dead end.
 pub(super) fn excused(bdd: &mut Bdd, analysis: &Analysis, starts: &[VertexId], end: End) -> Set {
     let (class, graph) = (analysis.class, &analysis.graph);
+    let (plane, place) = (class.plane, (class.dest.vrf, class.dest.prefix));
+    let counts = |switch, local: &Local| {
+        let is_outdated = class.route(Side::After, switch).is_some_and(|(action, route)| {
+            let mut ports = analysis.view.live_ports(switch, plane.actions.get(action), None);
+            local.is_outdated_by(route.dest.prefix) && ports.any(|it| it.1 == Some(&Port::Edge))
+        });
+        local.excuses(end) && !is_outdated
+    };
     let mut matches = BTreeMap::<SwitchId, Vec<Match>>::new();
-    let local = class.plane.local.declarations(class.dest.vrf, class.dest.prefix);
-    for (switch, local) in local.filter(|it| it.1.excuses(end)) {
+    let local = plane.local.declarations(place.0, place.1);
+    for (switch, local) in local.filter(|it| counts(it.0, it.1)) {
         matches.entry(switch).or_default().push(local.matching());
     }
     if matches.is_empty() {
         return Set::NONE;
     }
-    let whole = Match::route(class.dest.vrf, class.dest.prefix);
-    let around = Vec::from_iter(matches.values().flatten().copied().filter(|it| it.covers(&whole)));
     let declared = matches.into_iter().map(|(switch, it)| (switch, class.set_of(bdd, &it)));
     let declared = BTreeMap::from_iter(declared);
     let mut excused = bdd.union(&Vec::from_iter(declared.values().copied()));
     let reached = graph.forward(bdd, starts.iter().map(|&it| (it, excused)), |_| true);
-    let claims = |switch| {
-        class.route(Side::After, switch).is_some_and(|(_, route)| {
-            let route = (class.dest.vrf, route.dest.prefix);
-            Local::is_claimed_by(route, around.iter().copied())
-                || class.plane.local.fill(route, |it| it.excuses(end))
-        })
-    };
-    for ending in graph.endings().iter().filter(|it| it.end == End::Delivered && claims(it.switch))
-    {
+    let mut overruling = BTreeMap::new();
+    for ending in graph.endings().iter().filter(|it| it.end == End::Delivered) {
+        let Some((_, route)) = class.route(Side::After, ending.switch) else { continue };
         let delivered = bdd.and(reached[ending.vertex], ending.set);
         let own = declared.get(&ending.switch).copied().unwrap_or_default();
         let undeclared = bdd.minus(delivered, own);
-        excused = bdd.minus(excused, undeclared);
+        if undeclared.is_empty() {
+            continue;
+        }
+        let others = *overruling.entry(route.dest.prefix).or_insert_with_key(|&route| {
+            let all = plane.local.overruling(route, place, plane.network(), |it| it.excuses(end));
+            class.set_of(bdd, &Vec::from_iter(all.into_iter().map(Local::matching)))
+        });
+        let claimed = bdd.minus(undeclared, others);
+        excused = bdd.minus(excused, claimed);
     }
     excused
 }

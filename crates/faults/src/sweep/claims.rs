@@ -98,18 +98,25 @@ pub(super) fn diverts(filter: &Filter) -> bool {
     !matches!(filter.action, Action::Permit | Action::Deny)
 }
 
-/// The part of a route's range that isn't a local prefix. Only the route's own switch can declare
-/// it one, unless the route is a summary, which holds the links and loopbacks of others too.
+/// The part of a route's range that isn't a local prefix, by those declarations that `count`: the
+/// switch's own, and those of others that overrule the route.
 pub(super) fn undeclared(
-    local: &LocalPrefixes,
+    (local, network): (&LocalPrefixes, &Network),
     (switch, route): (SwitchId, Prefix),
     range: KeyRange,
-    counts: impl Fn(&Local) -> bool,
+    count: impl Fn(&Local) -> bool,
 ) -> Vec<KeyRange> {
-    let declared = prefixes(range).flat_map(|(vrf, dst)| local.declarations(vrf, dst));
-    let declared =
-        declared.filter(|&(by, it)| counts(it) && (by == switch || Local::is_summary(route)));
-    outside(range, &declared.map(|(_, it)| KeyRange::of(it.vrf, it.dst)).collect())
+    let mut declared = Vec::new();
+    for (vrf, dst) in prefixes(range).filter(|it| local.overlapping(it.0, it.1).next().is_some()) {
+        let own = local.declarations(vrf, dst).filter(|it| it.0 == switch && count(it.1));
+        declared.extend(own.map(|it| it.1).chain(local.overruling(
+            route,
+            (vrf, dst),
+            network,
+            &count,
+        )));
+    }
+    outside(range, &declared.into_iter().map(|it| KeyRange::of(it.vrf, it.dst)).collect())
 }
 
 /// The claims at one position.
@@ -189,7 +196,7 @@ impl ClaimsReader {
                     Handling::Claims => Vec::from_iter(diverted.within(range)),
                     _ => vec![range],
                 };
-                let undeclared = |part| undeclared(&local, (id, route), part, |_| true);
+                let undeclared = |part| undeclared((&local, &network), (id, route), part, |_| true);
                 fragile.extend(parts.into_iter().flat_map(undeclared));
             }
             let claimed = own.iter().filter(|it| it.2 == Handling::Claims).map(|it| it.0).collect();

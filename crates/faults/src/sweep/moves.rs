@@ -22,6 +22,7 @@ use super::ranges::{LongestMatch, RangeMap, outside, prefixes};
 pub(super) struct Route {
     pub prefix: Prefix,
     pub handling: Handling,
+    pub has_ports: bool,
     /// Of its action and its live ports.
     digest: u64,
 }
@@ -323,7 +324,7 @@ impl Switches {
                     (view.route((vrf, prefix), action), self.digest(view, action));
                 longest.push(
                     KeyRange::of(vrf, prefix),
-                    Route { prefix, handling, digest },
+                    Route { prefix, handling, has_ports: view.ports(action).is_some(), digest },
                     &mut take,
                 );
             }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Expect, Filter, Header, Interval, KeyRange, Kind, LocalPrefixes, Match, Moment, Name, Network,
-    Prefix, Scope, SwitchId, VrfId,
+    Expect, Filter, Header, Interval, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name,
+    Network, Prefix, Scope, SwitchId, VrfId,
 };
 
 use super::Witnessed;
@@ -151,7 +151,9 @@ impl Account {
         let leaked_to = if let Handling::Leaks(vrf) = before.handling { Some(vrf) } else { None };
         let debt = Debt { leaked_to, ..occasion.debt(Some(moved.switch), names) };
         let route = (moved.switch, before.prefix);
-        for range in undeclared(occasion.local, route, moved.range, |it| it.is_link) {
+        let counts =
+            |it: &Local| it.is_link && !(before.has_ports && it.is_outdated_by(before.prefix));
+        for range in undeclared((occasion.local, occasion.network), route, moved.range, counts) {
             outside(range, expected).into_iter().for_each(|part| self.owe(&WHOLE, part, &debt));
         }
     }

@@ -177,6 +177,23 @@ fn so_it_does_if_each_half_of_such_a_prefix_is_called_a_link() {
     assert_a_wide_prefix_pages_under(&["10.2.0.0/17", "10.2.128.0/17"]);
 }
 
+#[test]
+fn so_it_does_if_only_a_wide_part_of_it_is_called_a_link_and_only_that_is_lost() {
+    let (wide, part) = ("10.2.0.0/16", "10.2.16.0/20");
+    let link = json!({"op": "set_local", "id": "l", "dst": part, "link": true});
+    let cluster = fabric_with(&[
+        change("tor1", 0, &[route(wide, &["up1"])]),
+        change("spine1", 0, &[route(wide, &["t2"]), link]),
+        change("tor2", 0, &[route(wide, &["h"])]),
+    ]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine1", 1, part)).exits(1);
+    assert_eq!(
+        pager.until("firing", "spine1 has a null route")["annotations"]["destinations"],
+        part
+    );
+}
+
 fn assert_a_wide_prefix_pages_under(links: &[&str]) {
     let wide = "10.2.0.0/16";
     let link = |dst| json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
@@ -203,10 +220,11 @@ fn so_it_does_if_it_is_lost_everywhere_together_with_a_true_link() {
     assert_eq!(pager.until("firing", "by tor2 #1")["annotations"]["destinations"], "10.1.2.0/24");
 }
 
-fn lose_a_link_under(summary: &str) -> (Cluster, Pager) {
+fn lose_a_link_under(summary: &str, declarers: &[&str]) -> (Cluster, Pager) {
     let link = json!({"op": "set_local", "id": "up1", "dst": "10.2.0.0/31", "link": true});
     let cluster = fabric_with(&[
-        change("tor1", 0, &[set(summary, "deny"), set("10.2.0.0/31", "deliver"), link]),
+        change("tor1", 0, &[set(summary, "deny"), set("10.2.0.0/31", "deliver")]),
+        String::from_iter(declarers.iter().map(|it| change(it, 0, std::slice::from_ref(&link)))),
         change("tor2", 0, &[set(summary, "deny"), route("10.2.0.0/31", &["up1", "up2"])]),
         change("spine1", 0, &[route("10.2.0.0/31", &["t1"])]),
         change("spine2", 0, &[set(summary, "deliver")]),
@@ -218,16 +236,34 @@ fn lose_a_link_under(summary: &str) -> (Cluster, Pager) {
 
 #[test]
 fn the_loss_of_a_link_pages_nobody_although_a_border_has_a_summary_of_it() {
-    let (cluster, mut pager) = lose_a_link_under("10.2.0.0/16");
+    let (cluster, mut pager) = lose_a_link_under("10.2.0.0/16", &["tor1"]);
     cluster.run("audit", &[], "").exits(0);
     assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
 }
 
 #[test]
-#[should_panic(expected = "a link has paged")]
-fn known_issue_nor_does_it_under_a_narrow_summary() {
-    let (cluster, mut pager) = lose_a_link_under("10.2.0.0/20");
+fn nor_does_it_under_a_narrow_summary_if_both_its_ends_declare_it() {
+    let (cluster, mut pager) = lose_a_link_under("10.2.0.0/20", &["tor1", "spine1"]);
+    cluster.run("audit", &[], "").exits(0);
     assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0], "a link has paged");
+}
+
+/// The tables are then those of a switch that takes addresses of the summary's for itself.
+#[test]
+fn it_does_if_its_declarers_are_not_linked() {
+    let (_cluster, mut pager) = lose_a_link_under("10.2.0.0/20", &["tor1", "tor2"]);
+    pager.until("firing", "spine1 has a null route for 10.2.0.0/31");
+}
+
+#[test]
+fn a_links_subnet_that_has_come_to_serve_hosts_pages_although_it_is_still_declared() {
+    let link = json!({"op": "set_local", "id": "old", "dst": "10.1.2.0/24", "link": true});
+    for (switch, cause) in [("spine1", "spine1 has a null route"), ("tor2", "tor2 has lost")] {
+        let cluster = fabric_with(&[change("tor2", 0, std::slice::from_ref(&link))]);
+        let mut pager = Pager::of(&cluster, "0s");
+        cluster.submit(&null(switch, 1, "10.1.2.0/24")).exits(1);
+        pager.until("firing", cause);
+    }
 }
 
 #[test]
