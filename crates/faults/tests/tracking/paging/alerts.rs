@@ -122,12 +122,6 @@ impl Run {
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
-        if std::env::var("DBG").is_ok() {
-            let v: Value =
-                serde_json::from_str(&serde_json::to_string(&self.leader.pages.dbg()).unwrap())
-                    .unwrap();
-            println!("    {} {}", self.now_ms, v);
-        }
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
         self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
         for (labels, alert) in &self.leader.paged {
