@@ -64,7 +64,7 @@ fn resync_all(cluster: &Cluster, more: &str) -> Run {
 }
 
 /// Restores the cluster's backup as a second one, at other addresses and perhaps under another name.
-pub fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
+pub fn restore_elsewhere(cluster: &Cluster, name: Option<&str>, purpose: &str) -> Cluster {
     let mut copy = Cluster::start_in(fabric(), &[]);
     let [own, file] = [cluster, &copy].map(|it| it.folder().join("cluster.toml"));
     let mut config = Config::load(&file).unwrap();
@@ -73,7 +73,6 @@ pub fn restore_elsewhere(cluster: &Cluster, name: Option<&str>) -> Cluster {
     config.save(&file).unwrap();
     std::os::unix::fs::symlink(cluster.dir.path().join("backup"), copy.dir.path().join("backup"))
         .unwrap();
-    let purpose = if name.is_some() { "--drill" } else { "--take-over" };
     restore_with(&mut copy, &["log1", "log2", "log3"], &[purpose]);
     copy
 }
@@ -221,7 +220,7 @@ fn a_lost_prefix_that_the_backup_lacks_pages_through_a_restore_until_it_is_back(
 }
 
 #[test]
-fn a_backup_that_is_restored_elsewhere_posts_only_once_it_is_put_to_use() {
+fn a_drill_posts_nothing_even_under_the_real_name_and_a_take_over_does() {
     let mut cluster = Cluster::fabric(&[]);
     let mut real = Pager::of(&cluster, "0s");
     cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
@@ -229,35 +228,27 @@ fn a_backup_that_is_restored_elsewhere_posts_only_once_it_is_put_to_use() {
     back_up(&cluster);
     cluster.stop();
 
-    let drill = restore_elsewhere(&cluster, Some("drill"));
-    until_failing(&drill, "is a drill");
-    resync_all(&drill, &null("spine1", 0, "10.1.2.1")).exits(1);
-    drop(drill);
+    for name in [Some("drill"), None] {
+        let drill = restore_elsewhere(&cluster, name, "--drill");
+        resync_all(&drill, &null("spine1", 0, "10.1.2.1")).exits(1);
+        let pages = || {
+            drill
+                .run("faults", &[], "")
+                .json()
+                .iter()
+                .any(|it| it["pages"] == true && it["opened"]["switch"] == "spine1")
+        };
+        eventually("its outage would page", || pages().then_some(()));
+        until_failing(&drill, "is a drill");
+        assert!(drill.run("alerts", &["--test"], "").exits(2).stderr.contains("is a drill"));
+    }
 
-    let moved = restore_elsewhere(&cluster, None);
-    until_failing(&moved, "restored elsewhere");
+    let moved = restore_elsewhere(&cluster, None, "--take-over");
     resync(&moved, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
     real.until("firing", "10.1.2.2");
     let is_the_drills =
         |it: &Value| it["status"] == "resolved" || it.to_string().contains("10.1.2.1");
     assert!(!real.alerts.iter().any(is_the_drills), "{:#?}", real.alerts);
-}
-
-#[test]
-fn under_the_real_name_it_posts_nothing_while_the_real_cluster_runs() {
-    let mut cluster = Cluster::fabric(&[]);
-    let mut real = Pager::of(&cluster, "0s");
-    cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
-    real.until("firing", "10.1.1.9");
-    back_up(&cluster);
-    let copy = restore_elsewhere(&cluster, None);
-    resync(&copy, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
-    until_failing(&copy, "still runs");
-    cluster.submit(&null("spine2", 2, "10.1.1.8")).exits(1);
-    real.until("firing", "10.1.1.8");
-    assert!(!real.alerts.iter().any(|it| it.to_string().contains("spine1")), "{:#?}", real.alerts);
-    cluster.stop();
-    real.until("firing", "10.1.2.2");
 }
 
 #[test]
