@@ -67,16 +67,8 @@ pub(crate) fn id_of(fault: &Fault) -> Name {
 
 pub(crate) fn tracked(fault: &Fault, opened: &Moment, expected: bool) -> TrackedFault {
     let (id, fault, opened) = (id_of(fault), fault.clone(), opened.clone());
-    TrackedFault {
-        id,
-        fault,
-        opened,
-        cleared: None,
-        blast: None,
-        expected,
-        waiver: None,
-        pages: false,
-    }
+    let (cleared, blast, waiver, pages, beyond_audit) = Default::default();
+    TrackedFault { id, fault, opened, cleared, blast, expected, waiver, pages, beyond_audit }
 }
 
 /// Leaves out what makes a fault large: its paths, and most of its destinations.

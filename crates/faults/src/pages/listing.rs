@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
+use hopcheck_model::{Fault, Kind, Name, Network, Position, Prefix, Scope};
 
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample, part_of};
 use super::{Asked, MOST_WATCHES, Pages};
 use crate::moments::before;
-use crate::probes::{listed_headers, listed_prefixes};
+use crate::probes::{listed_headers, listed_prefixes, prefix_of};
 use crate::register::{id_of, may_stand_in};
 use crate::replay::Probe;
 use crate::sweep::{self, Found};
@@ -156,7 +156,7 @@ impl Outage {
         let is_whole = fault.prefix_count() == listed.len() as u64;
         let prefixes = Vec::from_iter(listed_prefixes(&fault.witness));
         let is_listed = |it: &String| {
-            let prefix = crate::probes::prefix_of(it);
+            let prefix = prefix_of(it);
             !is_whole || listed.contains(it) || prefixes.iter().any(|all| Some(*all) == prefix)
         };
         let left =
@@ -319,7 +319,8 @@ impl Pages {
             if let Some(earlier) = gone.iter().find(|it| sample.shows(it) || it.shows(&sample)) {
                 (sample.opened, sample.paged_ms) = (earlier.opened.clone(), earlier.paged_ms);
                 if sample.shows(earlier) {
-                    sample.probe = Probe::of(&earlier.fault.witness);
+                    // It may come to the new cause from another entry.
+                    sample.probe = Probe { entry: None, ..Probe::of(&earlier.fault.witness) };
                 }
             }
             let known = sampled.get(&id).map_or(&[][..], Vec::as_slice);

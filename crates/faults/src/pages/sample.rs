@@ -137,13 +137,6 @@ impl Sample {
                 || own.header.vrf == header.vrf && whole.any(|it| it.holds(family, dst)))
     }
 
-    /// Whether some destination may be in both.
-    pub fn may_share_a_header(&self, other: &Sample) -> bool {
-        let [own, others] = [self, other].map(|it| &it.fault.witness);
-        let is_shared = |dst: Prefix| listed_prefixes(others).any(|it| it.overlaps(dst));
-        own.header.vrf == others.header.vrf && listed_prefixes(own).any(is_shared)
-    }
-
     /// Whether the match has any of its destinations.
     pub fn is_about(&self, matching: &Match, debts: &Debts) -> bool {
         let Some(dst) = matching.dst.map(|it| it.enclosing()) else { return false };

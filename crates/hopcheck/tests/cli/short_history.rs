@@ -35,7 +35,7 @@ fn an_outage_pages_and_ends_and_a_plan_is_found_amid_a_flood() {
     std::thread::scope(|scope| {
         let _stopper = Stopper(is_over);
         scope.spawn(|| {
-            let flap = |it| {
+            let flap = |it: u64| {
                 null("spine2", 2 * it + 1, "10.1.1.9") + &delete("spine2", 2 * it + 2, "10.1.1.9")
             };
             let mut flaps = (0..).map(flap);

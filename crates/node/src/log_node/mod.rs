@@ -14,7 +14,6 @@ mod load;
 mod lost;
 mod metrics;
 mod office;
-mod old_clock;
 mod pages;
 mod past;
 mod plan;
