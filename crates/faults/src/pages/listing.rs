@@ -47,7 +47,7 @@ impl<'a> Listing<'a> {
             match origin {
                 sweep::Origin::Cause => {
                     let own = sample(Origin::Cause, before(at, asked.now_ms), earlier);
-                    causes.insert(id_of(&own.fault), own);
+                    causes.insert(id_of(&own.fault), Sample { unlisted_at: earlier, ..own });
                 }
                 sweep::Origin::Owed(since) => {
                     let steps = [Culprit::of(&since)].into();
@@ -132,25 +132,30 @@ impl Outage {
         let kind = self.sample.probe.kind;
         self.sample.steps.retain(|step| !listing.owed_by(step, kind).is_empty());
         let owed = self.sample.steps.iter().flat_map(|step| listing.owed_by(step, kind));
-        let mut owed = owed.map(|it| it.fault.clone());
-        if let Some(mut all) = owed.next() {
-            owed.for_each(|it| all.witness.addresses.extend(it.witness.addresses));
-            all.prefixes = None;
-            let addresses = all.witness.addresses.clone();
-            self.show(all, network);
-            self.sample.fault.witness.addresses = addresses;
-            return true;
+        let owed = Vec::from_iter(owed.map(|it| &it.fault));
+        let ids = [&self.id].into_iter().chain(self.causes.iter().filter(|it| **it != self.id));
+        let standing = ids.filter_map(|id| match is_shared(id) {
+            true => listing.cause_in(id, &self.sample.part),
+            false => listing.causes.get(id).map(|it| &it.fault),
+        });
+        let all = Vec::from_iter(owed.iter().copied().chain(standing));
+        let Some(&first) = all.first() else { return false };
+        let is_undelivered =
+            !owed.is_empty() || listing.causes.get(&id_of(first)).is_some_and(|it| it.is_mild);
+        self.show(first.clone(), is_undelivered, network);
+        // It has one summary, but names the destinations of all that it speaks for.
+        let named = &mut self.sample.fault.witness.addresses;
+        if !owed.is_empty() {
+            named.clone_from(&first.witness.addresses);
         }
-        let standing =
-            [&self.id].into_iter().chain(&self.causes).find_map(|id| match is_shared(id) {
-                true => listing.cause_in(id, &self.sample.part),
-                false => listing.causes.get(id).map(|it| &it.fault),
-            });
-        standing.cloned().map(|it| self.show(it, network)).is_some()
+        let others = all[1..].iter().flat_map(|it| &it.witness.addresses);
+        let mut known = BTreeSet::from_iter(named.iter().cloned());
+        named.extend(others.filter(|&it| known.insert(it.clone())).cloned());
+        true
     }
 
     /// It goes on naming what it has named, and the rule that its verdict blamed, while that is listed.
-    fn show(&mut self, mut fault: Fault, network: &Network) {
+    fn show(&mut self, mut fault: Fault, is_undelivered: bool, network: &Network) {
         let own = &mut self.sample;
         let listed = &fault.witness.addresses;
         let is_whole = fault.prefix_count() == listed.len() as u64;
@@ -172,7 +177,7 @@ impl Outage {
             fault.witness.addresses = left;
         }
         // Its id follows from those words, and its blame says what else is known.
-        if own.is_lost_everywhere() {
+        if own.is_lost_everywhere() && is_undelivered {
             fault.cause.clone_from(&own.fault.cause);
         }
         (own.probe, own.fault, own.is_listed) = (Probe::of(&fault.witness), fault, true);
@@ -279,10 +284,10 @@ impl Pages {
             let is_untold = |step| self.outages.iter().all(|it| !it.sample.steps.contains(step));
             let debts = listing.owed.iter().filter(|it| is_untold(&it.0.0)).flat_map(|it| it.1);
             match left.chain(causes.chain(debts).filter(is_heir)).next() {
-                Some(Sample { fault, steps, .. }) => {
+                Some(Sample { fault, steps, is_mild, .. }) => {
                     outage.causes.insert(id_of(fault));
                     outage.sample.steps.extend(steps.iter().cloned());
-                    outage.show(fault.clone(), network);
+                    outage.show(fault.clone(), *is_mild || !steps.is_empty(), network);
                     self.outages.push(outage);
                 }
                 None => ended.push(outage),

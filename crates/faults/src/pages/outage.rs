@@ -60,6 +60,7 @@ impl Outage {
         let own = &self.sample;
         let is_of_its_step = own.origin == Origin::Verdict
             && !other.opened.or_before
+            && other.opened.position > other.unlisted_at
             && other.opened.position == own.opened.position;
         let is_of_its_cause = self.causes.contains(id)
             && (is_fresh || other.origin == Origin::Cause || own.shows(other));
@@ -114,6 +115,12 @@ impl Pages {
                 let earlier = &mut self.outages[index];
                 sample.steps.append(&mut earlier.sample.steps);
                 sample.paged_ms = earlier.sample.paged_ms;
+                if earlier.causes.len() > 1 {
+                    let named = &mut sample.fault.witness.addresses;
+                    let mut others = std::mem::take(&mut earlier.sample.fault.witness.addresses);
+                    others.retain(|it| !named.contains(it));
+                    named.append(&mut others);
+                }
                 let causes = std::mem::take(&mut earlier.causes);
                 *earlier = Outage { causes, ..Outage::new(sample, id, apart) };
                 continue;

@@ -32,6 +32,8 @@ pub(super) struct Sample {
     pub opened: Moment,
     /// Its finding needn't be followed before here.
     pub seen: Position,
+    /// A sweep here didn't list its root cause, so no step up to here opened that.
+    pub unlisted_at: Position,
     /// The destinations that tell it from another outage with the same root cause.
     pub part: Scope,
     /// The steps that have lost the claims which it is about.
@@ -78,6 +80,7 @@ impl Sample {
             probe: Probe::of(&fault.witness),
             origin,
             seen: opened.position,
+            unlisted_at: Position(0),
             opened,
             part: part_of(&fault.witness, network),
             steps: BTreeSet::new(),

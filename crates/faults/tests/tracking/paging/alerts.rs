@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_faults::Limits;
-use hopcheck_model::{Expect, Header, Key, Kind, Position, Prefix};
+use hopcheck_model::{Expect, Fault, Header, Key, Kind, Position, Prefix};
 use rand::prelude::*;
 use serde_json::Value;
 
@@ -28,11 +28,14 @@ struct Run {
     since_ms: BTreeMap<(Header, Kind), u64>,
     /// Those that had an alert when last compared, and have had to page ever since.
     told: BTreeSet<(Header, Kind)>,
+    /// Those of them that some sweep since has listed under no name.
     unnamed: BTreeSet<(Header, Kind)>,
     /// When each step was made, and the root causes that it gave some header.
-    steps: BTreeMap<Position, (u64, BTreeSet<Cause>)>,
+    steps: BTreeMap<Position, (u64, BTreeSet<(Header, Cause)>)>,
     /// By labels, the root causes that each alert has named, and the others of the steps that it blamed.
     spoken: BTreeMap<String, BTreeSet<String>>,
+    /// Likewise, the headers that have had one of those, and some finding of its kind ever since.
+    followed: BTreeMap<String, BTreeSet<Header>>,
     place: String,
 }
 
@@ -84,8 +87,7 @@ impl Run {
                 );
                 let before = self.model.latent();
                 self.model.note_step(position, &step);
-                let begun = (&self.model.latent() - &before).into_iter().map(|it| it.1);
-                self.steps.insert(position, (self.now_ms, begun.collect()));
+                self.steps.insert(position, (self.now_ms, &self.model.latent() - &before));
             }
         }
     }
@@ -102,12 +104,20 @@ impl Run {
         }
         let paging = self.paging();
         self.told.retain(|it| paging.contains_key(it));
-        // An alert is handed from one root cause to the next by the destinations that audits name,
-        // and a missing route doesn't always name all of its own.
-        for (own, causes) in paging {
-            let mut missing = causes.iter().filter(|it| it.1.ends_with("has no route"));
-            if missing.any(|it| self.world.leaves_out(&it.1, &own.0)) {
-                self.unnamed.insert(own);
+    }
+
+    /// An alert is handed from one root cause to the next by the destinations that audits name, and
+    /// those aren't always all.
+    fn note_unnamed(&mut self) {
+        for ((header, kind), causes) in self.paging() {
+            let holds = |it: &String| {
+                let prefix: Prefix = it.split(' ').next().unwrap().parse().unwrap();
+                prefix.holds(header.family, header.dst)
+            };
+            let own = |it: &&Fault| causes.contains(&(it.witness.kind, it.cause.clone()));
+            let mut listed = self.leader.standing.iter().filter(own);
+            if !listed.any(|it| it.witness.addresses.iter().any(holds)) {
+                self.unnamed.insert((header, kind));
             }
         }
     }
@@ -122,14 +132,30 @@ impl Run {
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
+        self.note_unnamed();
+        if std::env::var("DBG").is_ok() {
+            let v: Value =
+                serde_json::from_str(&serde_json::to_string(&self.leader.pages.dbg()).unwrap())
+                    .unwrap();
+            println!("    {} {}", self.now_ms, v);
+        }
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
+        let latent = self.model.latent();
+        self.followed.retain(|labels, _| self.leader.paged.contains_key(labels));
         self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
         for (labels, alert) in &self.leader.paged {
+            let kind = kind_of(alert);
             let blamed = text(alert, "opened").split("position ").nth(1);
             let blamed = blamed.and_then(|it| it.split(' ').next()?.parse().ok()).map(Position);
-            let siblings = blamed.iter().flat_map(|it| &self.steps[it].1).map(|it| it.1.clone());
+            let begun = blamed.iter().flat_map(|it| &self.steps[it].1);
+            let siblings = begun.clone().map(|it| it.1.1.clone());
             let own = self.spoken.entry(labels.clone()).or_default();
             own.extend(siblings.chain([text(alert, "summary").to_owned()]));
+            let followed = self.followed.entry(labels.clone()).or_default();
+            followed.extend(
+                latent.iter().filter(|it| own.contains(&it.1.1)).chain(begun).map(|it| it.0),
+            );
+            followed.retain(|it| self.since_ms.contains_key(&(*it, kind)));
         }
         let place = &self.place;
         // A lost prefix is one outage, however loops and black holes take turns.
@@ -153,7 +179,8 @@ impl Run {
         self.leader.is_idle(&ledger, &self.world.all_waivers(), self.now_ms)
     }
 
-    /// An alert speaks for the headers that have its root cause, and for what its step lost.
+    /// An alert speaks for the headers that have its root cause, for what its step broke or lost, and
+    /// for those while their outage goes on by other causes.
     fn speaks_for(
         &self,
         alert: &Value,
@@ -169,6 +196,7 @@ impl Run {
             (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
         kind_of(alert) == kind
             && (causes.iter().any(|it| spoken.contains(&it.1))
+                || self.followed[&alert["labels"].to_string()].contains(&header)
                 || names(&header)
                 || owed.is_some()
                     && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
@@ -203,7 +231,7 @@ impl Run {
                 );
             }
             (self.told, self.unnamed) = (paging.keys().copied().collect(), BTreeSet::new());
-            self.note_ages();
+            self.note_unnamed();
         }
         self.told.len()
     }
@@ -236,7 +264,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
-    let (since_ms, told, unnamed, steps, spoken, place) = Default::default();
+    let (since_ms, told, unnamed, steps, spoken, followed, place) = Default::default();
     let mut run = Run {
         world,
         leader,
@@ -247,6 +275,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
         unnamed,
         steps,
         spoken,
+        followed,
         place,
     };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);

@@ -6,7 +6,7 @@ use hopcheck_cluster::reads;
 use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Key, Scope, TrackedFault, Waiver};
+use hopcheck_model::{Fault, Key, Scope, TrackedFault, Waiver};
 use serde_json::Value;
 
 pub const AFTER_MS: u64 = 10_000;
@@ -21,6 +21,8 @@ pub struct Leader {
     pub outbox: Outbox,
     /// The shards' answer, which the next round takes in.
     swept: Option<Swept>,
+    /// The root causes that the last sweep listed.
+    pub standing: Vec<Fault>,
     /// Where the shards are cut.
     pub cuts: Vec<Key>,
     /// What the webhook takes to be firing: each alert, by its labels.
@@ -44,6 +46,7 @@ impl Leader {
             stored_register: Register::default(),
             outbox,
             swept,
+            standing: Vec::new(),
             cuts,
             paged,
             is_unchecked: false,
@@ -188,6 +191,7 @@ impl Leader {
                     &addresses[..addresses.len().min(4)]
                 );
             }
+            self.standing.clone_from(&swept.standing);
             self.swept = Some(swept);
         }
     }

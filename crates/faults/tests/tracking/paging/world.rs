@@ -158,20 +158,6 @@ impl World {
         !self.engine.faults_of(header).unwrap().is_empty()
     }
 
-    /// Whether an audit has the cause, and leaves the header out of the destinations that it names.
-    pub fn leaves_out(&mut self, cause: &str, header: &Header) -> bool {
-        let holds = |it: &String| {
-            it.split(' ')
-                .next()
-                .unwrap()
-                .parse::<Prefix>()
-                .unwrap()
-                .holds(header.family, header.dst)
-        };
-        let faults = self.engine.audit().faults;
-        faults.iter().any(|it| it.cause == cause && !it.witness.addresses.iter().any(holds))
-    }
-
     /// With those that have ended.
     pub fn all_waivers(&self) -> Vec<Waiver> {
         let has_ended = |own: &Waiver| self.waivers.iter().all(|it| it.id != own.id);
