@@ -36,6 +36,7 @@ Nothing was added to the path of an untimed change but one store. A timed one ha
 
 - I first called a source in step only by what *this* leader had heard. Seven of `truth`'s tests then failed: after a change of leader, a few sources whose reports were held back behind stalled changes looked like slow clocks, and findings that 0.6.0 gave became `unchecked`. The pings now also carry whether the sources were in step.
 - I first gave sources that measure no vote at all. With 3,000 seeds, 56 traces had a phantom or a miss: the nodes were set back during a backlog, so untimed steps were dated before reports that were still on their way. Those sources now hold the present up until they have measured again.
+- A test on real processes then lost the lead at a change of leader, in three runs of five. The jump to the sources' own time had cleared the record that they were in step, and they fell silent before their next reports.
 - The new random test first showed 26 and 30 silent misses in 200 traces. Those traces ended before the sources had reached the untimed step's date, so its suspicion was rightly still open. They now run on until then.
 
 ## Tests

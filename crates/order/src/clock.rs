@@ -269,14 +269,16 @@ impl Clock {
         }
     }
 
-    /// What the sources' clocks had shown says nothing of a present that has jumped.
+    /// Once the present has jumped, only the sources that had reached it are known to be in step.
     fn note_jump(&mut self) {
         let present = self.present_offset_us();
         let before = self.counted_offset_us.replace(present);
         if before.is_some_and(|it| it.abs_diff(present) > self.settings.patience_us()) {
             self.jumped_us = Some(self.steady_us);
-            let heard = self.voters.iter_mut().filter_map(|it| it.is_in_step.as_mut());
-            heard.for_each(|is_in_step| *is_in_step = false);
+            let abreast = Some(present.saturating_sub_unsigned(self.settings.patience_us()));
+            for voter in self.voters.iter_mut().filter(|it| it.is_in_step.is_some()) {
+                voter.is_in_step = Some(voter.best >= abreast);
+            }
         }
     }
 }

@@ -3,11 +3,13 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use hopcheck_client::{Client, Target};
 use hopcheck_needs::needs;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::harness::{Background, Cluster, Run, change, eventually, fabric, route};
-use crate::time::{names_of, settled, timed};
+use crate::harness::{Background, Cluster, PATIENCE, Run, change, eventually, fabric, route};
+use crate::late_copies::post;
+use crate::time::{names_of, now_us, settled, timed};
 
 const FAKETIME: [(&str, &str); 3] = [
     ("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1"),
@@ -141,4 +143,28 @@ fn nodes_that_are_all_fast_cost_sources_that_measure_nothing() {
     let is_clean =
         |it: &Value| it["violations"] == Value::Array(Vec::new()) && it["unchecked"] != true;
     assert!(lines.iter().all(is_clean), "{lines:?}");
+}
+
+#[tokio::test]
+async fn the_sources_lead_is_told_to_others_and_outlasts_its_leader_while_they_are_silent() {
+    const HOUR_US: i64 = 3_600_000_000;
+    let mut cluster = Cluster::fabric(&[]);
+    let is_ahead = |cluster: &Cluster| {
+        let lead_us = cluster.status()["time"]["lead_us"].as_i64().unwrap();
+        lead_us.abs_diff(HOUR_US) < 60_000_000
+    };
+    eventually("the time is the sources'", || {
+        let report = |it| json!({"switch": it, "seq": 0, "time_us": now_us() + HOUR_US});
+        let reports = ["tor1", "tor2", "spine1"].map(|it| format!("{}\n", report(it)));
+        post(&cluster, "progress", &reports.concat());
+        is_ahead(&cluster).then_some(())
+    });
+    let client = Client::new(&Target::new(&cluster.server).unwrap());
+    let is_told = async || client.measure_clock().await.unwrap().offset_us > HOUR_US / 2;
+    let told = async { while !is_told().await {} };
+    tokio::time::timeout(PATIENCE, told).await.expect("gateways tell that time");
+    // Log nodes are pinged as often as gateways, so these leave them time to have heard it too.
+    (1..=5).for_each(|seq| _ = cluster.submit(&change("spine2", seq, &[])));
+    cluster.kill(&cluster.leader());
+    assert!(is_ahead(&cluster) && is_told().await);
 }
