@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_feeds::linux::{Configuration, IpRoute};
+use hopcheck_feeds::linux::{Configuration, IpRoute, is_a_daemon};
 use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_forwarded};
 use hopcheck_model::{Family, Name, Op, Prefix, Switch, Tables};
 use netlink_packet_route::route::RouteType;
@@ -159,6 +159,16 @@ impl Router {
         !self.is_interdependent.get()
             && events.iter().all(is_plain)
             && self.keeps_static_choices(events)
+            && self.keeps_a_mended_route(events)
+    }
+
+    /// The links of a router with no such route have premises, so its first and its last one alter those.
+    fn keeps_a_mended_route(&self, events: &[RouteEvent]) -> bool {
+        let is_mended = |route: &Route| route.next_hop_id.is_some() || is_a_daemon(route.protocol);
+        let mut own =
+            events.iter().flat_map(|it| self.routes.get(it.dst).iter().chain([&it.route]));
+        let mut mended = self.routes.iter().filter(|it| is_mended(it.1));
+        !own.any(is_mended) || mended.any(|(dst, _)| events.iter().all(|it| it.dst != dst))
     }
 
     /// Whether the ports of the static multipath routes stay the same, since other prefixes have them too.

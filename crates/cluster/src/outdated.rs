@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Action, Op, Position, Prefix, Premises, Scope, SwitchId, Tables};
-use hopcheck_model::{Match, Target, Unmodelled};
+use hopcheck_model::{Action, Name, Op, Position, Prefix, Premises, Scope, SwitchId, Tables};
+use hopcheck_model::{DoubtedExits, Match, Target, Unmodelled};
 
 /// By switch, those for its ports and for these destinations. Each has an id of its own. Unless no
 /// premise is about routes, it reads all the routes in the scope.
@@ -27,7 +27,7 @@ pub fn outdated(
             Op::SetFilter(it) if forwards(&it.action) && is_held(&it.matching) => {
                 all.entry(switch).or_default().apply(op);
             }
-            Op::SetPremise(_) | Op::SetGroup { .. } | Op::SetPort { .. } => {
+            Op::SetPremise(_) | Op::SetGroup { .. } | Op::SetPort { .. } | Op::SetInterfaces(_) => {
                 all.entry(switch).or_default().apply(op);
             }
             _ => {}
@@ -36,22 +36,35 @@ pub fn outdated(
     if all.values().any(|it| it.premises.is_lowered()) {
         add_filters(ledger.tables(&Scope::default(), position)?, &mut all)?;
     }
-    if all.values().any(|it| it.premises.bear_on_routes()) {
-        add_routes(ledger.tables(within, position)?, &mut all)?;
-    }
     let none = Tables::default();
-    let of = |switch| {
-        all.get(&switch).map_or((&none.down, &none.premises), |it| (&it.down, &it.premises))
-    };
+    let exits = BTreeMap::from_iter(all.iter().map(|(&switch, tables)| {
+        let of = |at| states_of(&all, at, &none);
+        (switch, DoubtedExits::of((&network, switch), &tables.interfaces, of))
+    }));
+    if all.iter().any(|(switch, it)| it.premises.bear_on_routes() || !exits[switch].is_empty()) {
+        add_routes(ledger.tables(within, position)?, &exits, &mut all)?;
+    }
+    let of = |at| states_of(&all, at, &none);
     let broken = all.iter().map(|(&switch, tables)| {
         let mut rules = Premises::broken_by_ports((&network, switch), of);
         let filters = || tables.filters.values().map(|it| &**it).filter(|it| is_held(&it.matching));
         rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
         rules.extend(tables.premises.broken_by_edits(filters(), is_held));
-        rules.extend(broken_by_routes(tables));
+        rules.extend(exits[&switch].taken_by_filters(filters(), &tables.groups));
+        rules.extend(broken_by_routes(tables, &exits[&switch]));
         (switch, rules)
     });
     Ok(broken.filter(|it| !it.1.is_empty()).collect())
+}
+
+/// A switch's ports that are down, and its premises.
+fn states_of<'a>(
+    all: &'a BTreeMap<SwitchId, Tables>,
+    switch: SwitchId,
+    none: &'a Tables,
+) -> (&'a BTreeSet<Name>, &'a Premises) {
+    let tables = all.get(&switch).unwrap_or(none);
+    (&tables.down, &tables.premises)
 }
 
 /// Only those of lowered switches, since all might not fit in memory.
@@ -74,6 +87,7 @@ fn add_filters(
 /// Only those that break a premise or lie around one, since all might not fit in memory.
 fn add_routes(
     parts: impl Iterator<Item = Result<hopcheck_model::rules::Rules, Error>>,
+    exits: &BTreeMap<SwitchId, DoubtedExits>,
     all: &mut BTreeMap<SwitchId, Tables>,
 ) -> Result<(), Error> {
     for rules in parts {
@@ -85,6 +99,7 @@ fn add_routes(
             let (action, premises) = (&rules.actions[action as usize], &tables.premises);
             if premises.keys_within(vrf, dst).next().is_some()
                 || !premises.broken_at(key, Some((dst, action)), &tables.groups).is_empty()
+                || exits[&cell.switch].taken_by_route(key, action, &tables.groups).is_some()
             {
                 tables.routes.insert(key, action.clone());
             }
@@ -93,12 +108,16 @@ fn add_routes(
     Ok(())
 }
 
-fn broken_by_routes(Tables { premises, routes, groups, .. }: &Tables) -> Vec<Unmodelled> {
+fn broken_by_routes(
+    Tables { premises, routes, groups, .. }: &Tables,
+    exits: &DoubtedExits,
+) -> Vec<Unmodelled> {
     let places = BTreeSet::from_iter(premises.keys().chain(routes.keys().copied()));
     let broken = places.into_iter().flat_map(|place @ (vrf, at)| {
         let mut around = (0..=at.length()).rev().map(|it| Prefix::new(at.family(), at.bits(), it));
         let route = around.find_map(|dst| Some((dst, routes.get(&(vrf, dst))?)));
-        let rules = premises.broken_at(place, route, groups).into_iter();
+        let taken = routes.get(&place).and_then(|it| exits.taken_by_route(place, it, groups));
+        let rules = premises.broken_at(place, route, groups).into_iter().chain(taken);
         rules.map(move |it| Unmodelled { id: format!("{}, at {at}", it.id).into(), ..it })
     });
     broken.collect()

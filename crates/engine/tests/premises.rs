@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Claim, Family, Filter, KeyRange, Leads, Match, Network, Op, Outcome, PortSet,
-    Prefix, Premise, Scope, Seq, Stage, Step, Subject, SwitchId, Tables, Target, Targets, VrfId,
+    Action, Change, Claim, Edit, Family, Filter, Interface, KeyRange, Leads, Match, Network, Op,
+    Outcome, PortSet, Prefix, Premise, Role, Scope, Seq, Stage, Step, Subject, SwitchId, Tables,
+    Target, Targets, VrfId,
 };
 
 /// Draws a number below this one.
@@ -158,6 +159,72 @@ fn is_edited(tables: &Tables, scope: &Scope) -> bool {
 #[test]
 fn a_shard_doubts_just_the_edits_of_lowered_filters_that_matter_in_its_range() {
     hold_against(any_ops_of_filters, is_edited);
+}
+
+fn any_op_at_a_management_port(below: Below) -> Op {
+    let port = |name: &str, role, addresses| {
+        let vrf = "default".into();
+        Interface { name: name.into(), role, vrf, addresses, tunnels: Vec::new() }
+    };
+    let role = [Role::Management, Role::Management, Role::Data][below(3) as usize];
+    let subnet = String::from(["64.0.0.1/3", "128.0.0.1/2"][below(2) as usize]);
+    let ports =
+        [port("a", Role::Data, Vec::new()), port("c", role, vec![subnet.try_into().unwrap()])];
+    match any_op(below) {
+        Op::SetPremise(_) | Op::DeletePremise { .. } => Op::SetInterfaces(ports.into()),
+        op => op,
+    }
+}
+
+fn strays(tables: &Tables, scope: &Scope) -> bool {
+    let Some(port) = tables.interfaces.iter().find(|it| it.role == Role::Management) else {
+        return false;
+    };
+    tables.routes.iter().any(|(&(vrf, dst), action)| {
+        let exits = match action {
+            Action::Ports(ports) => Some(ports),
+            _ => tables.groups.get("group"),
+        };
+        scope.touches(vrf, dst)
+            && exits == Some(&ports("c"))
+            && !port.addresses[0].subnet().covers(dst)
+    })
+}
+
+#[test]
+fn a_route_beyond_a_management_ports_subnet_is_in_doubt_with_no_premise() {
+    hold_against(|below| vec![any_op_at_a_management_port(below)], strays);
+}
+
+#[test]
+fn a_multipath_route_is_in_doubt_just_while_the_far_end_of_its_link_is_down() {
+    let (mut network, far) =
+        (Network::clone(engine(&Scope::everything(), &[]).network()), SwitchId(1));
+    network.add_switch("far", false).unwrap();
+    network.apply(&Edit::AddLink([(OWN, "up".into()), (far, "up".into())])).unwrap();
+    let mut own = Engine::new(network.into(), Scope::everything());
+    let claim = Claim::Multipath { port: "up".into(), up: true, within: None };
+    own.load(OWN, &[premise("multipath", claim), via("10.0.0.0/8", "a")]);
+    own.load(
+        far,
+        &[Op::SetRoute { vrf: VRF, dst: "10.0.0.0/8".parse().unwrap(), action: Action::Deliver }],
+    );
+    own.finish_load();
+    let set = |up| Op::SetPort { port: "up".into(), up };
+    for (switch, op, outcome, doubted) in [
+        (OWN, via("10.0.0.0/8", "a up"), Outcome::Safe, 0),
+        (far, set(false), Outcome::Unknown, 1),
+        (OWN, via("11.0.0.0/8", "a b"), Outcome::Safe, 1),
+        (OWN, via("10.0.0.0/8", "a"), Outcome::Unknown, 0),
+        (far, set(true), Outcome::Safe, 0),
+        (far, set(false), Outcome::Safe, 0),
+        (OWN, via("10.0.0.0/8", "a up"), Outcome::Unknown, 1),
+        (far, set(true), Outcome::Unknown, 0),
+        (OWN, set(false), Outcome::Safe, 0),
+    ] {
+        let judgement = own.judge(&Change::new(switch, Seq(1), vec![op.clone()]).into());
+        assert_eq!((judgement.outcome(), own.unmodelled_switches()), (outcome, doubted), "{op:?}");
+    }
 }
 
 #[test]

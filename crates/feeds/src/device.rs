@@ -33,6 +33,10 @@ pub struct Device {
     pub watched_ports: BTreeSet<Name>,
     /// The ports of its static multipath routes, each with their family.
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
+    /// Its routes are those of the Linux kernel.
+    pub(crate) is_linux: bool,
+    /// A routing daemon or a next-hop object keeps some of those right when a link fails.
+    pub(crate) has_mended_routes: bool,
     /// For each port with an IPv4 gateway, how many such next hops a routing daemon has there. With any, it talks to that.
     pub(crate) daemon_hops: BTreeMap<Name, usize>,
     pub neighbours: Vec<Neighbour>,

@@ -1,6 +1,7 @@
 //! What a switch says of its own interfaces.
 //!
-//! They alter no path and no verdict. Whoever turns another switch's next hops into ports needs them.
+//! They alter no path, and no verdict but through [`ManagementPorts`](crate::ManagementPorts). Whoever
+//! turns another switch's next hops into ports needs them.
 
 use std::net::IpAddr;
 

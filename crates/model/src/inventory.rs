@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::json::Malformed;
 use crate::management::PortRoles;
-use crate::{Change, Claim, Name, Network, Op, Step, SwitchId};
+use crate::{Change, Claim, EarlierImports, Name, Network, Op, Step, SwitchId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Inventory {
     roles: PortRoles,
     filters: BTreeMap<SwitchId, FilterIds>,
+    imports: EarlierImports,
 }
 
 /// Deleting an absent filter does nothing, and so is safe. But where the filters were worked out from a
@@ -25,7 +26,7 @@ struct FilterIds {
 impl Inventory {
     /// Whether a [`Self::check`] of this change could fail.
     pub fn bears_on(change: &Change, network: &Network) -> bool {
-        PortRoles::bear_on(change, network) || change.ops.iter().any(|op| deleted(op).is_some())
+        PortRoles::bear_on(change, network) || EarlierImports::bear_on(change)
     }
 
     /// Whether there is anything to [`Self::learn`] from it.
@@ -45,6 +46,7 @@ impl Inventory {
 
     pub fn learn(&mut self, switch: SwitchId, op: &Op) {
         self.roles.learn(switch, op);
+        self.imports.learn(switch, op);
         if FilterIds::are_set_by(op) {
             self.filters.entry(switch).or_default().learn(op);
         }
@@ -58,7 +60,7 @@ impl Inventory {
                 all.copy_for(change, filters.entry(change.switch).or_default());
             }
         }
-        Self { roles: self.roles.for_step(step), filters }
+        Self { roles: self.roles.for_step(step), filters, imports: self.imports.for_step(step) }
     }
 
     /// Checks the next change. If it passes, what it sets holds for later ones.
@@ -69,9 +71,13 @@ impl Inventory {
             .into_iter()
             .for_each(|it| it.copy_for(change, &mut filters));
         filters.check(change, network)?;
+        if let Some(problem) = self.imports.doubt(change) {
+            return Err(Malformed::new("switch", problem));
+        }
         self.roles.check(change, network)?;
         for op in change.ops.iter().filter(|op| FilterIds::are_set_by(op)) {
             self.filters.entry(change.switch).or_default().learn(op);
+            self.imports.learn(change.switch, op);
         }
         Ok(())
     }

@@ -9,6 +9,7 @@
 mod address;
 mod at;
 mod change;
+mod earlier_imports;
 mod header;
 mod ids;
 pub mod input;
@@ -48,6 +49,7 @@ mod witness;
 pub use address::{AddressError, Family, Masked, Prefix};
 pub use at::{At, AtError};
 pub use change::{Change, Expect, Meta};
+pub use earlier_imports::EarlierImports;
 pub use header::{Header, Interval, Match, NamedHeader};
 pub use ids::{Name, Position, Seq, SwitchId, VrfId};
 pub use intent::{Intent, Must, Place};
@@ -64,7 +66,9 @@ pub use notice::{Notice, Restored, Resume};
 pub use outline::Outline;
 pub use pattern::fits_pattern;
 pub use ports::PortSet;
-pub use premise::{Claim, Leads, Longest, Premise, Premises, Subject};
+pub use premise::{
+    Claim, DoubtedExits, Leads, Longest, ManagementPorts, Premise, Premises, Subject,
+};
 pub use rewrite::{Fields, Rewrite};
 pub use rule::{Action, Filter, Op, Stage, Written};
 pub use scope::{Key, KeyRange, Scope};

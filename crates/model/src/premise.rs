@@ -4,6 +4,7 @@
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
+mod exits;
 mod lowered;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::exits::{DoubtedExits, ManagementPorts};
 use crate::{Action, Hook, Match, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
 use crate::{Filter, Network, Port, SwitchId, Target};
 
@@ -36,6 +38,10 @@ pub enum Claim {
     Lowered,
     /// The switch has this filter, whose id is the premise's too. It counts only beside `Lowered`.
     Filter(Arc<Filter>),
+    /// A choice of several ports goes on using this one when it has no carrier, for all destinations
+    /// or those `within` a prefix. So such a choice is in doubt while the far end of its link is down, as
+    /// for [`Claim::Port`], or while it is down itself if it wasn't `up` when it was dumped.
+    Multipath { port: Name, up: bool, within: Option<Prefix> },
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -79,7 +85,7 @@ impl Claim {
         match self {
             Claim::Routes { vrf, dst, .. } => Match::route(*vrf, *dst),
             Claim::Filter(filter) => filter.matching,
-            Claim::Port { .. } | Claim::Lowered => Match::ANY,
+            Claim::Port { .. } | Claim::Multipath { .. } | Claim::Lowered => Match::ANY,
         }
     }
 
@@ -118,6 +124,28 @@ fn ports_of<'a>(action: &'a Action, groups: &'a Groups) -> Option<&'a PortSet> {
     }
 }
 
+/// Whether the far end of the port's link is down, with no claim to be.
+fn is_cut<'a>(
+    (network, switch): (&Network, SwitchId),
+    port: &Name,
+    of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
+) -> bool {
+    let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port) else {
+        return false;
+    };
+    let ((down, premises), claim) = (of(*peer), Claim::Port { port: peer_port.clone(), up: false });
+    down.contains(peer_port) && !premises.of_ports.values().any(|it| it.claim == claim)
+}
+
+impl Filter {
+    /// A rule that stands in its place, since it breaks the premise with this id.
+    fn in_doubt(&self, premise: &Name, why: String) -> Unmodelled {
+        let Filter { id, stage, priority, ports, matching, .. } = self.clone();
+        let hook = Some(Hook::Filter { stage, priority, ports });
+        Unmodelled { id: format!("{premise}, by filter {id}").into(), matching, hook, why }
+    }
+}
+
 impl Op {
     /// Whether it sets a premise that [reaches far](Claim::reaches_far).
     pub fn reaches_far(&self) -> bool {
@@ -145,10 +173,6 @@ impl Premises {
 
     pub fn bear_on_routes(&self) -> bool {
         !self.of_routes.is_empty()
-    }
-
-    pub fn bear_on_ports(&self) -> bool {
-        !self.of_ports.is_empty()
     }
 
     fn about_routes(&self) -> impl Iterator<Item = &Arc<Premise>> {
@@ -195,7 +219,7 @@ impl Premises {
     fn index_for(&mut self, claim: &Claim) -> Option<&mut ById> {
         match *claim {
             Claim::Routes { vrf, dst, .. } => Some(self.of_routes.entry((vrf, dst)).or_default()),
-            Claim::Port { .. } => Some(&mut self.of_ports),
+            Claim::Port { .. } | Claim::Multipath { .. } => Some(&mut self.of_ports),
             Claim::Lowered => Some(&mut self.lowered),
             Claim::Filter(_) => None,
         }
@@ -260,19 +284,10 @@ impl Premises {
         (network, switch): (&Network, SwitchId),
         of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
     ) -> Vec<Unmodelled> {
-        let is_cut = |port: &Name| {
-            let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port)
-            else {
-                return false;
-            };
-            let ((down, premises), claim) =
-                (of(*peer), Claim::Port { port: peer_port.clone(), up: false });
-            down.contains(peer_port) && !premises.of_ports.values().any(|it| it.claim == claim)
-        };
         let (down, own) = of(switch);
         let is_broken = |premise: &&Arc<Premise>| {
             let Claim::Port { port, up } = &premise.claim else { return false };
-            *up == down.contains(port) || *up && is_cut(port)
+            *up == down.contains(port) || *up && is_cut((network, switch), port, &of)
         };
         own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
     }
@@ -305,10 +320,7 @@ impl Premises {
                     && Target::around(&filter.matching).any(speaks_for)
             };
             if let Some((.., premise)) = all.iter().find(is_broken) {
-                let Filter { id, stage, priority, ports, matching, .. } = filter.clone();
-                let rule = premise.rule(matching, Some(Hook::Filter { stage, priority, ports }));
-                rules
-                    .push(Unmodelled { id: format!("{}, by filter {id}", rule.id).into(), ..rule });
+                rules.push(filter.in_doubt(&premise.id, premise.why.clone()));
             }
         }
         rules

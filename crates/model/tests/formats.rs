@@ -28,6 +28,7 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "set_premise", "id": "u", "subject": "11.0.0.0/8", "dst": "10.0.0.1", "never": ["h1"], "why": "NAT"},
   {"op": "set_premise", "id": "v", "lowered": true, "why": "nftables"},
   {"op": "set_premise", "id": "w", "stage": "out", "priority": -2, "ports": ["h1"], "match": {"vrf": "blue", "dport": 22}, "action": "deny", "why": ""},
+  {"op": "set_premise", "id": "x", "port": "h1", "up": true, "multipath": true, "dst": "::/0", "why": "Linux"},
   {"op": "delete_premise", "id": "s"},
   {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
   {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},
@@ -53,7 +54,7 @@ fn with_op(op: &str) -> String {
 #[test]
 fn a_change_survives_json_and_binary() {
     let change = parse(CHANGE);
-    assert_eq!(change.ops.len(), 25);
+    assert_eq!(change.ops.len(), 26);
     assert_eq!(parse(&Json(&network(), &change).to_string()), change);
     let step = Step::from(change);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&step).unwrap()), Ok(step));

@@ -2,7 +2,7 @@
 
 use crate::table::Table;
 use hopcheck_model::{Change, Fields, Intent, Key, Network, Op, Step, SwitchId, VrfId};
-use hopcheck_model::{Prefix, Premises, Unmodelled};
+use hopcheck_model::{DoubtedExits, Prefix, Premises, Unmodelled};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -55,12 +55,17 @@ impl Cut {
         switch: SwitchId,
         places: impl IntoIterator<Item = (VrfId, Prefix)>,
     ) -> impl Iterator<Item = Unmodelled> {
-        let Table { premises, routes, groups, .. } = self.table(switch);
+        let Table { premises, routes, groups, interfaces, .. } = self.table(switch);
         let of = |at| (&self.table(at).down, &*self.table(at).premises);
-        let places = places.into_iter().take_while(|_| premises.bear_on_routes());
-        let by_routes =
-            places.flat_map(|at| premises.broken_at(at, routes.longest(at.0, at.1), groups));
-        let by_filters = premises.broken_by_filters(self.table(switch).filters(), groups);
+        let exits = DoubtedExits::of((&self.network, switch), interfaces, of);
+        let mut by_filters = premises.broken_by_filters(self.table(switch).filters(), groups);
+        by_filters.extend(exits.taken_by_filters(self.table(switch).filters(), groups));
+        let checks_routes = premises.bear_on_routes() || !exits.is_empty();
+        let by_routes = places.into_iter().take_while(move |_| checks_routes).flat_map(move |at| {
+            let route = routes.longest(at.0, at.1);
+            let taken = route.and_then(|(dst, it)| exits.taken_by_route((at.0, dst), it, groups));
+            premises.broken_at(at, route, groups).into_iter().chain(taken)
+        });
         let by_ports = Premises::broken_by_ports((&self.network, switch), of);
         let by_edits = premises.broken_by_edits(self.table(switch).filters(), |_| true);
         by_ports.into_iter().chain(by_filters).chain(by_edits).chain(by_routes)

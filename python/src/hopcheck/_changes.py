@@ -89,6 +89,7 @@ class SetPremise(TypedDict):
     onward: NotRequired[bool]
     subnet: NotRequired[bool]
     lowered: NotRequired[bool]
+    multipath: NotRequired[bool]
     stage: NotRequired[Literal["in", "out"]]
     priority: NotRequired[int]
     match: NotRequired[Match]

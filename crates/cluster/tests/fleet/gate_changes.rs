@@ -171,7 +171,9 @@ fn a_route_may_not_leave_by_a_management_port_in_a_group() {
 fn a_route_is_held_against_the_roles_that_the_changes_ahead_of_it_declare() {
     let stray = out_of("10.0.3.0/24", "host");
     let mut world = ring_world();
-    let declared = world.gate("s1", r#""seq": 1,"#, &[DECLARE]);
+    // Without this, the declaration would put the ring's own routes by that port in doubt.
+    let admitted = r#"{"op": "set_premise", "id": "p", "subject": "route", "dst": "0.0.0.0/0", "never": [], "unrouted": true, "why": ""}"#;
+    let declared = world.gate("s1", r#""seq": 1,"#, &[DECLARE, admitted]);
     let refused = world.gate("s1", r#""seq": 2,"#, &[&stray]);
     assert_eq!([declared, refused].map(|it| world.fate(it)), [Ok(1), Err(Outcome::Refused)]);
 

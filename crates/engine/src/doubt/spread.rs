@@ -1,6 +1,6 @@
 //! How far the effect of a step can spread.
 
-use hopcheck_model::{Action, Op, Step, Target};
+use hopcheck_model::{Action, ManagementPorts, Op, Step, Target};
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
@@ -52,6 +52,10 @@ impl Engine {
                     || filters.any(|filter| filter.action == action)
             }
             Op::SetPort { .. } | Op::Clear => true,
+            Op::SetInterfaces(new) => {
+                ManagementPorts::of(new)
+                    != ManagementPorts::of(&self.plane.tables(switch).interfaces)
+            }
             _ => false,
         };
         let is_small = step.ops().nth(MOST_OPS).is_none();

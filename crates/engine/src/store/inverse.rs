@@ -60,7 +60,7 @@ impl Plane {
             Op::DeleteLocal { id } => self.local.restoring(switch, id),
             Op::SetPremise(new) => tables.premises.restoring(&new.id),
             Op::DeletePremise { id } => tables.premises.restoring(id),
-            Op::SetInterfaces(_) => return Vec::new(),
+            Op::SetInterfaces(_) => Op::SetInterfaces(tables.interfaces.clone()),
             Op::SetPort { port, .. } => {
                 Op::SetPort { port: port.clone(), up: !tables.down.contains(port) }
             }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, Filter, Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled,
+    Action, DoubtedExits, Filter, Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled,
 };
 
 use super::followed::Followed;
@@ -30,6 +30,10 @@ pub(crate) struct Outdated {
     pub(super) renewed: BTreeSet<SwitchId>,
     /// The filters whose premises the open step changed.
     refiltered: Vec<Place>,
+    /// Only for the switches that have any.
+    exits: BTreeMap<SwitchId, DoubtedExits>,
+    /// The switches whose interfaces the open step declared.
+    redeclared: Vec<SwitchId>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -104,6 +108,11 @@ impl Plane {
         }
     }
 
+    pub(super) fn write_interfaces(&mut self, switch: SwitchId, op: &Op) {
+        self.tables[switch.index()].apply(op);
+        self.outdated.redeclared.push(switch);
+    }
+
     /// A rewind may reach back to before the switch was followed, so it leaves these routes alone.
     pub(super) fn write_followed(&mut self, switch: SwitchId, dest: Dest, action: Option<&Action>) {
         let outdated = &mut self.outdated;
@@ -126,30 +135,57 @@ impl Plane {
         self.outdated.followed.of(switch).filter(|it| !self.holds(it.0.into()))
     }
 
+    /// Returns the switches whose doubted exits the open step has changed.
+    fn review_exits(&mut self, renewed: &BTreeSet<SwitchId>) -> Vec<SwitchId> {
+        let mut due = std::mem::take(&mut self.outdated.redeclared);
+        due.extend(&self.delta.replugged);
+        due.extend(renewed.iter().flat_map(|&it| self.peers(it).chain([it])));
+        let all = (0..self.tables.len() as u32).map(SwitchId);
+        due.extend(all.take_while(|_| self.delta.edited));
+        due.sort_unstable();
+        due.dedup();
+        due.retain(|&switch| {
+            let of = |at| (&self.tables(at).down, &self.tables(at).premises);
+            let new =
+                DoubtedExits::of((self.network(), switch), &self.tables(switch).interfaces, of);
+            match new.is_empty() {
+                true => self.outdated.exits.remove(&switch).is_some(),
+                false => self.outdated.exits.insert(switch, new.clone()) != Some(new),
+            }
+        });
+        due
+    }
+
+    /// Whether a route of the switch can bring a rule.
+    fn checks_routes(&self, switch: SwitchId) -> bool {
+        self.tables(switch).premises.bear_on_routes() || self.outdated.exits.contains_key(&switch)
+    }
+
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
         self.outdated.came.clear();
         let mut whole = std::mem::take(&mut self.outdated.renewed);
+        whole.extend(self.review_exits(&whole));
         let rerouted = std::mem::take(&mut self.outdated.rerouted);
         let mut places = std::mem::take(&mut self.outdated.refiltered);
         let premises = |switch| &self.tables(switch).premises;
         let regrouped = self.delta.regrouped.iter().filter(|it| {
             let after = self.tables(it.switch).groups.get(&it.id);
             premises(it.switch).tell_apart([it.before.as_ref(), after])
+                || self.outdated.exits.contains_key(&it.switch)
         });
         whole.extend(regrouped.map(|it| it.switch));
         let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
         let steered = self.delta.filters.iter().filter(|it| forwards(&it.filter.action));
         let changed = self.delta.replugged.iter().copied().chain(steered.map(|it| it.switch));
-        let changed =
-            changed.filter(|&it| premises(it).bear_on_ports() || premises(it).bear_on_routes());
+        let changed = changed.filter(|&it| !premises(it).is_empty() || self.checks_routes(it));
         places.extend(changed.map(|it| (it, Part::Ports)));
         let filter = |it: &Arc<Filter>| Part::Filter(it.id.clone());
         let edited = self.delta.filters.iter().filter(|it| premises(it.switch).is_lowered());
         places.extend(edited.map(|it| (it.switch, filter(&it.filter))));
         let dest = |(vrf, prefix)| Part::Route(Dest { vrf, prefix });
         let edits = self.delta.routes.iter().map(|it| (it.switch, it.dest)).chain(rerouted);
-        for (switch, edited) in edits.filter(|it| premises(it.0).bear_on_routes()) {
+        for (switch, edited) in edits.filter(|it| self.checks_routes(it.0)) {
             let inside = premises(switch).keys_within(edited.vrf, edited.prefix);
             places.extend(inside.map(dest).chain([Part::Route(edited)]).map(|it| (switch, it)));
         }
@@ -165,7 +201,7 @@ impl Plane {
         }
         places.sort_unstable();
         places.dedup();
-        whole.retain(|&it| premises(it).bear_on_routes());
+        whole.retain(|&it| self.checks_routes(it));
         places.extend(self.breaking_routes(&whole));
         places.into_iter().for_each(|it| self.review(it));
     }
@@ -196,7 +232,12 @@ impl Plane {
 
     fn broken_at(&self, switch: SwitchId, dest: Dest, route: Longest) -> Vec<Unmodelled> {
         let tables = self.tables(switch);
-        tables.premises.broken_at((dest.vrf, dest.prefix), route, &tables.groups)
+        let (key, groups) = ((dest.vrf, dest.prefix), &tables.groups);
+        let mut rules = tables.premises.broken_at(key, route, groups);
+        let own = self.outdated.exits.get(&switch).zip(route.filter(|it| it.0 == dest.prefix));
+        rules
+            .extend(own.and_then(|(exits, (_, action))| exits.taken_by_route(key, action, groups)));
+        rules
     }
 
     fn broken(&self, &(switch, ref part): &Place) -> Vec<Unmodelled> {
@@ -205,8 +246,11 @@ impl Plane {
             Part::Ports => {
                 let of = |at| (&self.tables(at).down, &self.tables(at).premises);
                 let mut rules = Premises::broken_by_ports((self.network(), switch), of);
-                let filters = self.filters(switch).iter().map(|it| &**it);
-                rules.extend(tables.premises.broken_by_filters(filters, &tables.groups));
+                let filters = || self.filters(switch).iter().map(|it| &**it);
+                rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
+                if let Some(exits) = self.outdated.exits.get(&switch) {
+                    rules.extend(exits.taken_by_filters(filters(), &tables.groups));
+                }
                 rules
             }
             Part::Route(dest) => self.broken_by_route(switch, *dest),
@@ -236,7 +280,8 @@ impl Plane {
         let is_a_place = route.is_some_and(|it| it.0 == prefix)
             || tables.premises.keys_within(vrf, prefix).next() == Some((vrf, prefix));
         let mut rules = if is_a_place { self.broken_at(switch, dest, route) } else { Vec::new() };
-        rules.retain(|it| is_held || tables.premises.by_id()[&it.id].claim.reaches_far());
+        let premise = |rule: &Unmodelled| tables.premises.by_id().get(&rule.id);
+        rules.retain(|it| is_held || premise(it).is_some_and(|it| it.claim.reaches_far()));
         rules
     }
 

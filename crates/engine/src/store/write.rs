@@ -165,7 +165,8 @@ impl Plane {
             }
             Op::SetLocal(_) | Op::DeleteLocal { .. } => self.local.apply(switch, op),
             Op::Clear => self.clear(switch),
-            Op::SetPort { .. } | Op::SetInterfaces(_) => {}
+            Op::SetPort { .. } => {}
+            Op::SetInterfaces(_) => self.write_interfaces(switch, op),
             Op::SetUnmodelled(rule) => self.write_unmodelled(switch, &rule.id, op),
             Op::DeleteUnmodelled { id } => self.write_unmodelled(switch, id, op),
             Op::SetPremise(premise) => self.write_premise(switch, &premise.id, op),

@@ -25,6 +25,7 @@ use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;
 pub use self::routes::{IpNextHop, IpRoute};
 use self::rules::add_rules;
+pub use self::static_routes::is_a_daemon;
 pub use self::unread::filtering_nics;
 use crate::device::Device;
 use crate::files::{self, Dumps};
@@ -54,6 +55,7 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 
 /// All that comes after the interfaces and the routes.
 fn finish(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+    device.is_linux = true;
     device.vrfs_fall_through = device.routes.iter().map(|route| route.dst.family()).collect();
     routes::add_own_addresses(device, links);
     read_policy(device, links, dumps)

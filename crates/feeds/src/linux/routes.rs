@@ -84,6 +84,7 @@ impl IpRoute {
 
 pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
+    device.has_mended_routes |= route.is_mended();
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
     for port in asked.filter_map(|it| it.dev.clone()) {
         *device.daemon_hops.entry(port).or_default() += usize::from(!route.is_static());

@@ -31,16 +31,25 @@ const DAEMONS: [(&str, u8); 18] = [
     ("openfabric", 197),
 ];
 
+/// Whether a route with this number for its protocol is a routing daemon's.
+pub fn is_a_daemon(protocol: u8) -> bool {
+    DAEMONS.iter().any(|it| it.1 == protocol)
+}
+
 impl IpRoute {
     pub(super) fn is_static(&self) -> bool {
         let number = self.protocol.parse().ok();
         !DAEMONS.iter().any(|it| it.0 == self.protocol || Some(it.1) == number)
     }
 
-    /// The ports that it spreads packets over, unless a daemon keeps it. The kernel itself deletes a
-    /// next-hop object whose port has lost its carrier.
+    /// Whether a daemon keeps it, or the kernel, which deletes a next-hop object whose port has lost its carrier.
+    pub(super) fn is_mended(&self) -> bool {
+        self.next_hop_id.is_some() || !self.is_static()
+    }
+
+    /// The ports that it spreads packets over, unless it is mended.
     pub fn static_choice(&self) -> BTreeSet<(Name, Family)> {
-        let is_fixed = self.hops.len() > 1 && self.next_hop_id.is_none() && self.is_static();
+        let is_fixed = self.hops.len() > 1 && !self.is_mended();
         let ports = self.hops.iter().filter(|_| is_fixed).filter_map(|it| it.dev.clone());
         let all = BTreeSet::from_iter(ports.map(|it| (it, self.dst.family())));
         if all.len() > 1 { all } else { BTreeSet::new() }

@@ -224,30 +224,6 @@ impl Surroundings {
             || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
     }
 
-    /// The IPv4 subnets on the edge ports, in a VRF, of the other switches that end tunnels for it. This
-    /// switch's own are left out.
-    pub(super) fn subnets_behind_tunnels(&self, vrf: &Name) -> BTreeSet<Prefix> {
-        let (mut far, mut near) = (BTreeSet::new(), BTreeSet::new());
-        for (name, interfaces) in &self.directory.declarations {
-            let mut ends = interfaces.iter().flat_map(|it| &it.tunnels);
-            let switch = self.network.switch_id(name);
-            let Some(switch) =
-                switch.filter(|_| ends.any(|it| it.vrf.as_ref().is_none_or(|it| it == vrf)))
-            else {
-                continue;
-            };
-            let faces_hosts = |it: &&Declared| {
-                it.vrf == *vrf
-                    && matches!(self.directory.role(name, it), Role::Port | Role::Data)
-                    && self.network.switch(switch).ports.get(&it.name) == Some(&Port::Edge)
-            };
-            let addresses = interfaces.iter().filter(faces_hosts).flat_map(|it| &it.addresses);
-            let subnets = addresses.filter(|it| it.ip.is_ipv4()).map(|it| it.subnet());
-            if switch == self.switch { &mut near } else { &mut far }.extend(subnets);
-        }
-        &far - &near
-    }
-
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
     pub fn place(&self, device: &mut Device) {
         self.add_lost_ports(device);

@@ -253,48 +253,20 @@ fn is_bare_vxlan(interface: &Interface) -> bool {
 }
 
 /// With no link for `decap`, no filter sees what comes out of a VXLAN device, so its check of sources can't be followed.
-/// This declares the other tunnel ends' hosts that it may drop. Returns whether any device has such a check.
-pub(super) fn doubt_tunnelled_sources(
-    device: &Device,
-    fibs: &Fibs,
-    around: &Surroundings,
-    tables: &mut Tables,
-) -> bool {
-    let is_checked = |(_, it): &(&Name, &Interface)| {
-        is_bare_vxlan(it) && !it.is_down && it.reverse_path.is_some() && !around.has_decap_link()
-    };
-    let checked = Vec::from_iter(device.interfaces.iter().filter(is_checked));
-    let selective = fibs.rules(Family::V4).iter().filter(|it| !it.is_for_all());
-    let is_steered = selective.flat_map(marked_packets).any(|it| it.tests.is_empty());
-    for &(name, interface) in &checked {
-        let vrf = interface.vrf();
-        let (Ok(id), fib) = (around.vrf(&vrf), &fibs.merged()[&(vrf.clone(), Family::V4)]) else {
-            continue;
+pub(super) fn doubt_tunnelled_sources(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    let is_checked = |it: &Interface| is_bare_vxlan(it) && !it.is_down && it.reverse_path.is_some();
+    let checked =
+        device.interfaces.iter().filter(|it| is_checked(it.1) && !around.has_decap_link());
+    for (name, interface) in checked {
+        let Ok(vrf) = around.vrf(&interface.vrf()) else { continue };
+        let rule = Unmodelled {
+            id: format!("rp_filter on {name}").into(),
+            matching: Match::route(vrf, Prefix::all(Family::V4)),
+            hook: Some(Hook::Route { length: 128 }),
+            why: "it may drop packets as they come out of the tunnel; import the network again, which adds a link for those".into(),
         };
-        let is_loose = interface.reverse_path == Some(ReversePath::Loose);
-        let passes =
-            |it: &Entry| matches!(&it.exits, Exits::By(ports) if is_loose || ports.contains(name));
-        let longest = fib.matcher();
-        let mut failing = BTreeSet::new();
-        for subnet in around.subnets_behind_tunnels(&vrf) {
-            let inside = fib.routes.range(subnet..).take_while(|it| subnet.covers(*it.0));
-            failing.extend(inside.filter(|it| !passes(it.1)).map(|it| *it.0));
-            let is_sure =
-                !is_steered && fib.selective.is_empty() && longest(subnet).is_some_and(passes);
-            failing.extend((!is_sure).then_some(subnet));
-        }
-        for src in failing {
-            let dst = Some(Prefix::all(Family::V4).into());
-            let rule = Unmodelled {
-                id: format!("rp_filter on {name}, from {src}").into(),
-                matching: Match { vrf: Some(id), src: Some(src.into()), dst, ..Match::ANY },
-                hook: Some(Hook::Route { length: 128 }),
-                why: "it may drop them as they come out of the tunnel, since no route leads back by it".into(),
-            };
-            add_unmodelled(tables, rule);
-        }
+        add_unmodelled(tables, rule);
     }
-    !checked.is_empty()
 }
 
 /// Those that have the marks that a rule asks for, which is all of them if it may take one with none.

@@ -63,7 +63,7 @@ impl Device {
         outer_headers::doubt_routes(around, &mut tables);
         let has_unmodelled_routes = !tables.unmodelled.is_empty();
         let filters_follow_routes = filters::install(self, around, &fibs, &mut tables);
-        let checks_tunnels = lookup::doubt_tunnelled_sources(self, &fibs, around, &mut tables);
+        lookup::doubt_tunnelled_sources(self, around, &mut tables);
         let doubts =
             self.port_doubts.iter().filter(|it| self.kind_of(&it.0) != InterfaceKind::Management);
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
@@ -80,8 +80,8 @@ impl Device {
         premises::of_management(self, around, &fibs, &mut tables);
         premises::of_arp_filters(self, around, &fibs, &mut tables);
         premises::of_ports(self, around, &mut tables);
+        premises::of_multipath(self, around, &mut tables);
         let is_interdependent = filters_follow_routes
-            || checks_tunnels
             || checks_exits
             || tables.premises.bear_on_sources()
             || fibs.is_layered()

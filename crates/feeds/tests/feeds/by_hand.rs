@@ -8,7 +8,7 @@ use crate::Model;
 use crate::kernel::{INTERFACES, ROUTES, router};
 
 impl Model {
-    fn tables(&self) -> &Tables {
+    pub fn tables(&self) -> &Tables {
         self.import.base.values().next().unwrap()
     }
 
@@ -220,10 +220,16 @@ fn policy_routing_to_a_management_ports_subnet_breaks_no_premise() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"delivered r:dmz\"")]
-fn known_issue_a_route_out_of_a_management_port_is_in_doubt_after_a_clear() {
-    let ops = [Op::Clear, via("192.0.2.0/24", &["dmz"])];
-    router("", &[MANAGED]).after(&ops).expect(&[("r 192.0.2.1", "unknown")]);
+fn a_route_out_of_a_management_port_is_in_doubt_after_a_clear() {
+    let routes = [("192.0.2.0/24", "dmz"), ("192.0.2.0/25", "wan"), ("10.3.0.0/24", "dmz")];
+    let steering = by_hand("192.0.3.0/24", 1, Action::Ports(["dmz"].into_iter().collect()));
+    let ops = [&[Op::Clear, steering][..], &routes.map(|it| via(it.0, &[it.1]))].concat();
+    router("", &[MANAGED]).after(&ops).expect(&[
+        ("r 192.0.2.200", "unknown"),
+        ("r 192.0.3.1", "unknown"),
+        ("r 192.0.2.1", "delivered r:wan"),
+        ("r 10.3.0.9", "delivered r:dmz"),
+    ]);
 }
 
 /// The router with these lines in an iptables chain of this policy.

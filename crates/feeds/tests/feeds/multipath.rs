@@ -5,6 +5,7 @@ use hopcheck_model::Op;
 use serde_json::json;
 
 use crate::Model;
+use crate::by_hand::via;
 use crate::gateways::{edited, edited_dumps};
 
 const ACROSS: &str = "a 10.9.2.7";
@@ -80,24 +81,32 @@ fn dumps_of_such_a_links_failure_and_repair_break_no_premise_whichever_end_is_fi
     }
 }
 
-/// A premise about a port knows nothing of the routes.
 #[test]
-#[should_panic(expected = "left: \"unknown\"")]
-fn known_issue_a_shut_is_firm_once_the_link_has_been_drained_by_hand() {
+fn a_shut_is_firm_once_the_link_has_been_drained_by_hand() {
     edited(&[WAN, SPREAD], &[])
-        .after_on("a", &[crate::by_hand::via("10.9.0.0/16", &["wan"])])
+        .after_on("a", &[via("10.9.0.0/16", &["wan"])])
         .after_on("b", &shut("up"))
         .expect(&[(ACROSS, "delivered a:wan")]);
 }
 
-/// The premise comes only with the installed route.
 #[test]
-#[should_panic(expected = "left: \"delivered a:wan\"")]
-fn known_issue_a_shut_is_in_doubt_under_a_multipath_route_that_was_written_by_hand() {
-    edited(&[WAN], &[])
-        .after_on("a", &[crate::by_hand::via("10.9.0.0/16", &["up", "wan"])])
-        .after_on("b", &shut("up"))
-        .expect(&[(ACROSS, "unknown")]);
+fn a_shut_is_in_doubt_under_a_multipath_route_that_was_written_by_hand() {
+    let written = |edits: &[[&str; 3]]| {
+        let routes = [via("10.9.0.0/16", &["up", "wan"]), via("192.0.2.0/24", &["wan"])];
+        edited(edits, &[]).after_on("a", &routes)
+    };
+    written(&[WAN]).expect(&[(ACROSS, "delivered a:wan, delivered b:lan")]);
+    let beside = ("a 192.0.2.1", "delivered a:wan");
+    written(&[WAN]).after_on("b", &shut("up")).expect(&[(ACROSS, "unknown"), beside]);
+    written(&[WAN]).after_on("a", &shut("up")).expect(&[(ACROSS, "delivered a:wan")]);
+
+    let no_carrier = ["a/interfaces.txt", "up: <UP,LOWER_UP>", "up: <NO-CARRIER,UP>"];
+    written(&[WAN, no_carrier]).expect(&[(ACROSS, "unknown"), beside]);
+    for origin in ["/16 proto bgp via", "/16 nhid 7 via"] {
+        written(&[WAN, ["a/routes.txt", "/16 via", origin]])
+            .after_on("b", &shut("up"))
+            .expect(&[(ACROSS, "delivered a:wan")]);
+    }
 }
 
 /// The far end's premise is in the base of the second import, which nobody loads.

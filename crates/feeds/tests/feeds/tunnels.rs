@@ -333,7 +333,7 @@ fn a_network_with_no_link_for_decap_has_doubts_in_place_of_those_filters() {
     for (dump, routes, wanted) in [
         (("xfrm.txt", ""), &routes[..], "delivered b:lan"),
         (("netconf.json", checks), &routes, "unknown"),
-        (("netconf.json", checks), &with_way_back, "delivered b:lan"),
+        (("netconf.json", checks), &with_way_back, "unknown"),
         (("iptables-legacy.txt", &drops("PREROUTING", "-i vx")), &routes, "unknown"),
     ] {
         let mut model = checked_overlay([""; 3]);

@@ -275,6 +275,70 @@ fn a_second_dump_puts_the_filters_of_a_base_with_no_premises_in_doubt() {
 }
 
 #[test]
+fn a_change_by_hand_gets_no_verdict_from_the_filters_of_an_earlier_import() {
+    let filter = |priority: i64, action| json!({"op": "set_filter", "id": "f", "priority": priority, "match": {"dst": FAR}, "action": action});
+    for has_other_premises in [true, false] {
+        let dir = import_with_rules(&[("", &RULES.replace("-i lan -o up2", "-d 192.0.3.0/24"))]);
+        let read = || std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap();
+        let mut renewal: Value = read().parse().unwrap();
+        renewal["seq"] = 1.into();
+        keep_in_base(dir.path(), |it| {
+            it["op"] != "set_premise" || has_other_premises && it["subject"].is_string()
+        });
+        let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+        cluster.run("load", &["-"], &read()).exits(0);
+        for (op, is_judged) in [
+            (filter(9, "permit"), false),
+            (json!({"op": "delete_filter", "id": "nft legacy filter FORWARD 1"}), false),
+            (filter(0, "deny"), false),
+            (filter(9, "deny"), true),
+            (route(FAR, &["lan"]), has_other_premises),
+        ] {
+            let line = change("r", 1, &[op]);
+            let checked = offline(dir.path(), "check", &line).exits(if is_judged { 0 } else { 3 });
+            let tried = cluster.run("submit", &["--dry-run", "-"], &line).exits(if is_judged {
+                0
+            } else {
+                2
+            });
+            assert!(
+                [checked, tried]
+                    .iter()
+                    .all(|it| is_judged || it.stdout.contains("import it again"))
+            );
+        }
+        cluster
+            .run("submit", &["--if-safe", "-"], &change("r", 1, &[filter(9, "permit")]))
+            .exits(2);
+        cluster.run("submit", &["--if-safe", "-"], &renewal.to_string()).exits(0);
+        cluster
+            .run("submit", &["--if-safe", "-"], &change("r", 2, &[route(FAR, &["lan"])]))
+            .exits(0);
+    }
+}
+
+#[test]
+fn a_report_of_a_route_by_a_management_port_pages_after_a_clear() {
+    let dir = import(&[""]);
+    let mut cluster = Cluster::start(&dir.path().join("network.json"), &["--shards", "2"]);
+    cluster
+        .run("load", &["-"], &std::fs::read_to_string(dir.path().join("base.jsonl")).unwrap())
+        .exits(0);
+    let own =
+        [json!({"op": "clear"}), route("0.0.0.0/0", &["up1"]), route("10.4.0.0/24", &["oob"])];
+    cluster.submit(&change("r", 1, &own)).exits(0);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&change("r", 2, &[route(FAR, &["oob"])])).exits(3);
+    assert_eq!(pager.until("firing", FAR)["labels"]["alertname"], "HopcheckUnmodelled");
+    cluster.stop();
+    cluster.resume();
+    cluster.run("audit", &[], "").exits(3);
+    cluster.run("trace", &["--from", "r", "--dst", "192.0.2.1"], "").exits(3);
+    cluster.submit(&change("r", 3, &[route(FAR, &["lan"])])).exits(3);
+    cluster.run("audit", &[], "").exits(0);
+}
+
+#[test]
 fn a_second_dump_has_a_firm_verdict_on_a_base_with_no_premises_about_routes() {
     let inner = "192.0.2.0/25 via 10.2.0.9 dev up1\n192.0.2.0/24 via 10.3.0.9 dev up2\n";
     let dir = import(&[inner, &format!("{inner}192.0.2.0/23 via 10.3.0.9 dev up2")]);

@@ -64,6 +64,7 @@ pub struct RawOp<'a> {
     onward: Field<bool>,
     subnet: Field<bool>,
     lowered: Field<bool>,
+    multipath: Field<bool>,
 }
 
 impl RawOp<'_> {
@@ -141,6 +142,7 @@ impl RawOp<'_> {
             ("onward", self.onward.0.is_some()),
             ("subnet", self.subnet.0.is_some()),
             ("lowered", self.lowered.0.is_some()),
+            ("multipath", self.multipath.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
@@ -185,10 +187,13 @@ impl RawOp<'_> {
             return self.filter(id.clone(), network).map(Claim::Filter);
         }
         if let Some(port) = self.port.0.take() {
-            return Ok(Claim::Port {
-                port: port.name("port")?,
-                up: self.up.require("up", "true")?,
-            });
+            let (port, up) = (port.name("port")?, self.up.require("up", "true")?);
+            if self.multipath.0.take() != Some(true) {
+                return Ok(Claim::Port { port, up });
+            }
+            let within = self.dst.0.take().map(|it| it.0.parse()).transpose();
+            let within = within.map_err(|error| Malformed::new("dst", error))?;
+            return Ok(Claim::Multipath { port, up, within });
         }
         let subject = self.subject.require("subject", "\"destinations\"")?;
         let subject =

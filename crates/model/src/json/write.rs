@@ -204,6 +204,12 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
     match claim {
         Claim::Lowered => map.serialize_entry("lowered", &true),
         Claim::Filter(own) => filter(map, network, own),
+        Claim::Multipath { port, up, within } => {
+            map.serialize_entry("port", port)?;
+            map.serialize_entry("up", up)?;
+            map.serialize_entry("multipath", &true)?;
+            optional(map, "dst", within.as_ref())
+        }
         Claim::Port { port, up } => {
             map.serialize_entry("port", port)?;
             map.serialize_entry("up", up)

@@ -4,6 +4,7 @@
 
 mod filters;
 mod leaving;
+mod multipath;
 mod routes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use hopcheck_model::{Subject, Tables, Target};
 pub(crate) use self::filters::restate_lowered;
 pub use self::filters::{claim_filters, keep_used_ids};
 pub(super) use self::leaving::Leaving;
+pub(super) use self::multipath::of_multipath;
 use self::routes::each_table;
 use super::fib::Fibs;
 use super::next_hops::has_data_ports;
@@ -127,19 +129,18 @@ pub(super) fn of_tunnel_exit(
     }
 }
 
-/// The far end of a static multipath route's link says when it is down, so that its report breaks no premise.
+/// A static multipath route is lowered otherwise while its link is down. The far end says so too, so
+/// that its report breaks no premise.
 pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tables) {
     let shared = around.peers.iter().filter(|(port, peer)| {
-        device.uses_without_carrier(port)
-            || peer.is_used_without_carrier && tables.down.contains(*port)
+        tables.down.contains(*port)
+            && (device.uses_without_carrier(port) || peer.is_used_without_carrier)
     });
     for port in Vec::from_iter(shared.map(|it| it.0).chain(&device.watched_ports)) {
         let up = !tables.down.contains(port);
         let why = match () {
             () if device.is_openflow => "its groups were worked out for another state of this port",
-            () if up && !device.uses_without_carrier(port) => {
-                "a route's backup may take over once this port is down"
-            }
+            () if up => "a route's backup may take over once this port is down",
             () => {
                 "a static multipath route uses this link even with no carrier, and was read for another state of it"
             }

@@ -3,6 +3,7 @@
 mod audit;
 mod check;
 mod checker;
+mod earlier_imports;
 mod history;
 mod plan;
 mod state;

@@ -1,0 +1,126 @@
+//! Ports that the model follows wrongly for some of the rules that forward to them.
+//!
+//! Which ports those are depends on states, roles and premises, and seldom changes. Most switches
+//! have none, and then no route has to be looked at.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::{Claim, Groups, Premise, Premises, Subject, is_cut, ports_of};
+use crate::{Action, Filter, Hook, Interface, Match, Name, Network, Port, PortSet, Prefix, Role};
+use crate::{SwitchId, Target, Unmodelled, VrfId, management_reaches};
+
+/// One switch's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DoubtedExits {
+    /// The [`Claim::Multipath`]s whose ports have no carrier.
+    carrierless: Vec<Arc<Premise>>,
+    /// The switch's ports that are down, if there is such a claim.
+    down: BTreeSet<Name>,
+    /// Its management ports, unless it has premises that say where they lead.
+    management: ManagementPorts,
+    vrfs: Vec<VrfId>,
+}
+
+/// All that a switch's interfaces have to say in a verdict.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ManagementPorts {
+    subnets: BTreeMap<Name, Vec<Prefix>>,
+    /// The VRFs that they share with other ports. Any other carries none of the network's traffic.
+    shared_vrfs: BTreeSet<Name>,
+}
+
+impl ManagementPorts {
+    pub fn of(interfaces: &[Interface]) -> Self {
+        let mut all = Self::default();
+        let carries = |it: &&Interface| matches!(it.role, Role::Port | Role::Data | Role::Outside);
+        for port in interfaces.iter().filter(|it| it.role == Role::Management) {
+            let subnets = port.addresses.iter().map(|it| it.subnet());
+            all.subnets.insert(port.name.clone(), subnets.collect());
+            let shared = interfaces.iter().filter(carries).find(|it| it.vrf == port.vrf);
+            all.shared_vrfs.extend(shared.map(|it| it.vrf.clone()));
+        }
+        all
+    }
+}
+
+impl DoubtedExits {
+    /// `of` gives any switch's ports that are down, and its premises.
+    pub fn of<'a>(
+        (network, switch): (&Network, SwitchId),
+        interfaces: &[Interface],
+        of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
+    ) -> Self {
+        let (down, premises) = of(switch);
+        let lacks_carrier = |premise: &&Arc<Premise>| match &premise.claim {
+            // A port that has been shut since it was dumped is one that the device passes over too.
+            Claim::Multipath { port, up, .. } if down.contains(port) => !up,
+            Claim::Multipath { port, .. } => is_cut((network, switch), port, &of),
+            _ => false,
+        };
+        let carrierless = Vec::from_iter(premises.of_ports.values().filter(lacks_carrier).cloned());
+        let down = if carrierless.is_empty() { BTreeSet::new() } else { down.clone() };
+        let mut exits = Self { carrierless, down, ..Self::default() };
+
+        let mut management = ManagementPorts::of(interfaces);
+        let ports = &network.switch(switch).ports;
+        management.subnets.retain(|name, _| ports.get(name) == Some(&Port::Edge));
+        let is_about_exits =
+            |it: &Arc<Premise>| matches!(it.claim, Claim::Routes { subject: Subject::Route, .. });
+        if !management.subnets.is_empty() && !premises.about_routes().any(is_about_exits) {
+            exits.vrfs =
+                management.shared_vrfs.iter().filter_map(|it| network.vrf_id(it)).collect();
+            exits.management = management;
+        }
+        exits
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.carrierless.is_empty() && self.vrfs.is_empty()
+    }
+
+    /// The rule that stands for a route which leaves by such a port.
+    pub fn taken_by_route(
+        &self,
+        (vrf, dst): (VrfId, Prefix),
+        action: &Action,
+        groups: &Groups,
+    ) -> Option<Unmodelled> {
+        let (id, why) = self.doubt(Target { vrf: Some(vrf), dst }, ports_of(action, groups)?)?;
+        let hook = Some(Hook::Route { length: dst.length() });
+        Some(Unmodelled { id, matching: Match::route(vrf, dst), hook, why })
+    }
+
+    pub fn taken_by_filters<'a>(
+        &self,
+        filters: impl IntoIterator<Item = &'a Filter>,
+        groups: &Groups,
+    ) -> Vec<Unmodelled> {
+        let rule = |filter: &Filter| {
+            let exits = ports_of(&filter.action, groups)?;
+            let (id, why) =
+                Target::around(&filter.matching).find_map(|it| self.doubt(it, exits))?;
+            Some(filter.in_doubt(&id, why))
+        };
+        filters.into_iter().take_while(|_| !self.is_empty()).filter_map(rule).collect()
+    }
+
+    /// The id and the reason of a rule for these destinations, if they leave by these ports.
+    fn doubt(&self, Target { vrf, dst }: Target, exits: &PortSet) -> Option<(Name, String)> {
+        let shares_with_a_dead_port = |premise: &&Arc<Premise>| {
+            let Claim::Multipath { port, within, .. } = &premise.claim else { return false };
+            within.is_none_or(|it| it.overlaps(dst))
+                && exits.contains(port)
+                && exits.iter().any(|it| it != port && !self.down.contains(it))
+        };
+        if let Some(premise) = self.carrierless.iter().find(shares_with_a_dead_port) {
+            return Some((premise.id.clone(), premise.why.clone()));
+        }
+        self.vrfs.iter().find(|&&it| vrf.is_none_or(|own| own == it))?;
+        let (port, _) = self.management.subnets.iter().find(|(port, subnets)| {
+            exits.contains(port) && !management_reaches(subnets.iter().copied(), dst)
+        })?;
+        let why = "it leaves by a management port, which reaches only its own subnet";
+        Some((format!("management port {port}").into(), why.into()))
+    }
+}
