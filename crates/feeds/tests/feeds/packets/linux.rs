@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::net::UdpSocket;
+use std::ops::Range;
 
 use hopcheck_feeds::Format;
 use hopcheck_model::{End, Path};
@@ -13,7 +14,7 @@ use super::probe::{MAC, Probe, payload};
 use super::{Draw, Sightings, Tally, iptables, nftables, seeds};
 use crate::{Model, folder};
 
-const ROUTERS: [&str; 2] = ["r1", "r2"];
+pub const ROUTERS: [&str; 2] = ["r1", "r2"];
 /// `br0` is a bridge, whose one member is `m0`.
 pub const EDGE_PORTS: [&str; 3] = ["e0", "e1", "br0"];
 pub const LINKS: [&str; 2] = ["l0", "l1"];
@@ -157,11 +158,16 @@ fn with_other_filters(draw: &mut Draw, router: usize) -> Vec<String> {
     lines
 }
 
-/// Plain routes with no loop, so that most packets come to the rules.
-fn with_subtle_rules(draw: &mut Draw, router: usize) -> Vec<String> {
+/// They have no loop, so that most packets come to the rules.
+pub fn plain_routes(draw: &mut Draw, router: usize) -> Vec<String> {
     let mut lines = Vec::from_iter((0..16).map(|_| route(draw, router, "main")));
     lines.retain(|it| it.contains(" via ") && !it.contains(" tos ") && !it.contains(" from "));
     lines.retain(|it| router == 0 || !it.contains(" dev l"));
+    lines
+}
+
+fn with_subtle_rules(draw: &mut Draw, router: usize) -> Vec<String> {
+    let mut lines = plain_routes(draw, router);
     lines.extend(nftables::ruleset(draw, true).into_iter().map(|it| format!("nft '{it}'")));
     lines
 }
@@ -208,73 +214,109 @@ fn compare(
     configuration: Configuration,
     tally: &mut Tally,
 ) -> Result<(), (String, TempDir)> {
-    let (draw, routers, outside) =
-        (&mut Draw::new(seed), [Namespace::new(), Namespace::new()], Namespace::new());
-    wire(&routers, &outside);
-    let (mut files, mut installed) = (Vec::new(), String::new());
-    for (router, namespace) in routers.iter().enumerate() {
+    let (draw, mut lab) = (&mut Draw::new(seed), Lab::new());
+    (0..2).for_each(|router| lab.install(router, &configuration(draw, router)));
+    let dumps = folder(&lab.dump(seed % 2 == 1));
+    let model = Model::of_folder(Format::Linux, dumps.path()).unwrap();
+    let judged = lab.probe(draw, &model, 0..PROBES, tally);
+    judged.map_err(|disagreement| (format!("{}seed {seed}: {disagreement}", lab.installed), dumps))
+}
+
+pub struct Lab {
+    routers: [Namespace; 2],
+    outside: Namespace,
+    /// The commands that the kernel has taken.
+    pub installed: String,
+}
+
+impl Lab {
+    pub fn new() -> Lab {
+        let (routers, outside) = ([Namespace::new(), Namespace::new()], Namespace::new());
+        wire(&routers, &outside);
+        Lab { routers, outside, installed: String::new() }
+    }
+
+    pub fn install(&mut self, router: usize, lines: &[String]) {
         let try_line = |line: &String| {
             format!("if ({line}) 2>/dev/null; then echo \"{}\"; fi\n", line.replace('"', ""))
         };
-        let script = String::from_iter(configuration(draw, router).iter().map(try_line));
-        write!(installed, "# {}\n{}", ROUTERS[router], namespace.sh(&script)).unwrap();
-        files.extend(dump(namespace, ROUTERS[router], seed % 2 == 1));
+        let taken = self.routers[router].sh(&String::from_iter(lines.iter().map(try_line)));
+        write!(self.installed, "# {}\n{taken}", ROUTERS[router]).unwrap();
     }
-    let dumps = folder(&files);
-    let model = Model::of_folder(Format::Linux, dumps.path()).unwrap();
-    let (hosts, listeners) = (Hosts::new(&outside), routers.each_ref().map(Namespace::listeners));
-    let look = |seen: &mut Sightings| {
-        hosts.look(seen);
-        listeners.iter().zip(ROUTERS).for_each(|(own, router)| look_at(own, router, seen));
-        for places in seen.values_mut() {
-            *places = places.iter().map(|it| it.replace("m0", "br0")).collect();
-        }
-    };
-    let (mut probes, mut seen) = (Vec::new(), Sightings::new());
-    for id in 0..PROBES {
-        let (router, port) = (draw.below(2), draw.one_of(&EDGE_PORTS));
-        let mut probe = Probe::draw(draw, id, ROUTERS[router], port);
-        let own = |router, draw: &mut Draw| {
-            addresses(router, draw.one_of(&["e0", "l0"]), probe.dst.is_ipv6()).0.parse().unwrap()
-        };
-        match draw.below(12) {
-            0 => probe.dst = own(draw.below(2), draw),
-            1 => {
-                (probe.src, probe.port, probe.proto, probe.dscp) = (own(router, draw), None, 17, 0)
+
+    pub fn dump(&self, as_text: bool) -> Vec<(String, String)> {
+        self.routers.iter().zip(ROUTERS).flat_map(|(it, name)| dump(it, name, as_text)).collect()
+    }
+
+    /// Sends a random packet for each id, and holds its end against the model's.
+    pub fn probe(
+        &self,
+        draw: &mut Draw,
+        model: &Model,
+        ids: Range<u32>,
+        tally: &mut Tally,
+    ) -> Result<(), String> {
+        let Lab { routers, outside, .. } = self;
+        let (hosts, listeners) =
+            (Hosts::new(outside), routers.each_ref().map(Namespace::listeners));
+        let look = |seen: &mut Sightings| {
+            hosts.look(seen);
+            listeners.iter().zip(ROUTERS).for_each(|(own, router)| look_at(own, router, seen));
+            for places in seen.values_mut() {
+                *places = places.iter().map(|it| it.replace("m0", "br0")).collect();
             }
-            _ => {}
-        }
-        // A router's own packet isn't forwarded if it is for that router, and looks forged if it comes back.
-        let is_unfit = |path: &Path| {
-            let crossings = path
-                .hops
-                .iter()
-                .filter(|it| it.out.as_deref().is_some_and(|it| LINKS.contains(&it)))
-                .count();
-            let is_to_itself = probe.port.is_none()
-                && path.hops.iter().all(|it| it.out.is_none())
-                && path.end == End::Delivered;
-            is_to_itself || crossings > 1 && probe.port.is_none()
         };
-        if model.trace(&probe.packet()).paths.iter().any(is_unfit) {
-            tally.unsent += 1;
-            continue;
+        let (mut probes, mut seen) = (Vec::new(), Sightings::new());
+        for id in ids {
+            let (router, port) = (draw.below(2), draw.one_of(&EDGE_PORTS));
+            let mut probe = Probe::draw(draw, id, ROUTERS[router], port);
+            let own = |router, draw: &mut Draw| {
+                addresses(router, draw.one_of(&["e0", "l0"]), probe.dst.is_ipv6())
+                    .0
+                    .parse()
+                    .unwrap()
+            };
+            match draw.below(12) {
+                0 => probe.dst = own(draw.below(2), draw),
+                1 => {
+                    (probe.src, probe.port, probe.proto, probe.dscp) =
+                        (own(router, draw), None, 17, 0)
+                }
+                _ => {}
+            }
+            // A router's own packet isn't forwarded if it is for that router, and looks forged if it comes back.
+            let is_unfit = |path: &Path| {
+                let crossings = path
+                    .hops
+                    .iter()
+                    .filter(|it| it.out.as_deref().is_some_and(|it| LINKS.contains(&it)))
+                    .count();
+                let is_to_itself = probe.port.is_none()
+                    && path.hops.iter().all(|it| it.out.is_none())
+                    && path.end == End::Delivered;
+                is_to_itself || crossings > 1 && probe.port.is_none()
+            };
+            if model.trace(&probe.packet()).paths.iter().any(is_unfit) {
+                tally.unsent += 1;
+                continue;
+            }
+            match probe.port {
+                Some(port) => hosts.send(
+                    &format!("{}:{}", probe.switch, port.replace("br0", "m0")),
+                    &probe.frame(),
+                ),
+                None => routers[router].within(|| {
+                    _ = UdpSocket::bind((probe.src, probe.sport))
+                        .and_then(|it| it.send_to(&payload(id), (probe.dst, probe.dport)))
+                }),
+            }
+            if id % 20 == 0 {
+                look(&mut seen);
+            }
+            probes.push(probe);
         }
-        match probe.port {
-            Some(port) => hosts
-                .send(&format!("{}:{}", probe.switch, port.replace("br0", "m0")), &probe.frame()),
-            None => routers[router].within(|| {
-                _ = UdpSocket::bind((probe.src, probe.sport))
-                    .and_then(|it| it.send_to(&payload(id), (probe.dst, probe.dport)))
-            }),
-        }
-        if id % 20 == 0 {
-            look(&mut seen);
-        }
-        probes.push(probe);
+        tally.judge(model, &probes, false, seen, look)
     }
-    let judged = tally.judge(&model, &probes, false, seen, look);
-    judged.map_err(|disagreement| (format!("{installed}seed {seed}: {disagreement}"), dumps))
 }
 
 #[needs("root", "ip", "nft", "iptables-legacy")]

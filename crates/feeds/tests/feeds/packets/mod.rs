@@ -3,6 +3,7 @@
 //!
 //! `HOPCHECK_SEEDS=FIRST..LAST` names other seeds, and `--nocapture` shows how many were unknown.
 
+mod edits;
 mod iptables;
 mod linux;
 pub mod namespace;
