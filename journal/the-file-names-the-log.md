@@ -29,7 +29,7 @@ The guesses couldn't be mended. A drill's folder and a restored one can be equal
 
 The same answer to `Lead` tells a restored log how far the old one had got, which had needed a service of its own.
 
-For L104 the reading was right that a gateway stays with an empty founding. It now isn't bound to a log until that has a base or a step.
+L104 had never been reproduced. A test now does on 0.6.0: a gateway that has followed an empty founding refuses the real log, whose members differ. It now isn't bound to a log until that has a base or a step.
 
 ## What is left
 
@@ -44,6 +44,10 @@ The simulation's `histories` now gives each machine a file of its own, and has t
 followed by up to 16 restarts, kills, and copies of any file that there has been. The judge keeps each acknowledgement with the log that gave it.
 The floor is that copying the current file is all that the operator does, and both gateways must then be served.
 
+800 more seeds passed, with 3,200 incidents. The test can't run on 0.6.0, which has no `log_id`. With the running node's check of its file taken out, 28 of the first 48 seeds fail.
+
+It added more than it deleted: the guesses were about 300 lines, but the file's rewriting, the rollback's halt, the drill's mark and `log lost` are new.
+
 ## Smaller fixes beside it
 
 | row | done | cost, or what was left out |
@@ -51,4 +55,4 @@ The floor is that copying the current file is all that the operator does, and bo
 | A retry reached a restored log (L18, L19, L88) | A gateway names the log only while it has a leader, and our clients wait for that. For `hours` after a restore, a call with an `attempt` and no name is refused | Programs that send `attempt` must send the header too |
 | A watch with no `log` missed a restore (L68) | It gets the `restored` line if the last position that it saw may have been given out twice | A watch of such a position in the new log gets it too. One that starts at a time doesn't, since that is looked up in the new log |
 | Old damage was found only by a read (L7) | A daily scrub | Mending takes the disk out of the log, so a node waits until its peers are whole. Without that, two rotten blocks would stop a cluster that was running |
-| Full disks couldn't be freed (L75) | The reserve was there already, but dropped files stay linked from the last snapshot, and snapshots came only as the log grew. A full node now takes one | It doesn't drop history beyond its settings by itself: another program's file must not erase confirmed data |
+| Full disks couldn't be freed (L75) | The reserve was there already, but dropped files stay linked from the last snapshot, and snapshots came only as the log grew. A full node now takes one. Without that, its test on three 32 MiB disks stays stopped | It doesn't drop history beyond its settings by itself: another program's file must not erase confirmed data |
