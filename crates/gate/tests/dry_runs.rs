@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_gate::{Action, Answered, BlindSpots, Blobs, Gate, Trial, TrialId, View};
+use hopcheck_gate::{Action, Answered, BlindSpots, Blobs, Gate, LookedUp, Trial, TrialId, View};
 use hopcheck_model::{Position, Seq, Step, Targets, json};
 use hopcheck_order::Sequencer;
 
@@ -36,6 +36,9 @@ fn a_dry_run_is_asked_of_every_shard_if_its_cut_has_a_new_tunnel_to_its_prefix()
         is_held_up: &|_| false,
     };
     let mut gate = Gate::new(&Blobs::default(), Position(0), 0, Default::default());
+    // A new gate first reads the inventory.
+    gate.advance(&before);
+    gate.handle_looked_up(LookedUp::Ports(Some(Default::default())), &before);
     gate.handle_dry_run(vec![((), route("200.9.9.2", r#""deny""#))], false, &before);
     let (id, first) = trial_in(gate.advance(&before)).unwrap();
     assert!(!first.steps[0].0.unpack().entangled);
