@@ -18,6 +18,8 @@ pub struct Recorded {
     ops: BTreeMap<String, Value>,
     /// The keys that a controller has written, and no report has since.
     gated: BTreeSet<String>,
+    /// A controller has written lowered filters, and no report has written any filter since.
+    has_a_proposal: bool,
 }
 
 impl Recorded {
@@ -40,6 +42,9 @@ impl Recorded {
             };
             let name = ["id", "dst", "port"].iter().find_map(|it| op[it].as_str());
             let key = format!("{kind} {}", name.unwrap_or_default());
+            if kind == "filter" && change["resync"] != true {
+                self.has_a_proposal = is_gated && (self.has_a_proposal || op["priority"] != 0);
+            }
             self.ops.remove(&key);
             self.ops.extend((verb == "set").then(|| (key.clone(), op.clone())));
             self.gated.remove(&key);
@@ -49,13 +54,14 @@ impl Recorded {
         let repeated =
             earlier.gated.into_iter().filter(|it| earlier.ops.get(it) == self.ops.get(it));
         self.gated.extend(repeated);
+        self.has_a_proposal |= earlier.has_a_proposal;
     }
 
     fn of_kind(&self, kind: &str) -> impl Iterator<Item = (&String, &Value)> {
         self.ops.iter().filter(move |it| it.0.starts_with(kind))
     }
 
-    /// By the filters that no controller has written. The routers' rules look at nothing else.
+    /// By the lowered filters. The routers' rules look at nothing else.
     fn drops(&self, dst: usize, port: u16) -> bool {
         let matches = |filter: &&Value| {
             let Value::Object(fields) = &filter["match"] else { return true };
@@ -64,7 +70,7 @@ impl Recorded {
                 && ["10.7.0.0/24", &format!("{}/32", address(dst)), &address(dst)].contains(&prefix)
                 && fields.get("dport").is_none_or(|it| *it == port)
         };
-        let own = self.of_kind("filter ").filter(|it| !self.gated.contains(it.0)).map(|it| it.1);
+        let own = self.of_kind("filter ").map(|it| it.1).filter(|it| it["priority"] != 0);
         let first = own.filter(matches).max_by_key(|it| it["priority"].as_i64());
         first.is_some_and(|it| it["action"] == "deny")
     }
@@ -77,7 +83,8 @@ impl Recorded {
             self.gated.contains(&key) || recorded == state.routes.get(&dst).map(|it| it.action())
         };
         (0..DSTS).all(has_route)
-            && flows().all(|(dst, port)| self.drops(dst, port) == state.drops(dst, port))
+            && (self.has_a_proposal
+                || flows().all(|(dst, port)| self.drops(dst, port) == state.drops(dst, port)))
     }
 
     /// Whether it is this state, with no gated value or doubt left. Only r1 shuts link 2.

@@ -15,6 +15,7 @@ use crate::harness::eventually;
 use hopcheck_needs::needs;
 use rand::prelude::*;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 
 const ROUTERS: [&str; 2] = ["r1", "r2"];
 const FLAGS: &[&str] = &["--compare-every-s", "3600", "--install-within-s", "2"];
@@ -24,8 +25,8 @@ const STEPS: usize = 5;
 #[derive(Debug, Default)]
 struct Tally {
     gated: usize,
-    passed: usize,
-    filters_passed: usize,
+    /// By kind.
+    passed: BTreeMap<&'static str, usize>,
     delivered: usize,
     dropped: usize,
     unknown: usize,
@@ -64,14 +65,18 @@ impl Run<'_> {
         Rule { dst, port, drops }
     }
 
+    fn draw_edit(&mut self) -> Write {
+        match self.rng.random_range(0..5) {
+            0 => Write::Insert(self.draw_rule(true)),
+            1 => Write::Insert(self.draw_rule(false)),
+            2 | 3 => Write::DeleteRule(self.rng.random_range(0..2)),
+            _ => Write::Flush,
+        }
+    }
+
     fn draw_own_write(&mut self, router: usize) -> Write {
         match self.rng.random_range(0..10) {
-            0 | 1 => {
-                let drops = self.rng.random();
-                Write::Insert(self.draw_rule(drops))
-            }
-            2 => Write::DeleteRule(self.rng.random_range(0..3)),
-            3 => Write::Flush,
+            0..4 => self.draw_edit(),
             4 if router == 0 => Write::Link(!self.state(0).is_linked),
             _ => self.draw_route(router, true),
         }
@@ -101,12 +106,12 @@ impl Run<'_> {
         script
     }
 
-    /// Returns the writes that passed.
-    fn gate(&mut self, router: usize) -> Vec<Write> {
+    /// A change that a controller writes by hand.
+    fn draw_change(&mut self, router: usize) -> (Value, Vec<Write>) {
         let count = self.rng.random_range(1..=2);
         let mut writes = match self.rng.random_range(0..8) {
             0..3 => Vec::from_iter((0..count).map(|_| Write::Insert(self.draw_rule(true)))),
-            3 if router == 0 => vec![Write::Link(!self.state(0).is_linked)],
+            3 | 4 if router == 0 => vec![Write::Link(!self.state(0).is_linked)],
             _ => Vec::from_iter((0..count).map(|_| self.draw_route(router, false))),
         };
         writes
@@ -115,26 +120,47 @@ impl Run<'_> {
             self.last_id += 1;
             write.op(&format!("ban {}", self.last_id))
         }));
-        // What is tested is the record, so a fault is no reason to turn a change down.
-        let expect = ["black_hole", "inconsistent"].map(|kind| json!({"kind": kind}));
-        let mut line = json!({"switch": ROUTERS[router], "ops": ops, "expect": expect});
-        if self.rng.random() {
+        let mut line = json!({"switch": ROUTERS[router], "ops": ops});
+        if self.rng.random_ratio(1, 3) {
             line["seq"] = json!(self.pair.seq_of(ROUTERS[router]) + 1);
         }
-        let verdict: Value = self
-            .pair
-            .cluster
-            .run("submit", &["--if-safe", "-"], &line.to_string())
-            .json()
-            .remove(0);
-        let has_passed = verdict["recorded"] == true;
-        self.done +=
-            &format!("gate {line}: {has_passed} {} {}\n", verdict["reason"], verdict["detail"]);
+        (line, writes)
+    }
+
+    /// A change of the router's own rules, as `agent --propose` works it out.
+    fn draw_proposal(&mut self, router: usize) -> (Value, Vec<Write>) {
+        let write = self.draw_edit();
+        let mut listing = self.pair.sh(ROUTERS[router], "nft -j list ruleset").parse().unwrap();
+        write.edit(&mut listing);
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("nft.json"), listing.to_string()).unwrap();
+        let mut agent = self.pair.agent(ROUTERS[router], &self.pair.cluster);
+        let output = agent.arg("--propose").arg(dir.path()).output().unwrap();
+        assert!(output.status.success(), "{}{output:?}", self.done);
+        (serde_json::from_slice(&output.stdout).unwrap(), vec![write])
+    }
+
+    /// Returns the writes that passed.
+    fn gate(&mut self, router: usize) -> Vec<Write> {
+        let is_proposed = self.rng.random_ratio(1, 5);
+        let (mut line, writes) =
+            if is_proposed { self.draw_proposal(router) } else { self.draw_change(router) };
+        // What is tested is the record, so a fault is no reason to turn a change down.
+        line["expect"] = json!([{"kind": "black_hole"}, {"kind": "inconsistent"}]);
+        let run = self.pair.cluster.run("submit", &["--if-safe", "-"], &line.to_string());
+        let verdict = run.json().remove(0);
+        self.done += &format!("gate {writes:?}, proposed: {is_proposed}: {verdict}\n");
         self.tally.gated += 1;
-        self.tally.passed += usize::from(has_passed);
-        self.tally.filters_passed +=
-            usize::from(has_passed && matches!(writes[0], Write::Insert(_)));
-        writes.retain(|_| has_passed);
+        if verdict["recorded"] != true {
+            return Vec::new();
+        }
+        let kind = match writes[0] {
+            _ if is_proposed => "proposals",
+            Write::Route(..) => "routes",
+            Write::Link(_) => "ports",
+            _ => "denies",
+        };
+        *self.tally.passed.entry(kind).or_default() += 1;
         writes
     }
 
@@ -246,7 +272,7 @@ fn every_cut_is_a_true_state_plus_gated_values_and_real_packets_follow_it() {
     let mut tally = Tally::default();
     seeds().for_each(|seed| try_seed(seed, &mut tally));
     println!("{tally:?}");
-    let Tally { gated, passed, filters_passed, delivered, dropped, unknown } = tally;
-    assert!(passed * 2 >= gated && filters_passed * 10 >= passed, "{tally:?}");
+    let Tally { gated, ref passed, delivered, dropped, unknown } = tally;
+    assert!(passed.values().sum::<usize>() * 2 >= gated && passed.len() == 4, "{tally:?}");
     assert!(delivered.min(dropped) > 5 * unknown, "{tally:?}");
 }

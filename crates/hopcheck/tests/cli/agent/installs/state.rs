@@ -80,6 +80,18 @@ impl Rule {
         format!("ip daddr {} {port}{}", self.prefix(), if self.drops { "drop" } else { "accept" })
     }
 
+    fn object(self) -> Value {
+        let is = |protocol, field, right| {
+            let left = json!({"payload": {"protocol": protocol, "field": field}});
+            json!({"match": {"op": "==", "left": left, "right": right}})
+        };
+        let all = json!({"prefix": {"addr": "10.7.0.0", "len": 24}});
+        let mut expr = vec![is("ip", "daddr", self.dst.map_or(all, |it| json!(address(it))))];
+        expr.extend(self.port.map(|it| is("udp", "dport", json!(it))));
+        expr.push(json!({ if self.drops { "drop" } else { "accept" }: null }));
+        json!({"rule": {"family": "inet", "table": "t", "chain": "c", "expr": expr}})
+    }
+
     fn parse(text: &str) -> Rule {
         let words = Vec::from_iter(text.split_whitespace());
         let dst = (0..DSTS).find(|&it| address(it) == words[2]);
@@ -105,6 +117,20 @@ impl Write {
             }
             Write::Link(up) => json!({"op": "set_port", "port": "up2", "up": up}),
             Write::DeleteRule(_) | Write::Flush => unreachable!("it can't be written by hand"),
+        }
+    }
+
+    /// Makes a change of the rules in nft's listing of them.
+    pub fn edit(&self, listing: &mut Value) {
+        let objects = listing["nftables"].as_array_mut().unwrap();
+        let first = objects.iter().take_while(|it| it["rule"].is_null()).count();
+        match *self {
+            Write::Insert(rule) => objects.insert(first, rule.object()),
+            Write::DeleteRule(place) if first + place < objects.len() => {
+                objects.remove(first + place);
+            }
+            Write::Flush => objects.truncate(first),
+            _ => {}
         }
     }
 }
