@@ -27,6 +27,19 @@ const REST: u32 = 10;
 const AFTER_EXPIRY: Duration = Duration::from_millis(30);
 /// A route that has expired comes back with no message if it is renewed before it is collected.
 const WHILE_EXPIRED: Duration = Duration::from_secs(1);
+/// The pause after a dump that has failed doubles from the first of these to the second.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
+
+/// What the commands and the kernel have listed.
+struct Dumped {
+    began: Instant,
+    expiry: Option<Instant>,
+    /// With no routes yet.
+    router: Router,
+    ipv4: Dump,
+    ipv6_began: Instant,
+    ipv6: Dump,
+}
 
 pub(super) struct Reading {
     pub router: Router,
@@ -36,6 +49,22 @@ pub(super) struct Reading {
     /// after a deletion it may lack any route.
     pub may_lack_ipv6: bool,
     pub ended: Instant,
+}
+
+/// Tries until it works. The observer tells nothing meanwhile, not even that time has passed, so the
+/// switch goes stale. Its events wait.
+pub(super) fn until_read<T>(attempt: impl Fn() -> anyhow::Result<T>) -> T {
+    let [mut pause, longest] = PAUSES;
+    loop {
+        match attempt() {
+            Ok(dumped) => return dumped,
+            Err(error) => {
+                tracing::error!("{error:#}; the switch is a blind spot until it can be read")
+            }
+        }
+        std::thread::sleep(pause);
+        pause = longest.min(pause * 2);
+    }
 }
 
 pub(super) fn earliest(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
@@ -109,15 +138,21 @@ impl Observer {
         Ok(())
     }
 
-    /// Adds the events that came meanwhile to `batch`.
-    fn take_reading(&mut self, batch: &mut Batch, queue: &mut Queue) -> anyhow::Result<Reading> {
+    fn dump(&self) -> anyhow::Result<Dumped> {
         let began = Instant::now();
         let mut dumps = Dumps::of_announced()?;
         dumps.extend(&self.polled);
-        let mut expiry = dumps.shortest_lifetime().map(|it| began + it);
-        let mut router = Router::new(dumps, self.zebra.is_none())?;
+        let expiry = dumps.shortest_lifetime().map(|it| began + it);
+        let router = Router::new(dumps, self.zebra.is_none())?;
         let ipv4 = Dump::of_routes(Family::V4)?;
         let (ipv6_began, ipv6) = (Instant::now(), Dump::of_routes(Family::V6)?);
+        Ok(Dumped { began, expiry, router, ipv4, ipv6_began, ipv6 })
+    }
+
+    /// Adds the events that came meanwhile to `batch`.
+    fn take_reading(&mut self, batch: &mut Batch, queue: &mut Queue) -> anyhow::Result<Reading> {
+        let Dumped { began, mut expiry, mut router, ipv4, ipv6_began, ipv6 } =
+            until_read(|| self.dump());
         let mut events = self.events_of(queue.drain()?)?;
         let ended = Instant::now();
 

@@ -7,6 +7,7 @@ use nix::sys::signal::Signal;
 use rand::prelude::*;
 use serde_json::Value;
 use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
 
 impl Pair {
     /// The agent finds all their messages at once, and can read only the state after the last.
@@ -242,4 +243,31 @@ fn every_firm_state_that_is_reported_is_one_that_the_router_had() {
             })..];
         }
     }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_dump_that_keeps_failing_leaves_the_switch_blind_until_it_works() {
+    let mut pair = Pair::imported("");
+    let [bin, nft, broken] = ["", "nft", "broken"].map(|it| pair.path("r1", it));
+    let real = pair.sh("r1", "command -v nft");
+    std::fs::write(&nft, format!("#!/bin/sh\n[ ! -e {broken} ] && exec {} \"$@\"\n", real.trim()))
+        .unwrap();
+    std::fs::set_permissions(&nft, std::fs::Permissions::from_mode(0o755)).unwrap();
+    let mut agent = pair.agent("r1", &pair.cluster);
+    agent.env("PATH", format!("{bin}:{}", std::env::var("PATH").unwrap()));
+    pair.spawn("r1", "agent", agent);
+    pair.until_all_is_reported();
+
+    std::fs::write(&broken, "").unwrap();
+    pair.batch("addr add 10.9.9.9/32 dev lo\nroute replace prohibit 10.1.2.0/24");
+    eventually("it has failed twice over", || {
+        assert_eq!(pair.exit_code("r1", "agent"), None);
+        let log = std::fs::read_to_string(pair.path("r1", "agent.err")).unwrap();
+        (log.matches("`nft -j list ruleset` failed").count() >= 2).then_some(())
+    });
+    assert_eq!(pair.traced(H2), "blind");
+    std::fs::remove_file(&broken).unwrap();
+    pair.until_traced(H2, "denied");
+    assert!(pair.shown().contains("10.9.9.9/32"));
 }
