@@ -49,7 +49,7 @@ fn program_count(interface: u32, hook: u32) -> nix::Result<u32> {
 fn call(command: libc::c_long, first: [u32; 2]) -> nix::Result<(libc::c_long, [u32; WORDS])> {
     let mut words = [0u32; WORDS];
     words[..2].copy_from_slice(&first);
-    // SAFETY: the kernel writes only to the array. A path that it names is read with checks.
+    // SAFETY: the kernel writes only to the array.
     #[expect(unsafe_code, reason = "the C library has no wrapper for this call")]
     let code =
         unsafe { libc::syscall(libc::SYS_bpf, command, words.as_mut_ptr(), size_of_val(&words)) };

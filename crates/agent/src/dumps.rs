@@ -107,8 +107,12 @@ impl Dumps {
                 Err(error) => dumps.unread.push((command, format!("{error:#}"))),
             }
         }
+        let netfilter = links.netfilter_listing().unwrap_or_else(|why| {
+            dumps.unread.push(("BPF on netfilter's hooks", why.into()));
+            ""
+        });
         match bpf::tcx_listing() {
-            Ok(text) => dumps.texts.push(("bpf.txt", text + &links.netfilter_listing())),
+            Ok(text) => dumps.texts.push(("bpf.txt", text + netfilter)),
             Err(error) => {
                 dumps.unread.push(("tcx", format!("the agent may not call bpf(2): {error}")))
             }

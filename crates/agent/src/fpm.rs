@@ -2,12 +2,15 @@
 
 use std::io::{self, BufReader, Read};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use nix::unistd::{User, geteuid};
 
 use crate::inputs::{Input, Inputs};
+use crate::process::Process;
 use crate::socket_owner;
+use crate::vty::Vty;
 
 const VERSION: u8 = 1;
 const NETLINK: u8 = 1;
@@ -18,16 +21,27 @@ pub struct Settings {
     pub address: SocketAddr,
     /// The name or number of the user that zebra runs as. With `None`, it is `frr`.
     pub user: Option<String>,
+    pub vty: Vty,
+}
+
+/// The ways to tell whether the zebra that has connected is stalled.
+#[derive(Default)]
+pub struct Peer {
+    /// If the agent can see it.
+    pub process: Option<Process>,
+    /// Its socket for commands, unless it isn't to be asked.
+    pub vty: Option<PathBuf>,
 }
 
 pub struct Server {
     listener: TcpListener,
     /// FPM has no authentication, so the kernel is asked who has connected.
     users: Vec<u32>,
+    vty: Vty,
 }
 
 impl Server {
-    pub fn bind(Settings { address, user }: &Settings) -> anyhow::Result<Server> {
+    pub fn bind(Settings { address, user, vty }: &Settings) -> anyhow::Result<Server> {
         ensure!(address.ip().is_loopback(), "FPM has no authentication, so listen on loopback");
         let name = user.as_deref().unwrap_or("frr");
         let zebra = name.parse().ok().or_else(|| Some(User::from_name(name).ok()??.uid.as_raw()));
@@ -38,7 +52,7 @@ impl Server {
         let users = [0, geteuid().as_raw()].into_iter().chain(zebra).collect();
         let listener =
             TcpListener::bind(address).with_context(|| format!("can't listen on {address}"))?;
-        Ok(Server { listener, users })
+        Ok(Server { listener, users, vty: vty.clone() })
     }
 
     /// Serves one zebra at a time, for ever.
@@ -48,7 +62,9 @@ impl Server {
             let owner = socket_owner::of_far_end(&stream);
             let user = owner.map(|it| it.user);
             if let Some(owner) = owner.filter(|it| self.users.contains(&it.user)) {
-                inputs.send(Input::ZebraConnected(owner.process()));
+                let process = owner.process();
+                let vty = self.vty.path(process.as_ref());
+                inputs.send(Input::ZebraConnected(Peer { process, vty }));
                 relay(stream, inputs);
             } else if last_refused.replace(user) != Some(user) {
                 tracing::warn!(

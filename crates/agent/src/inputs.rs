@@ -13,7 +13,6 @@ use crate::dumps::Dumps;
 use crate::gateways::{Forget, Gateways, Poll};
 use crate::neighbours::{Neighbours, News};
 use crate::observer::Observations;
-use crate::process::Process;
 use crate::{bpf, fpm, netlink};
 
 /// The kernel's multicast groups for links, `tc`, addresses, rules, forwarding, routes and next hops.
@@ -46,7 +45,7 @@ pub enum Input {
     Lost,
     /// Nothing is known to have happened.
     Compare,
-    ZebraConnected(Option<Process>),
+    ZebraConnected(fpm::Peer),
     Zebra(Vec<u8>),
     ZebraGone,
 }
@@ -98,7 +97,10 @@ impl Queue {
 
 impl Inputs {
     /// Also returns the dumps that [`Input::Polled`] will replace.
-    pub fn listen(fpm: Option<&fpm::Settings>) -> anyhow::Result<(Inputs, Queue, Dumps)> {
+    pub fn listen(
+        fpm: Option<&fpm::Settings>,
+        mut links: bpf::Links,
+    ) -> anyhow::Result<(Inputs, Queue, Dumps)> {
         const DENIED: &str = "can't follow the kernel; run with CAP_NET_ADMIN";
         let (sender, receiver) = mpsc::sync_channel(MOST_QUEUED);
         let inputs = Inputs(sender);
@@ -123,7 +125,6 @@ impl Inputs {
             let (server, inputs) = (fpm::Server::bind(settings)?, inputs.clone());
             std::thread::spawn(move || server.serve(&inputs));
         }
-        let mut links = bpf::Links::default();
         let polled = Dumps::of_unannounced(&mut links);
         inputs.poll(polled.clone(), links);
         let mut poll = Poll::default();

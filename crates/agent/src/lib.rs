@@ -27,6 +27,7 @@ mod route;
 mod router;
 mod routes;
 mod socket_owner;
+mod vty;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -51,6 +52,7 @@ use self::observer::{Observation, Observer};
 use self::owner::Claim;
 pub use self::propose::propose;
 use self::reporter::{Observed, Progress, Reporter};
+pub use self::vty::Vty;
 
 /// How long a stopping agent waits for its last verdicts.
 const FAREWELL: Duration = Duration::from_secs(2);
@@ -76,6 +78,10 @@ pub struct Settings {
     pub signs_off: bool,
     /// Take this router for the switch, whatever its addresses.
     pub is_renumbered: bool,
+    /// Take netfilter's hooks to have no BPF program if they can't be listed, which keeps verdicts firm.
+    /// It is off because one that is there then goes unseen. Turn it on where none is ever loaded, and
+    /// neither way to list them can be had. See `journal/agent-small-fixes.md`.
+    pub has_no_netfilter_bpf: bool,
 }
 
 enum Ended {
@@ -91,7 +97,8 @@ pub async fn run(
     stop: impl Future<Output = ()>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
-    let (inputs, queue, polled) = Inputs::listen(settings.fpm.as_ref())?;
+    let links = bpf::Links::new(settings.has_no_netfilter_bpf);
+    let (inputs, queue, polled) = Inputs::listen(settings.fpm.as_ref(), links)?;
     let observer = Observer::new(settings.fpm.is_some(), polled)?;
     settings.management.iter().flatten().try_for_each(|port| observer.must_have(port))?;
     let (claim, addresses) = (Claim::of_this_process(), observer.addresses());

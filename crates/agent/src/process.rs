@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 pub struct Process(PathBuf);
 
 /// None, if the folder can't be read.
-pub fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path())
 }
 
@@ -44,10 +44,26 @@ impl Process {
         entries(&self.0.join("fd")).filter(is_named).filter_map(details)
     }
 
-    /// Whether its main thread is at work, or is stopped, or waits for a core or a disk.
-    pub fn is_occupied(&self) -> bool {
-        let stat = fs::read_to_string(self.0.join("stat")).unwrap_or_default();
+    /// The Unix socket of this name that it listens on, by a path that works from the agent's mounts.
+    pub fn socket(&self, name: &str) -> Option<PathBuf> {
+        let table = fs::read_to_string(self.0.join("net/unix")).ok()?;
+        table.lines().find_map(|line| {
+            let [.., inode, path] = Vec::from_iter(line.split_whitespace())[..] else {
+                return None;
+            };
+            let is_its = || self.descriptors(&format!("socket:[{inode}]")).next().is_some();
+            let (from, rest) = path.strip_prefix('/').map_or(("cwd", path), |it| ("root", it));
+            (Path::new(path).ends_with(name) && is_its()).then(|| self.0.join(from).join(rest))
+        })
+    }
+
+    /// Whether its main thread, or the one of this name, is at work, or is stopped, or waits for a core or a disk.
+    pub fn is_occupied(&self, thread: &str) -> bool {
+        let stat = |folder: &Path| fs::read_to_string(folder.join("stat")).unwrap_or_default();
+        let named = format!(" ({thread}) ");
+        let threads = entries(&self.0.join("task")).map(|it| stat(&it));
+        let mut both = [stat(&self.0)].into_iter().chain(threads.filter(|it| it.contains(&named)));
         // The state follows the program's name, which may have any text.
-        stat.rsplit_once(") ").is_some_and(|it| it.1.starts_with(['R', 'D', 'T', 't']))
+        both.any(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with(['R', 'D', 'T', 't'])))
     }
 }

@@ -18,7 +18,7 @@ use crate::neighbours::Neighbours;
 use crate::netlink::{self, Dump};
 use crate::route::Route;
 use crate::router::Router;
-use crate::{Settings, gateways, owner, record};
+use crate::{Settings, bpf, gateways, owner, record};
 
 /// The dumps that can change while the kernel's routes and interfaces stay as they are.
 const EDITABLE: [&str; 7] = [
@@ -44,7 +44,7 @@ pub async fn propose(
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
 
     let mut dumps = Dumps::of_announced()?;
-    dumps.extend(&Dumps::of_unannounced(&mut Default::default()));
+    dumps.extend(&Dumps::of_unannounced(&mut bpf::Links::new(settings.has_no_netfilter_bpf)));
     let mut router = read_router(dumps.clone())?;
     if !settings.is_renumbered {
         let addresses = router.interfaces().interfaces.values().flat_map(|it| &it.addresses);

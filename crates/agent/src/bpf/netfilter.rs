@@ -1,44 +1,53 @@
 //! Finds BPF programs on netfilter's hooks.
 //!
 //! With `CAP_SYS_ADMIN` the kernel lists every link. Without, it lists this namespace's hooks if it has
-//! `nfnetlink_hook`. Failing that, a link is found by what keeps it alive: an open file, or a pin.
+//! `nfnetlink_hook`. Failing that, any user or namespace may keep one alive unseen.
 
 use std::collections::BTreeMap;
-use std::ffi::CString;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::io::BufRead;
 use std::{fs, io};
 
 use netlink_packet_core::NlasIterator;
 use nix::errno::Errno;
 use nix::libc;
 
-use super::call;
+use super::{call, is_in_a_user_namespace};
 use crate::netlink::Dump;
-use crate::process::{Process, entries};
+use crate::process::Process;
 
-const BPF_OBJ_GET: libc::c_long = 7;
 const BPF_LINK_GET_FD_BY_ID: libc::c_long = 30;
 const BPF_LINK_GET_NEXT_ID: libc::c_long = 31;
 const OPEN_FILE: &str = "anon_inode:bpf";
 const ON_NETFILTER: &str = "link_type:\tnetfilter";
 /// IPv4 and IPv6 each have so many, and only they take programs.
 const HOOKS: u32 = 5;
+const UNLISTED: &str = "the agent can't list its programs; give it CAP_SYS_ADMIN, load nfnetlink_hook, \
+    or start it with --no-netfilter-bpf if there are none";
 
-#[derive(Default)]
 pub struct Links {
     /// Whether each, by id, is on a hook of this router's netfilter.
     known: BTreeMap<u32, bool>,
     /// The kernel has no `nfnetlink_hook`. Each question would make it try to load that.
     lists_no_hooks: bool,
+    /// Whether there may be programs if they can't be listed, once that has been found out.
+    may_be_hidden: Option<bool>,
 }
 
 impl Links {
-    /// As `bpftool net` has it.
-    pub fn netfilter_listing(&mut self) -> String {
-        let has_some = (self.among_all_links().or_else(|| self.among_hooks()))
-            .unwrap_or_else(|| is_any_open() || is_any_pinned());
-        if has_some { "netfilter:\nprog_id\n" } else { "" }.into()
+    /// `has_none` is the operator's word, and counts only where they can't be listed.
+    pub fn new(has_none: bool) -> Links {
+        let may_be_hidden = has_none.then_some(false);
+        Links { known: BTreeMap::new(), lists_no_hooks: false, may_be_hidden }
+    }
+
+    /// As `bpftool net` has it, or why it can't be had.
+    pub fn netfilter_listing(&mut self) -> Result<&'static str, &'static str> {
+        let is_possible = || may_kernel_have_programs() && !is_in_a_user_namespace();
+        match self.among_all_links().or_else(|| self.among_hooks()) {
+            Some(true) => Ok("netfilter:\nprog_id\n"),
+            None if *self.may_be_hidden.get_or_insert_with(is_possible) => Err(UNLISTED),
+            _ => Ok(""),
+        }
     }
 
     fn among_all_links(&mut self) -> Option<bool> {
@@ -83,7 +92,7 @@ fn is_a_program(payload: &[u8]) -> bool {
 /// `None` if the link has gone. The kernel doesn't say which network namespace it is in, so it counts
 /// unless processes have it open, and all of those are in others.
 fn is_ours(id: u32) -> Option<bool> {
-    let describe = || describe(BPF_LINK_GET_FD_BY_ID, [id, 0]);
+    let describe = || describe(id);
     if !describe()?.contains(ON_NETFILTER) {
         return Some(false);
     }
@@ -95,33 +104,16 @@ fn is_ours(id: u32) -> Option<bool> {
     describe().map(|_| is_ours || namespaces.is_empty())
 }
 
-fn is_any_open() -> bool {
-    Process::neighbours().any(|it| it.descriptors(OPEN_FILE).any(|it| it.contains(ON_NETFILTER)))
+/// Linux has had them since 6.4, and vendors add them to older ones.
+fn may_kernel_have_programs() -> bool {
+    let Ok(symbols) = fs::File::open("/proc/kallsyms") else { return true };
+    let mut lines = io::BufReader::new(symbols).lines().peekable();
+    lines.peek().is_none() || lines.any(|it| it.map_or(true, |it| it.contains(" bpf_nf_link_")))
 }
 
-fn is_any_pinned() -> bool {
-    let mounts = fs::read_to_string("/proc/self/mounts").unwrap_or_default();
-    mounts.lines().any(|line| match Vec::from_iter(line.split(' '))[..] {
-        [_, folder, "bpf", ..] => is_pinned_under(Path::new(folder)),
-        _ => false,
-    })
-}
-
-fn is_pinned_under(folder: &Path) -> bool {
-    entries(folder).filter(|it| !it.is_symlink()).any(|path| {
-        if path.is_dir() {
-            return is_pinned_under(&path);
-        }
-        let name = CString::new(path.as_os_str().as_bytes()).expect("no path has a NUL");
-        let address = (name.as_ptr().expose_provenance() as u64).to_ne_bytes();
-        let words = [0, 1].map(|it| u32::from_ne_bytes(address.as_chunks().0[it]));
-        describe(BPF_OBJ_GET, words).is_some_and(|it| it.contains(ON_NETFILTER))
-    })
-}
-
-/// What the kernel says of the object that this command opens.
-fn describe(command: libc::c_long, words: [u32; 2]) -> Option<String> {
-    let (descriptor, _) = call(command, words).ok()?;
+/// What the kernel says of a link.
+fn describe(id: u32) -> Option<String> {
+    let (descriptor, _) = call(BPF_LINK_GET_FD_BY_ID, [id, 0]).ok()?;
     let text = fs::read_to_string(format!("/proc/self/fdinfo/{descriptor}"));
     _ = nix::unistd::close(descriptor as i32);
     text.ok()

@@ -261,9 +261,7 @@ impl Observer {
                 self.forget_departed_hosts();
             }
             Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
-            Event::Other(Input::ZebraConnected(process)) => {
-                self.handle_zebra_connected(at, process)
-            }
+            Event::Other(Input::ZebraConnected(peer)) => self.handle_zebra_connected(at, peer),
             Event::Other(Input::ZebraGone) => self.handle_zebra_gone(at),
             Event::Kernel(KernelEvent::Reconfigured(_)) | Event::Other(_) => {}
         }

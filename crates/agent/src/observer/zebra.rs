@@ -7,18 +7,20 @@ use std::time::{Duration, Instant};
 use hopcheck_feeds::is_forwarded;
 use hopcheck_model::{Family, Prefix, Tables};
 
+use super::reading::until_read;
 use super::{Observer, TICK};
 use crate::doubts::Doubt;
 use crate::events::{How, RouteEvent};
+use crate::fpm::Peer;
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, Dump, NEW_NEXT_HOP, NEW_ROUTE};
 use crate::next_hops::{NextHops, UNSENT};
-use crate::process::Process;
 use crate::route::Route;
 use crate::router::Router;
+use crate::vty;
 
 /// Zebra doesn't mark the end of the routes that it sends on connecting, and rests for a second
 /// whenever its buffer is full. They have ended when the table has grown by few prefixes in this long.
-/// Only the time counts in which zebra has nothing else to do.
+/// Only the time counts in which zebra has nothing else to do, answers questions, and doesn't rest.
 const SETTLED: Duration = Duration::from_secs(3);
 const FEW_PREFIXES: usize = 100;
 /// It has only stalled if the kernel has routes of FRR's that it hasn't sent. Another may have put
@@ -26,29 +28,38 @@ const FEW_PREFIXES: usize = 100;
 const LONGEST_STALL: Duration = Duration::from_secs(120);
 /// The kernel's numbers for the protocols of FRR's daemons.
 const FRR_PROTOCOLS: [RangeInclusive<u8>; 3] = [11..=11, 42..=42, 186..=198];
+/// Zebra's thread that writes the stream.
+const WRITER: &str = "dplane_fpm_nl";
+/// Zebra must answer once in each such part of the calm, which is as long as one of its rests.
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Zebra {
     stage: Stage,
     next_hops: NextHops,
-    /// If the agent can see it.
-    process: Option<Process>,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Away,
-    /// The table has had about so many prefixes for this long, as of then.
-    Sending {
-        prefixes: usize,
-        calm: Duration,
-        at: Instant,
-        /// The prefixes, with their tables, that it has lacked at every look into the kernel.
-        lacking: Option<Lacking>,
-        looks: u32,
-    },
+    Sending(Sending),
     Whole,
+}
+
+struct Sending {
+    peer: Peer,
+    /// The table has had about so many prefixes for this long, as of then.
+    prefixes: usize,
+    calm: Duration,
+    at: Instant,
+    /// How often zebra has answered in that time, with this count of its rests.
+    answers: u32,
+    rests: Option<u64>,
+    has_warned: bool,
+    /// The prefixes, with their tables, that it has lacked at every look into the kernel.
+    lacking: Option<Lacking>,
+    looks: u32,
 }
 
 type Lacking = BTreeSet<(u32, Prefix)>;
@@ -72,6 +83,65 @@ fn unsent_routes(router: &Router) -> anyhow::Result<Lacking> {
     Ok(all)
 }
 
+impl Sending {
+    fn new(peer: Peer, at: Instant) -> Sending {
+        let (prefixes, calm, answers, rests, has_warned, lacking, looks) = Default::default();
+        Sending { peer, prefixes, calm, at, answers, rests, has_warned, lacking, looks }
+    }
+
+    fn begin_calm(&mut self) {
+        (self.calm, self.answers, self.looks) = (Duration::ZERO, 0, 0);
+    }
+
+    /// Whether zebra has sent all, now that the router has these routes of its.
+    fn has_ended(&mut self, router: &Router, now: Instant) -> bool {
+        if now - self.at >= TICK {
+            // A time in which the agent was held up says nothing of zebra.
+            let time = (now - std::mem::replace(&mut self.at, now)).min(10 * TICK);
+            if !self.peer.process.as_ref().is_some_and(|it| it.is_occupied(WRITER)) {
+                self.calm += time;
+            }
+        }
+        let prefixes = router.routes.prefixes().len();
+        if prefixes > self.prefixes + FEW_PREFIXES {
+            self.prefixes = prefixes;
+            self.begin_calm();
+        }
+        if self.calm >= ASK_EVERY * (self.answers + 1) {
+            self.ask();
+        }
+        self.calm >= SETTLED * (self.looks + 1) && self.has_the_kernels_routes(router)
+    }
+
+    fn ask(&mut self) {
+        self.answers += 1;
+        let Some(path) = &self.peer.vty else { return };
+        let rests = vty::buffer_full_hits(path).inspect_err(|error| {
+            if !std::mem::replace(&mut self.has_warned, true) {
+                let path = path.display();
+                tracing::warn!(%path, %error, "zebra's routes count only once it answers; see --fpm-vty");
+            }
+        });
+        let earlier = std::mem::replace(&mut self.rests, rests.ok());
+        if self.rests.is_none() || self.rests != earlier {
+            self.begin_calm();
+        }
+    }
+
+    fn has_the_kernels_routes(&mut self, router: &Router) -> bool {
+        // A route that has come since the first look is news on its way, and no part of the table.
+        let mut unsent = until_read(|| unsent_routes(router));
+        unsent.retain(|it| self.lacking.as_ref().is_none_or(|all| all.contains(it)));
+        self.looks += 1;
+        let Some((_, dst)) = self.lacking.insert(unsent).first() else { return true };
+        let is_overdue = self.calm >= LONGEST_STALL;
+        if is_overdue {
+            tracing::warn!(%dst, "zebra hasn't sent all that the kernel has of FRR's");
+        }
+        is_overdue
+    }
+}
+
 impl Zebra {
     pub fn has_sent_all(&self) -> bool {
         matches!(self.stage, Stage::Whole)
@@ -79,10 +149,9 @@ impl Zebra {
 }
 
 impl Observer {
-    pub(super) fn handle_zebra_connected(&mut self, at: Instant, process: Option<Process>) {
-        let stage =
-            Stage::Sending { prefixes: 0, calm: Duration::ZERO, at, lacking: None, looks: 0 };
-        self.forget_zebras_routes(at, Zebra { stage, process, ..Zebra::default() });
+    pub(super) fn handle_zebra_connected(&mut self, at: Instant, peer: Peer) {
+        let stage = Stage::Sending(Sending::new(peer, at));
+        self.forget_zebras_routes(at, Zebra { stage, ..Zebra::default() });
     }
 
     pub(super) fn handle_zebra_gone(&mut self, at: Instant) {
@@ -103,30 +172,11 @@ impl Observer {
     }
 
     pub(super) fn see_if_zebra_has_settled(&mut self) -> anyhow::Result<()> {
-        let Some(Zebra { stage, process, .. }) = &mut self.zebra else { return Ok(()) };
-        let Stage::Sending { prefixes, calm, at, lacking, looks } = stage else { return Ok(()) };
-        let (now, count) = (Instant::now(), self.router.routes.prefixes().len());
-        if now - *at >= TICK {
-            // A time in which the agent was held up says nothing of zebra.
-            let time = (now - std::mem::replace(at, now)).min(10 * TICK);
-            if !process.as_ref().is_some_and(Process::is_occupied) {
-                *calm += time;
-            }
-        }
-        if count > *prefixes + FEW_PREFIXES {
-            (*prefixes, *calm, *looks) = (count, Duration::ZERO, 0);
-        } else if *calm >= SETTLED * (*looks + 1) {
-            // A route that has come since the first look is news on its way, and no part of the table.
-            let mut unsent = unsent_routes(&self.router)?;
-            unsent.retain(|it| lacking.as_ref().is_none_or(|all| all.contains(it)));
-            *looks += 1;
-            match lacking.insert(unsent).first() {
-                Some(_) if *calm < LONGEST_STALL => return Ok(()),
-                Some((_, dst)) => {
-                    tracing::warn!(%dst, "zebra hasn't sent all that the kernel has of FRR's")
-                }
-                None => {}
-            }
+        let Some(Zebra { stage, .. }) = &mut self.zebra else { return Ok(()) };
+        let now = Instant::now();
+        if let Stage::Sending(sending) = stage
+            && sending.has_ended(&self.router, now)
+        {
             *stage = Stage::Whole;
             self.end_doubt(now, Doubt::Zebra);
             self.tell_everything(now)?;

@@ -2,7 +2,9 @@
 
 use super::Server;
 use crate::output::Printer;
+use hopcheck_agent::Vty;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -23,6 +25,10 @@ pub struct Args {
     /// The name or number of the user that zebra runs as. Only it and root may send routes [default: frr]
     #[arg(long, value_name = "USER", requires = "fpm")]
     fpm_user: Option<String>,
+    /// Zebra's socket for commands, which shows whether it has sent all its routes. With 'none',
+    /// a pause in them is taken for their end [default: where zebra listens]
+    #[arg(long, value_name = "PATH", requires = "fpm")]
+    fpm_vty: Option<PathBuf>,
     /// This router's management ports, or '' for none [default: as `import` finds them]
     #[arg(long, value_name = "PORTS")]
     management: Option<String>,
@@ -41,15 +47,22 @@ pub struct Args {
     /// Report nothing, and print the change that installing the edited dumps in this folder would be,
     /// such as an nft.json. Give that to `hopcheck submit --if-safe -`
     #[arg(long, value_name = "DIR", conflicts_with_all = ["fpm", "sign_off"])]
-    propose: Option<std::path::PathBuf>,
+    propose: Option<PathBuf>,
+    /// Take netfilter's hooks to have no BPF program if they can't be listed. Otherwise the switch is then unmodelled
+    #[arg(long)]
+    no_netfilter_bpf: bool,
 }
 
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         crate::commands::operate::start_logging();
+        let vty = match self.fpm_vty {
+            Some(path) if path.as_os_str() == "none" => Vty::None,
+            path => path.map_or(Vty::Found, Vty::At),
+        };
         let settings = hopcheck_agent::Settings {
             switch: self.switch.into(),
-            fpm: self.fpm.map(|address| hopcheck_agent::Fpm { address, user: self.fpm_user }),
+            fpm: self.fpm.map(|address| hopcheck_agent::Fpm { address, user: self.fpm_user, vty }),
             management: self
                 .management
                 .map(|all| all.split_terminator(',').map(Into::into).collect()),
@@ -57,6 +70,7 @@ impl Args {
             install_within: Duration::from_secs(self.install_within_s.into()),
             signs_off: self.sign_off,
             is_renumbered: self.renumbered,
+            has_no_netfilter_bpf: self.no_netfilter_bpf,
         };
         let client = self.server.connect()?;
         if let Some(dir) = self.propose {

@@ -49,54 +49,49 @@ fn the_mask_on_an_ipsec_policys_port_is_read() {
     }
 }
 
-/// Runs a script, whose `$0` is the text of `bpf.py`, and then r1's agent with the mounts that it has made.
-fn start_without_cap_sys_admin(pair: &mut Pair, script: &str) {
-    let mut agent = pair.command("r1", "sh");
-    let setpriv = r#"exec setpriv --bounding-set=-sys_admin --inh-caps=-sys_admin "$@""#;
-    agent.args(["-ec", &format!("{script}\n{setpriv}"), include_str!("bpf.py")]);
-    agent.arg(hopcheck().get_program());
-    agent.args(["agent", "--switch", "r1", "--server", &pair.cluster.server]);
+fn start_without_cap_sys_admin(pair: &mut Pair, flags: &[&str]) {
+    let mut agent = pair.command("r1", "setpriv");
+    agent
+        .args(["--bounding-set=-sys_admin", "--inh-caps=-sys_admin"])
+        .arg(hopcheck().get_program());
+    agent.args(["agent", "--switch", "r1", "--server", &pair.cluster.server]).args(flags);
     pair.spawn("r1", "agent", agent);
     pair.until_all_is_reported();
 }
 
-fn attach(pair: &mut Pair, node: &str) {
-    let mut program = pair.command(node, "python3");
-    program.args(["-c", include_str!("bpf.py"), "host", "netfilter"]);
-    pair.spawn(node, "bpf", program);
-}
-
 #[needs("root", "nft", "ping", "python3", "setpriv")]
 #[test]
-fn a_program_on_netfilter_is_noticed_without_cap_sys_admin() {
+fn without_cap_sys_admin_a_program_on_netfilter_counts_wherever_it_is_kept() {
+    for is_elsewhere in [false, true] {
+        let mut pair = Pair::imported("");
+        // With a pin, it is then kept only by other namespaces' mounts and processes.
+        let pins = pair.path("r1", "pins");
+        let run = r#"python3 -c "$0" host netfilter"#;
+        let attach =
+            if is_elsewhere { format!("{run} {pins}/link & wait") } else { format!("exec {run}") };
+        let mut program = pair.command("r1", "sh");
+        program.args(["-ec", &format!("mkdir {pins}; mount -t bpf bpf {pins}; {attach}")]);
+        program.arg(include_str!("bpf.py"));
+        pair.spawn("r1", "bpf", program);
+        eventually("it drops", || (!pair.pings(H2)).then_some(()));
+        start_without_cap_sys_admin(&mut pair, &[]);
+        let firm = eventually("r1 is known", || Some(pair.traced(H2)).filter(|it| it != "blind"));
+        assert!(firm == "unmodelled" && pair.shown().contains("netfilter"), "{firm}");
+    }
+}
+
+#[needs("root", "nft", "ping", "setpriv")]
+#[test]
+fn without_cap_sys_admin_the_operators_word_keeps_verdicts_firm() {
     let mut pair = Pair::imported("");
-    // A host forwards nothing, so this one drops nothing.
-    attach(&mut pair, "h2");
-    attach(&mut pair, "r1");
-    eventually("it drops", || (!pair.pings(H2)).then_some(()));
-    start_without_cap_sys_admin(&mut pair, "");
-    pair.until_traced(H2, "unmodelled");
-    assert!(pair.shown().contains("BPF in netfilter"));
-    pair.kill("r1", "bpf");
+    start_without_cap_sys_admin(&mut pair, &["--no-netfilter-bpf"]);
     pair.until_traced(H2, "delivered");
 }
 
-#[needs("root", "nft", "ping", "python3", "setpriv")]
-#[test]
-fn a_pinned_program_on_netfilter_is_noticed_without_cap_sys_admin() {
-    let mut pair = Pair::imported("");
-    let pins = pair.path("r1", "pins");
-    let mount = format!("mkdir {pins}; mount -t bpf bpf {pins}; mkdir {pins}/own");
-    let pin = format!(r#"python3 -c "$0" host netfilter {pins}/own/link"#);
-    let script = format!("{mount}; {pin} & until [ -e {pins}/own/link ]; do sleep 0.1; done");
-    start_without_cap_sys_admin(&mut pair, &script);
-    assert!(pair.shown().contains("BPF in netfilter") && !pair.pings(H2));
-}
-
+/// The kernel sends nothing, keeps no count, and is the same at both polls. So this is assumed not to happen.
 #[needs("root", "nft", "ping", "iptables-legacy")]
 #[test]
-#[should_panic(expected = "the rule goes unseen")]
-fn known_issue_a_legacy_rule_that_comes_and_goes_between_two_polls_is_noticed() {
+fn a_legacy_rule_counts_only_if_it_stands_at_a_poll() {
     let pair = started("iptables-legacy -P FORWARD ACCEPT");
     pair.until_all_is_reported();
     let before = pair.seq();
@@ -107,5 +102,7 @@ fn known_issue_a_legacy_rule_that_comes_and_goes_between_two_polls_is_noticed() 
     pair.until_all_is_reported();
     let changes = pair.cluster.run("history", &["--switch", "r1"], "").json();
     let mut later = changes.iter().filter(|it| it["seq"].as_u64() > Some(before));
-    assert!(later.any(|it| it["ops"].to_string().contains("legacy")), "the rule goes unseen");
+    assert!(!later.any(|it| it["ops"].to_string().contains("legacy")));
+    pair.sh("r1", "iptables-legacy -A FORWARD -j DROP");
+    pair.until_traced(H2, "denied");
 }

@@ -4,8 +4,11 @@ use super::pair::{H2, Pair};
 use crate::harness::eventually;
 use hopcheck_needs::needs;
 use nix::sys::signal::Signal;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const ADDRESS: &str = "127.0.0.1:2620";
@@ -46,12 +49,50 @@ fn to_h2(next_hop: u32) -> Vec<u8> {
     route(Ipv4Addr::new(10, 1, 2, 0), next_hop)
 }
 
+/// What the test answers on zebra's socket for commands.
+#[derive(Default)]
+struct Console {
+    is_stalled: AtomicBool,
+    /// Each answer then counts another full buffer.
+    is_resting: AtomicBool,
+    questions: AtomicU64,
+}
+
+impl Console {
+    fn serve(&self, stream: &UnixStream, hits: &mut u64) -> std::io::Result<()> {
+        for command in BufReader::new(stream).split(0) {
+            let is_question = command? == b"show fpm counters json";
+            self.questions.fetch_add(is_question.into(), Relaxed);
+            *hits += u64::from(is_question && self.is_resting.load(Relaxed));
+            let output =
+                if is_question { format!(r#"{{"buffer-full-hits": {hits}}}"#) } else { "".into() };
+            if !(is_question && self.is_stalled.load(Relaxed)) {
+                { stream }.write_all(&[output.as_bytes(), &[0; 4]].concat())?;
+            }
+        }
+        Ok(())
+    }
+}
+
 fn started() -> Pair {
+    started_beside(Arc::default())
+}
+
+fn started_beside(console: Arc<Console>) -> Pair {
     let mut pair = Pair::imported("");
-    let mut agent = pair.agent("r1", &pair.cluster);
-    agent.args(["--fpm", ADDRESS]);
-    pair.spawn("r1", "agent", agent);
+    let path = pair.path("r1", "zebra.vty");
+    let (listener, mut hits) = (UnixListener::bind(&path).unwrap(), 0);
+    std::thread::spawn(move || {
+        listener.incoming().flatten().for_each(|it| _ = console.serve(&it, &mut hits))
+    });
+    start_agent(&mut pair, &path);
     pair
+}
+
+fn start_agent(pair: &mut Pair, vty: &str) {
+    let mut agent = pair.agent("r1", &pair.cluster);
+    agent.args(["--fpm", ADDRESS, "--fpm-vty", vty]);
+    pair.spawn("r1", "agent", agent);
 }
 
 fn connect(pair: &Pair) -> TcpStream {
@@ -143,13 +184,45 @@ signal.pause()";
 
 #[needs("root", "nft", "ping")]
 #[test]
-#[should_panic(expected = "the route counts as lost")]
-fn known_issue_a_stall_is_noticed_although_zebra_sleeps_and_has_no_route_in_the_kernel() {
-    let pair = started();
-    let mut zebra = connect(&pair);
-    zebra.write_all(&to_r2(&pair, 1)).unwrap();
-    until_resynced(&pair);
-    assert!(pair.shown().contains("10.1.2.0/24"), "the route counts as lost");
+fn a_stall_or_a_rest_is_noticed_although_zebra_sleeps_and_has_no_route_in_the_kernel() {
+    for is_stalled in [true, false] {
+        let console = Arc::new(Console::default());
+        let trouble = if is_stalled { &console.is_stalled } else { &console.is_resting };
+        trouble.store(true, Relaxed);
+        let pair = started_beside(console.clone());
+        let mut zebra = connect(&pair);
+        zebra.write_all(&to_r2(&pair, 1)).unwrap();
+        // More than it takes to end the doubt.
+        eventually("it has asked five times", || {
+            assert!(pair.shown().contains("10.1.2.0/24"), "the route counts as lost");
+            (console.questions.load(Relaxed) >= 5).then_some(())
+        });
+        zebra.write_all(&to_h2(1)).unwrap();
+        trouble.store(false, Relaxed);
+        until_resynced(&pair);
+        pair.until_traced(H2, "delivered");
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_agent_that_cannot_ask_zebra_says_so_and_can_be_told_not_to() {
+    let mut pair = Pair::imported("");
+    for vty in [&pair.path("r1", "absent"), "none"] {
+        start_agent(&mut pair, vty);
+        let mut zebra = connect(&pair);
+        zebra.write_all(&[to_r2(&pair, 1), to_h2(1)].concat()).unwrap();
+        if vty == "none" {
+            until_resynced(&pair);
+            return pair.until_traced(H2, "delivered");
+        }
+        eventually("it says what to do", || {
+            let log = std::fs::read_to_string(pair.path("r1", "agent.err")).unwrap();
+            log.contains("--fpm-vty").then_some(())
+        });
+        assert!(pair.shown().contains("zebra's routes"));
+        pair.stop("r1", "agent");
+    }
 }
 
 #[needs("root", "nft", "ping")]
