@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_client::Client;
+use hopcheck_feeds::CONTAINER_ID_BEGINS;
 use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, is_forwarded, local_id};
 use hopcheck_model::{Family, Switch, SwitchId, SwitchInterfaces, Tables};
 use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Prefix, Role};
@@ -43,6 +44,8 @@ pub struct Neighbours {
     untaken: Vec<Name>,
     /// The ids that are recorded as links' subnets, until the first declaration.
     recorded_links: BTreeSet<Name>,
+    /// The ids of the containers' subnets, as last declared.
+    containers: BTreeSet<Name>,
     /// `None` if something has changed since they were worked out.
     surroundings: Option<Surroundings>,
 }
@@ -60,7 +63,9 @@ impl Neighbours {
             Declarations::from_iter(all.into_iter().map(|it| (it.switch, it.interfaces)));
         let inherited = declarations.get(&name).cloned().unwrap_or_default();
         let (restored, removed, untaken) = Default::default();
+        let containers = recorded.local.keys().filter(|it| it.starts_with(CONTAINER_ID_BEGINS));
         Self {
+            containers: containers.cloned().collect(),
             network,
             name,
             management,
@@ -157,8 +162,21 @@ impl Neighbours {
         (all, self.surroundings.get_or_insert_with(work_out))
     }
 
+    /// Declares the subnets of the router's bridges for containers, and ends those that are so no longer.
+    pub fn declare_containers(&mut self, router: &Device) -> Vec<Op> {
+        let all = router.container_subnets(&self.network, self.own_id());
+        let ids = all.iter().map(|it| it.id.clone()).collect();
+        let earlier = std::mem::replace(&mut self.containers, ids);
+        self.untaken.extend(&earlier - &self.containers);
+        all.into_iter().map(|it| Op::SetLocal(it.into())).collect()
+    }
+
+    fn own_id(&self) -> SwitchId {
+        self.network.switch_id(&self.name).expect("the network has it")
+    }
+
     fn own_switch(&self) -> &Switch {
-        self.network.switch(self.network.switch_id(&self.name).expect("the network has it"))
+        self.network.switch(self.own_id())
     }
 
     /// Those of the subnets on linked ports.

@@ -76,6 +76,7 @@ pub struct Interface {
     pub switched: Option<BTreeMap<Name, Option<u16>>>,
     /// `None` if the dumps don't say.
     pub is_bridge: Option<bool>,
+    pub is_veth: bool,
     pub addresses: Vec<Address>,
     /// What else LLDP may call it: other names, and its MAC address.
     pub aliases: Vec<Name>,

@@ -8,6 +8,9 @@ use hopcheck_model::{Action, Local, Name, Network, Op, Port, Prefix, SwitchId, T
 use crate::cabling::End;
 use crate::device::{Device, InterfaceKind, host};
 
+/// It tells [`Device::container_subnets`] from other local prefixes.
+pub const CONTAINER_ID_BEGINS: &str = "bridge ";
+
 impl Device {
     /// What a switch can tell by itself: its links' subnets, and its loopback and management addresses.
     pub fn local_prefixes(&self, network: &Network, switch: SwitchId) -> Vec<Op> {
@@ -27,6 +30,26 @@ impl Device {
             ops.extend(dsts.map(|dst| declared(network, vrf, dst, is_link && is_subnet(dst))));
         }
         ops
+    }
+
+    /// The subnets of bridges such as `docker0`, which the network lacks, and whose members are only
+    /// `veth`s that it lacks too. Like a link's, they come and go, and no other switch need reach them.
+    pub fn container_subnets(&self, network: &Network, switch: SwitchId) -> Vec<Local> {
+        let is_stray = |name: &Name| !network.switch(switch).ports.contains_key(name);
+        let mut all = Vec::new();
+        for (name, bridge) in &self.interfaces {
+            let is_for_containers = bridge.is_bridge == Some(true)
+                && is_stray(name)
+                && self.members(name).all(|it| self.interfaces[it].is_veth && is_stray(it));
+            let vrf = network.vrf_id(&bridge.vrf()).filter(|_| is_for_containers);
+            let Some(vrf) = vrf else { continue };
+            let subnets = bridge.addresses.iter().map(|it| it.subnet);
+            all.extend(subnets.filter(|&it| crate::lower::is_forwarded(it)).map(|dst| {
+                let id = format!("{CONTAINER_ID_BEGINS}{}", local_id(&bridge.vrf(), dst)).into();
+                Local { id, vrf, dst, is_link: true }
+            }));
+        }
+        all
     }
 }
 

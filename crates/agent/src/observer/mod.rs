@@ -331,8 +331,10 @@ impl Observer {
     fn news(&mut self) -> anyhow::Result<Vec<Op>> {
         let Some((neighbours, _)) = &mut self.listener else { return Ok(Vec::new()) };
         let device = self.router.device()?;
+        let containers = neighbours.declare_containers(&device);
         let (interfaces, around) = neighbours.declare(&device);
-        let (mut tables, local) = self.router.tables(device, around);
+        let (mut tables, mut local) = self.router.tables(device, around);
+        local.extend(containers);
         hopcheck_feeds::claim_filters(&mut tables);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);

@@ -142,6 +142,7 @@ impl Links {
             interface.vlan = link.number("id").filter(|_| info_kind == "vlan").map(|it| it as u16);
             interface.shares_parent = matches!(info_kind, "macvlan" | "ipvlan");
             interface.is_bridge = has_details.then_some(info_kind == "bridge");
+            interface.is_veth = info_kind == "veth";
             interface.aliases = link.altnames.iter().chain(&link.address).cloned().collect();
             interface.addresses.clear();
             for info in link.addr_info.iter().filter(|it| !it.dadfailed) {

@@ -183,17 +183,29 @@ fn so_is_one_in_the_state_noarp() {
     pair.until_traced(H2, "delivered");
 }
 
-/// A new rack that nobody has announced gives the same events.
 #[needs("root", "nft", "ping")]
 #[test]
-#[should_panic(expected = "its subnet is a fault")]
-fn known_issue_a_new_bridge_for_containers_is_no_fault() {
-    let pair = started("");
+fn a_new_bridge_is_no_fault_while_it_has_only_containers() {
+    let mut pair = started("");
+    let is_a_fault = |pair: &Pair| {
+        pair.until_all_is_reported();
+        pair.cluster.run("audit", &[], "").stdout.contains("172.17.0.1/32")
+    };
     pair.batch("link add docker0 up type bridge\naddr add 172.17.0.1/16 dev docker0");
+    pair.batch("link add veth1 up master docker0 type veth peer name inside");
     pair.until_shown("172.17.0.1/32", true);
-    pair.until_all_is_reported();
-    let faults = pair.cluster.run("audit", &[], "").stdout;
-    assert!(!faults.contains("172.17.0.1/32"), "its subnet is a fault");
+    assert!(!is_a_fault(&pair), "its subnet is a fault");
+
+    // With any other member it may be a new rack that nobody has announced.
+    pair.batch("link add other master docker0 type vxlan id 9 dstport 4789");
+    pair.until_shown("bridge default 172.17.0.0/16", false);
+    assert!(is_a_fault(&pair));
+    pair.batch("link del other");
+    pair.until_shown("bridge default 172.17.0.0/16", true);
+    pair.stop("r1", "agent");
+    pair.batch("link del docker0");
+    pair.start_agent(&[]);
+    assert!(!pair.shown().contains("172.17.0.0/16"));
 }
 
 #[needs("root", "nft", "ping")]
