@@ -1,5 +1,5 @@
-//! A controller gates changes of two routers that have agents, and installs them promptly, late, in part
-//! or never. Meanwhile the routers write for themselves, agents are killed, and leaders fail.
+//! A controller gates changes of two routers that have agents, and installs them promptly, late, in part,
+//! wrongly or never. Meanwhile the routers write for themselves, agents are killed, and leaders fail.
 //!
 //! After each wait, real packets must end where `trace` says. And every cut must be a state that the
 //! router had, plus gated values. `HOPCHECK_SEEDS=FIRST..LAST` names other seeds.
@@ -166,11 +166,20 @@ impl Run<'_> {
 
     fn install(&mut self, router: usize, writes: Vec<Write>) {
         let own = writes.iter().map(|it| (router, it.clone()));
-        match self.rng.random_range(0..10) {
+        match self.rng.random_range(0..13) {
             0 => {}
             1 => self.slow.extend(own),
             2 => self.late.extend(own),
             3 => self.write(router, &writes[..writes.len() / 2]),
+            // The router does something else to what was gated.
+            4..7 => {
+                let other = |write: &Write| match *write {
+                    Write::Route(dst, _) => Write::Route(dst, Some(Hop::Blackhole)),
+                    _ => self.draw_edit(),
+                };
+                let others = Vec::from_iter(writes.iter().map(other));
+                self.write(router, &others);
+            }
             _ => self.write(router, &writes),
         }
     }
