@@ -58,18 +58,24 @@ pub(super) fn install(
             arriving = arrivals.extend(arriving)?;
         }
         let [arriving, leaving] = [arriving, leaving].map(|it| doubt_filters(around, it));
-        Ok(([arriving?, leaving?], filters.leaving.into_inner()))
+        Ok(([arriving?, leaving?], filters.leaving.into_inner(), Some(second_passes)))
     };
     let coarse = |TooMany| if follows_routes.get() { lists(true) } else { Err(TooMany) };
-    let ([arriving, leaving], by_port) = lists(false).or_else(coarse).unwrap_or_else(|TooMany| {
-        let why = "its rules are too many, or jump too deep, to put in one list";
-        ([unknown(&"policy".into(), &Condition::default(), why), Vec::new()], BTreeMap::new())
-    });
+    let ([arriving, leaving], by_port, second_passes) =
+        lists(false).or_else(coarse).unwrap_or_else(|TooMany| {
+            let why = "its rules are too many, or jump too deep, to put in one list";
+            (
+                [unknown(&"policy".into(), &Condition::default(), why), Vec::new()],
+                BTreeMap::new(),
+                None,
+            )
+        });
     nat::doubt_targets(&arriving, tables);
     emit::doubts_of_tunnels(device, around, &arriving, tables);
     emit::filters(device, Stage::In, arriving, tables);
     emit::filters(device, Stage::Out, leaving, tables);
     premises::of_filters(device, around, fibs, &by_port, tables);
+    second_passes.iter().for_each(|it| it.declare_premises(around, tables));
     follows_routes.get()
 }
 

@@ -7,7 +7,7 @@ use hopcheck_model::{Action, Family, Fields, Hook, Interval, Match, Name, Prefix
 use hopcheck_model::{Tables, Unmodelled};
 
 use super::fib::{Exits, Fibs};
-use super::{Surroundings, add_unmodelled};
+use super::{Surroundings, add_unmodelled, premises};
 use crate::device::{Device, TO, host, whole_port};
 use crate::policy::list::{self, Doubt, Entry, Outcomes};
 use crate::policy::{Case, Condition};
@@ -35,6 +35,13 @@ pub(super) fn doubt_targets(arriving: &Outcomes, tables: &mut Tables) {
     }
 }
 
+/// For each family that the packets may have, a prefix that holds their destinations.
+fn destinations(&Match { dst, src, .. }: &Match) -> impl Iterator<Item = Prefix> + use<> {
+    let fits = move |family: &Family| dst.or(src).is_none_or(|it| it.family == *family);
+    let families = Family::ALL.into_iter().filter(fits);
+    families.map(move |family| dst.map_or(Prefix::all(family), |it| it.enclosing()))
+}
+
 /// The kernel asks NAT's rules only at a flow's first pass. A packet that left untranslated, and comes back
 /// by a link, stays as it is.
 pub(super) struct SecondPasses<'a> {
@@ -44,13 +51,21 @@ pub(super) struct SecondPasses<'a> {
     links: Arc<BTreeSet<Name>>,
     /// Whether the result turned on where some route leads.
     pub follow_routes: bool,
+    /// The destinations whose translation is firm only because no route takes them to a link.
+    kept_off_links: BTreeSet<Prefix>,
 }
 
 impl<'a> SecondPasses<'a> {
     pub fn new(device: &'a Device, around: &Surroundings, fibs: &'a Fibs) -> Self {
         let links =
             around.peers.keys().filter(|_| !device.is_openflow).map(|it| whole_port(it)).collect();
-        SecondPasses { device, fibs, links: Arc::new(links), follow_routes: false }
+        SecondPasses {
+            device,
+            fibs,
+            links: Arc::new(links),
+            follow_routes: false,
+            kept_off_links: BTreeSet::new(),
+        }
     }
 
     /// Puts a doubt above each translation that such a packet would meet.
@@ -80,6 +95,14 @@ impl<'a> SecondPasses<'a> {
             all.push(entry.clone());
         }
         all
+    }
+
+    /// Writes down what [`Self::doubt`] took for granted, so that a route by hand can't outdate it unseen.
+    pub fn declare_premises(&self, around: &Surroundings, tables: &mut Tables) {
+        let own = (self.device, around, self.fibs);
+        for &dst in &self.kept_off_links {
+            premises::of_second_pass(own, dst, &self.links, tables);
+        }
     }
 
     fn is_for_the_router(&self, packets: &Match) -> bool {
@@ -116,7 +139,11 @@ impl<'a> SecondPasses<'a> {
                 self.follow_routes = true;
                 let may_leave = match then.as_ref().map(Action::forwarding) {
                     Some(Action::Ports(ports)) => ports.iter().any(|it| self.is_a_link(it)),
-                    _ => self.is_routed_to_a_link(&matching),
+                    _ if self.is_routed_to_a_link(&matching) => true,
+                    _ => {
+                        self.kept_off_links.extend(destinations(&matching));
+                        false
+                    }
                 };
                 all.extend(may_leave.then_some(matching));
             }
@@ -134,13 +161,13 @@ impl<'a> SecondPasses<'a> {
             Exits::By(ports) => ports.iter().any(|it| self.is_a_link(it)),
             Exits::Any => true,
         };
-        let family = packets.dst.or(packets.src).map(|it| it.family);
-        let mut fibs = self.fibs.merged().iter();
-        fibs.any(|(&(_, own), fib): (&(_, Family), _)| {
-            let dst = packets.dst.map_or(Prefix::all(own), |it| it.enclosing());
-            let inside = fib.routes.range(dst..).take_while(|it| dst.covers(*it.0)).map(|it| it.1);
-            family.is_none_or(|it| it == own)
-                && fib.matcher()(dst).into_iter().chain(inside).any(|it| leads_to_one(&it.exits))
+        destinations(packets).any(|dst| {
+            let mut fibs = self.fibs.merged().iter().filter(|it| it.0.1 == dst.family());
+            fibs.any(|(_, fib)| {
+                let inside = fib.routes.range(dst..).take_while(|it| dst.covers(*it.0));
+                let mut routes = fib.matcher()(dst).into_iter().chain(inside.map(|it| it.1));
+                routes.any(|it| leads_to_one(&it.exits))
+            })
         })
     }
 

@@ -1,9 +1,11 @@
 //! NAT that the model can't follow: to a target that is picked at random, and at a packet's second pass.
 
 use hopcheck_feeds::Format;
+use hopcheck_model::{Op, VrfId};
 use serde_json::json;
 
 use crate::Model;
+use crate::by_hand::via;
 use crate::kernel::{INTERFACES, ROUTES, router};
 
 #[test]
@@ -59,4 +61,24 @@ fn nat_is_in_doubt_only_for_packets_that_can_leave_untranslated_and_come_back() 
     }
     behind_a_link("-i lan -d 203.0.113.7", "")
         .expect(&[("r:lan 203.0.113.7 proto=6 dport=80", served)]);
+}
+
+#[test]
+fn so_it_is_once_a_route_is_moved_onto_a_link_by_hand() {
+    let (served, dst) = ("delivered r:dmz", "203.0.113.0/24");
+    let withdrawal = Op::DeleteRoute { vrf: VrfId(0), dst: dst.parse().unwrap() };
+    for (op, wanted) in [
+        (via(dst, &["wan"]), "unknown"),
+        (via("203.0.113.0/25", &["dmz", "wan"]), "unknown"),
+        (withdrawal, "unknown"),
+        (via(dst, &["lan"]), served),
+        (via("203.0.113.128/25", &["wan"]), served),
+    ] {
+        println!("{op:?}");
+        let model = behind_a_link("-i wan -d 203.0.113.7", "203.0.113.0/24 dev dmz");
+        model.after_on("r", &[op]).expect(&[
+            ("isp 203.0.113.7 proto=6 dport=80", wanted),
+            ("isp 10.3.0.7 proto=6 dport=80", served),
+        ]);
+    }
 }

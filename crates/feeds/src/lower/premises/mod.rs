@@ -129,6 +129,22 @@ pub(super) fn of_tunnel_exit(
     }
 }
 
+/// NAT is firm for arrivals by a link only while no route takes such packets to one untranslated.
+pub(super) fn of_second_pass(
+    (device, around, fibs): (&Device, &Surroundings, &Fibs),
+    dst: Prefix,
+    links: &BTreeSet<Name>,
+    tables: &mut Tables,
+) {
+    let why = "its NAT doesn't translate a packet that this route has sent out before";
+    for routes in each_table(device, around, fibs).filter(|it| it.family == dst.family()) {
+        let never = routes.ports(|it| links.contains(it));
+        let topic = (Subject::Prefix(dst), Some(never.clone()), why);
+        let leads = Leads::By { each: Vec::new(), never, unrouted: true };
+        routes.add_if_true(format!("NAT for {} {dst}", routes.name), (dst, leads), &topic, tables);
+    }
+}
+
 /// A static multipath route is lowered otherwise while its link is down. The far end says so too, so
 /// that its report breaks no premise.
 pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tables) {
