@@ -82,7 +82,6 @@ def test_a_misspelt_flag_or_another_sites_page_records_nothing(cluster: Cluster)
     gateway, body = cluster.gateways[0], text_of(route("tor1", 1, 2, "up1"))
     status, _, text = call(gateway, "/v1/changes?dryrun=true", body)
     assert (status, "dry_run" in text) == (400, True)
-    assert call(gateway, "/v1/changes?atomic=true", body)[0] == 400
     assert call(gateway, "/v1/changes", body, Origin="http://other.example")[0] == 403
     assert call(gateway, "/v1/changes", body, Host="other.example")[0] == 403
     assert json.loads(call(gateway, "/v1/cut", Origin=f"http://{gateway}")[2])["position"] == 0

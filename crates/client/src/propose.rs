@@ -22,6 +22,8 @@ type Witnesses = (Vec<Violation>, Vec<Violation>);
 pub struct Proposal {
     pub dry_run: bool,
     pub atomic: bool,
+    /// The lines are reports, so the step is recorded whatever its verdict.
+    pub ungated: bool,
     pub deadline: Option<Duration>,
     /// As in [`SessionOptions`](crate::SessionOptions).
     pub key: Option<Key>,
@@ -41,13 +43,14 @@ impl Client {
     /// The same, but an atomic step's witnesses are copied for a line only when that is taken.
     pub async fn propose_lazily(
         &self,
-        Proposal { dry_run, atomic, deadline, key }: Proposal,
+        Proposal { dry_run, atomic, ungated, deadline, key }: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<impl Iterator<Item = (u64, Verdict)> + use<>, Error> {
         let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
         let options = ProposeOptions {
             dry_run,
             atomic,
+            ungated,
             attempt,
             key,
             deadline_ms: None,

@@ -21,6 +21,8 @@ pub enum Ground {
     Cycle,
     /// Its `seq` was used up before the retained history.
     TooOld,
+    /// The step of reports that it belongs to couldn't be placed.
+    Step,
 }
 
 impl Ground {
@@ -45,6 +47,7 @@ impl Ground {
             Self::OtherOps => Refusal::OtherOps.to_string(),
             Self::Cycle => Refusal::Cycle.to_string(),
             Self::TooOld => FORGOTTEN.into(),
+            Self::Step => "its step was out of turn when it first came; send it again".into(),
         }
     }
 }

@@ -190,10 +190,11 @@ impl Hopcheck for Service {
                 break;
             }
         }
-        let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key, sending } =
+        let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key, sending, ungated } =
             options.unwrap_or_default();
         let mode = match (dry_run, atomic) {
             (true, atomic) => Mode::DryRun { atomic },
+            (false, true) if ungated => Mode::RecordStep,
             (false, true) => Mode::Atomic,
             (false, false) => return Err(Status::invalid_argument("set `dry_run` or `atomic`")),
         };

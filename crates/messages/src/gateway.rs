@@ -41,6 +41,8 @@ pub enum ToLeader {
     WhichAreHeld(Ticket, Vec<Named>),
     /// A barrier by whose answer the gateway has heard of every edit that has been acknowledged.
     ConfirmNetwork(Ticket),
+    /// Records these changes at one position, or refuses them all.
+    SubmitStep(#[serde(with = "super::sent")] Vec<((Ticket, Sending), Change)>),
 }
 
 /// A line that a gateway has found bad.

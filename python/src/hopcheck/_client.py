@@ -126,8 +126,8 @@ class Client:
     ) -> list[Verdict]:
         """Records changes, and returns a verdict for each, in the same order.
 
-        With `if_safe`, a change is recorded only if it passes. With `dry_run`, none is. With
-        either, `atomic` makes them one step. Without a deadline, this waits through any outage.
+        With `if_safe`, a change is recorded only if it passes. With `dry_run`, none is.
+        `atomic` makes them one step. Without a deadline, this waits through any outage.
 
         A gated change may leave out its `seq`, and its verdict then has the one that it got. This
         call records it once, whatever fails. To make the call again, as after a deadline or a

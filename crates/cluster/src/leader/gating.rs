@@ -15,6 +15,7 @@ use super::batches::Proposed;
 use super::edits::{EditOutcome, Edits};
 use super::fleet::Lane;
 use super::holding::Barrier;
+use super::reported_steps::Report;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
 use crate::message::{
     self, Answer, GateMode, Question, Response, Sending, Status, Ticket, ToGateway,
@@ -47,6 +48,8 @@ pub struct Gating {
     /// Those of the reports that got no position, until it is known whether they are refused.
     pub sendings: BTreeMap<(LinkId, Ticket), Sending>,
     pub edits: Edits,
+    /// These need no gate, but wait for the shards.
+    pub reported_steps: VecDeque<Vec<Report>>,
 }
 
 struct Asked {
@@ -67,7 +70,19 @@ impl Gating {
         let (trials, untold, unlogged, barriers, repeats, sendings, edits) = Default::default();
         let pending = Pending::new(&blind.agents, sequencer, now_us);
         let gate = Gate::new(&head.blobs, head.position, turned_down, pending);
-        Self { gate, blind, trials, untold, unlogged, barriers, repeats, sendings, edits }
+        let reported_steps = VecDeque::new();
+        Self {
+            reported_steps,
+            gate,
+            blind,
+            trials,
+            untold,
+            unlogged,
+            barriers,
+            repeats,
+            sendings,
+            edits,
+        }
     }
 
     /// Whether any reply waits for the log.
@@ -136,6 +151,7 @@ impl Leader {
     pub(super) fn advance_gate(&mut self) {
         self.hand_in_trials();
         self.check_put_off();
+        self.place_reported_steps();
         loop {
             self.take_sequenced();
             if !self.has_unplaced() {

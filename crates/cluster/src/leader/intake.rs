@@ -10,6 +10,7 @@ use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
 use super::holding::Barrier;
+use super::reported_steps::Report;
 use super::window::{Placing, Whereabouts};
 use super::{Leader, LinkId, Output, Tag, verdicts};
 use crate::message::{Answer, Gate, GateMode, HeldStatus, Sending, Status, Submitted, ToLeader};
@@ -57,6 +58,14 @@ impl Leader {
             ToLeader::Submit(changes) => {
                 changes.iter().for_each(|submitted| self.take_change(link, submitted));
                 self.take_sequenced();
+            }
+            ToLeader::SubmitStep(lines) => {
+                let report = |((ticket, sending), change)| Report {
+                    tag: Tag { link, ticket },
+                    sending,
+                    change,
+                };
+                self.gating.reported_steps.push_back(lines.into_iter().map(report).collect());
             }
             ToLeader::Barrier(ticket) => self.take_sync(Tag { link, ticket }),
             ToLeader::WhichAreHeld(ticket, lines) => {
@@ -142,7 +151,7 @@ impl Leader {
             && !self.gating.blind.concerns(outline.switch)
     }
 
-    fn submit(&mut self, tag: Tag, sending: Sending, change: Change) {
+    pub(super) fn submit(&mut self, tag: Tag, sending: Sending, change: Change) {
         let (switch, seq) = (change.switch, change.seq);
         if let Some((ground, problem)) = self.problem_with(&change, true) {
             self.gating.gate.memory.refuse(sending, ground);

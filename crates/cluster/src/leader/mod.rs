@@ -22,6 +22,7 @@ mod orders;
 mod outbox;
 mod recalling;
 mod refusals;
+mod reported_steps;
 mod time;
 mod verdicts;
 mod waivers;

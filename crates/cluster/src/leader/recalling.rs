@@ -64,6 +64,9 @@ impl Leader {
     fn recalls_all_of(&mut self, message: &ToLeader) -> bool {
         match message {
             ToLeader::Submit(changes) => self.recall(changes.iter().map(|it| it.sending), empty()),
+            ToLeader::SubmitStep(lines) => {
+                self.recall(lines.iter().map(|((_, sending), _)| *sending), empty())
+            }
             ToLeader::IfSafe(lines) => self.recall(
                 lines.iter().map(|((_, sending), ..)| *sending),
                 lines.iter().map(|(_, attempt, change)| attempt_of_step(*attempt, once(change))),

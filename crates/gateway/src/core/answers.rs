@@ -233,7 +233,7 @@ impl Core {
                         let seq = Some(seq).filter(|&own| own > Seq(0)).or(given);
                         (verdict.switch, verdict.seq) = (Some(name.clone()), seq);
                     }
-                    if call.settings.mode != Mode::Record && verdict.is_final() {
+                    if !call.settings.mode.takes_reports() && verdict.is_final() {
                         verdict.recorded.get_or_insert(verdict.position.is_some());
                     }
                     if let Some(detail) = entry.undone.filter(|_| verdict.recorded == Some(true)) {

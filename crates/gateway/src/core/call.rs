@@ -22,6 +22,8 @@ pub struct CallId(pub(super) u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
     Record,
+    /// The whole input is recorded as one step, whatever its verdict.
+    RecordStep,
     /// Each line goes through the gate by itself.
     IfSafe,
     /// The whole input is judged at once, and nothing is recorded.
@@ -34,7 +36,12 @@ pub enum Mode {
 
 impl Mode {
     pub(crate) fn takes_whole_input(self) -> bool {
-        matches!(self, Mode::DryRun { .. } | Mode::Atomic)
+        matches!(self, Mode::DryRun { .. } | Mode::Atomic | Mode::RecordStep)
+    }
+
+    /// Whether its lines say what the switches have installed already.
+    pub(crate) fn takes_reports(self) -> bool {
+        matches!(self, Mode::Record | Mode::RecordStep)
     }
 }
 
@@ -106,7 +113,7 @@ impl Settings {
     /// Without a key, nothing but its `seq` could tell a retry from a new change.
     pub(crate) fn needs_seq(&self) -> bool {
         match self.mode {
-            Mode::Record => true,
+            Mode::Record | Mode::RecordStep => true,
             Mode::IfSafe | Mode::Atomic => !self.is_keyed,
             Mode::DryRun { .. } => false,
         }

@@ -1,7 +1,9 @@
 //! The way to the leader: calls take turns.
 
 use hopcheck_api::Numbered;
-use hopcheck_messages::{Attempt, Gate, GateMode, Refused, Sending, Ticket, ToLeader};
+use hopcheck_messages::{
+    Attempt, Gate, GateMode, Refused, RefusedReport, Sending, Ticket, ToLeader,
+};
 use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
 use hopcheck_order::{Marks, Progress};
 use hopcheck_uplink::Lineage;
@@ -242,6 +244,7 @@ impl Core {
                 (Ok(change), _) => whole.push((line, change)),
             }
         }
+        let is_reported = mode == Mode::RecordStep;
         let (mode, atomic) = match mode {
             Mode::DryRun { atomic } => (GateMode::DryRun, atomic),
             _ => (GateMode::IfSafe, true),
@@ -256,12 +259,15 @@ impl Core {
         };
         if let Some(reason) = problem {
             let is_for_rights = bad.is_empty();
-            bad.extend(whole.drain(..).map(|((ticket, sending), _)| {
+            let network = self.network().expect("a linked core has a network");
+            bad.extend(whole.drain(..).map(|((ticket, sending), change)| {
                 let verdict = Verdict::refused(None, None, reason).into();
+                let owed =
+                    || (network.switch_name(change.switch).clone(), RefusedReport::of(&change));
                 Refused {
                     ticket,
-                    reports: Vec::new(),
-                    sending: is_for_rights.then_some(sending),
+                    reports: Vec::from_iter(is_reported.then(owed)),
+                    sending: (is_for_rights || is_reported).then_some(sending),
                     attempt: None,
                     verdict,
                 }
@@ -275,8 +281,10 @@ impl Core {
             self.to_leader.push_back(ToLeader::Refuse(bad));
         }
         if !whole.is_empty() {
-            let gate = Gate { mode, atomic, attempt, changes: whole };
-            self.to_leader.push_back(ToLeader::Gate(gate));
+            self.to_leader.push_back(match is_reported {
+                true => ToLeader::SubmitStep(whole),
+                false => ToLeader::Gate(Gate { mode, atomic, attempt, changes: whole }),
+            });
         }
         weight
     }

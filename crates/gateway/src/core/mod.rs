@@ -252,7 +252,7 @@ impl Core {
         lines.sort_unstable();
         match mode {
             _ if lines.is_empty() => {}
-            Mode::Record => self.to_leader.push_back(ToLeader::Abandon(lines)),
+            Mode::Record | Mode::RecordStep => self.to_leader.push_back(ToLeader::Abandon(lines)),
             _ => self.withdraw(lines.into_iter().map(|it| it.0)),
         }
     }

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use hopcheck_api::Key;
 use hopcheck_messages::{Attempt, Fingerprint, Refused, RefusedReport, Ticket};
-use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere, reporters_of};
+use hopcheck_model::json::{
+    Refusal, parse_line_of_changes, refusal_anywhere, reporters_of, step_of,
+};
 use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Verdict, VrfId, limits};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -14,6 +16,9 @@ use super::{CallId, Core, Mode};
 
 /// The leader keeps no more names that the network lacks.
 const MOST_STRANGERS: usize = 1024;
+/// A stream doesn't say where a step ends, and a part of one is a state that never stood.
+const PART_OF_A_STEP: &str = "it has a `step`, so it can't be recorded alone; send each step's lines \
+    together, with `atomic`, or import with --order";
 
 /// Reads lines against one network, on any thread.
 pub struct Parser {
@@ -114,7 +119,7 @@ impl Core {
             _ => !settings.has_users_key() || self.reporter(entry.call, &verdict).is_some(),
         };
         let reports = match settings.mode {
-            Mode::Record => self.reports_in(ticket, &verdict),
+            Mode::Record | Mode::RecordStep => self.reports_in(ticket, &verdict),
             _ => Vec::new(),
         };
         let own = || settings.sending_of(ticket, &entry.line);
@@ -195,7 +200,12 @@ impl Core {
         if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {
             return Err(Verdict::refused(Some(name.clone()), Some(change.seq), reason).into());
         }
-        if call.settings.mode != Mode::Record
+        if call.settings.mode == Mode::Record && step_of(&entry.line.json).is_some() {
+            return Err(
+                Verdict::refused(Some(name.clone()), Some(change.seq), PART_OF_A_STEP).into()
+            );
+        }
+        if !call.settings.mode.takes_reports()
             && let Err(typo) = change.check_ranges()
         {
             return Err(Verdict::refused(Some(name.clone()), Some(change.seq), typo).into());

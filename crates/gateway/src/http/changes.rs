@@ -11,6 +11,7 @@ use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
 use hopcheck_api::{BATCH_BYTES, Change, EditRequest, Outcome, Progress, SubmitRequest};
 use hopcheck_model::input::Input;
+use hopcheck_model::json::step_of;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tonic::Status;
@@ -40,6 +41,33 @@ pub(super) struct Options {
     offset: u32,
 }
 
+/// Reports that begin with a `step`, as `import` writes them, go one step at a time.
+fn calls_for(mode: Mode, changes: &[Change]) -> Vec<(Mode, &[Change])> {
+    let step = |it: &Change| step_of(&it.json);
+    if mode != Mode::Record || changes.first().and_then(step).is_none() {
+        return vec![(mode, changes)];
+    }
+    let steps = changes.chunk_by(|a, b| step(a).is_some_and(|it| Some(it) == step(b)));
+    steps.map(|it| (Mode::RecordStep, it)).collect()
+}
+
+async fn verdicts_of(
+    peer: &Peer,
+    mode: Mode,
+    &Options { attempt, ref key, sending, deadline_ms, .. }: &Options,
+    changes: &[Change],
+) -> Result<Vec<LineVerdict>, Status> {
+    // A call takes no part while it has no room, and a deadline counts from when a line is taken.
+    let is_whole = mode.takes_whole_input() || deadline_ms.is_some();
+    let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
+    let parts: Vec<_> =
+        changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
+    let settings =
+        Settings { is_in_hand: true, ..peer.settings(mode, attempt, key, sending, deadline_ms) };
+    let responses = call::answer(peer.worker.clone(), settings, stream::iter(parts));
+    responses.map_ok(|it| it.verdicts).try_concat().await
+}
+
 pub(super) async fn submit(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
@@ -50,12 +78,12 @@ pub(super) async fn submit(
         Options { dry_run: true, atomic, .. } => Mode::DryRun { atomic },
         Options { if_safe: true, atomic: true, .. } => Mode::Atomic,
         Options { if_safe: true, .. } => Mode::IfSafe,
+        Options { atomic: true, .. } => Mode::RecordStep,
         Options { atomic: false, .. } => Mode::Record,
-        _ => return Err(Status::invalid_argument("`atomic` needs `if_safe` or `dry_run`").into()),
     };
-    let mut changes = match mode {
-        Mode::Record => super::oversize::read_reports(request.into_body(), &peer).await?,
-        _ => read(Bytes::from_request(request, &()).await, &peer).await?,
+    let mut changes = match mode.takes_reports() {
+        true => super::oversize::read_reports(request.into_body(), &peer).await?,
+        false => read(Bytes::from_request(request, &()).await, &peer).await?,
     };
     // A line's id makes it known under a key, so blank lines mustn't count.
     let (offset, is_renumbered) = (u64::from(options.offset), mode == Mode::IfSafe);
@@ -68,16 +96,10 @@ pub(super) async fn submit(
             if is_renumbered { offset + numbers[(id - offset - 1) as usize] } else { id },
         )
     };
-    // A call takes no part while it has no room, and a deadline counts from when a line is taken.
-    let is_whole = mode.takes_whole_input() || options.deadline_ms.is_some();
-    let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
-    let parts: Vec<_> =
-        changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
-    let Options { attempt, key, sending, deadline_ms, .. } = options;
-    let settings =
-        Settings { is_in_hand: true, ..peer.settings(mode, attempt, &key, sending, deadline_ms) };
-    let responses = call::answer(peer.worker, settings, stream::iter(parts));
-    let mut verdicts: Vec<LineVerdict> = responses.map_ok(|it| it.verdicts).try_concat().await?;
+    let mut verdicts = Vec::new();
+    for (mode, lines) in calls_for(mode, &changes) {
+        verdicts.append(&mut verdicts_of(&peer, mode, &options, lines).await?);
+    }
     if verdicts.len() != changes.len() {
         return Err(Status::internal("some lines got no verdict; send them again").into());
     }

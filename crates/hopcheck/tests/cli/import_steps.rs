@@ -1,6 +1,9 @@
 //! The difference between two dumps is one step, unless the user gives an order.
 
+use serde_json::Value;
+
 use crate::harness::{Cluster, Run};
+use crate::late_copies::post;
 
 /// Where `a` and `b` send one prefix. They swap, so `a` alone would make a loop.
 const BEFORE: [&str; 2] = ["dev lan", "via 10.0.0.0 dev up"];
@@ -35,6 +38,19 @@ fn check(days: &[[&str; 2]], flags: &[&str]) -> Vec<String> {
     Run::new(dir.path(), &Vec::from_iter(args.split(' ')), "").verdicts()
 }
 
+/// A cluster with the first day's tables, and the lines that lead to the others'.
+fn cluster_before(days: &[[&str; 2]]) -> (Cluster, String) {
+    let (dir, _) = import(days, &[]);
+    let read = |name| std::fs::read_to_string(dir.path().join(name)).unwrap();
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    cluster.run("load", &["-"], &read("base.jsonl")).exits(0);
+    (cluster, read("changes.jsonl"))
+}
+
+fn positions(verdicts: &[Value]) -> Vec<u64> {
+    verdicts.iter().map(|it| it["position"].as_u64().unwrap()).collect()
+}
+
 #[test]
 fn no_state_between_two_dumps_is_judged() {
     assert_eq!(check(&[BEFORE, AFTER], &[]), ["a 1 safe", "b 1 safe"]);
@@ -53,11 +69,7 @@ fn the_users_order_is_judged_line_by_line() {
 
 #[test]
 fn a_cluster_takes_each_difference_as_one_step() {
-    let (dir, _) = import(&[BEFORE, AFTER, LOOP], &[]);
-    let read = |name| std::fs::read_to_string(dir.path().join(name)).unwrap();
-    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
-    cluster.run("load", &["-"], &read("base.jsonl")).exits(0);
-    let changes = read("changes.jsonl");
+    let (cluster, changes) = cluster_before(&[BEFORE, AFTER, LOOP]);
     let first = String::from_iter(changes.split_inclusive('\n').take(2));
     let submit = |flag, lines| cluster.run("submit", &[flag, "-"], lines);
     assert_eq!(submit("--dry-run", &first).exits(0).verdicts(), ["a 1 safe", "b 1 safe"]);
@@ -70,6 +82,30 @@ fn a_cluster_takes_each_difference_as_one_step() {
     assert_eq!([&gated[2]["recorded"], &gated[3]["recorded"]], [false, false]);
 
     let reported = cluster.submit(&changes).exits(1);
-    assert!(reported.stderr.contains("recorded one by one"));
-    assert_eq!(reported.verdicts(), ["a 1 safe", "b 1 safe", "a 2 safe", "b 2 unsafe loop"]);
+    assert_eq!(reported.verdicts(), ["a 1 safe", "b 1 safe", "a 2 unsafe loop", "b 2 unsafe loop"]);
+    assert_eq!(positions(&reported.json()), [1, 1, 2, 2]);
+}
+
+#[test]
+fn the_api_records_a_step_whole_or_not_at_all() {
+    let (mut cluster, changes) = cluster_before(&[BEFORE, AFTER, LOOP]);
+    let lines = Vec::from_iter(changes.split_inclusive('\n'));
+    let blind = |cluster: &Cluster| cluster.status()["blind_spots"].as_array().map_or(0, Vec::len);
+    let are_refused = |all: &[Value]| all.iter().all(|it| it["result"] == "refused");
+
+    let early = post(&cluster, "changes", &lines[2..].concat());
+    assert!(early.len() == 2 && are_refused(&early), "{early:?}");
+    assert_eq!(blind(&cluster), 2);
+    let beside_a_bad_line = post(&cluster, "changes?atomic=true", &format!("{}{{}}\n", lines[0]));
+    assert!(are_refused(&beside_a_bad_line), "{beside_a_bad_line:?}");
+    // A file that begins with no step is streamed.
+    let streamed = cluster.submit(&format!("{{}}\n{}", lines[0])).exits(2);
+    assert!(are_refused(&streamed.json()) && streamed.stdout.contains("`atomic`"));
+
+    let recorded = post(&cluster, "changes", &changes);
+    assert_eq!(positions(&recorded), [1, 1, 2, 2]);
+    assert_eq!([&recorded[0]["result"], &recorded[2]["result"]], ["safe", "unsafe"]);
+    assert_eq!(blind(&cluster), 0);
+    cluster.change_leader();
+    assert_eq!(post(&cluster, "changes", &changes), recorded);
 }

@@ -122,8 +122,7 @@ impl Actor<'_> {
     ) -> Result<Vec<Verdict>, Error> {
         let (id, lines) = self.begin(Way::Changes { mode, atomic, deadline: false }, changes);
         let lines: Vec<_> = (0..).zip(lines.into_iter().map(Into::into)).collect();
-        let proposal =
-            Proposal { key: None, dry_run: mode == Mode::DryRun, atomic, deadline: None };
+        let proposal = Proposal { dry_run: mode == Mode::DryRun, atomic, ..Proposal::default() };
         let answers = self.client.propose(proposal, &lines).await?;
         for (index, verdict) in &answers {
             self.stage.note(Event::Answered(id, *index as usize, verdict.clone().into()));

@@ -172,8 +172,7 @@ pub async fn dry_runs(
     let ask = async |(after, line)| {
         let due = start + after;
         sleep_until(Instant::into(due)).await;
-        let proposal =
-            Proposal { key: None, dry_run: true, atomic: false, deadline: Some(PATIENCE) };
+        let proposal = Proposal { dry_run: true, deadline: Some(PATIENCE), ..Proposal::default() };
         let answered = client.propose(proposal, &[(0, line)]).await;
         match answered.ok().and_then(|mut verdicts| verdicts.pop()).map(|it| it.1.result) {
             Some(result @ (Outcome::Safe | Outcome::Unsafe)) => (result, due.elapsed().into()),

@@ -22,7 +22,6 @@ const QUIET_HOLD: Duration = Duration::from_secs(2);
 /// Without --deadline-ms it waits through any outage. Sending a change again is safe, and gives
 /// the same answer.
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("gate").args(["dry_run", "if_safe"]).multiple(true))]
 pub struct Args {
     #[command(flatten)]
     server: Server,
@@ -35,8 +34,8 @@ pub struct Args {
     /// Record a change only if it is safe, or expected, at its own position
     #[arg(long)]
     if_safe: bool,
-    /// With --if-safe or --dry-run: the whole file is one step
-    #[arg(long, requires = "gate")]
+    /// The whole file is one step
+    #[arg(long)]
     atomic: bool,
     /// With --if-safe: any text that is unique to this submission. Lines with no seq get their
     /// switch's next, and running the command again with the same key and file records nothing twice
@@ -56,11 +55,11 @@ impl Args {
         let deadline = self.deadline_ms.map(Duration::from_millis);
         let Self { dry_run, if_safe, atomic, .. } = self;
         let key = self.key.as_deref().map(Key::new);
+        let proposal = Proposal { dry_run, atomic, ungated: !if_safe, deadline, key: key.clone() };
         if !atomic && steps::begin(&mut input)? {
-            let proposal = Proposal { dry_run, atomic: true, deadline, key };
-            steps::submit(&client, proposal, if_safe, input, printer).await?;
+            steps::submit(&client, Proposal { atomic: true, ..proposal }, input, printer).await?;
         } else if dry_run || atomic {
-            propose(&client, Proposal { dry_run, atomic, deadline, key }, input, printer).await?;
+            propose(&client, proposal, input, printer).await?;
         } else {
             let options = SessionOptions { if_safe, deadline, key, ..SessionOptions::default() };
             stream(&client, options, input, printer).await?;
@@ -87,7 +86,7 @@ async fn propose(
     Ok(())
 }
 
-pub(super) async fn stream(
+async fn stream(
     client: &Client,
     options: SessionOptions,
     input: Input,

@@ -1,12 +1,9 @@
-//! Files whose lines are marked with a `step`, as `import` writes them.
-//!
-//! Only the gate can give several switches' changes one position. So each step is offered to it first,
-//! even where the user has asked for no gate.
+//! Files whose lines are marked with a `step`, as `import` writes them. Each step is sent by itself.
 
-use super::{locate, stream};
+use super::locate;
 use crate::output::Printer;
-use hopcheck_client::{Client, Key, Proposal, SessionOptions};
-use hopcheck_model::input::{Input, Line, ReadError};
+use hopcheck_client::{Client, Key, Proposal};
+use hopcheck_model::input::{Input, ReadError};
 use hopcheck_model::{Outcome, Verdict, json};
 
 /// Goes by the first line, since any other input may be a stream that never ends.
@@ -17,7 +14,6 @@ pub(super) fn begin(input: &mut Input) -> Result<bool, ReadError> {
 pub(super) async fn submit(
     client: &Client,
     proposal: Proposal,
-    if_safe: bool,
     input: Input,
     printer: &mut Printer,
 ) -> anyhow::Result<()> {
@@ -34,38 +30,19 @@ pub(super) async fn submit(
         let key = proposal.key.clone().map(|it| Key::new(&format!("{} {index}", String::from(it))));
         let verdicts = client.propose(Proposal { key, ..proposal.clone() }, &lines).await?;
         let is_recorded = verdicts.iter().all(|it| is_recorded(&it.1));
-        if is_recorded || if_safe || proposal.dry_run {
-            for (line, verdict) in verdicts {
-                printer.verdict(&locate(verdict, &file, line))?;
-            }
-            if !is_recorded && index + 1 < steps.len() {
-                eprintln!("note: the later steps rest on that one, and were not sent");
-                break;
-            }
-            continue;
+        for (line, verdict) in verdicts {
+            printer.verdict(&locate(verdict, &file, line))?;
         }
-        eprintln!(
-            "warning: the gate doesn't pass the step at {}, so its lines are recorded one by one. \
-             Only the last leaves a state that was dumped. For the step's own verdict, use `check`",
-            json::place(&file, lines[0].0)
-        );
-        let options = SessionOptions { deadline: proposal.deadline, ..SessionOptions::default() };
-        stream(client, options, input_of(&file, step.iter().map(|it| &it.1))?, printer).await?;
+        if !is_recorded && index + 1 < steps.len() {
+            eprintln!("note: the later steps rest on that one, and were not sent");
+            break;
+        }
     }
     Ok(())
 }
 
 fn is_recorded(verdict: &Verdict) -> bool {
-    matches!(verdict.result, Outcome::Safe | Outcome::Unsafe) && verdict.recorded != Some(false)
-}
-
-/// Blank lines keep the others' numbers.
-fn input_of<'a>(file: &str, lines: impl Iterator<Item = &'a Line>) -> Result<Input, ReadError> {
-    let (mut text, mut number) = (Vec::new(), 1);
-    for line in lines {
-        text.resize(text.len() + (line.number - number) as usize, b'\n');
-        text.extend(&line.bytes);
-        number = line.number;
-    }
-    Input::new(file, std::io::Cursor::new(text))
+    verdict.result != Outcome::Refused
+        && verdict.position.is_some()
+        && verdict.recorded != Some(false)
 }
