@@ -250,8 +250,10 @@ impl Pages {
             // A later loss of its destination gets an alert of its own, and hides this one's root cause.
             let stands = outage.causes.iter().any(|id| self.listed.contains(id));
             let is_hidden = owed.as_ref().is_some_and(|step| stands || !told.contains(step));
+            let is_owed = owed.is_some();
             own.steps.extend(owed.filter(|step| step.position <= outage.fired));
-            if own.is_lost_everywhere() {
+            // What a filter or a rewrite has lost is listed under its root cause, and not as owed.
+            if own.is_lost_everywhere() && !is_owed {
                 let named = listing.causes.iter().filter(|(_, it)| it.shows(own));
                 outage.causes.extend(named.map(|(id, _)| id.clone()));
             }
