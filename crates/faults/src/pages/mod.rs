@@ -133,28 +133,6 @@ impl Pages {
         stored::encode(&own)
     }
 
-    pub fn dbg(&self) -> Vec<String> {
-        let f = |t: &str, it: &Sample| {
-            format!(
-                "{t} {} {} {:?} o{} @{} seen{} l{} s{} {:?} e{:?}",
-                it.header().dst,
-                it.fault.cause,
-                it.origin as u8,
-                it.opened.position,
-                it.opened.unix_ms,
-                it.seen,
-                it.is_listed as u8,
-                it.has_stood as u8,
-                it.steps.iter().map(|it| it.position.0).collect::<Vec<_>>(),
-                it.probe.entry
-            )
-        };
-        self.samples
-            .iter()
-            .map(|it| f("S", it))
-            .chain(self.outages.iter().map(|it| f("OUT", &it.sample)))
-            .collect()
-    }
     pub fn debts(&self) -> &Debts {
         &self.debts
     }

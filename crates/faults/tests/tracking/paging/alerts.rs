@@ -133,12 +133,6 @@ impl Run {
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
         self.note_unnamed();
-        if std::env::var("DBG").is_ok() {
-            let v: Value =
-                serde_json::from_str(&serde_json::to_string(&self.leader.pages.dbg()).unwrap())
-                    .unwrap();
-            println!("    {} {}", self.now_ms, v);
-        }
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
         let latent = self.model.latent();
         self.followed.retain(|labels, _| self.leader.paged.contains_key(labels));

@@ -3,6 +3,7 @@
 mod alerts;
 mod backlog;
 mod cases;
+mod claims;
 mod excuses;
 mod flaps;
 mod leader;

@@ -242,6 +242,10 @@ impl World {
         judgement
     }
 
+    pub fn edit(&mut self, edits: Vec<Edit>, expect: Vec<Expect>) -> Judgement {
+        self.record(Step { edits, expect, ..Step::default() }).1
+    }
+
     fn record(&mut self, own: Step) -> (Step, Judgement) {
         if !self.granted.is_empty() {
             self.log_waivers();
