@@ -243,3 +243,17 @@ fn a_loop_that_another_rule_brings_back_at_once_pages_with_that_rule() {
     assert_eq!(second["annotations"]["blame"], "spine1 set route 10.1.2.0/25: ports [t1]");
     assert_eq!(pager.until("resolved", "by spine1 #1")["labels"], first["labels"]);
 }
+
+#[test]
+fn a_new_base_resolves_the_alerts_of_the_faults_that_it_lacks_and_no_other() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let [kept, mended] = ["10.1.2.1", "10.1.2.2"].map(|dst| null("spine1", 0, dst));
+    cluster.run("load", &["-"], &(crate::harness::base() + &kept + &mended)).exits(0);
+    ["10.1.2.1", "10.1.2.2"].iter().for_each(|dst| _ = pager.until("firing", dst));
+    cluster.run("load", &["-"], &(crate::harness::base() + &kept)).exits(0);
+    pager.until("resolved", "10.1.2.2");
+    assert_eq!(pager.last["status"], "firing");
+    let mut ended = pager.alerts.iter().filter(|it| it["status"] == "resolved");
+    assert!(ended.all(|it| !it.to_string().contains("10.1.2.1/")), "{:#?}", pager.alerts);
+}
