@@ -4,9 +4,11 @@
 //! tables again, and a sweep has seen those.
 
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
-use hopcheck_model::{Kind, Match, Network, Position, Waiver};
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Kind, Match, Position, Waiver};
 use serde::{Deserialize, Serialize};
 
+use super::alert::Witnessed;
 use super::{
     Alert, BACKDATED_MS, Entry, Listed, Outbox, Situation, Webhook, current, is_alertmanager,
 };
@@ -76,18 +78,24 @@ impl Outbox {
 
     /// What the lost alerts that it has been handed were about, each with when it began. It is for
     /// [`Pages::handle_lost_alert`](crate::Pages::handle_lost_alert), and isn't stored here.
-    pub fn take_losses(&mut self, network: &Network) -> Vec<(Loss, u64)> {
+    pub fn take_losses(&mut self, ledger: &Ledger) -> Result<Vec<(Loss, u64)>, Error> {
         let mut losses = Vec::new();
-        for alert in std::mem::take(&mut self.lost) {
-            let earlier = alert.losses.iter().map(|it| {
-                let was_delivered = alert.is_critical() && !alert.is_of_a_loop();
-                let shown = Some((&it.header, &it.destinations[..]));
-                let shown = shown.filter(|_| was_delivered && !it.from.is_empty());
-                Loss::of_earlier(shown, &it.undo, &[], network)
-            });
-            losses.extend(earlier.chain(alert.loss.clone()).map(|it| (it, alert.starts_ms)));
+        for alert in &self.lost {
+            for Witnessed { header, from, destinations, undo } in &alert.losses {
+                let was_delivered =
+                    alert.is_critical() && !alert.is_of_a_loop() && !from.is_empty();
+                let shown = was_delivered.then_some((header, &destinations[..]));
+                losses.push((Loss::of_earlier(shown, undo, &[], ledger)?, alert.starts_ms));
+            }
+            losses.extend(alert.loss.clone().map(|it| (it, alert.starts_ms)));
         }
-        losses
+        self.lost.clear();
+        Ok(losses)
+    }
+
+    /// Whether [`Self::take_losses`] has anything to take. That may read the ledger's files.
+    pub fn has_losses(&self) -> bool {
+        !self.lost.is_empty()
     }
 
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that

@@ -1,13 +1,14 @@
 //! Makes the first [`Pages`] of a log from what 0.6.0 and earlier releases stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_ledger::Ledger;
+use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::json::parse_proposal;
 use hopcheck_model::{
-    Action, Expect, Fault, Kind, Match, Moment, Name, Network, Op, Port, Position, Prefix, Row,
-    TrackedFault, Violation,
+    Change, End, Expect, Fault, Header, KeyRange, Kind, Match, Moment, Name, NamedHeader, Network,
+    Position, Prefix, Row, TrackedFault, Violation, VrfId,
 };
+use hopcheck_oracle::Oracle;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -16,6 +17,7 @@ use super::sample::{Culprit, Origin, Sample};
 use super::verdicts::Reading;
 use super::{Loss, Pages};
 use crate::alerts::{Alert, Outbox};
+use crate::network_of;
 use crate::sweep::Debts;
 
 /// The blob `alarms`: each followed one kind of finding of one verdict.
@@ -63,10 +65,15 @@ struct Record {
 
 impl Pages {
     /// `outbox` has the alerts that fire. Each goes on under its labels until a sweep ends it.
-    pub fn upgraded(ledger: &Ledger, alarms: Alarms, excuses: Excuses, outbox: &Outbox) -> Self {
+    pub fn upgraded(
+        ledger: &Ledger,
+        alarms: Alarms,
+        excuses: Excuses,
+        outbox: &Outbox,
+    ) -> Result<Self, Error> {
         let head = ledger.head();
         let Some(network) = head.setup.as_ref().map(|it| &*it.network) else {
-            return Self::default();
+            return Ok(Self::default());
         };
         // The first sweep goes back over all that is retained, unless alarms and excuses have it.
         let is_followed = !alarms.is_off && excuses.open.values().all(|it| it.meant.is_some());
@@ -82,7 +89,7 @@ impl Pages {
             }
         }
         for alarm in alarms.alarms.values() {
-            alarm.loss(network).add_to(&mut pages.debts, &alarm.opened, network);
+            alarm.loss(ledger)?.add_to(&mut pages.debts, &alarm.opened, network);
         }
         for alert in outbox.firing() {
             let Some(id) = alert.fault() else { continue };
@@ -108,7 +115,7 @@ impl Pages {
                 .outages
                 .push(Outage { fired: head.stored, ..Outage::new(sample, id.into(), apart) });
         }
-        pages
+        Ok(pages)
     }
 }
 
@@ -121,57 +128,72 @@ impl Alarm {
     }
 
     /// What it knows to have been delivered. A sweep drops whatever of that is still claimed.
-    fn loss(&self, network: &Network) -> Loss {
+    fn loss(&self, ledger: &Ledger) -> Result<Loss, Error> {
         let witness = &self.witness;
         let was_delivered = self.is_heir
             || self.is_homeless == Some(true)
             || witness.kind == Kind::BlackHole && witness.finding != Some(Row::DeadEnd);
         let shown = (was_delivered && !self.findings.is_empty()).then_some(witness);
         let shown = shown.map(|it| (&it.header, &it.addresses[..]));
-        Loss::of_earlier(shown, &self.undo, &self.retired, network)
+        Loss::of_earlier(shown, &self.undo, &self.retired, ledger)
     }
 }
 
 impl Loss {
-    /// The destinations of a witness, and those that the lines of `undo` would deliver again.
+    /// The destinations of a witness, and those of the routes that the lines of `undo` would deliver again.
     pub(crate) fn of_earlier(
-        shown: Option<(&hopcheck_model::NamedHeader, &[String])>,
+        shown: Option<(&NamedHeader, &[String])>,
         undo: &[String],
         retired: &[Expect],
-        network: &Network,
-    ) -> Self {
-        let (mut routes, mut excused, mut switch) = (Vec::new(), retired.to_vec(), None);
+        ledger: &Ledger,
+    ) -> Result<Self, Error> {
+        let network = &*network_of(ledger)?;
+        let undo = undo.iter().filter_map(|it| parse_proposal(network, it.as_bytes()).ok());
+        let undo = Vec::from_iter(undo);
+        let mut routes = delivered_after(&undo, ledger)?;
         if let Some((header, addresses)) = shown.and_then(|it| Some((it.0.resolve(network)?, it.1)))
         {
             // One that is listed less its longer routes may lack any address but the witness's.
-            let whole = addresses.iter().filter_map(|it| it.parse().ok());
-            let all = whole.chain([Prefix::host(header.family, header.dst)]);
-            routes.extend(all.map(|dst| (header.vrf, dst)));
-        }
-        for change in undo.iter().filter_map(|it| parse_proposal(network, it.as_bytes()).ok()) {
-            switch.get_or_insert_with(|| network.switch_name(change.switch).clone());
-            let ports = &network.switch(change.switch).ports;
-            let delivers = |action: &Action| match action {
-                Action::Ports(own) => own.iter().any(|it| ports.get(it) == Some(&Port::Edge)),
-                _ => *action == Action::Deliver,
-            };
-            for op in &change.ops {
-                if let Op::SetRoute { vrf, dst, action } = op {
-                    routes.extend(delivers(action).then_some((*vrf, *dst)));
-                }
+            let whole = addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+            routes.extend(whole.map(|dst| (header.vrf, dst)));
+            let host = Prefix::host(header.family, header.dst);
+            if !routes.iter().any(|&(vrf, dst)| vrf == header.vrf && dst.covers(host)) {
+                routes.insert((header.vrf, host));
             }
-            excused.extend(change.expect);
         }
+        let excused = Vec::from_iter(undo.iter().flat_map(|it| &it.expect).chain(retired));
+        let switch = undo.first().map(|it| network.switch_name(it.switch).clone());
         let mut loss = Self { switch, ..Self::default() };
         for (vrf, dst) in routes {
-            let covers = |it: &Expect| {
-                it.kind == Kind::BlackHole && it.matching.covers(&Match::route(vrf, dst))
-            };
-            let own = loss.prefixes.entry(network.vrf_name(vrf).clone()).or_default();
-            if !excused.iter().any(covers) && !own.iter().take(8).any(|it| it.covers(dst)) {
-                own.push(dst);
+            let own = Match::route(vrf, dst);
+            if !excused.iter().any(|it| it.kind == Kind::BlackHole && it.matching.covers(&own)) {
+                loss.prefixes.entry(network.vrf_name(vrf).clone()).or_default().push(dst);
             }
         }
-        loss
+        Ok(loss)
     }
+}
+
+/// Those of the changes' routes that the latest tables would deliver after them, from their switches.
+fn delivered_after(
+    changes: &[Change],
+    ledger: &Ledger,
+) -> Result<BTreeSet<(VrfId, Prefix)>, Error> {
+    let written =
+        changes.iter().flat_map(|it| it.ops.iter().filter_map(|op| Some((it.switch, op.route()?))));
+    if written.clone().next().is_none() {
+        return Ok(BTreeSet::new());
+    }
+    let scope = written.clone().map(|(_, (vrf, dst))| KeyRange::of(vrf, dst)).collect();
+    let tables = ledger.tables(&scope, ledger.head().stored)?;
+    let mut oracle = Oracle::new(tables.setup.network.clone());
+    for rules in tables {
+        rules?.for_each(|switch, op| oracle.load(switch, std::slice::from_ref(op)));
+    }
+    changes.iter().for_each(|it| oracle.load(it.switch, &it.ops));
+    let delivered = written.filter(|&(switch, (vrf, dst))| {
+        let ends = |address| oracle.ends_from(&Header::to(vrf, dst.family(), address), &[switch]);
+        [dst.bits(), dst.last()].into_iter().flat_map(ends).any(|(_, end)| end == End::Delivered)
+    });
+    Ok(delivered.map(|(_, route)| route).collect())
 }

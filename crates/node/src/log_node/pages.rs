@@ -130,7 +130,7 @@ pub async fn upgrade(serving: &Background<'_>) {
         let upgraded = serving.read(|ledger| {
             let alarms = load(ledger, ALARMS_BLOB).unwrap_or_default();
             let excuses = load(ledger, faults::BLOB).unwrap_or_default();
-            Ok(Pages::upgraded(ledger, alarms, excuses, &stored_outbox(ledger)))
+            Pages::upgraded(ledger, alarms, excuses, &stored_outbox(ledger))
         });
         match async { store(serving, upgraded.await?).await }.await {
             Ok(_) => return,

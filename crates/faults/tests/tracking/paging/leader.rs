@@ -101,7 +101,8 @@ impl Leader {
     /// The first leader of this release finds these blobs of an earlier one.
     pub fn upgrade(&mut self, ledger: &Ledger, alarms: Value, faults: &str) {
         let (alarms, faults) = (serde_json::from_value(alarms), serde_json::from_str(faults));
-        self.stored_pages = Pages::upgraded(ledger, alarms.unwrap(), faults.unwrap(), &self.outbox);
+        self.stored_pages =
+            Pages::upgraded(ledger, alarms.unwrap(), faults.unwrap(), &self.outbox).unwrap();
         self.fail_over();
     }
 
@@ -201,7 +202,7 @@ impl Leader {
             return;
         }
         let head = ledger.head();
-        for (loss, starts_ms) in self.outbox.take_losses(&head.setup.unwrap().network) {
+        for (loss, starts_ms) in self.outbox.take_losses(ledger).unwrap() {
             self.pages.handle_lost_alert(loss, starts_ms);
             self.stored_pages = self.pages.clone();
         }

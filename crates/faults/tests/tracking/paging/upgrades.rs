@@ -5,7 +5,7 @@ use hopcheck_model::{Judgement, Match, VrfId};
 use serde_json::{Value, json};
 
 use super::cases::{HOSTS, Scene};
-use super::world::route;
+use super::world::{route, unroute};
 
 /// Gives the next leader the blobs of 0.6.0: an alarm for each of the verdicts' first witnesses, with
 /// the alert that fires, and each open fault with the headers that were meant. 0.5.0 had no `meant`.
@@ -38,9 +38,10 @@ fn each(hosts: &[&str], action: Value) -> Vec<Value> {
     Vec::from_iter(hosts.iter().map(|it| route(it, action.clone())))
 }
 
+/// The hosts had no routes of their own before.
 fn undo(hosts: &[&str]) -> Value {
-    let line = json!({"switch": "tor2", "seq": 1, "ops": each(hosts, json!({"ports": ["h"]}))});
-    json!({"undo": [line.to_string()]})
+    let ops = Vec::from_iter(hosts.iter().map(|it| unroute(it)));
+    json!({"undo": [json!({"switch": "tor2", "seq": 1, "ops": ops}).to_string()]})
 }
 
 #[test]

@@ -144,7 +144,13 @@ impl Sender {
         delivery.proved.lock().drain(..).for_each(|url| self.outbox.handle_proved(&url));
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
         lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
-        pager.hand_over_losses(self.outbox.take_losses(&*serving.network()?)).await?;
+        if self.outbox.has_losses() {
+            let mut outbox = self.outbox.clone();
+            let taken = serving.read(move |it| Ok((outbox.take_losses(it)?, outbox)));
+            let (losses, outbox) = taken.await?;
+            pager.hand_over_losses(losses).await?;
+            self.outbox = outbox;
+        }
         if self.outbox.has_news_for(&self.stored) {
             let copy = Arc::new(self.outbox.clone());
             faults::store(serving, OUTBOX_BLOB, copy.clone()).await?;
