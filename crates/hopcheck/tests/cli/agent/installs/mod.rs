@@ -166,20 +166,11 @@ impl Run<'_> {
 
     fn install(&mut self, router: usize, writes: Vec<Write>) {
         let own = writes.iter().map(|it| (router, it.clone()));
-        match self.rng.random_range(0..13) {
+        match self.rng.random_range(0..10) {
             0 => {}
             1 => self.slow.extend(own),
             2 => self.late.extend(own),
             3 => self.write(router, &writes[..writes.len() / 2]),
-            // The router does something else to what was gated.
-            4..7 => {
-                let other = |write: &Write| match *write {
-                    Write::Route(dst, _) => Write::Route(dst, Some(Hop::Blackhole)),
-                    _ => self.draw_edit(),
-                };
-                let others = Vec::from_iter(writes.iter().map(other));
-                self.write(router, &others);
-            }
             _ => self.write(router, &writes),
         }
     }
@@ -187,7 +178,18 @@ impl Run<'_> {
     fn step(&mut self) {
         let router = self.rng.random_range(0..2);
         match self.rng.random_range(0..20) {
-            0..11 => {
+            // The router does something else to what was gated, and no later write covers that up.
+            0..3 => {
+                let gated = self.gate(router);
+                let other = |write: &Write| match *write {
+                    Write::Route(dst, _) => Write::Route(dst, Some(Hop::Blackhole)),
+                    _ => self.draw_edit(),
+                };
+                let others = Vec::from_iter(gated.iter().map(other));
+                self.write(router, &others);
+                self.wait();
+            }
+            3..11 => {
                 let writes = self.gate(router);
                 self.install(router, writes);
             }
