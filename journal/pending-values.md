@@ -48,13 +48,14 @@ A wrong guess: the first two measurements showed no lag for 0.6.0. With one agen
 
 ## The tests
 
-- `cli/agent/installs`: two routers with agents, with gated routes, ports, denies and proposals, installs that are prompt, slow, late, partial or missing, own writes, bursts, killed agents and failovers.
+- `cli/agent/installs`: two routers with agents, with gated routes, ports, denies and proposals, installs that are prompt, slow, late, partial, wrong or missing, own writes, bursts, killed agents and failovers.
   Every cut must be a state that the router had, in order, but for gated values. After each wait the record must be the dump, and real packets must end where `trace` says.
-  52 runs of a seed passed, 19 of them with proposals. 1,659 changes were gated, of which 78% passed, and no trace after a wait was `unknown`.
+  74 runs of a seed passed as the test grew, 41 of them with proposals. 2,373 changes were gated, of which 78% passed, and no trace after a wait was `unknown`.
   Most of the rest had a `seq` that the agent had just used, or wrote a pending key. The floor is a half.
 - `reporter/tests/random.rs`: the reporter alone, in any order with a gate and a wire, for 200 seeds. It reaches the collisions that real routers seldom do.
 
 The tester's failing seeds weren't kept, so they couldn't be run again. The first test draws the same kinds of change. Both tests passed at their first run, so each was also shown a planted bug, in which any write of a pending key confirms it.
+The second caught it. The first didn't on its three usual seeds: a wrong install was rare, and a later burst or resync covered it up. It now draws those, and looks at once, and catches the bug on its first seed.
 
 ## What it costs
 
