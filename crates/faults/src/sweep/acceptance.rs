@@ -7,6 +7,7 @@
 //! - A new finding that no new cause explains, and that wasn't expected, leaves none meant.
 //!
 //! Destinations that every rule treats alike form a class, and one header speaks for its class.
+//! Filters may tell its headers apart, so a verdict's witness is followed too, and its word wins.
 //! There may be too many classes to replay. Then a cause that is meant for one header is accepted
 //! for all that the same `expect` covers and the same step moved, less the classes that said no.
 
@@ -32,6 +33,8 @@ use super::supply::{Source, Supplier, Unsupplied, Window};
 const SWITCHES_FOR_CLASSES: usize = 20_000;
 const SWITCHES_FOR_STEPS: usize = 200_000;
 const LEAST_CLASSES: usize = 16;
+/// A cause is accepted for about this many sets of other fields at most.
+const MOST_PARTS: usize = 256;
 
 /// An entry of a step's own `expect`, cut down to what the step moved.
 pub(super) struct Expectation {
@@ -58,6 +61,8 @@ pub(super) struct Acceptances<'a> {
     /// What the steps may have brought into or out of an acceptance, less those classes.
     undecided: Scope,
     replayed: BTreeSet<Header>,
+    /// What an unsafe step sent into a cause without expecting that. No other header speaks for these.
+    refused: Vec<Accepted>,
     pub current: Vec<Accepted>,
 }
 
@@ -67,6 +72,8 @@ struct Trail {
     /// The causes that are meant, each with all the headers for which it may be so too.
     meant: BTreeMap<String, Arc<Headers>>,
     seen: Option<Sight>,
+    /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
+    harmed: Vec<(String, Match)>,
 }
 
 /// What stands for a header at one position.
@@ -88,7 +95,7 @@ impl<'a> Acceptances<'a> {
         wanted: Scope,
     ) -> Self {
         let old = accepted.iter().map(|it| (it.cause.clone(), Arc::new(it.headers.clone())));
-        let (decided, undecided, replayed) = Default::default();
+        let (decided, undecided, replayed, refused) = Default::default();
         let old = old.collect();
         Self {
             window,
@@ -100,6 +107,7 @@ impl<'a> Acceptances<'a> {
             decided,
             undecided,
             replayed,
+            refused,
             current: accepted,
         }
     }
@@ -128,7 +136,7 @@ impl<'a> Acceptances<'a> {
         let first_of = |it: &Arc<Headers>| header_in(it, *it.within.ranges().first()?);
         let mut headers = BTreeSet::from_iter(moved().filter_map(first_of));
         let witnesses = self.witnesses.iter().rev().map(|it| it.header);
-        headers.extend(witnesses.filter(|it| accepted.holds(Key::of(it))).take(most));
+        headers.extend(witnesses.filter(|it| whole.holds(Key::of(it))).take(most));
         let in_order = [&suspended, &expected, &whole].into_iter().flat_map(Scope::ranges);
         let mut chosen = BTreeSet::new();
         for class in in_order.flat_map(|it| classes.range(it.first..=it.last)).map(|it| *it.1) {
@@ -228,7 +236,7 @@ impl<'a> Acceptances<'a> {
         self.replayed.extend(headers);
 
         let mut generalised = BTreeSet::new();
-        for Trail { header, meant, seen } in trails {
+        for Trail { header, meant, seen, harmed } in trails {
             let class = self.decided.range(..=Key::of(&header)).next_back().map(|it| *it.1);
             let class = class.filter(|it| it.holds(Key::of(&header)));
             let Some(Sight { faults, listed, .. }) = seen else {
@@ -239,6 +247,16 @@ impl<'a> Acceptances<'a> {
                 }));
                 continue;
             };
+            for (cause, matching) in harmed {
+                // The classes of a destination differ only by filters, and each has its own header.
+                let within = match (Match { vrf: None, dst: None, ..matching }) == Match::ANY {
+                    true => class.unwrap_or(host_of(&header)).into(),
+                    false => destinations(&matching, &setup.network),
+                };
+                if has(&faults, &cause) && !meant.contains_key(&cause) {
+                    self.refused.push(Accepted { cause, headers: Headers { matching, within } });
+                }
+            }
             let lasts = |it: &Fault| {
                 !lacks_a_route(it) || has(&listed, &it.cause) || self.wanted.holds(Key::of(&header))
             };
@@ -255,6 +273,15 @@ impl<'a> Acceptances<'a> {
             }
         }
         self.current = tidy(self.current.drain(..));
+        for Accepted { cause, headers } in &self.refused {
+            let own = Vec::from_iter(self.current.extract_if(.., |it| it.cause == *cause));
+            // Each filter may multiply the parts, so past a limit its destinations go as a whole.
+            let matching = if own.len() > MOST_PARTS { Match::ANY } else { headers.matching };
+            let hole = Headers { matching, within: headers.within.clone() };
+            let left = own.into_iter().flat_map(|it| it.headers.without(&hole));
+            self.current.extend(left.map(|headers| Accepted { cause: cause.clone(), headers }));
+        }
+        self.current = tidy(self.current.drain(..));
         Ok(())
     }
 
@@ -263,7 +290,7 @@ impl<'a> Acceptances<'a> {
             let own = self.old.iter().filter(|(_, it)| it.hold(&header));
             let meant = BTreeMap::from_iter(own.cloned());
             let seen = if meant.is_empty() { None } else { replay.look(&header) };
-            let mut trail = Trail { header, meant, seen: None };
+            let mut trail = Trail { header, meant, seen: None, harmed: Vec::new() };
             trail.advance(seen, &[]);
             trail
         };
@@ -274,13 +301,12 @@ impl<'a> Acceptances<'a> {
             let (position, step) = (placed.position, &*placed.step);
             let own = take_through(&mut expectations, position, |it| it.position);
             let shown = take_through(&mut witnesses, position, |it| it.position);
+            let is_shown = |trail: &Trail| shown.iter().any(|it| it.header == trail.header);
             let mut looked_at = Vec::new();
             for index in touched_by(step, &trails) {
                 let trail = &mut trails[index];
-                let is_followed = !trail.meant.is_empty();
-                let is_needed = own.iter().any(|it| it.may_move(&trail.header))
-                    || is_followed && shown.iter().any(|it| it.header == trail.header);
-                if is_needed {
+                let is_followed = !(trail.meant.is_empty() && trail.harmed.is_empty());
+                if is_shown(trail) || own.iter().any(|it| it.may_move(&trail.header)) {
                     // What skipped steps did isn't this one's doing.
                     trail.advance(replay.look(&trail.header), &[]);
                 } else if !is_followed || spare_looks == 0 {
@@ -289,13 +315,19 @@ impl<'a> Acceptances<'a> {
                 spare_looks = spare_looks.saturating_sub(1);
                 looked_at.push(index);
             }
+            let has_a_witness = looked_at.iter().any(|&it| is_shown(&trails[it]));
+            let filters = if has_a_witness { replay.filters_altered_by(step) } else { Vec::new() };
             replay.apply(step);
             for index in looked_at {
                 let trail = &mut trails[index];
+                let old = trail.unmeant();
                 trail.advance(replay.look(&trail.header), own);
+                if is_shown(trail) {
+                    trail.note_harm(&old, &filters);
+                }
             }
         }
-        trails.retain(|it| !it.meant.is_empty());
+        trails.retain(|it| !(it.meant.is_empty() && it.harmed.is_empty()));
         if spare_looks == 0 {
             trails.iter_mut().for_each(|it| it.advance(replay.look(&it.header), &[]));
         }
@@ -350,6 +382,20 @@ impl Expectation {
 }
 
 impl Trail {
+    fn unmeant(&self) -> BTreeSet<String> {
+        let causes = self.seen.iter().flat_map(|it| &it.faults).map(|it| it.cause.clone());
+        causes.filter(|it| !self.meant.contains_key(it)).collect()
+    }
+
+    /// Its step has altered filters with these matches. If it is theirs, they tell who else is harmed.
+    fn note_harm(&mut self, old: &BTreeSet<String>, filters: &[Match]) {
+        let is_theirs = filters.iter().any(|it| it.holds(&self.header));
+        let alike = if is_theirs { filters } else { &[Match::ANY] };
+        for cause in &self.unmeant() - old {
+            self.harmed.extend(alike.iter().map(|it| (cause.clone(), *it)));
+        }
+    }
+
     /// Takes in what stands after a step, or after several that expected nothing.
     fn advance(&mut self, after: Option<Sight>, expectations: &[Expectation]) {
         // A header that is too complex to follow keeps what it has.
@@ -408,6 +454,23 @@ struct Replay {
 }
 
 impl Replay {
+    /// The matches of those that a step takes away or brings. Ask before applying it.
+    fn filters_altered_by(&self, step: &Step) -> Vec<Match> {
+        let filters = |step: &Step| {
+            let own = step.ops().filter_map(|(switch, op)| match op {
+                Op::SetFilter(filter) => Some((switch, filter.clone())),
+                _ => None,
+            });
+            foldhash::HashSet::from_iter(own)
+        };
+        let changes = Step { changes: step.changes.clone(), ..Step::default() };
+        let is_known = |(switch, _): (SwitchId, _)| self.engine.network().has_switch(switch);
+        let undo = changes.ops().all(is_known).then(|| self.engine.inverse(&changes));
+        let (old, new) = (filters(&undo.unwrap_or_default()), filters(step));
+        let altered = BTreeSet::from_iter(old.symmetric_difference(&new).map(|it| it.1.matching));
+        altered.into_iter().collect()
+    }
+
     fn apply(&mut self, step: &Step) {
         if !step.edits.is_empty() {
             stand_in::remove(&mut self.engine);

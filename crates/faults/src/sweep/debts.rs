@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use hopcheck_ledger::{Entry, Ledger};
 use hopcheck_model::{
-    Fault, Header, Key, KeyRange, Match, Moment, Name, Network, Position, Prefix, Scope, VrfId,
+    Fault, Header, Interval, Key, KeyRange, Masked, Match, Moment, Name, Network, Position, Prefix,
+    Scope, VrfId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::ranges::{as_prefixes, destinations, intersection, prefixes, union};
+use super::ranges::{as_prefixes, destinations, difference, intersection, prefixes, union};
 
 /// All that a sweep needs to know of the steps before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +109,18 @@ impl Owed {
 impl Headers {
     pub fn hold(&self, header: &Header) -> bool {
         self.matching.holds(header) && self.within.holds(Key::of(header))
+    }
+
+    /// The same headers less some. It may leave out more, if a mask of `other` has gaps.
+    pub fn without(self, other: &Headers) -> Vec<Headers> {
+        let shared = intersection(&self.within, &other.within);
+        let fields = Match { vrf: None, dst: None, ..other.matching };
+        if shared.ranges().is_empty() || !self.matching.overlaps(&fields) {
+            return vec![self];
+        }
+        let rest = Headers { within: difference(&self.within, &shared), ..self };
+        let parts = other_fields(self.matching, &fields).into_iter();
+        parts.map(|matching| Headers { matching, within: shared.clone() }).chain([rest]).collect()
     }
 
     /// Those of them whose destinations lie in `part`.
@@ -213,6 +226,35 @@ impl Debts {
         self.owed = owed.into_values().collect();
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
     }
+}
+
+/// Disjoint parts of a match, which hold those of its headers that differ from `hole` in their
+/// source or in a number. The two must overlap.
+fn other_fields(mut whole: Match, hole: &Match) -> Vec<Match> {
+    let mut parts = Vec::new();
+    let numbers: [fn(&mut Match) -> &mut Interval; 4] =
+        [|it| &mut it.proto, |it| &mut it.sport, |it| &mut it.dport, |it| &mut it.dscp];
+    for (number, cut) in numbers.into_iter().zip(hole.intervals()) {
+        let Interval { first, last } = *number(&mut whole);
+        let below = (first < cut.first).then(|| Interval::new(first, cut.first - 1));
+        let above = (cut.last < last).then(|| Interval::new(cut.last + 1, last));
+        for side in below.into_iter().chain(above) {
+            *number(&mut whole) = side;
+            parts.push(whole);
+        }
+        *number(&mut whole) = Interval::new(first.max(cut.first), last.min(cut.last));
+    }
+    if let Some(cut) = hole.src {
+        let mut own = whole.src.unwrap_or(Masked::new(cut.family, 0, 0));
+        let open = cut.mask & !own.mask;
+        for bit in (0..128).rev().map(|it| 1 << it).filter(|it| open & it != 0) {
+            own.mask |= bit;
+            let differing = Masked { bits: own.bits | bit & !cut.bits, ..own };
+            parts.push(Match { src: Some(differing), ..whole });
+            own.bits |= bit & cut.bits;
+        }
+    }
+    parts
 }
 
 /// Tells steps apart, even those that two logs gave one position.

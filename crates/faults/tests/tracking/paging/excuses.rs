@@ -108,3 +108,25 @@ fn a_lost_prefix_pages_again_after_a_waiver_for_more_than_that() {
         assert_eq!(scene.settle(), pages, "{waived}");
     }
 }
+
+#[test]
+fn a_port_that_a_later_change_sends_into_an_expected_fault_pages_and_the_others_do_not() {
+    let deny = |dport: u16| {
+        json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "action": "deny",
+            "match": {"dst": "10.0.0.6/31", "dport": dport}})
+    };
+    let allow = |dport: u16| json!({"op": "delete_filter", "id": dport.to_string()});
+    for is_slow in [false, true] {
+        let mut scene = Scene::new(Settings::default());
+        scene.world.submit("tor1", vec![deny(22), deny(23)]);
+        lose_on_purpose(&mut scene, "10.0.0.6/31");
+        assert!(!is_slow || scene.settle() == 0);
+        let shown =
+            scene.world.submit("tor1", vec![allow(22), allow(23)]).violations[0].header.dport;
+        for dport in [shown, 22 + 23 - shown] {
+            assert_eq!(scene.settle(), 1, "{dport} {is_slow}");
+            scene.world.submit("tor1", vec![deny(dport)]);
+        }
+        assert_eq!(scene.settle(), 0, "{is_slow}");
+    }
+}

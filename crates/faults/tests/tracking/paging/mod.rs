@@ -10,6 +10,7 @@ mod leader;
 mod links;
 mod loops;
 mod model;
+mod networks;
 mod outages;
 mod restores;
 mod retirements;

@@ -1,0 +1,102 @@
+//! On random networks, with rewrites and intents, a verdict pages just if one of its findings still stands.
+
+use std::collections::BTreeSet;
+
+use hopcheck_compare::{Features, random_case};
+use hopcheck_faults::Limits;
+use hopcheck_ledger::Ledger;
+use hopcheck_model::{Header, Kind, Position, Row, Step};
+use hopcheck_oracle::Oracle;
+
+use super::leader::{AFTER_MS, Leader};
+use crate::{play, store};
+
+/// The kinds that page once there is nothing more to do. With `fails_over`, a new leader takes over midway.
+fn paged_kinds(ledger: &Ledger, fails_over: bool) -> BTreeSet<String> {
+    let mut leader = Leader::new(Limits::default());
+    for round in 1..20 {
+        leader.follow(ledger, &[], round * AFTER_MS);
+        leader.send(ledger, &[], round * AFTER_MS);
+        if fails_over && round < 3 {
+            leader.fail_over();
+        }
+        if round > 4 && leader.is_idle(ledger, &[], round * AFTER_MS) {
+            return leader.paged("kind").into_iter().map(str::to_owned).collect();
+        }
+    }
+    panic!("the rounds don't end");
+}
+
+#[test]
+fn a_finding_that_stood_throughout_pages_and_a_network_that_was_put_back_does_not() {
+    let (mut paged, mut put_back) = (0, 0);
+    for seed in 0..200 {
+        let features = Features { no_edits: true, probing: seed % 2 == 0, ..Features::default() };
+        let mut case = random_case(seed, features);
+        let (_dir, machine) = store(play(&case).0);
+        let (ledger, mut cuts) = (machine.ledger(), vec![Oracle::new(case.network.clone())]);
+        case.base.iter().for_each(|line| cuts[0].load(line.switch, &line.ops));
+        let verdicts: Vec<_> = ledger.verdicts(Position(0)).map(Result::unwrap).collect();
+        for (placed, _) in &verdicts {
+            cuts.push(cuts[cuts.len() - 1].clone());
+            cuts.last_mut().unwrap().apply(&placed.step);
+        }
+        let mut due = BTreeSet::<Kind>::new();
+        for (at, (placed, judgement)) in verdicts.iter().enumerate().filter(|it| it.1.1.unexpected)
+        {
+            for witness in &judgement.violations {
+                let header: Header = witness.header.resolve(&case.network).unwrap();
+                let is_meant = placed
+                    .step
+                    .expectations()
+                    .any(|it| it.kind == witness.kind && it.matching.holds(&header));
+                let new = cuts[at].new_findings_of(&placed.step, &header);
+                let shown = cuts[at + 1].confirm_standing(witness).unwrap_or_default();
+                let mut own = shown
+                    .into_iter()
+                    .filter(|it| new.contains(it) && Some(it.row) == witness.finding);
+                // A step of a cycle, or a place of loss, may go on for other starts than the witness's.
+                let lasts = own.any(|finding| {
+                    matches!(finding.row, Row::From | Row::CutsOff)
+                        && cuts[at + 1..]
+                            .iter()
+                            .all(|cut| cut.all_findings_of(&header).contains(&finding))
+                });
+                due.extend((lasts && !is_meant).then_some(witness.kind));
+            }
+        }
+        let (kinds, due) = (
+            paged_kinds(&ledger, seed % 3 == 0),
+            BTreeSet::from_iter(due.iter().map(Kind::to_string)),
+        );
+        assert!(due.is_subset(&kinds), "seed {seed}: {kinds:?} lacks some of {due:?}");
+        paged += due.len();
+
+        // One more step gives every switch the tables of the base again.
+        let changes = case.network.switches().map(|(switch, _)| {
+            let [now, base] = [ledger.head().stored, Position(0)]
+                .map(|at| ledger.switch_tables(switch, at).unwrap());
+            hopcheck_model::Change::new(switch, Default::default(), now.ops_to_reach(&base))
+        });
+        let expect = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent].map(|kind| {
+            hopcheck_model::Expect { kind, matching: Default::default(), intent: None }
+        });
+        let step = Step {
+            changes: changes.collect(),
+            expect: expect.into(),
+            intents: Some([].into()),
+            ..Step::default()
+        };
+        // Whatever the base has may have been mended and brought back, which is a new finding.
+        if cuts[0].audit().is_empty() {
+            case.turns.push(hopcheck_compare::Turn { step, way: hopcheck_compare::Way::Judge });
+            let (_dir, machine) = store(play(&case).0);
+            let mut kinds = paged_kinds(&machine.ledger(), false);
+            // So may a black hole of a header that nothing delivers in the base.
+            put_back += 1;
+            kinds.remove("black_hole");
+            assert_eq!(kinds, BTreeSet::new(), "seed {seed}");
+        }
+    }
+    assert!(paged > 50 && put_back > 20, "{paged} {put_back}");
+}
