@@ -51,7 +51,8 @@ impl Probe {
             kind: witness.kind,
             intent: witness.intent.clone(),
             header: witness.header.clone(),
-            entry: first.map(|hop| hop.switch.clone()),
+            // An intent may compare entries, and then none breaks it alone.
+            entry: first.filter(|_| witness.intent.is_none()).map(|hop| hop.switch.clone()),
             row: None,
             lost_at: None,
         }

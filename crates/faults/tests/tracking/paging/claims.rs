@@ -208,3 +208,12 @@ fn retention_keeps_what_no_sweep_has_read_unless_the_disk_would_fill() {
         assert_eq!((swept.found.len(), swept.has_gap), (usize::from(is_kept), !is_kept));
     }
 }
+
+#[test]
+fn an_intent_that_compares_entries_pages_although_no_entry_breaks_it_alone() {
+    let mut scene = scene();
+    scene.world.declare(&json!({"id": "alike", "must": "agree", "match": {"dst": HOSTS[0]}}));
+    assert_eq!(scene.settle(), 0);
+    assert!(!scene.world.submit("tor1", vec![route(HOSTS[0], "deny".into())]).is_safe());
+    assert_eq!(scene.settle(), 1);
+}

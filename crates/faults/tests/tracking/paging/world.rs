@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
+use hopcheck_model::input::Input;
 use hopcheck_model::{
     Change, Edit, Expect, Header, Judgement, Kind, Match, Network, Op, Position, Prefix, Scope,
     Seq, Step, Targets, VrfId, Waiver, json,
@@ -240,6 +241,12 @@ impl World {
         let judgement = self.record(own.into()).1;
         assert!(judgement.is_expected() || judgement.is_safe(), "{judgement:?}");
         judgement
+    }
+
+    pub fn declare(&mut self, intent: &Value) {
+        let input = Input::new("the intent", std::io::Cursor::new(intent.to_string())).unwrap();
+        let intents = json::read_intents(self.oracle.network(), input).unwrap();
+        self.record(Step { intents: Some(intents.into()), ..Step::default() });
     }
 
     pub fn edit(&mut self, edits: Vec<Edit>, expect: Vec<Expect>) -> Judgement {
