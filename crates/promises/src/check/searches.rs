@@ -31,13 +31,14 @@ pub fn check(history: &History, findings: &Findings) {
 fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> Result<(), String> {
     let mut due = if search.turned_down { turned_down(history) } else { recorded(history, search) };
     due.retain(|&line, _| is_picked(search, &sent(history, line)));
-    let (mut latest, mut found, mut late) = (Position(u64::MAX), BTreeMap::new(), BTreeMap::new());
+    let (mut latest, mut found, mut told) = (Position(u64::MAX), BTreeMap::new(), BTreeMap::new());
     for text in lines {
         let mut value: Value = text.parse().map_err(|_| format!("{text} isn't JSON"))?;
         let fields = value.as_object_mut().ok_or("a line is no object")?;
-        let [ops, late_findings, ..] =
-            ["ops", "late_findings", "time", "sender", "turned_down", "edits", "sets_intents"]
-                .map(|it| fields.remove(it));
+        let [ops, late, others] = ["ops", "late_findings", "notices"].map(|it| fields.remove(it));
+        for field in ["standing", "time", "sender", "turned_down", "edits", "sets_intents"] {
+            fields.remove(field);
+        }
         let verdict: Verdict =
             serde_json::from_value(value.clone()).map_err(|it| format!("{it}: {text}"))?;
         // Edits and intents belong to no switch.
@@ -51,27 +52,26 @@ fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> R
         {
             return Err(format!("{text} is out of order"));
         }
-        late.insert(line, late_findings.and_then(|it| it.as_array().cloned()).unwrap_or_default());
+        let list = |it: Option<Value>| it.and_then(|it| it.as_array().cloned()).unwrap_or_default();
+        told.insert(line, [(true, list(late)), (false, list(others))]);
         if found.insert(line, verdict).is_some() && !search.turned_down {
             return Err(format!("{text} is listed twice"));
         }
     }
-    for (line, verdict) in due.iter().filter(|_| !search.turned_down) {
-        let (shown, all) = (late.entry(*line).or_default(), late_findings(history, verdict));
-        let is_listed = found.contains_key(line) || search.result == Some(Outcome::Unsafe);
-        // Those that stand before a position that was known before the search began can't be missing.
-        let known = search.positions.map_or(Position(0), |it| it.1);
-        let owed = all.iter().filter(|it| is_listed && it.position < known).count();
-        let gists = all.iter().map(|it| (json!(it.position), json!(it.violations)));
-        let shown_gists = shown.iter().map(|it| (it["position"].clone(), it["violations"].clone()));
-        if shown.len() < owed || !gists.take(shown.len()).eq(shown_gists) {
-            return Err(format!("{} has the late findings {}", show(verdict), show(shown)));
-        }
+    // Notices that stand before a position that was known before the search began can't be missing.
+    let known = search.positions.map_or(Position(0), |it| it.1);
+    let mut unwanted = Vec::new();
+    for (line, verdict) in &due {
+        let all = if search.turned_down { Vec::new() } else { notices_of(history, verdict) };
+        let is_wanted = match told.get(line) {
+            Some(told) => has_result(search, verdict, &shown_among(&all, told, known)?),
+            // It may have been searched for when only some of the later ones had come.
+            None => (all.iter().filter(|it| it.position < known).count()..=all.len())
+                .all(|count| has_result(search, verdict, &all[..count])),
+        };
+        unwanted.extend((!is_wanted).then_some(*line));
     }
-    due.retain(|line, verdict| {
-        let is_late = late.get(line).is_some_and(|it| !it.is_empty());
-        search.result.is_none_or(|it| it == verdict.result || it == Outcome::Unsafe && is_late)
-    });
+    unwanted.iter().for_each(|line| _ = due.remove(line));
     if let Some((_, extra)) = found.iter().find(|(line, _)| !due.contains_key(line)) {
         return Err(format!("{} doesn't belong", show(extra)));
     }
@@ -88,11 +88,46 @@ fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> R
     }
 }
 
-fn late_findings<'a>(history: &History<'a>, verdict: &Verdict) -> Vec<&'a Notice> {
+/// A change is `safe` only while nothing is said against it.
+fn has_result(search: &Search, verdict: &Verdict, notices: &[&Notice]) -> bool {
+    let is_late = notices.iter().any(|it| it.late);
+    let is_unchecked = verdict.unchecked || notices.iter().any(|it| it.unchecked || it.expired);
+    match search.result {
+        None => true,
+        Some(Outcome::Safe) => verdict.result == Outcome::Safe && !is_late && !is_unchecked,
+        Some(Outcome::Unsafe) => verdict.result == Outcome::Unsafe || is_late,
+        Some(wanted) => verdict.result == wanted || is_unchecked,
+    }
+}
+
+/// The notices that a found line has. Its late findings, and its others, must be the first of their sort.
+fn shown_among<'a>(
+    all: &[&'a Notice],
+    told: &[(bool, Vec<Value>); 2],
+    known: Position,
+) -> Result<Vec<&'a Notice>, String> {
+    let mut shown = Vec::new();
+    for (is_late, told) in told {
+        let own = Vec::from_iter(all.iter().copied().filter(|it| it.late == *is_late));
+        let gist = |it: &Notice| {
+            (it.position, json!(it.violations), it.withdrawn.clone(), it.expired, it.unchecked)
+        };
+        let read = |it: &Value| serde_json::from_value(it.clone()).ok().as_ref().map(gist);
+        let is_first =
+            own.iter().take(told.len()).map(|it| Some(gist(it))).eq(told.iter().map(read));
+        if !is_first || told.len() < own.iter().filter(|it| it.position < known).count() {
+            return Err(format!("a change with the notices {} has {}", show(&own), show(told)));
+        }
+        shown.extend(&own[..told.len()]);
+    }
+    Ok(shown)
+}
+
+fn notices_of<'a>(history: &History<'a>, verdict: &Verdict) -> Vec<&'a Notice> {
     let entry = |switch: &Name, seq| history.changes.get(&(switch.clone(), seq)).map(|it| it.0);
     let own = verdict.switch.as_ref().zip(verdict.seq).and_then(|(switch, seq)| entry(switch, seq));
-    let late = history.notices.iter().map(|it| it.1).filter(|it| it.late);
-    late.filter(|it| own.is_some() && entry(&it.switch, it.seq) == own).collect()
+    let all = history.notices.iter().map(|it| it.1);
+    all.filter(|it| own.is_some() && entry(&it.switch, it.seq) == own).collect()
 }
 
 fn was_given(history: &History, before: Id, due: &Verdict) -> bool {
