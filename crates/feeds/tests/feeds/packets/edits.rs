@@ -8,7 +8,7 @@ use hopcheck_model::{Action, Filter, Match, Name, Op, Stage, Tables};
 use hopcheck_needs::needs;
 use serde_json::{Value, json};
 
-use super::linux::{Lab, ROUTERS, plain_routes};
+use super::linux::{EDGE_PORTS, LINKS, Lab, ROUTERS, plain_routes};
 use super::{Draw, Tally, nftables, seeds};
 use crate::{Model, folder};
 
@@ -85,7 +85,9 @@ fn insertion(draw: &mut Draw, objects: &[Value], (chain, action): (&Value, Actio
     objects.insert(head.unwrap_or(objects.len()), json!({"rule": rule}));
 
     let matching = Match { dst: Some(prefix.parse().unwrap()), ..Match::ANY };
-    let ports = port.map(|it| [it].into_iter().collect());
+    // With no `ports`, an `in` filter would stand for a rule in the output chain too.
+    let all = [&EDGE_PORTS[..], &LINKS, &["down"]].concat();
+    let ports = Some(port.map_or(all, |it| vec![it]).into_iter().collect());
     let filter = Filter { id: "by hand".into(), stage, priority: 0, ports, matching, action };
     let on_port = port.map_or(String::new(), |it| format!("{side} {it}"));
     let place = words(chain, &["family", "table", "name"]);
