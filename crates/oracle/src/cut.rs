@@ -2,7 +2,7 @@
 
 use crate::table::Table;
 use hopcheck_model::{Change, Fields, Intent, Key, Network, Op, Step, SwitchId, VrfId};
-use hopcheck_model::{DoubtedExits, Prefix, Premises, Unmodelled};
+use hopcheck_model::{DoubtedExits, Match, Prefix, Premises, Unmodelled};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -50,10 +50,12 @@ impl Cut {
     }
 
     /// The rules that stand for a switch's premises which its ports or filters break, or its routes at these prefixes.
+    /// Of edited filters, only those count whose match `matters`.
     pub fn outdated(
         &self,
         switch: SwitchId,
         places: impl IntoIterator<Item = (VrfId, Prefix)>,
+        matters: impl Fn(&Match) -> bool,
     ) -> impl Iterator<Item = Unmodelled> {
         let Table { premises, routes, groups, interfaces, .. } = self.table(switch);
         let of = |at| (&self.table(at).down, &*self.table(at).premises);
@@ -67,7 +69,7 @@ impl Cut {
             premises.broken_at(at, route, groups).into_iter().chain(taken)
         });
         let by_ports = Premises::broken_by_ports((&self.network, switch), of);
-        let by_edits = premises.broken_by_edits(self.table(switch).filters(), |_| true);
+        let by_edits = premises.broken_by_edits(self.table(switch).filters(), matters);
         by_ports.into_iter().chain(by_filters).chain(by_edits).chain(by_routes)
     }
 

@@ -140,8 +140,16 @@ impl States {
                 [outer.dst, outer.src].map(|it| (outer.vrf, Prefix::host(outer.family, it)));
             let others = Vec::from_iter(table.premises.keys_for(outer.vrf, hosts[0].1));
             states.looked_up.extend(others.iter().map(|it| Key::first_of(it.0, it.1)));
-            let outdated =
-                Vec::from_iter(cut.outdated(state.switch, others.into_iter().chain(hosts)));
+            // A rule with no hook also meets the packet as a rewrite sends it out.
+            let may_act = |matching: &hopcheck_model::Match| {
+                let mut leaving = moves.iter().filter_map(|it| it.leaving.as_ref());
+                matching.holds(&outer) || leaving.any(|it| matching.holds(&outermost(it).header()))
+            };
+            let outdated = Vec::from_iter(cut.outdated(
+                state.switch,
+                others.into_iter().chain(hosts),
+                may_act,
+            ));
             let rules = table.unmodelled.values().map(|it| &**it).chain(&outdated);
             let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states

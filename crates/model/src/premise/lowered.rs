@@ -66,11 +66,13 @@ impl Premises {
             return Vec::new();
         }
         let (mut rules, mut present) = (Vec::new(), BTreeSet::new());
-        for filter in filters {
+        for filter in filters.into_iter().filter(|it| is_held(&it.matching)) {
             present.insert(&filter.id);
             rules.extend(self.broken_by_edit(&filter.id, Some(filter), &is_held));
         }
-        for gone in self.lowered_filters().filter(|it| !present.contains(&it.id)) {
+        for gone in
+            self.lowered_filters().filter(|it| is_held(&it.matching) && !present.contains(&it.id))
+        {
             rules.extend(self.broken_by_edit(&gone.id, None, &is_held));
         }
         rules

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_feeds::{Format, import};
+use hopcheck_feeds::{Format, Import, import};
 use hopcheck_model::{Action, Filter, Match, Name, Op, Stage, Tables};
 use hopcheck_needs::needs;
 use serde_json::{Value, json};
@@ -122,6 +122,17 @@ fn effects(tables: &Tables) -> BTreeSet<String> {
     filters.map(|it| format!("{it:?}")).chain(doubts).chain(routes).collect()
 }
 
+fn copy_of(model: &Model) -> Model {
+    let (network, base) = (model.import.network.clone(), model.import.base.clone());
+    Model::of(Import {
+        network,
+        base,
+        changes: Vec::new(),
+        step_sizes: Vec::new(),
+        notes: BTreeSet::new(),
+    })
+}
+
 #[derive(Default)]
 struct Tallies {
     /// The probes after each kind of change.
@@ -141,26 +152,27 @@ fn try_seed(seed: u64, tallies: &mut Tallies) {
     lab.install(0, &lines);
     lab.install(1, &plain_routes(draw, 1));
     let mut files = lab.dump(false);
+    let imported = |files: &[_]| Model::of_folder(Format::Linux, folder(files).path()).unwrap();
+    let mut present = imported(&files);
     for round in 0..EDITS {
         let before = folder(&files);
-        let imported = || Model::of_folder(Format::Linux, before.path()).unwrap();
         let listing = &mut files.iter_mut().find(|it| it.0 == "r1/nft.json").unwrap().1;
         let objects = serde_json::from_str::<Value>(listing).unwrap()["nftables"].take();
-        let Some(edit) = any_edit(draw, objects.as_array().unwrap(), imported().tables()) else {
+        let Some(edit) = any_edit(draw, objects.as_array().unwrap(), present.tables()) else {
             continue;
         };
         *listing = json!({"nftables": edit.objects}).to_string();
         let both = import(Format::Linux, &[before.path(), folder(&files).path()]).unwrap();
         let proposal = Vec::from_iter(both.changes.into_iter().flat_map(|it| it.ops));
         let [proposed, by_hand] =
-            [&proposal, &edit.by_hand].map(|it| imported().after_on(ROUTERS[0], it));
+            [&proposal, &edit.by_hand].map(|it| copy_of(&present).after_on(ROUTERS[0], it));
 
         lab.install(0, &[format!("nft '{}'", edit.command)]);
         files = lab.dump(false);
-        let fresh = Model::of_folder(Format::Linux, folder(&files).path()).unwrap();
+        present = imported(&files);
         let story = format!("{}seed {seed}", lab.installed);
         assert!(story.contains(&edit.command), "{story}: the kernel refused {}", edit.command);
-        assert_eq!(effects(proposed.tables()), effects(fresh.tables()), "{story}");
+        assert_eq!(effects(proposed.tables()), effects(present.tables()), "{story}");
         let first = 2 * round * PROBES;
         let sent = lab.probe(draw, &proposed, first..first + PROBES, &mut tallies.proposed);
         sent.unwrap_or_else(|it| panic!("{story}, as proposed: {it}"));
