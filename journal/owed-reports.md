@@ -52,6 +52,16 @@ Three failures of the test were the model sender's fault, and each is now exclud
 that the switch installed it at that point.** A sender that sends an old report again, after a later one for the same rule has made up for it, is believed. So is one that repeats recorded
 reports under new numbers, while the rest are still on their way. And two refused lines with the same `seq`, operations and time are one report.
 
+## Senders that followed 0.6.0's manual
+
+The test's sender mends each line at its first try, and so its floors said nothing of one that needs several. A second model played 37 short histories by hand against both releases. None left a switch blind on 0.6.0, and 16 did here. Nine of those were needless:
+
+- **Two different mistakes under one free `seq`** were two debts, and the right report paid only one. The switch stayed blind until its next report or a failover. Now a report pays for every try under its `seq`.
+- **A report that was tried under one used `seq` after another,** or dated anew each time, was owed for each try. Now one copy pays if nothing else is owed and no `seq` lies between the tries. That isn't the merging of equal neighbours that
+  the design forbids: with nothing else owed, the tables are the same however many reports they were. The random test passed 400,000 histories with it.
+
+The other seven are the stated price of R46 and R47: lines with no `seq` and no time, and malformed ones whose `seq` is used up. A resync with the present time mends each.
+
 ## Past the retention (L87, R72)
 
 A report whose `seq` is older than the history is compared with the tables. If a later change has altered its rules, it can't be told from the report of a renumbered switch, so it is

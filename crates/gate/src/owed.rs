@@ -172,10 +172,25 @@ impl Debts {
 
     /// Takes in a placed change. Says whether it is taken for one of these reports, and not a new one.
     pub fn pay(&mut self, change: &Payment) -> bool {
-        match change.fingerprint.is_resync {
-            true => self.pay_by_resync(change),
-            false => self.pay_by_report(change),
+        if self.are_all_tries_at(change) {
+            self.0.clear();
+            true
+        } else if change.fingerprint.is_resync {
+            self.pay_by_resync(change)
+        } else {
+            self.pay_by_report(change)
         }
+    }
+
+    /// Whether they all have the change's operations, with no `seq` between them. Even if they are
+    /// several reports, one then leaves the tables as all would.
+    fn are_all_tries_at(&self, change: &Payment) -> bool {
+        let is_try =
+            |it: &Owed| !it.is_gap && it.has_the_ops_of(change) && it.is_not_later_than(change);
+        let adjoin = |a: &Owed, b: &Owed| b.seq == a.seq || b.seq == a.seq.map(Seq::next);
+        !self.is_empty()
+            && self.0.iter().all(is_try)
+            && self.0.iter().is_sorted_by(|a, b| adjoin(a, b))
     }
 
     fn pay_by_report(&mut self, change: &Payment) -> bool {
@@ -196,6 +211,8 @@ impl Debts {
         if let Some(paid) = paid {
             self.note_resent(paid, change);
             self.0.remove(paid);
+            // Other tries under its `seq` may have had other mistakes.
+            self.fill_through(change.seq);
         } else if self.has_gap_through(change.seq) {
             self.lose_seqs();
         }

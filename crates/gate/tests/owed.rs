@@ -295,3 +295,36 @@ fn no_switch_is_trusted_before_its_record_is_whole() {
         }
     }
 }
+
+/// Whether the switch is trusted after these tries at one report, the last of which is recorded.
+/// Each is dated anew. Two `seq`s are used up.
+fn is_trusted_after(tries: &[(u64, Damage)], is_resync: bool) -> bool {
+    let mut cluster = Cluster::new();
+    (1..=2).for_each(|it| _ = cluster.take(Change::new(SWITCH, Seq(it), Vec::new()), Damage::None));
+    let action = hopcheck_model::Action::Ports(["a"].iter().collect());
+    let route = Op::SetRoute { vrf: VrfId(0), dst: "10.0.0.0".parse().unwrap(), action };
+    let ops = Vec::from_iter(is_resync.then_some(Op::Clear).into_iter().chain([route]));
+    for (time_us, &(seq, damage)) in (1_000..).zip(tries) {
+        let change = Change::new(SWITCH, Seq(seq), ops.clone());
+        cluster.take(Change { resync: is_resync, time_us: Some(time_us), ..change }, damage);
+        cluster.finish_repeats();
+    }
+    cluster.trusts()
+}
+
+#[test]
+fn a_report_that_takes_several_tries_is_owed_once() {
+    use Damage::{BadOps, NoSeq, UnknownField};
+    let sound = |seq| (seq, Damage::None);
+    for tries in [
+        [(3, BadOps), (3, UnknownField), sound(3)],
+        [(3, UnknownField), (3, UnknownField), sound(3)],
+        [(3, NoSeq), (3, NoSeq), sound(3)],
+        [sound(1), sound(1), sound(3)],
+        [sound(1), sound(2), sound(3)],
+    ] {
+        for is_resync in [false, true] {
+            assert!(is_trusted_after(&tries, is_resync), "{tries:?}, {is_resync}");
+        }
+    }
+}
