@@ -50,4 +50,25 @@ That test takes the median as given. `crates/hopcheck/tests/cli/upkeep/clocks.rs
 
 - Nodes that are all fast by more than `max_wait_ms` make sources that don't measure stale until the clocks are mended. 0.6.0 hid that for up to 15 s of error, and past 10 minutes. Past twice the rewind window, their changes are `unchecked` too.
 - A gateway with no leader no longer answers `Clock`.
-- For up to 10 s after most machines' clocks jump, agents are on two times, and the order between their changes may be wrong. No test covers that. The promises assume that most machines' clocks are right.
+- For up to 10 s after most machines' clocks jump, agents are on two times, and some of their changes are `unchecked`.
+
+## A second reading
+
+A second model ran 48 migrations on real processes under `faketime`, half of them through a loop of 300 ms, and judged the lines by the true order of installs. Its sources were Python clients, each measuring at its own moment.
+
+| the nodes' clocks | sources | before | now |
+|---|---|---|---|
+| Right, with a change of leader | All measure | Right | Right |
+| 4 s slow, with two changes of leader | None measures, one does, or one is untimed | Right: the lead is handed over | Not run again |
+| Set back 2 s or an hour | All measure | Right | Not run again |
+| Set forward 2 s | All measure | 2 phantoms and 2 silent misses | Those 4 are `unchecked` |
+| 2 s fast | One measures, and two have right clocks | 11 phantoms and 12 silent misses, with no end | Half are `unchecked`, and none is wrong |
+
+Both failures are one: `Lagging` was only about untimed steps, but a source that measures is dated by the cluster's time just as they are. Now, while some sources may be on that time and others not,
+a report that is dated before the latest step is `Lagging` too. That is for 12 s after the told time jumps, and while most sources have never been level.
+
+- Two tests in `clocks.rs` draw these, and passed 3,000 seeds. The first failed 31 of 400 before, when it also drew the first case that is left below.
+- Seed 142 of the second showed that the dates needn't be out of order. If the lag nearly equals the gap between two changes, their fault seems too brief to report. So the rule reaches four clock errors further.
+- Asking only whether the report's own source is level would be simpler, and was not built. A switch with a right clock and a slow link would then never get a late finding.
+- **Left, and assumed away, since most machines' clocks are wrong in each.** Clocks that are set back during a backlog (23 of those 400). A leader that dies within 12 s of a jump, since the next doesn't know of it.
+  Fast nodes where only a minority of sources don't measure, since those look like switches with slow clocks. And `replay`, which measures once.

@@ -40,8 +40,8 @@ pub(crate) struct Clock {
     /// The same by those that don't measure.
     told_offset_us: Option<i64>,
     reached_offset_us: Option<i64>,
-    /// The present at the last count, and the steady time at which it last jumped.
-    counted_offset_us: Option<i64>,
+    /// The present and the told time at the last count, and the steady time at which either last jumped.
+    counted_offsets_us: Option<[i64; 2]>,
     jumped_us: Option<u64>,
     voters: Vec<Voter>,
     epoch_began_us: u64,
@@ -52,6 +52,7 @@ pub(crate) struct Clock {
     pub is_confirmed: bool,
     /// Whether most of those that have been heard are in step. `None` if none has been.
     pub are_in_step: Option<bool>,
+    does_any_measure: bool,
 }
 
 /// A source. Its vote is how far a progress report was ahead on arrival.
@@ -109,7 +110,7 @@ impl Clock {
             lead_offset_us: None,
             told_offset_us: None,
             reached_offset_us: None,
-            counted_offset_us: None,
+            counted_offsets_us: None,
             jumped_us: None,
             voters: Vec::new(),
             epoch_began_us: 0,
@@ -117,6 +118,7 @@ impl Clock {
             sources: 0,
             is_confirmed: false,
             are_in_step: None,
+            does_any_measure: false,
         }
     }
 
@@ -140,14 +142,13 @@ impl Clock {
             let voter = Voter { best, is_in_step: Some(true), ..Voter::default() };
             switches.for_each(|switch| *self.voter(switch) = voter);
         }
-        self.counted_offset_us = None;
+        self.counted_offsets_us = None;
         self.count_votes();
     }
 
     /// Notes a progress report that has just arrived, and the time in the switch's last, or 0.
     pub fn handle_report(&mut self, report: &Progress, before_us: u64) {
-        let has_remeasured = self.jumped_us.is_none_or(|it| it + REMEASURED_US <= self.steady_us);
-        let is_in_step = report.is_measured && has_remeasured
+        let is_in_step = report.is_measured && self.have_remeasured()
             || report.time_us.saturating_add(self.settings.patience_us()) >= self.present_us();
         let vote = difference(report.time_us, self.steady_us);
         let voter = self.voter(report.switch.index());
@@ -202,6 +203,16 @@ impl Clock {
         self.are_in_step == Some(false)
     }
 
+    /// Whether some sources may be on the told time and others on an earlier or later one. Those that
+    /// measure follow a jump one by one, and those that don't may not follow at all.
+    pub fn may_be_split(&self) -> bool {
+        self.does_any_measure && (self.may_be_fast() || !self.have_remeasured())
+    }
+
+    fn have_remeasured(&self) -> bool {
+        self.jumped_us.is_none_or(|it| it + REMEASURED_US <= self.steady_us)
+    }
+
     /// How far all but a tenth of the sources are behind the present.
     pub fn lag_us(&self) -> u64 {
         let lag_us = |it: i64| self.present_offset_us().saturating_sub(it).max(0).unsigned_abs();
@@ -237,6 +248,7 @@ impl Clock {
         let count = |is| self.voters.iter().filter(|it| it.is_in_step == Some(is)).count();
         let (in_step, others) = (count(true), count(false));
         self.are_in_step = (in_step + others > 0).then_some(in_step >= others);
+        self.does_any_measure = self.voters.iter().any(|it| it.measures && it.is_in_step.is_some());
         if self.steady_us >= self.epoch_began_us + EPOCH_US {
             self.epoch_began_us = self.steady_us;
             let (nodes, patience_us) = (self.nodes_offset_us(), self.settings.patience_us());
@@ -272,9 +284,15 @@ impl Clock {
     /// Once the present has jumped, only the sources that had reached it are known to be in step.
     fn note_jump(&mut self) {
         let present = self.present_offset_us();
-        let before = self.counted_offset_us.replace(present);
-        if before.is_some_and(|it| it.abs_diff(present) > self.settings.patience_us()) {
+        let told = self.nodes_offset_us().saturating_add_unsigned(self.told_lead_us());
+        let Some(before) = self.counted_offsets_us.replace([present, told]) else { return };
+        let moves_us = [present.abs_diff(before[0]), told.abs_diff(before[1])];
+        let [has_present_jumped, has_told_jumped] =
+            moves_us.map(|it| it > self.settings.patience_us());
+        if has_present_jumped || has_told_jumped {
             self.jumped_us = Some(self.steady_us);
+        }
+        if has_present_jumped {
             let abreast = Some(present.saturating_sub_unsigned(self.settings.patience_us()));
             for voter in self.voters.iter_mut().filter(|it| it.is_in_step.is_some()) {
                 voter.is_in_step = Some(voter.best >= abreast);

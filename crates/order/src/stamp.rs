@@ -36,7 +36,7 @@ pub enum Timing {
     AfterGap,
     /// The same for a resync with no time.
     UntimedAfterGap,
-    /// The switch's own clock, which may be behind the cluster's. So the untimed steps that are dated
+    /// The switch's own clock, which may be behind the cluster's. So the steps that are dated
     /// later, and have earlier positions, may have come before it or after.
     Lagging,
 }

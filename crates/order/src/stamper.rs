@@ -124,9 +124,11 @@ impl Stamper {
                 .time_us
                 .map_or(0, |time_us| now_us.saturating_sub(time_us.max(0).unsigned_abs()));
             let behind_us = self.frontier_us.saturating_sub(at_us);
+            let is_overtaken = at_us <= self.frontier_us + 2 * self.settings.near_us();
             let timing = match moment.timing {
                 _ if at_us < self.history_begins_us => Timing::BeforeHistory,
                 _ if at_us < self.untimed_us && sources.clock.may_be_fast() => Timing::Lagging,
+                _ if is_overtaken && sources.clock.may_be_split() => Timing::Lagging,
                 timing => timing,
             };
             Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us }

@@ -236,6 +236,18 @@ fn nodes_that_are_put_right_make_no_source_stale() {
     }
 }
 
+#[test]
+fn nor_do_reports_that_take_as_long_as_they_may() {
+    let delay_us = Settings::default().max_wait_us - 1;
+    for skew_us in [0, -30_000_000] {
+        let mut scene = hand_over(takeover(5, 0, skew_us), delay_us);
+        for _ in 0..120 {
+            scene.check_for(1);
+            assert_eq!(scene.sequencer.stale().count(), 0);
+        }
+    }
+}
+
 /// Five sources have been an hour ahead, and are right from now on.
 fn put_right() -> Scene {
     let mut scene = takeover(5, 0, 0);

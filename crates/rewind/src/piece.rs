@@ -114,7 +114,7 @@ impl Piece {
         (mix.stirred, mix.stirred_earlier) =
             (std::mem::take(&mut self.stirred), Some(&history.stirred));
         let (network, within, asked) = (engine.network(), &self.within, &mut self.asked);
-        let lagging = Lagging::among(&steps);
+        let lagging = Lagging::among(&steps, review.near_us);
         let mut planner =
             Planner { network, review, within, mix: &mut mix, asked, budget, lagging };
         let flow = loop {

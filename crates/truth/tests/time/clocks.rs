@@ -112,6 +112,37 @@ fn nor_does_any_when_the_nodes_clocks_are_set() {
 }
 
 #[test]
+fn nor_while_they_follow_that_one_by_one() {
+    let stories = check(|seed, rng| {
+        let (trace, skew_us) = (migration(seed, rng), *SKEWS_US.choose(rng).unwrap());
+        // A clock that steps back has its reports dated by their arrival, which a backlog makes wrong.
+        let skew_us = if trace.backlog.delay_us > 0 { skew_us.abs() } else { skew_us };
+        let set_us = rng.random_range(250_000..600_000);
+        let again = |it| (SwitchId(it), set_us + rng.random_range(0..2_000_000));
+        honest_story(&Trace {
+            nodes_skews_us: vec![(set_us, skew_us)],
+            measures: true,
+            remeasures_us: (0..5).map(again).collect(),
+            failovers_us: vec![],
+            ..trace
+        })
+    });
+    let proved = percent(&stories, is_proved);
+    println!("{proved}% are proved");
+    assert!(proved >= 10, "only {proved}% are proved");
+}
+
+#[test]
+fn nor_when_one_source_has_set_its_clock_by_fast_nodes_and_the_others_have_not() {
+    check(|seed, rng| {
+        let mut unmeasured = Vec::from_iter([0, 2, 3, 4].map(SwitchId));
+        unmeasured.remove(rng.random_range(0..3));
+        let nodes_skews_us = vec![(0, SKEWS_US.choose(rng).unwrap().abs())];
+        honest_story(&Trace { nodes_skews_us, measures: true, unmeasured, ..migration(seed, rng) })
+    });
+}
+
+#[test]
 fn an_untimed_change_leaves_lagging_reports_about_other_packets_proved() {
     let changes = [("a", "b", 300.0, 300.0), ("b", "a", 600.0, 601.0), ("b", "out", 900.0, 901.0)];
     let mut trace = Trace { nodes_skews_us: vec![(0, 2_000_000)], ..trace(&[], &changes) };

@@ -96,6 +96,9 @@ fn no_miss_is_silent_and_no_withdrawal_is_taken_back() {
             let trace = Trace { failovers_us, ..stalled(seed) };
             let log = trace.run(Settings::default());
             let (story, failovers_us) = (told(&trace, &log), &trace.failovers_us);
+            // Only a resync leaves anything unknown for good.
+            let has_resync = trace.changes.iter().any(|it| it.0.resync);
+            assert!(has_resync || !story.contains("expired"), "{seed}: {story}");
             let flaw =
                 flaw(&trace, &log).map(|it| format!("{seed} {failovers_us:?}: {it}: {story}"));
             (flaw, story)

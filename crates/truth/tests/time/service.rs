@@ -71,6 +71,10 @@ pub struct Trace {
     pub nodes_skews_us: Vec<(u64, i64)>,
     /// The sources have set their clocks by the nodes' at the start, and say so.
     pub measures: bool,
+    /// But not these.
+    pub unmeasured: Vec<SwitchId>,
+    /// When each sets its clock again, if it does.
+    pub remeasures_us: BTreeMap<SwitchId, u64>,
     pub backlog: Backlog,
 }
 
@@ -372,6 +376,16 @@ impl Trace {
         begun.map_or(0, |it| it.1)
     }
 
+    fn source_time_us(&self, switch: SwitchId, true_us: u64) -> u64 {
+        let again_us = self.remeasures_us.get(&switch).map(|it| START_US + it);
+        let skew_us = self.nodes_skew_us(again_us.filter(|&it| it <= true_us).unwrap_or(START_US));
+        true_us.saturating_add_signed(if self.is_measured(switch) { skew_us } else { 0 })
+    }
+
+    fn is_measured(&self, switch: SwitchId) -> bool {
+        self.measures && !self.unmeasured.contains(&switch)
+    }
+
     fn engine(&self, range: KeyRange) -> Engine {
         let mut engine = Engine::with_settings(self.network.clone(), range.into(), self.sizes);
         self.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
@@ -415,7 +429,6 @@ impl Trace {
         }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
-        let measured_us = if self.measures { self.nodes_skew_us(START_US) } else { 0 };
         let rewind_us = self.first_rewind_us.unwrap_or(settings.rewind_us);
         let mut service = Service::start(
             self,
@@ -444,7 +457,10 @@ impl Trace {
                 lanes[change.switch.index()].pop_front();
                 last_seqs[change.switch.index()] = change.seq;
                 sent.push(Change {
-                    time_us: change.time_us.map(|time_us| time_us + START_US as i64 + measured_us),
+                    time_us: change.time_us.map(|it| {
+                        self.source_time_us(change.switch, START_US.saturating_add_signed(it))
+                            as i64
+                    }),
                     ..change.clone()
                 });
             }
@@ -483,11 +499,11 @@ impl Trace {
                     let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))
                 });
-                let time_us = time_us.saturating_add_signed(measured_us);
+                let time_us = self.source_time_us(switch, time_us);
                 let has_lost_one = self.lost_us.get(&switch).is_some_and(|&it| it <= trace_us);
                 Progress {
                     sign_off: now_us >= sign_off_us,
-                    is_measured: self.measures,
+                    is_measured: self.is_measured(switch),
                     ..Progress::new(switch, time_us, last_seqs[index].max(Seq(has_lost_one.into())))
                 }
             };
