@@ -365,6 +365,18 @@ fn a_file_that_is_not_in_seq_order_passes_again_with_no_key() {
     assert!(again.iter().all(|it| it["undone"] != true), "it is called undone");
 }
 
+/// Copies are looked up some hundreds at a time, and a higher `seq` that has had its answer excuses no lower one.
+#[test]
+#[should_panic = "it is called undone"]
+fn known_issue_and_so_does_a_long_one() {
+    let cluster = Cluster::fabric(&[]);
+    let file =
+        String::from_iter((1..=600).rev().map(|it| via(it, ["up1", "up2"][it as usize % 2])));
+    let submit = || cluster.run("submit", &["--if-safe", "-"], &file);
+    submit().exits(0);
+    assert!(submit().json().iter().all(|it| it["undone"] != true), "it is called undone");
+}
+
 #[test]
 fn a_held_line_that_comes_again_and_is_refused_holds_up_no_later_one() {
     let cluster = Cluster::fabric(&[]);
