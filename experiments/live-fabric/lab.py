@@ -268,7 +268,9 @@ def write_frr_files(router: str) -> None:
     if router in LEAVES:
         rack = router[-1]
         bgp += f" address-family ipv4\n  network 10.1.{rack}.0/24\n  network 10.0.1.{rack}/32\n"
-    zebra = "fpm address 127.0.0.1\n" if router == FPM_ROUTER else ""
+    # Otherwise zebra may reuse a group from which the kernel has dropped a shut link's next hop.
+    zebra = "zebra nexthop-group keep 1\n"
+    zebra += "fpm address 127.0.0.1\n" * (router == FPM_ROUTER)
     Path(router).mkdir()
     Path(router).chmod(0o777)
     for daemon, text in zip(DAEMONS, [zebra, "", bgp], strict=True):

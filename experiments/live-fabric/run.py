@@ -59,6 +59,7 @@ class Scenes:
             while not future.done():
                 self.controller.work(1)
         self.lab.until_whole()
+        self.controller.work(5)
         until_traces_agree(self.lab)
         self.controller.take_all_back()
 
@@ -182,10 +183,7 @@ class Scenes:
             self.controller.work(8)
             self.lab.must("log", "backup", "--config", "cluster.toml", "backup-well")
             self.controller.work(8)
-            self.restore("backup-well", LOG_NODES, lambda: None)
-            until_traces_agree(self.lab)
-            self.controller.work(8)
-            self.controller.take_all_back()
+            self.work_through(lambda: self.restore("backup-well", LOG_NODES, lambda: time.sleep(2)))
 
     def scene_restore_amid_an_outage(self) -> None:
         with self.paging_only(BLIND, FAULT):
@@ -205,7 +203,7 @@ class Scenes:
         """The far end's report of the shut must not come after the record has opened the link."""
         with self.paging_only():
             self.drain("leaf1", "up1", True)
-            until("it is drained", lambda: "down1" not in self.lab.must("show", "spine1").split())
+            until("it is drained", lambda: "10.1.1.0/24" not in self.lab.must("show", "spine1"))
             self.lab.must("switch", "agentless", "--reason", "the controller reports it", "spine1")
             self.lab.kill("spine1/agent")
             self.lab.must("switch", "retire", "--reason", "its agent is gone", "spine1")
