@@ -32,4 +32,8 @@ The ruling was to call the alarm only suspected while the unshut is pending, whi
 gated until that agent has seen the link go down, or 30 s have passed (`gate/src/shuts.rs`). That leaves a shut that is installed later than that, a failover between the two steps, and
 a plan that is recorded without the gate.
 
+Real routers then showed that this missed a switch whose agent was gone for good: only shuts of switches that had never had one were noted. Reading it for that showed two more.
+An agent at the near end confirms the shut, but a slow far end can still report it after the plan's last steps. And if both ends were shut through the gate, the far agent confirms its end with no report,
+so the unshut waited the whole 30 s. Now one rule holds for every switch: a shut stands unfollowed until the link's other end is recorded as down, by anyone.
+
 `cluster/tests/fleet/pending.rs` has the tests. All nine failed with the checks switched off, and the random one passed 1,500 seeds.

@@ -62,7 +62,7 @@ impl<T: Clone> Gate<T> {
                 (Fate::Placed, overtaking) => {
                     overtaking.iter_mut().for_each(|it| it.overtaken.add(entry.ranges()));
                     ahead.push(&entry.candidate);
-                    self.pending.handle_passed(&entry.candidate.step, view.now_us);
+                    self.pending.handle_passed(&entry.candidate, view);
                     let narrows_checks = self.port_checks.are_narrowed_by(&entry.candidate.step);
                     passed.push((entry.candidate, Some(entry.judgement)));
                     // The next must be checked against what this one leaves.

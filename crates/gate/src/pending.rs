@@ -15,15 +15,15 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use hopcheck_model::json::Malformed;
 use hopcheck_model::{
-    Action, Change, Judgement, Name, Network, Op, Port, PortSet, Prefix, Reason, Seq, Step,
-    SwitchId, Verdict, VrfId, Written,
+    Action, Change, Judgement, Name, Network, Op, PortSet, Prefix, Reason, Seq, Step, SwitchId,
+    Verdict, VrfId, Written,
 };
 use hopcheck_order::{Progress, Sequencer};
 
 use crate::agents::Agents;
 use crate::candidate::Candidate;
 use crate::queue::Awaited;
-use crate::shuts::Shuts;
+use crate::shuts::{End, LinkChange, Shuts};
 use crate::{Gate, View};
 
 /// How long a candidate waits for an agent.
@@ -214,7 +214,7 @@ impl Pending {
 
     /// Call this for every step that gets a position. An undo and an untimed report don't wait here,
     /// but are pending like a gated change.
-    pub fn handle_placed(&mut self, step: &Step, now_us: u64) {
+    pub fn handle_placed(&mut self, step: &Step, network: &Network, now_us: u64) {
         for change in &step.changes {
             if change.is_an_agents_resync() {
                 let first = || Router::unseen_through(change.seq, 0);
@@ -227,29 +227,30 @@ impl Pending {
                 Some(router) if change.seq <= router.last_gated => {}
                 Some(router) if change.time_us.is_some() => {
                     router.busy_at = router.busy_at.max(change.seq);
-                    self.shuts.handle_agents_report(change);
+                    self.shuts.handle_recorded(change, network, None);
                 }
-                _ => self.add(change, now_us),
+                _ => self.add(change, network, now_us),
             }
         }
     }
 
     /// The step has passed, and takes a position ahead of any that is decided after it.
-    pub(crate) fn handle_passed(&mut self, step: &Step, now_us: u64) {
-        for change in &step.changes {
-            self.add(change, now_us);
+    pub(crate) fn handle_passed<T>(&mut self, candidate: &Candidate<T>, view: &View<T>) {
+        for change in candidate.changes() {
+            self.add(change, candidate.network(view), view.now_us);
             if let Some(router) = self.routers.get_mut(&change.switch) {
-                (router.last_gated, router.last_gated_us) = (change.seq, now_us);
+                (router.last_gated, router.last_gated_us) = (change.seq, view.now_us);
             }
         }
     }
 
-    fn add(&mut self, change: &Change, now_us: u64) {
-        let has_agents = !self.routers.is_empty();
-        match self.routers.get_mut(&change.switch) {
-            Some(router) => router.add(change, now_us),
-            None if has_agents => self.shuts.handle_recorded(change, now_us),
-            None => {}
+    fn add(&mut self, change: &Change, network: &Network, now_us: u64) {
+        if self.routers.is_empty() {
+            return;
+        }
+        self.shuts.handle_recorded(change, network, Some(now_us));
+        if let Some(router) = self.routers.get_mut(&change.switch) {
+            router.add(change, now_us);
         }
     }
 
@@ -275,25 +276,26 @@ impl Pending {
         let own = |change: &Change| {
             Some(Delay { switch: change.switch, cause: self.own_cause(change, view)? })
         };
-        let shut = |(switch, port): (SwitchId, &Name)| {
+        let shut = |(switch, port): End| {
             let router = self.router(switch, view)?;
-            let earlier = router.multipath_by(port).filter(|&it| router.awaits(it, switch, view));
+            let earlier = router.multipath_by(&port).filter(|&it| router.awaits(it, switch, view));
             let mut with_it = candidate.changes().iter().filter(|it| it.switch == switch);
-            let uses_it = |op| multipath_of(op).is_some_and(|it| it.contains(port));
+            let uses_it = |op| multipath_of(op).is_some_and(|it| it.contains(&port));
             let seq = earlier.or_else(|| Some(with_it.find(|it| it.ops.iter().any(uses_it))?.seq));
-            Some(Delay { switch, cause: Cause::Shuts(port.clone(), seq?) })
+            Some(Delay { switch, cause: Cause::Shuts(port, seq?) })
         };
-        let opened = |[near, far]: [(SwitchId, &Name); 2]| {
+        let opened = |LinkChange { near, far, .. }| {
             self.router(far.0, view).filter(|_| view.sequencer.reports_progress(far.0))?;
-            let [near, far] = [near, far].map(|(switch, port)| (switch, port.clone()));
-            let since_us = self.shuts.unseen_since_us(&near, &far)?;
+            let since_us = self.shuts.unfollowed_since_us(&near)?;
             let is_awaited = view.now_us < since_us + UNCONFIRMED_US;
             is_awaited.then_some(Delay { switch: far.0, cause: Cause::Reopens(far.1) })
         };
-        let links = |up| links_set(&candidate.step, up, candidate.network(view));
+        let (changes, network) = (candidate.changes().iter(), candidate.network(view));
+        let links = changes.flat_map(|it| LinkChange::all_of(it, network));
+        let (unshuts, shuts): (Vec<_>, Vec<_>) = links.partition(|it| it.up);
         (candidate.changes().iter().find_map(own))
-            .or_else(|| links(false).flatten().find_map(shut))
-            .or_else(|| links(true).find_map(opened))
+            .or_else(|| shuts.into_iter().flat_map(|it| [it.near, it.far]).find_map(shut))
+            .or_else(|| unshuts.into_iter().find_map(opened))
     }
 
     fn own_cause<T>(&self, change: &Change, view: &View<T>) -> Option<Cause> {
@@ -389,19 +391,4 @@ fn multipath_of(op: &Op) -> Option<&PortSet> {
         Some(Action::Ports(ports)) if op.route().is_some() && ports.len() > 1 => Some(ports),
         _ => None,
     }
-}
-
-/// The links that the step opens, or those that it shuts. The end that it names comes first.
-fn links_set<'a>(
-    step: &'a Step,
-    opens: bool,
-    network: &'a Network,
-) -> impl Iterator<Item = [(SwitchId, &'a Name); 2]> {
-    step.ops().filter_map(move |(switch, op)| match op {
-        Op::SetPort { port, up } if *up == opens => match network.switch(switch).ports.get(port)? {
-            Port::Link { peer, peer_port } => Some([(switch, port), (*peer, peer_port)]),
-            Port::Edge => None,
-        },
-        _ => None,
-    })
 }

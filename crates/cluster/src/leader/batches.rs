@@ -124,7 +124,7 @@ impl Leader {
         judged: Option<Judgement>,
     ) {
         self.gating.gate.handle_placed(placed.position, &placed.step, &self.targets);
-        self.gating.gate.pending.handle_placed(&placed.step, self.now_us);
+        self.gating.gate.pending.handle_placed(&placed.step, &self.network, self.now_us);
         self.entangle(&mut placed.step);
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
         self.gating.blind.handle_placed(&placed.step, self.now_us);

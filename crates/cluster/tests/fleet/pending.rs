@@ -22,6 +22,7 @@ struct Lab {
     world: World,
     /// What the agent says at each tick, but for the time.
     says: Progress,
+    s2_says: Progress,
 }
 
 impl Lab {
@@ -31,18 +32,20 @@ impl Lab {
     }
 
     fn saying(says: Progress) -> Self {
-        let mut lab = Self { world: ring_world(), says };
-        let ticket = lab.claim(1);
+        let s2_says = Progress::new(SwitchId(2), 0, Seq(0));
+        let mut lab = Self { world: ring_world(), says, s2_says };
+        let ticket = lab.claim(1, 1);
         lab.wait_for(ticket);
         lab.ticks(5);
         lab
     }
 
     /// An agent's resync, which leaves the base as it is.
-    fn claim(&mut self, seq: u64) -> usize {
+    fn claim(&mut self, switch: usize, seq: u64) -> usize {
         let ops = [r#"{"op": "clear"}"#, r#"{"op": "set_interfaces", "interfaces": []}"#];
-        let claim = self.world.change("s1", &format!(r#""seq": {seq}, "resync": true,"#), &ops);
-        let base = crate::ring::Ring::new(0).base.swap_remove(1);
+        let more = format!(r#""seq": {seq}, "resync": true,"#);
+        let claim = self.world.change(&format!("s{switch}"), &more, &ops);
+        let base = crate::ring::Ring::new(0).base.swap_remove(switch);
         let ops = claim.ops.into_iter().chain(base.ops).collect();
         self.report(Change { ops, ..claim })
     }
@@ -61,8 +64,9 @@ impl Lab {
     fn ticks(&mut self, count: usize) {
         for _ in 0..count {
             let time_us = self.world.leader.now_us();
-            let others = [0, 2, 3].map(|it| Progress::new(SwitchId(it), time_us, Seq(0)));
-            let all = others.into_iter().chain([Progress { time_us, ..self.says }]).collect();
+            let others = [0, 3].map(|it| Progress::new(SwitchId(it), time_us, Seq(0)));
+            let scripted = [self.says, self.s2_says].map(|it| Progress { time_us, ..it });
+            let all = [others, scripted].concat();
             self.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
             self.world.tick();
         }
@@ -174,7 +178,7 @@ fn an_agent_that_died_amid_a_burst_does_not_keep_the_next_one_busy() {
         let mut lab = Lab::new();
         (lab.says.last_seq, lab.says.is_quiet) = (Seq(9), was_quiet);
         lab.ticks(1);
-        let ticket = lab.claim(2);
+        let ticket = lab.claim(1, 2);
         lab.confirm(2);
         lab.says.is_quiet = true;
         lab.wait_for(ticket);
@@ -250,6 +254,37 @@ fn a_link_is_opened_again_only_once_the_agent_at_its_far_end_has_seen_it_shut() 
             lab.ticks(30 * SECOND);
         }
         assert!(lab.gates("s2", &port("left", true)));
+    }
+}
+
+#[test]
+fn so_is_one_that_was_shut_where_an_agent_runs_or_has_run() {
+    let mut lab = Lab::new();
+    let ticket = lab.claim(2, 1);
+    lab.s2_says = Progress { switch: SwitchId(2), ..lab.says };
+    lab.wait_for(ticket);
+    assert!(shut_whatever_it_breaks(&mut lab, "s2", "left"));
+    (lab.s2_says.last_seq, lab.s2_says.installed) = (Seq(2), Some(Seq(2)));
+    assert!(!lab.gates("s2", &port("left", true)), "s1 has yet to lose its carrier");
+    let report = lab.report(lab.world.change("s1", r#""seq": 2,"#, &[&port("right", false)]));
+    lab.confirm(2);
+    lab.wait_for(report);
+    assert!(lab.gates("s2", &port("left", true)));
+}
+
+/// The agent then confirms its end's shut, and so never reports it.
+#[test]
+fn a_link_that_was_shut_at_both_ends_is_opened_in_either_order() {
+    let orders = [[("s1", "right"), ("s2", "left")], [("s2", "left"), ("s1", "right")]];
+    for (shuts, unshuts) in orders.into_iter().flat_map(|a| orders.map(|b| (a, b))) {
+        let mut lab = Lab::new();
+        let [(first, its_port), (second, other_port)] = shuts;
+        assert!(shut_whatever_it_breaks(&mut lab, first, its_port));
+        assert!(lab.gates(second, &port(other_port, false)));
+        lab.confirm(2);
+        for (switch, name) in unshuts {
+            assert!(lab.gates(switch, &port(name, true)), "{shuts:?}, {unshuts:?}");
+        }
     }
 }
 
