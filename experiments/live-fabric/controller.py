@@ -6,8 +6,20 @@ import shutil
 from collections import Counter
 from pathlib import Path
 
-from lab import FPM_ROUTER, HOST_BYTES, RACKS, ROUTERS, Json, Lab
-from lab import configure, gateway_of, links_of, say, sh, until
+from lab import (
+    FPM_ROUTER,
+    HOST_BYTES,
+    RACKS,
+    ROUTERS,
+    Json,
+    Lab,
+    configure,
+    gateway_of,
+    links_of,
+    say,
+    sh,
+    until,
+)
 from pings import lost_flows
 
 
@@ -19,6 +31,7 @@ class Controller:
         # The lines of FRR's configuration, or none for a route that went straight to the kernel.
         self.routes: dict[tuple[str, str], list[str]] = {}
         self.denies: list[tuple[str, str]] = []
+        self.shuts: set[tuple[str, str]] = set()
 
     def submit(self, line: str, what: str) -> Json:
         """Returns the verdict. Under one key, a line is sent until it is decided."""
@@ -50,9 +63,9 @@ class Controller:
         lost = [it for it in lost_flows() if it.dst not in denied]
         assert not lost, f"a wrong `safe`: {lost}"
 
-    def work(self, steps: int) -> None:
+    def work(self, steps: int, routers: list[str] = ROUTERS) -> None:
         for _ in range(steps):
-            router, rack = self.random.choice(ROUTERS), self.random.choice(RACKS)
+            router, rack = self.random.choice(routers), self.random.choice(RACKS)
             links, byte = links_of(router), self.random.choice(HOST_BYTES[1:])
             draw = self.random.random()
             if draw < 0.55:
@@ -63,7 +76,8 @@ class Controller:
             elif draw < 0.65 and self.routes:
                 has_passed = self.unroute(*self.random.choice(sorted(self.routes)))
             elif draw < 0.75:
-                has_passed = self.set_port(router, self.random.choice(links), up=False)
+                port = self.random.choice(links)
+                has_passed = self.set_port(router, port, up=(router, port) in self.shuts)
             elif draw < 0.9 or not self.denies:
                 has_passed = self.deny(router, f"10.1.{rack}.{byte}")
             else:
@@ -75,19 +89,24 @@ class Controller:
         """A step that is unsafe now may be safe after the others."""
 
         def is_done() -> bool:
+            for router, port in sorted(self.shuts):
+                self.set_port(router, port, up=True)
             for router, dst in self.denies[::-1]:
                 self.undeny(router, dst)
             for router, dst in list(self.routes)[::-1]:
                 self.unroute(router, dst)
-            return not self.denies and not self.routes
+            return not (self.shuts or self.denies or self.routes)
 
         until("the controller's rules are gone", is_done)
         self.must_lose_nothing()
 
     def route(self, router: str, dst: str, ports: list[str]) -> bool:
-        """A route that is there already is withdrawn instead."""
+        """A route that is there already is withdrawn instead. None goes by a dead link."""
         if (router, dst) in self.routes:
             return self.unroute(router, dst)
+        links = sh(router, "ip -brief link").splitlines()
+        if any(it.startswith(tuple(ports)) and " UP " not in it for it in links):
+            return False
         action = {"ports": sorted(ports)} if ports else "discard"
         if not self.passes(router, {"op": "set_route", "dst": dst, "action": action}):
             return False
@@ -109,7 +128,7 @@ class Controller:
             configure(router, *[f"no {it}" for it in lines])
             until("FRR removes it", lambda: not sh(router, f"ip route show {dst}"))
         else:
-            sh(router, f"ip route del {dst}")
+            sh(router, f"ip route flush exact {dst}")
         return True
 
     def gate_port(self, router: str, port: str, up: bool) -> bool:
@@ -120,6 +139,7 @@ class Controller:
         if not self.gate_port(router, port, up):
             return False
         sh(router, f"ip link set dev {port} {'up' if up else 'down'}")
+        (self.shuts.discard if up else self.shuts.add)((router, port))
         return True
 
     def deny(self, router: str, dst: str) -> bool:

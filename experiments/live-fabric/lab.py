@@ -1,7 +1,7 @@
 """Three leaves under two spines that run FRR, a cluster with TLS, and a webhook receiver.
 
-Host N has 10.1.N.10, and an address in each other /26 of its subnet. The link between leaf L and
-spine S is 10.2.LS.0/31, with the spine at `.0`. The cluster is on the routers' management network.
+Host N has an address in each /26 of 10.1.N.0/24. The link between leaf L and spine S is
+10.2.LS.0/31, with the spine at `.0`. The cluster is on the routers' management network.
 """
 
 import atexit
@@ -22,6 +22,8 @@ PLANES = [1, 2]
 LEAVES = [f"leaf{it}" for it in RACKS]
 ROUTERS = LEAVES + [f"spine{it}" for it in PLANES]
 HOST_BYTES = [10, 70, 130, 200]
+# Each flow is sent from all of these, so that it takes several of its paths.
+SOURCE_BYTES = [10, 11, 12]
 FPM_ROUTER = "spine2"
 DAEMONS = ["zebra", "staticd", "bgpd"]
 OFFICE = "192.168.0.254"
@@ -151,7 +153,9 @@ class Lab:
         for router in ROUTERS:
             self.must("certs", "--config", "cluster.toml", "--client", router, "--switches", router)
             self.start_agent(router)
-        until("each agent reports", lambda: all(os.stat(f"{it}/agent.out").st_size for it in ROUTERS))
+        until(
+            "each agent reports", lambda: all(os.stat(f"{it}/agent.out").st_size for it in ROUTERS)
+        )
         self.until_whole()
         self.pager = Pager()
         self.must("alerts", "--webhook", "http://127.0.0.1:9000/hook", "--after", "5s")
@@ -244,7 +248,7 @@ def wire() -> None:
         sh(None, f"ip netns add h{rack}")
         cable((leaf, "host", f"10.1.{rack}.1/24"), (f"h{rack}", "eth", f"10.1.{rack}.10/24"))
         sh(f"h{rack}", f"ip link set lo up; ip route add default via 10.1.{rack}.1")
-        for byte in HOST_BYTES[1:]:
+        for byte in HOST_BYTES[1:] + SOURCE_BYTES[1:]:
             sh(f"h{rack}", f"ip addr add 10.1.{rack}.{byte}/24 dev eth")
         sh(leaf, f"ip addr add 10.0.1.{rack}/32 dev lo")
         for plane in PLANES:

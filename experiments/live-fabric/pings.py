@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-from lab import HOST_BYTES, RACKS, Lab, inside, until
+from lab import HOST_BYTES, RACKS, SOURCE_BYTES, Lab, inside, until
 
 
 class Flow(NamedTuple):
@@ -21,8 +21,11 @@ POOL = ThreadPoolExecutor(len(FLOWS))
 
 
 def is_answered(flow: Flow) -> bool:
-    ping = [*inside(f"h{flow.rack}"), "ping", "-c1", "-W0.4", flow.dst]
-    return any(subprocess.run(ping, capture_output=True).returncode == 0 for _ in range(2))
+    sources = [f"10.1.{flow.rack}.{it}" for it in SOURCE_BYTES]
+    pings = [f"ping -c1 -W0.4 -I {it} {flow.dst}" for it in sources]
+    script = " && ".join(f"{{ {it} || {it}; }}" for it in pings)
+    command = [*inside(f"h{flow.rack}"), "sh", "-c", script]
+    return subprocess.run(command, capture_output=True).returncode == 0
 
 
 def lost_flows() -> set[Flow]:

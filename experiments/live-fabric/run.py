@@ -3,8 +3,9 @@
 
     sudo experiments/live-fabric/run.py target/debug/hopcheck /tmp/fabric [--seed N] [SCENE...]
 
-It needs FRR, nftables, iproute2 and ping, and runs in namespaces of its own. The folder must be new,
-and is left with each process's output. It fails on a wrong `safe`, a false page or a missing one.
+It needs FRR, nftables, iproute2 and ping, and runs in namespaces of its own. The folder must be
+new, and is left with each process's output. It fails on a wrong `safe`, a false page or a missing
+one. All the scenes take about seven minutes.
 """
 
 import argparse
@@ -19,8 +20,22 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from controller import Controller
-from lab import DAEMONS, FPM_ROUTER, LOG_NODES, NODES, Lab
-from lab import bgp_of, configure, gateway_of, has_converged, say, sh, until
+from lab import (
+    DAEMONS,
+    FPM_ROUTER,
+    LOG_NODES,
+    NODES,
+    PLANES,
+    RACKS,
+    Lab,
+    bgp_of,
+    configure,
+    gateway_of,
+    has_converged,
+    say,
+    sh,
+    until,
+)
 from pings import lost_flows, until_traces_agree
 
 FAULT, BLIND, UNMODELLED = "HopcheckFault", "HopcheckBlindSpot", "HopcheckUnmodelled"
@@ -72,7 +87,8 @@ class Scenes:
         while time.monotonic() < end:
             assert self.pager.fires(FAULT), "an alert ended amid its outage"
             time.sleep(0.05)
-        assert lost_flows() and self.lab.run("faults").returncode == 1
+        assert lost_flows()
+        assert self.lab.run("faults").returncode == 1
 
     def must_resolve(self) -> None:
         until("no ping is lost", lambda: not lost_flows())
@@ -118,8 +134,26 @@ class Scenes:
             self.controller.work(10)
             time.sleep(PAGES_DUE_S)
             self.controller.take_all_back()
-            until("the unshut passes", lambda: self.controller.set_port("leaf1", "up1", up=True))
             self.drain("leaf1", "up1", False)
+
+    def scene_shuts_under_routes(self) -> None:
+        """BGP has left the link, but the controller's routes may still use it."""
+        draw = self.controller.random
+        with self.paging_only():
+            for _ in range(5):
+                rack, plane = draw.choice(RACKS), draw.choice(PLANES)
+                ends = [(f"leaf{rack}", f"up{plane}"), (f"spine{plane}", f"down{rack}")]
+                self.drain(*ends[0], True)
+                until_traces_agree(self.lab)
+                self.controller.work(6, [ends[0][0]])
+                for router, port in draw.sample(ends, 2):
+                    if (router, port) not in self.controller.shuts:
+                        self.controller.set_port(router, port, up=False)
+                    self.controller.must_lose_nothing()
+                    self.controller.work(3, [router])
+                self.controller.take_all_back()
+                self.drain(*ends[0], False)
+                until("BGP converges", has_converged)
 
     def scene_agents_restart(self) -> None:
         def restart_agents() -> None:
