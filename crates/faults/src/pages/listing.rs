@@ -318,7 +318,7 @@ impl Pages {
             let told = telling.get(&id).map_or(&[][..], Vec::as_slice);
             if told.iter().any(|it| it.is_as_grave_as(&sample)) {
                 let mut new = sample.growth(earlier.get(&id).map_or(&[], Vec::as_slice), network);
-                new.retain(|own| told.iter().all(|it| !it.sample.shows(own)));
+                new.retain(|own| told.iter().all(|it| !it.sample.includes(own, network)));
                 self.samples.extend(new.into_iter().take(SAMPLES_PER_CAUSE));
                 continue;
             }

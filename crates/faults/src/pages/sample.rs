@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Blast, End, Family, Fault, Footprint, Header, KeyRange, Kind, Match, Moment, Name, NamedHeader,
-    Network, Op, Position, Prefix, Row, Scope, Violation, Waiver,
+    Blast, End, Family, Fault, Footprint, Header, Key, KeyRange, Kind, Match, Moment, Name,
+    NamedHeader, Network, Op, Position, Prefix, Row, Scope, Violation, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +138,12 @@ impl Sample {
         own.topic() == other.fault.witness.topic()
             && (own.header == *header
                 || own.header.vrf == header.vrf && whole.any(|it| it.holds(family, dst)))
+    }
+
+    /// The same, or the other's header lies in its part, as under a longer route elsewhere.
+    pub fn includes(&self, other: &Sample, network: &Network) -> bool {
+        let header = other.header().resolve(network);
+        self.shows(other) || header.is_some_and(|it| self.part.holds(Key::of(&it)))
     }
 
     /// Whether the match has any of its destinations.

@@ -489,3 +489,26 @@ fn a_waiver_that_retires_one_prefix_of_a_change_leaves_the_other_to_page_under_i
         assert!(listed.iter().any(|it| it.pages && scene.leader.paged("fault").contains(&*it.id)));
     }
 }
+
+#[test]
+fn a_longer_route_inside_a_withdrawn_one_is_no_second_outage() {
+    let (mut scene, rack) = (Scene::new(Settings::default()), "10.9.0.0/24");
+    for (switch, ports) in
+        [("tor2", &["h"][..]), ("spine1", &["t2"]), ("spine2", &["t2"]), ("tor1", &["up1", "up2"])]
+    {
+        scene.lead(switch, rack, ports);
+    }
+    scene.world.submit("tor2", vec![route("10.9.0.1", "deliver".into())]);
+    assert_eq!(scene.settle(), 0);
+    // The verdicts page before a sweep lists both destinations.
+    scene.leader.is_overtaxed = true;
+    // This one is left to the sweep, which traces the longer route's loss back to it.
+    let unmodelled = json!({"op": "delete_unmodelled", "id": "u"});
+    scene.world.submit("spine1", vec![unroute(rack), unmodelled]);
+    for switch in ["tor1", "spine2"] {
+        scene.world.submit(switch, vec![unroute(rack)]);
+    }
+    assert_eq!(scene.settle(), 1);
+    scene.leader.is_overtaxed = false;
+    assert_eq!(scene.settle(), 1);
+}
