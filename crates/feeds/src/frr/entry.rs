@@ -142,8 +142,12 @@ impl<'a> Rivals<'a> {
         let find = |is_it: fn(&Entry) -> bool| self.entries.iter().copied().find(|it| is_it(it));
         let chosen = find(|it| it.dest_selected).or_else(|| find(|it| it.selected));
         let Some(chosen) = chosen.filter(|it| it.distance < UNUSABLE || self.holds(it)) else {
-            let left = find(|it| it.installed && it.distance < UNUSABLE)?;
-            return Some((left, Target::unmodelled("FRR has it installed, but not selected")));
+            let mut all = self.entries.iter().copied();
+            let left = all.find(|it| it.may_be_held(device) && it.distance < UNUSABLE)?;
+            return Some((
+                left,
+                Target::unmodelled("FRR hasn't selected it, but the kernel may hold it"),
+            ));
         };
         let target = match () {
             () if !self.holds(chosen) => Target::unmodelled(NOT_INSTALLED),
@@ -151,7 +155,7 @@ impl<'a> Rivals<'a> {
         };
         let may_win = |other: &&Entry| {
             !std::ptr::eq(*other, chosen)
-                && other.installed
+                && other.may_be_held(device)
                 && !other.is_an_interfaces()
                 // Zebra's own routes replace each other.
                 && (other.is_the_kernels() || chosen.is_the_kernels())
@@ -177,6 +181,12 @@ impl Entry {
     /// Zebra has learnt it from the kernel, and not put it there.
     pub fn is_the_kernels(&self) -> bool {
         self.protocol == "kernel" || self.is_an_interfaces()
+    }
+
+    /// The kernel keeps its own routes whatever zebra thinks of them, until their ports go down.
+    fn may_be_held(&self, device: &Device) -> bool {
+        self.installed
+            || self.protocol == "kernel" && self.nexthops.iter().any(|it| !it.is_down(device))
     }
 
     fn is_an_interfaces(&self) -> bool {
@@ -233,8 +243,7 @@ impl Entry {
         let is_active =
             |it: &FrrHop| it.active || !says_active && it.flags.is_none_or(|it| it & ACTIVE != 0);
         let used = Vec::from_iter(all.iter().copied().filter(|it| it.fib && is_active(it)));
-        let is_down =
-            |hop: &FrrHop| hop.interface_name.as_ref().is_some_and(|it| !device.is_up(it));
+        let is_down = |hop: &FrrHop| hop.is_down(device);
         let makes_no_difference = |hop: &FrrHop| {
             used.iter().any(|it| it.leads_like(hop)) || is_down(hop) && !hop.link_down
         };
@@ -246,6 +255,12 @@ impl Entry {
                 && used.iter().all(|it| is_down(it) && !it.link_down) =>
             {
                 Err("its ports are down, so the kernel may have dropped it")
+            }
+            // It drops a next hop whose port is shut, but goes on using one that has only lost its carrier.
+            None if self.protocol == "kernel"
+                && used.iter().any(|it| is_down(it) && !it.link_down) =>
+            {
+                Err("one of its ports is down, and the kernel may still use that")
             }
             None if used.iter().all(|it| it.link_down && !is_down(it)) => {
                 Err("FRR marks its links down, which no other dump does")
@@ -284,6 +299,10 @@ impl Entry {
 }
 
 impl FrrHop {
+    fn is_down(&self, device: &Device) -> bool {
+        self.interface_name.as_ref().is_some_and(|it| !device.is_up(it))
+    }
+
     /// As a `duplicate` does, which zebra leaves out.
     fn leads_like(&self, other: &FrrHop) -> bool {
         (&self.interface_name, &self.ip, &self.labels, self.unreachable)

@@ -32,7 +32,7 @@ const READ: [&str; 18] = [
 ];
 
 /// How the names of APPL_DB's tables begin that have no say in where a routed packet goes.
-const HARMLESS: [&str; 48] = [
+const HARMLESS: [&str; 57] = [
     // Bridging within a VLAN.
     "FDB_",
     "STP_",
@@ -57,12 +57,21 @@ const HARMLESS: [&str; 48] = [
     "PORT_TABLE_PEER",
     "MGMT_PORT",
     "LLDP_",
+    "DSCP_TO_TC_MAP",
+    "DOT1P_TO_TC_MAP",
+    "TC_TO_",
+    "MAP_PFC_",
+    "PORT_QOS_MAP",
+    "QUEUE_TABLE",
+    "SCHEDULER_",
+    "WRED_",
     // Protocols, and packets for the switch itself.
     "COPP_",
     "BFD_",
     "ICMP_ECHO",
     "BGP_",
     "NEIGH_RESOLVE",
+    "NEIGH_FAILED",
     "SEND_TO_INGRESS",
     "SAG_",
     "TUNNEL_DECAP",

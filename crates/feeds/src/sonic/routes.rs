@@ -148,9 +148,6 @@ fn leaves<'a>(applied: &'a Database, row: &'a Row, depth: usize) -> Result<Vec<&
     if let Some((name, _)) = row.0.iter().find(|it| !is_known(it)) {
         return Err(format!("it has {name:?}"));
     }
-    if row.list("mpls_nh").iter().any(|it| !matches!(*it, "na" | "")) {
-        return Err("it pushes a label".into());
-    }
     let groups = row.list("nexthop_group");
     if groups.is_empty() {
         return Ok(vec![row]);
@@ -198,10 +195,11 @@ fn target(
         let is_skipped = route.list("ifname").into_iter().any(is_the_cpus);
         return Ok((!is_skipped).then_some(Target::Discard));
     }
-    let (mut hops, mut vnis) = (Vec::new(), Vec::new());
+    let (mut hops, mut vnis, mut labels) = (Vec::new(), Vec::new(), Vec::new());
     for row in leaves(applied, route, 0)? {
         hops.extend(listed_hops(row)?);
         vnis.extend(row.list("vni_label"));
+        labels.extend(row.list("mpls_nh"));
     }
     let standbys = match route.get("primary_nh_count") {
         count if count.is_empty() || has_group => Vec::new(),
@@ -209,9 +207,13 @@ fn target(
             let count = count.parse().ok().filter(|it| (1..=hops.len()).contains(it));
             let count = count.ok_or("orchagent refuses its count of primary next hops")?;
             vnis.truncate(count);
+            labels.truncate(count);
             hops.split_off(count)
         }
     };
+    if labels.iter().any(|it| !matches!(*it, "na" | "")) {
+        return Err("it pushes a label".into());
+    }
     if is_skipped_subnet(dst, &hops) || !has_group && is_skipped(device, dst, &hops) {
         return Ok(None);
     }

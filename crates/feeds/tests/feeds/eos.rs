@@ -125,6 +125,20 @@ fn a_line_that_is_not_known_to_be_harmless_casts_doubt_on_what_it_may_touch() {
             "",
         ),
         ("traffic-policies\n   vrf default\n      traffic-policy input P physical", "all"),
+        ("monitor session 1 destination Ethernet1-2", "all"),
+        ("monitor session 1 destination Cpu", ""),
+        ("monitor session 1 destination tunnel mode gre source 10.0.1.1 destination 10.9.0.1", ""),
+        ("interface Et2\n   ip access-group A in", "all"),
+        ("interface Ethernet1-2\n   ip access-group A in", "all"),
+        ("interface Ethernet1-2\n   mtu 9000", ""),
+        ("interface Ethernet9\n   no switchport\n   ip access-group A in", ""),
+        ("interface Ethernet2\n   tcp mss ceiling ipv4 1400", ""),
+        (
+            "policy-map type pbr P\n   class c\n      set nexthop 10.0.1.2\ninterface Ethernet2\n   service-policy input P",
+            port,
+        ),
+        ("patch panel\n   patch p\n      connector 1 interface Ethernet2", port),
+        ("directflow", ""),
         ("no ip routing", "all"),
         ("directflow\n   shutdown", ""),
         ("directflow\n   no shutdown", "all"),
@@ -156,11 +170,21 @@ fn static_nat_casts_doubt_on_its_two_addresses_alone() {
 fn a_virtual_address_is_the_routers_own() {
     let config = "interface Vlan10\n   ip virtual-router address 10.0.10.254
 interface Vlan20\n   vrrp 1 priority-level 200\n   vrrp 1 ipv4 10.0.20.254";
+    leaf("interface Vlan10\n   ip address virtual 10.0.10.254/24", json!({}))
+        .expect(&[("r:Ethernet1 10.0.10.254", "delivered r")]);
     leaf(config, json!({})).expect(&[
         ("r:Ethernet1 10.0.10.254", "delivered r"),
         ("r:Ethernet1 10.0.20.254", "unknown"),
         ("r:Ethernet1 10.0.20.9", "delivered r:Vlan20"),
     ]);
+}
+
+#[test]
+fn a_banner_that_never_ends_hides_no_line() {
+    let config = "interface Ethernet1\nbanner motd ^C hi ^C\ninterface Ethernet2\n   shutdown";
+    let files = [("r/routes.json", r#"{"routes": {}}"#), ("r/config.txt", config)];
+    let problem = Model::try_new(Format::Eos, &files).err().unwrap();
+    assert!(format!("{problem:#}").contains("no `EOF`"));
 }
 
 #[test]

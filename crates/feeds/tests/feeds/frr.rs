@@ -85,6 +85,13 @@ fn the_entry_that_forwards_is_the_one_that_the_kernel_prefers() {
     expect(&[overridden, entry(json!({"selected": false}))], BY_B);
     expect(&[entry(json!({"selected": false, "destSelected": false}))], "unknown");
     expect(&[loser(json!({"installed": false}))], BY_A);
+    let inactive = |port| {
+        let hops = [hop(port, json!({"active": false}))];
+        loser(json!({"protocol": "kernel", "distance": 0, "installed": false, "nexthops": hops}))
+    };
+    expect(&[inactive("b")], "unknown");
+    expect(&[entry(json!({})), inactive("a")], "unknown");
+    expect(&[entry(json!({})), inactive("c")], BY_B);
 }
 
 #[test]
@@ -102,5 +109,8 @@ fn a_route_whose_ports_contradict_it_is_unmodelled() {
     let by = |hop: Value| [entry(json!({"nexthops": [hop]}))];
     expect(&by(hop("c", json!({"linkDown": true}))), "no_live_port r");
     expect(&by(hop("c", json!({}))), "unknown");
+    let hops = [hop("b", json!({})), hop("c", json!({}))];
+    expect(&[entry(json!({"nexthops": hops}))], BY_B);
+    expect(&[entry(json!({"nexthops": hops, "protocol": "kernel"}))], "unknown");
     expect(&by(hop("b", json!({"linkDown": true}))), "unknown");
 }

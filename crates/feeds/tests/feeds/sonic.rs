@@ -86,6 +86,9 @@ fn a_backup_has_no_effect_while_a_primary_is_up() {
     for (count, wanted) in [("1", BY_0), ("2", BY_BOTH), ("0", "unknown"), ("3", "unknown")] {
         expect(primaries(count), json!({}), wanted);
     }
+    for (labels, wanted) in [("na,push16005", BY_0), ("push16005,na", "unknown")] {
+        expect(with(primaries("1"), json!({"mpls_nh": labels})), json!({}), wanted);
+    }
     expect(primaries("1"), down(4), BY_0);
     expect(primaries("1"), down(0), "unknown");
     expect(falling_back(), json!({}), BY_BOTH);
@@ -96,6 +99,13 @@ fn a_backup_has_no_effect_while_a_primary_is_up() {
     shut(primaries("1"), "Ethernet0").expect(&[("s 10.1.0.1", "unknown")]);
     shut(primaries("1"), "Ethernet4").expect(&[("s 10.1.0.1", BY_0)]);
     shut(by(&[0]), "Ethernet0").expect(&[("s 10.1.0.1", "no_live_port s")]);
+}
+
+#[test]
+fn tables_of_queues_and_of_failed_neighbours_change_no_path() {
+    for key in ["NEIGH_FAILED_TABLE:Ethernet4:10.0.4.9", "DSCP_TO_TC_MAP_TABLE:AZURE"] {
+        expect(by(&[0]), json!({key: {"NULL": "NULL"}}), BY_0);
+    }
 }
 
 #[test]

@@ -42,10 +42,11 @@ fn single_tag(line: &Line) -> Option<u16> {
     }
 }
 
-/// One that it shares with other routers, by VARP or VRRP.
+/// One that it shares with other routers, by VARP or VRRP, or as an anycast gateway.
 fn virtual_address(words: &[&str]) -> Option<IpAddr> {
     match words {
         ["ip" | "ipv6", "virtual-router", "address", ip]
+        | ["ip" | "ipv6", "address", "virtual", ip, ..]
         | ["vrrp", _, "ip" | "ipv4" | "ipv6", ip, ..] => gateway(ip.split('/').next()?),
         _ => None,
     }
@@ -99,14 +100,15 @@ impl Config<'_> {
         let words = &line.words[..];
         let is_named =
             |it: &&Line| words[0] == "service-profile" || it.words.last() == words.last();
+        let steers = |it: &Line| words[0] == "service-policy" && it.words.contains(&"pbr");
         let mut policies = self.lines.iter().filter(|it| it.words[0] == "policy-map");
         match words {
             ["encapsulation", ..] => single_tag(line).is_none(),
             _ if Line::is_among(words, known::ACTING_ON_INTERFACE) => true,
             _ if !is_harmless(words, known::HARMLESS_ON_INTERFACE) => true,
-            // A class of service may be dropped outright.
+            // A class of service may be dropped outright, and a policy that isn't for QoS may steer it.
             ["service-policy" | "service-profile", ..] => {
-                policies.any(|it| is_named(&it) && it.has(&["drop"]))
+                policies.any(|it| is_named(&it) && (it.has(&["drop"]) || steers(it)))
             }
             _ => false,
         }
@@ -114,6 +116,9 @@ impl Config<'_> {
 
     /// The routed ports whose packets may pass this interface.
     pub(super) fn ports_above(&self, device: &Device, name: &str) -> BTreeSet<Name> {
+        if !device.interfaces.contains_key(name) && !is_spelled_out(name) {
+            return device.ports().filter(|it| it.1.is_for_data()).map(|it| it.0.clone()).collect();
+        }
         let bond = self.interfaces.get(name).and_then(|it| it.settings(&["channel-group"]).last());
         let bond = bond.and_then(|it| it.first()).map(|number| format!("Port-Channel{number}"));
         let carrier = bond.as_deref().unwrap_or(name);
@@ -131,6 +136,12 @@ impl Config<'_> {
         }
         ports
     }
+}
+
+/// Whether it names one interface as the dumps do. A range or an abbreviation may stand for any.
+fn is_spelled_out(name: &str) -> bool {
+    let kind = name.trim_end_matches(|it: char| it.is_ascii_digit() || "/.".contains(it));
+    ["Ethernet", "Port-Channel", "Vlan", "Recirc-Channel"].contains(&kind)
 }
 
 /// Such a rule swaps two addresses: in the sources of packets one way, and in the destinations the other.

@@ -8,6 +8,7 @@ pub(super) const HARMLESS: &[&str] = &[
     "aaa, username, role, enable, tacacs-server, radius-server, radius, management, service, system",
     "ip host, ipv6 host, ip domain, ip domain-name, ip domain-list, ip domain-lookup, ip name-server",
     "ip radius, ip tacacs, ip http, ip ftp, ip tftp, ip ssh, ip telnet, control-plane, mcs, vmtracer",
+    "ip tcp, cli, email, license, privilege",
     // Watching it.
     "logging, snmp-server, sflow, flow tracking, queue-monitor, load-interval, monitor, trace, track",
     "tracking, cfm, match-list, application traffic recognition",
@@ -32,7 +33,7 @@ pub(super) const HARMLESS: &[&str] = &[
     // These act only where another line applies them.
     "ip access-list, ipv6 access-list, mac access-list, class-map, policy-map, traffic-policies",
     "ip nat pool, ip nat profile, ip nat translation, ip nat synchronization, ip nat kernel",
-    "ip security, ip source binding, address locking, interface profile",
+    "ip security, ip source binding, address locking, ip locking, interface profile",
 ];
 
 pub(super) const HARMLESS_ON_INTERFACE: &[&str] = &[
@@ -45,6 +46,7 @@ pub(super) const HARMLESS_ON_INTERFACE: &[&str] = &[
     "storm-control, dot1x, mac security, mac timestamp, ptp, sync-e, l2-protocol, vmtracer, cfm",
     "arp, ip proxy-arp, ip local-proxy-arp, ipv6 nd, ip attached-host, ipv6 attached-host",
     "ip attached-routes, ipv6 attached-routes, ip virtual-router, ipv6 virtual-router, vrrp",
+    "duplex, ip mtu, ipv6 mtu, tcp mss, ip redirects, ip unreachables",
     // Queues and counters.
     "qos, tx-queue, uc-tx-queue, mc-tx-queue, shape, priority-flow-control, dcbx, bandwidth",
     "service-profile, service-policy type qos, service-policy input, service-policy output",
@@ -57,7 +59,7 @@ pub(super) const HARMLESS_ON_INTERFACE: &[&str] = &[
     // The tunnel's own settings are in `show interfaces`, and the rest is bridging.
     "vxlan source-interface, vxlan udp-port, vxlan vlan, vxlan vrf, vxlan flood, vxlan learn-restrict",
     "vxlan virtual-router, vxlan mlag, vxlan multicast, vxlan multicast-group, vxlan encapsulation",
-    "vxlan controller-client, vxlan qos, vxlan bridging",
+    "vxlan controller-client, vxlan qos, vxlan bridging, vxlan decapsulation filter disabled",
 ];
 
 /// These begin like harmless ones, but change which frames a routed port gets.

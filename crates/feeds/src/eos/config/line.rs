@@ -13,7 +13,7 @@ pub(super) struct Line<'a> {
 }
 
 /// Leaves out comments, banners, and the prompt of a pasted session.
-pub(super) fn parse(text: &str) -> Vec<Line<'_>> {
+pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Line<'_>>> {
     let mut is_in_banner = false;
     let is_a_command = |line: &&str| {
         let first = line.split_whitespace().next().unwrap_or("!");
@@ -22,7 +22,9 @@ pub(super) fn parse(text: &str) -> Vec<Line<'_>> {
         is_in_banner &= line.trim() != "EOF";
         !is_text
     };
-    block(&mut text.lines().filter(is_a_command).peekable(), None, 0)
+    let lines = block(&mut text.lines().filter(is_a_command).peekable(), None, 0);
+    anyhow::ensure!(!is_in_banner, "a banner has no `EOF`; run `show running-config` again");
+    Ok(lines)
 }
 
 fn block<'a>(

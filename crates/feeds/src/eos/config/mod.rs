@@ -30,7 +30,7 @@ pub(super) struct Config<'a> {
 impl<'a> Config<'a> {
     pub fn parse(text: &'a str) -> anyhow::Result<Config<'a>> {
         let (mut lines, mut interfaces) = (Vec::new(), BTreeMap::<_, Line>::new());
-        for line in line::parse(text) {
+        for line in line::parse(text)? {
             match line.words[..] {
                 ["interface", name] if name != "defaults" => {
                     let empty = Line { words: line.words.clone(), children: Vec::new() };
@@ -104,9 +104,10 @@ impl<'a> Config<'a> {
             ["mac", "address-table", "static", _, "vlan", list, "drop"] => {
                 doubt_ports(device, svis(device, &line::vlans(list)))
             }
+            ["monitor", "session", _, "destination", "Cpu" | "cpu" | "tunnel", ..] => {}
             // Such a port sends only copies.
             ["monitor", "session", _, "destination", ref named @ ..] => {
-                let named = named.iter().flat_map(|it| it.split(','));
+                let named = named.iter().flat_map(|it| it.split(',')).filter(|it| !it.is_empty());
                 doubt_ports(device, named.flat_map(|it| self.ports_above(device, it)).collect())
             }
             ["no", "ip", "routing", ref vrf @ ..]
@@ -142,8 +143,16 @@ impl<'a> Config<'a> {
                     doubt_ports(device, ports.map(|it| it.0.clone()).collect());
                 }
             }
+            // A pseudowire takes the frames of its ports.
+            ["patch", "panel"] => {
+                let connectors = line.children.iter().flat_map(|it| it.settings(&["connector"]));
+                let named = connectors
+                    .filter_map(|it| it.iter().skip_while(|it| **it != "interface").nth(1));
+                doubt_ports(device, named.flat_map(|it| self.ports_above(device, it)).collect())
+            }
+            // These are shut down by default.
             ["directflow" | "openflow"] | ["router", "segment-security"]
-                if line.settings(&["shutdown"]).next().is_some() => {}
+                if line.children.is_empty() || line.settings(&["shutdown"]).next().is_some() => {}
             _ if is_harmless(&line.words, known::HARMLESS) => {}
             _ => device.add_unmodelled(line.text(), packets_of(&line.words), None, UNKNOWN),
         }
