@@ -34,8 +34,9 @@ pub type Neighbour = (u32, IpAddr);
 #[derive(Clone, Default, PartialEq)]
 pub struct Gateways {
     pub resolutions: BTreeMap<Neighbour, Resolution>,
-    /// Read only if a neighbour is fixed.
     pub forwarding: Arc<ForwardingEntries>,
+    /// By interface, the link-layer addresses of the neighbours that a bridge has an entry for.
+    pub bridged: BTreeMap<u32, BTreeMap<IpAddr, Vec<u8>>>,
     /// Those that had failed when the kernel collected their entries, and have not answered since.
     pub collected: BTreeSet<Neighbour>,
 }
@@ -62,12 +63,12 @@ impl Poll {
     pub fn read(&mut self) -> anyhow::Result<Gateways> {
         let neighbours = Vec::from_iter(entries(&Dump::of_neighbours(0)?));
         // Read after the neighbours, since FRR installs the forwarding entry first.
-        let forwarding =
-            neighbours.iter().any(Entry::is_fixed).then(forwarding_entries).transpose()?;
-        Ok(Gateways {
-            forwarding: forwarding.unwrap_or_default().into(),
-            ..self.handle(neighbours)
-        })
+        let forwarding = forwarding_entries()?;
+        let (macs, mut bridged) = (forwarding.bridged_macs(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        for it in neighbours.iter().filter(|it| it.state != NOARP && macs.contains(&it.mac[..])) {
+            bridged.entry(it.index).or_default().insert(it.address, it.mac.clone());
+        }
+        Ok(Gateways { forwarding: forwarding.into(), bridged, ..self.handle(neighbours) })
     }
 
     pub fn forget(&mut self, what: Forget) {
@@ -132,17 +133,29 @@ impl Gateways {
     }
 
     /// Whether what becomes of the routes with these next hops may be otherwise with `other`.
-    pub fn differ_for(&self, other: &Gateways, mut hops: impl Iterator<Item = Neighbour>) -> bool {
+    /// Where a bridge has a neighbour matters only on the `damaged` interfaces.
+    pub fn differ_for(
+        &self,
+        other: &Gateways,
+        mut hops: impl Iterator<Item = Neighbour>,
+        damaged: &BTreeSet<u32>,
+    ) -> bool {
         let (is_sent_otherwise, mut seen) =
             (self.forwarding.differences(&other.forwarding), BTreeSet::new());
-        let differs = |hop| {
+        let differs = |hop: Neighbour| {
             let own = self.resolutions.get(&hop);
-            let mac = own.and_then(Resolution::mac);
-            own != other.resolutions.get(&hop)
+            let [bridged, others] =
+                [self, other].map(|it| it.bridged_mac(hop).filter(|_| damaged.contains(&hop.0)));
+            let mac = own.and_then(Resolution::mac).or(bridged);
+            (own, bridged) != (other.resolutions.get(&hop), others)
                 || mac.is_some_and(|mac| seen.insert(hop) && is_sent_otherwise(mac, hop.1))
         };
         // These decide whether a route that comes later can be lowered by itself.
         self.exits() != other.exits() || hops.any(differs)
+    }
+
+    fn bridged_mac(&self, (index, address): Neighbour) -> Option<&[u8]> {
+        Some(self.bridged.get(&index)?.get(&address)?)
     }
 
     fn exits(&self) -> BTreeSet<(IpAddr, Name)> {

@@ -6,6 +6,7 @@
 
 mod bpf;
 mod clock;
+mod cut_off;
 mod doubts;
 mod dumps;
 mod events;
@@ -153,7 +154,7 @@ async fn report(
     let (cursor, doubt, new_log) = (interfaces.0.next.clone(), Notify::new(), Notify::new());
     let (edited, mut wants_network, mut numbered) = (Notify::new(), false, None);
     let following =
-        neighbours::follow(client, &network, cursor, &doubt, [&new_log, &edited], inputs);
+        neighbours::follow(client, (&network, switch), cursor, &doubt, [&new_log, &edited], inputs);
     let mut following = std::pin::pin!(following);
     let neighbours = Neighbours::new(
         network.clone(),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hopcheck_client::Client;
 use hopcheck_feeds::CONTAINER_ID_BEGINS;
@@ -15,6 +15,7 @@ use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Pref
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::cut_off::CutOffPorts;
 use crate::inputs::{Input, Inputs};
 
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
@@ -46,6 +47,7 @@ pub struct Neighbours {
     recorded_links: BTreeSet<Name>,
     /// The ids of the containers' subnets, as last declared.
     containers: BTreeSet<Name>,
+    cut_off: CutOffPorts,
     /// `None` if something has changed since they were worked out.
     surroundings: Option<Surroundings>,
 }
@@ -55,7 +57,7 @@ impl Neighbours {
         network: Arc<Network>,
         switch: SwitchId,
         management: Option<Vec<Name>>,
-        (_, all): Answer,
+        (heading, all): Answer,
         recorded: &Tables,
     ) -> Self {
         let name = network.switch_name(switch).clone();
@@ -65,6 +67,7 @@ impl Neighbours {
         let (restored, removed, untaken) = Default::default();
         let containers = recorded.local.keys().filter(|it| it.starts_with(CONTAINER_ID_BEGINS));
         Self {
+            cut_off: CutOffPorts::new(&heading, &name),
             containers: containers.cloned().collect(),
             network,
             name,
@@ -88,9 +91,11 @@ impl Neighbours {
     pub fn handle_news(&mut self, news: News) -> bool {
         let before = (self.network.switches().count(), self.declarations.clone());
         let is_new_log = matches!(&news, News::Interfaces((heading, _)) if heading.whole);
+        let mut is_news = false;
         match news {
             News::Network(network) => self.network = network,
             News::Interfaces((heading, switches)) => {
+                is_news |= self.cut_off.handle_answer(&heading, &self.name, Instant::now());
                 self.declarations.retain(|name, _| !heading.whole || *name == self.name);
                 let own = switches.iter().find(|it| heading.whole && it.switch == self.name);
                 if heading.whole {
@@ -101,7 +106,7 @@ impl Neighbours {
                 self.declarations.extend(others.map(|it| (it.switch, it.interfaces)));
             }
         }
-        let is_news = self.network.switches().count() != before.0 || self.declarations != before.1;
+        is_news |= self.network.switches().count() != before.0 || self.declarations != before.1;
         self.surroundings.take_if(|_| is_news);
         is_news || is_new_log
     }
@@ -157,7 +162,9 @@ impl Neighbours {
         let work_out = || {
             let directory = Directory::new(&self.network, self.declarations.clone());
             let switch = self.network.switch_id(&self.name).expect("the network has it");
-            Surroundings::new(self.network.clone(), switch, directory.into())
+            let mut around = Surroundings::new(self.network.clone(), switch, directory.into());
+            around.cut_off.clone_from(&self.cut_off.lasting);
+            around
         };
         (all, self.surroundings.get_or_insert_with(work_out))
     }
@@ -241,13 +248,15 @@ pub fn pause_in(network: &Network) -> Duration {
 /// doesn't know the cursor, as after a restore, and `edited` when the topology has changed.
 pub async fn follow(
     client: &Client,
-    network: &Network,
+    (network, switch): (&Network, SwitchId),
     mut cursor: String,
     doubt: &Notify,
     [new_log, edited]: [&Notify; 2],
     inputs: &Inputs,
 ) {
-    let pause = pause_in(network);
+    let (pause, name) = (pause_in(network), network.switch_name(switch));
+    // The first answer may have had such a port.
+    let mut was_cut_off = true;
     loop {
         sleep(LEAST_PAUSE).await;
         _ = timeout(pause - LEAST_PAUSE, doubt.notified()).await;
@@ -259,12 +268,13 @@ pub async fn follow(
                 if heading.edited {
                     edited.notify_one();
                 }
-                let (next, is_empty) =
-                    (heading.next.clone(), switches.is_empty() && !heading.whole);
+                let is_cut_off = heading.cut_off_ports(name).next().is_some();
+                let is_empty = switches.is_empty() && !(heading.whole || is_cut_off || was_cut_off);
+                let next = heading.next.clone();
                 if is_empty
                     || inputs.offer(Input::Neighbours(News::Interfaces((heading, switches))))
                 {
-                    cursor = next;
+                    (cursor, was_cut_off) = (next, is_cut_off);
                 }
             }
             Err(error) => {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_feeds::linux::{Configuration, IpRoute, is_a_daemon};
-use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_forwarded};
+use hopcheck_feeds::{DamagedBridges, Device, InterfaceKind, Surroundings, is_forwarded};
 use hopcheck_model::{Family, Name, Op, Prefix, Switch, Tables};
 use netlink_packet_route::route::RouteType;
 
@@ -87,7 +87,17 @@ impl Router {
     /// Says whether the difference is for the next hop of any route.
     pub fn replace_gateways(&mut self, gateways: Gateways) -> bool {
         let old = std::mem::replace(&mut self.gateways, gateways);
-        old.differ_for(&self.gateways, self.next_hops())
+        old.differ_for(
+            &self.gateways,
+            self.next_hops(),
+            &self.on_damaged_bridges(self.interfaces()),
+        )
+    }
+
+    /// The indices of the interfaces that are, or are on, a bridge with a dead member.
+    fn on_damaged_bridges(&self, device: &Device) -> BTreeSet<u32> {
+        let bridges = DamagedBridges::of(device);
+        self.names.interfaces.iter().filter(|it| bridges.carry(it.1)).map(|it| *it.0).collect()
     }
 
     pub fn next_hops(&self) -> impl Iterator<Item = Neighbour> {
@@ -233,6 +243,10 @@ impl Router {
             if let Some(interface) = name.and_then(|it| device.interfaces.get_mut(it)) {
                 interface.resolutions.insert(*address, resolution.clone());
             }
+        }
+        for index in self.on_damaged_bridges(&device) {
+            let answers = self.gateways.bridged.get(&index).cloned().unwrap_or_default();
+            device.answers.insert(self.names.interfaces[&index].clone(), answers);
         }
         device.forwarding = Some(self.gateways.forwarding.clone());
         device.vrfs_fall_through.retain(|_| self.has_kernel_routes);

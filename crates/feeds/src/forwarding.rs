@@ -113,6 +113,11 @@ impl ForwardingEntries {
             }
     }
 
+    /// The link-layer addresses that any bridge has an entry for.
+    pub fn bridged_macs(&self) -> BTreeSet<&[u8]> {
+        self.0.values().flat_map(|it| it.bridged.keys()).map(Vec::as_slice).collect()
+    }
+
     /// Whether a bridge hands this member the frames for a link-layer address.
     pub(crate) fn is_bridged_to(&self, member: &str, mac: &[u8], vlan: Option<u16>) -> bool {
         let fits = |own: &Option<u16>| own.zip(vlan).is_none_or(|(own, vlan)| own == vlan);

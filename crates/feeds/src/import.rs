@@ -9,7 +9,7 @@ use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::cabling::{self, End};
-use crate::device::{DEFAULT_VRF, Device};
+use crate::device::{DEFAULT_VRF, Device, whole_port};
 use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Declarations, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
@@ -48,7 +48,6 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     for (dir, devices) in dirs.iter().zip(&mut dumps) {
         links.extend(cabling::links(dir, devices, &mut notes)?);
     }
-    dumps.iter_mut().for_each(|devices| cabling::doubt_gateways(devices, &links));
     missing::doubt(format, &mut dumps, &mut notes);
     if format == Format::Ovs {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
@@ -252,9 +251,17 @@ fn lower(
     };
     let declarations: Declarations = devices.values().map(declare).collect();
     let directory = Arc::new(Directory::new(network, declarations.clone()));
+    let mut cut_off = BTreeMap::<Name, BTreeSet<Name>>::new();
+    for (near, far) in network.links().flat_map(|[a, b]| [(a, b), (b, a)]) {
+        let far_end = devices.get(network.switch_name(far.0));
+        if far_end.is_some_and(|it| !it.is_up(&whole_port(far.1))) {
+            cut_off.entry(network.switch_name(near.0).clone()).or_default().insert(near.1.clone());
+        }
+    }
     let lower = |device: &mut Device| {
         let switch = network.id_for_switch(&device.name);
-        let around = Surroundings::new(network.clone(), switch, directory.clone());
+        let mut around = Surroundings::new(network.clone(), switch, directory.clone());
+        around.cut_off = cut_off.get(&device.name).cloned().unwrap_or_default();
         around.place(device);
         let mut lowered = device.tables(&around);
         lowered.tables.interfaces = declarations[&device.name].clone();

@@ -25,5 +25,5 @@ pub use forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeade
 pub use import::{Format, Import, import};
 pub use listed::ListedRules;
 pub use local::{CONTAINER_ID_BEGINS, local_id};
-pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};
+pub use lower::{DamagedBridges, Declarations, Directory, Lowered, Surroundings, is_forwarded};
 pub use lower::{claim_filters, keep_used_ids};

@@ -3,6 +3,7 @@
 //! They alter no path, and no verdict but through [`ManagementPorts`](crate::ManagementPorts). Whoever
 //! turns another switch's next hops into ports needs them.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,15 @@ pub struct InterfacesHeading {
     /// In a whole answer, the switches whose progress has been reported in the last second.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reporting: Vec<Name>,
+    /// By switch, all the linked ports that are up while their far ends are down, whatever the cursor.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cut_off: BTreeMap<Name, Vec<Name>>,
+}
+
+impl InterfacesHeading {
+    pub fn cut_off_ports(&self, switch: &str) -> impl Iterator<Item = &Name> {
+        self.cut_off.get(switch).into_iter().flatten()
+    }
 }
 
 fn default_vrf() -> Name {

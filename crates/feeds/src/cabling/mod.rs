@@ -3,7 +3,6 @@
 //! Cabling names physical ports, whereas routes name bonds, subinterfaces and VLANs. A link joins
 //! the interfaces that route.
 
-mod cut_off;
 mod declared;
 mod lldp;
 mod management;
@@ -16,7 +15,6 @@ use std::path::Path;
 
 use hopcheck_model::Name;
 
-pub use cut_off::doubt_gateways;
 pub use declared::is_cabling_file;
 pub use lldp::read_lldp;
 pub use management::managed_by_eth0;

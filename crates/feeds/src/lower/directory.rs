@@ -117,6 +117,8 @@ pub struct Surroundings {
     /// By the device's linked ports. Every other port faces hosts or another network.
     pub(crate) peers: BTreeMap<Name, Peer>,
     pub(crate) directory: Arc<Directory>,
+    /// The linked ports whose far ends are known to be down.
+    pub cut_off: BTreeSet<Name>,
 }
 
 fn addresses(interfaces: &[Declared]) -> impl Iterator<Item = IpAddr> {
@@ -212,7 +214,7 @@ impl Surroundings {
         };
         let ports = network.switch(switch).ports.iter().filter(|it| !DECAP_LINK.contains(it.0));
         let peers = ports.filter_map(peer).collect();
-        Surroundings { network, switch, peers, directory }
+        Surroundings { network, switch, peers, directory, cut_off: BTreeSet::new() }
     }
 
     /// If so, a route for this prefix has a say in the host route that leads to that neighbour, or

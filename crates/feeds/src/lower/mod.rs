@@ -7,6 +7,7 @@
 
 mod arp;
 mod asking;
+mod bridges;
 mod decap;
 mod departures;
 mod directory;
@@ -28,6 +29,7 @@ use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Tables};
 use hopcheck_model::{Unmodelled, VrfId};
 
 pub(crate) use self::asking::needs_arp;
+pub use self::bridges::DamagedBridges;
 pub(crate) use self::decap::DECAP_LINK;
 use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};

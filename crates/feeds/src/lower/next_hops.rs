@@ -7,6 +7,7 @@ use hopcheck_model::{
     Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd, management_reaches,
 };
 
+use super::bridges::DamagedBridges;
 use super::directory::FarEnd;
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
@@ -30,6 +31,7 @@ pub(super) struct NextHops<'a> {
     has_data_ports: bool,
     /// The ports that stand for neighbours on a shared segment, each after its interface.
     parts: BTreeSet<(&'a Name, &'a Name)>,
+    damaged_bridges: DamagedBridges<'a>,
 }
 
 pub(super) fn has_data_ports(device: &Device, vrf: &Name) -> bool {
@@ -87,7 +89,8 @@ impl<'a> NextHops<'a> {
         let has_data_ports = has_data_ports(device, vrf);
         let parts =
             device.interfaces.iter().filter_map(|(name, it)| Some((it.part_of.as_ref()?, name)));
-        NextHops { device, around, vrf, has_data_ports, parts: parts.collect() }
+        let damaged_bridges = DamagedBridges::of(device);
+        NextHops { device, around, vrf, has_data_ports, parts: parts.collect(), damaged_bridges }
     }
 
     pub fn entry(&self, route: &Route) -> Entry {
@@ -230,7 +233,22 @@ impl<'a> NextHops<'a> {
             }
             false => self.must_discover(dst, hop).and_then(|()| self.port(hop)),
         };
-        self.forward(hops.iter().map(port).collect::<Result<Vec<_>, _>>()?)
+        let ports = hops.iter().map(port).collect::<Result<Vec<_>, _>>()?;
+        if hops.len() > 1 {
+            hops.iter()
+                .zip(&ports)
+                .try_for_each(|(hop, port)| self.must_have_far_end(hop, port))?;
+        }
+        self.forward(ports)
+    }
+
+    /// The model leaves a link with a dead far end out of a choice, but a router with a carrier goes on using it.
+    fn must_have_far_end(&self, hop: &NextHop, port: &Name) -> Result<(), String> {
+        let has_carrier = || self.device.lists_interfaces && self.device.is_up(&hop.interface);
+        match hop.gateway.filter(|_| self.around.cut_off.contains(port) && has_carrier()) {
+            Some(gateway) => Err(format!("its gateway, {gateway}, is on a port that is down")),
+            None => Ok(()),
+        }
     }
 
     /// Fails if the next hop is found by IPv6's neighbour discovery, and that may not work.
@@ -294,6 +312,11 @@ impl<'a> NextHops<'a> {
             // Over a link too: a layer-2 switch in it may have lost the far end, or its frames.
             Some(Resolution::Failed) => {
                 return Err(format!("its gateway, {gateway}, doesn't answer"));
+            }
+            _ if self.damaged_bridges.may_have_lost(interface, gateway) => {
+                return Err(format!(
+                    "its gateway, {gateway}, may be on a member of its bridge that is down"
+                ));
             }
             Some(Resolution::MayBeCutOff(how)) => {
                 return Err(format!("its gateway, {gateway}, {how}"));

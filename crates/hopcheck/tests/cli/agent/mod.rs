@@ -1,6 +1,7 @@
 //! Agents on real FRR routers, with real packets as the judge.
 
 mod controllers;
+mod cut_off;
 mod gated_filters;
 mod guards;
 mod imported;
