@@ -12,5 +12,15 @@
 
 The steps were first counted from 1. A test that joins the files of three imports then merged their steps, so the number is now a digest of the changes.
 
-Only the gate gives several switches' changes one position. So a plain `submit` offers a step to it first, and falls back to single lines, with a warning, if it doesn't pass.
-Those lines' verdicts are true of their cuts, but all cuts but the last are guesses. To mend that, the log must take a step of reports with no gate. That wasn't built, since the gate was being rewritten.
+## Recording it
+
+At first only the gate gave several switches' changes one position. A plain `submit` offered it each step, and fell back to single lines if that didn't pass. A second reader
+replaced this, since the cuts between those lines could have a loop that never stood, and page.
+
+| option | result |
+|---|---|
+| The gateway gathers a step's lines from any stream | On paper: a stream doesn't say where a step ends. A sender that waits for each verdict would hang, and a resend may have only some lines |
+| The step goes through the gate, marked as ungated | On paper: it would be held and withdrawn like a proposal, and a refusal wouldn't make its switches blind |
+| **The leader places it itself, or refuses every line as a report** | About 70 lines. It is never held, so there is no state to hand to the next leader |
+
+A line with a `step` in any other stream of reports is refused. That costs each streamed line one search for `"step"`, which wasn't timed.

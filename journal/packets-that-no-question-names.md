@@ -26,4 +26,12 @@ So the doubt is on arrival, where a packet that has just been rewritten doesn't 
 **R5.** One table now says what each dump could hold, in place of a list for notes and a rule for folders. Some 40 tests had given a dump to one router of two. Their helper now
 gives the other one that lists nothing.
 
-**Left.** An agent knows neither its neighbours' port states nor its bridges' entries, so R8 holds only for `import`. A route that is moved to a link by hand doesn't raise R12's doubt.
+## What a second reader added
+
+**R12 by hand.** A route that was moved onto a link left NAT firm, as a test then showed. "No route takes these to a link" is now a premise.
+
+**R8 under an agent.** The rule moved from `import`'s cabling into the lowering, which both use. For bridges, the agent now always polls their entries: read only after a member had died,
+they would leave every gateway in doubt until the next poll. For far ports, a mark among the declared interfaces was rejected on paper, since each flap would make every agent lower its
+router again. The cluster's answer lists the links that are down at one end instead. Any link is so for a moment as it fails or returns, so an agent waits 2 s.
+
+**The random test of iptables** has 33.1% `unknown`, against a limit of a third. Six runs each gave 1,047 of 3,164, so chance doesn't decide it. Eight more such probes would fail it.

@@ -52,3 +52,19 @@ A backup needs a premise that a primary is up. One port is enough, so shutting a
 | SONiC's fixtures | 19 | 19 |
 
 The 15 first tests of these readers all failed on the old code.
+
+## A second reader's cases
+
+A model that hadn't written the readers made about 190 EOS configurations, 25 SONiC databases and 22 FRR tables by hand, and held 15 routes of a real FRR 8.4 against its kernel.
+
+| case | was | now |
+|---|---|---|
+| EOS: a line under `interface Et2` or `Ethernet1-2`, or a range as a mirror's destination | Passed over | All ports are in doubt |
+| EOS: all after a banner with no `EOF` | Passed over | The file is refused |
+| EOS: a PBR policy that is applied with no `type`; `ip address virtual` that only the configuration has | Passed over | In doubt; read |
+| FRR: a kernel's multipath route, one of whose ports has no carrier (real) | Sent by the live port alone, while the kernel used both | Unmodelled |
+| FRR: a kernel's route that zebra calls inactive (by hand: 8.4 didn't make one) | Left out | Unmodelled, unless its ports are down |
+| SONiC: a label on a backup; `NEIGH_FAILED_TABLE`. EOS: `tcp mss`, a mirror to the CPU, a patch panel | Needlessly `unknown`, some for the whole switch | Firm, or only their ports |
+
+Two real routes stay wrong, since FRR 8.4's dump has no sign of them. After `ip route append` it lists only the new route, though the kernel uses the old. And it didn't list a route by
+a next-hop object that `ip nexthop` had made and then replaced.
