@@ -30,7 +30,7 @@ const MOST_QUEUED: usize = 1 << 18;
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 pub enum Input {
-    Begin(Neighbours, Observations),
+    Begin(Box<Neighbours>, Observations),
     /// The cluster has told of other switches' interfaces.
     Neighbours(News),
     Kernel(Vec<u8>),

@@ -163,7 +163,7 @@ async fn report(
         interfaces,
         &recorded,
     );
-    inputs.send(Input::Begin(neighbours, observe));
+    inputs.send(Input::Begin(neighbours.into(), observe));
     let (hear, mut events) = mpsc::unbounded_channel();
     let options = SessionOptions {
         acks: true,

@@ -245,7 +245,7 @@ impl Observer {
                 self.open_gap(self.told_at, Gap::OfRoutes, "the kernel dropped messages")
             }
             Event::Other(Input::Begin(neighbours, observations)) => {
-                self.listener = Some((neighbours, observations));
+                self.listener = Some((*neighbours, observations));
                 (self.tables, self.gap) = (Tables::default(), Some(Gap::OfRoutes));
                 self.doubt_without_zebra(at);
             }
