@@ -36,7 +36,23 @@ The old scenes were kept as the judge. On the first run 31 of 159 failed.
 - **"A finding that comes back can join its alert."** If another rule brings it back between two sweeps, the alert blamed a rule that was gone. A later verdict for the same finding now takes the alert's place.
 - **"The step to blame lies after the last sweep."** Not if a waiver, or another witness, hid the finding from that sweep. The replay goes 20,000 steps further back.
 - **"A position names a step."** After a restore the lost log's debts and the new log's share positions, and two outages shared an alert. The switch is now part of the key.
+- **"An alarm's undo names what was delivered."** Only if it sets a route. An upgrade from the real 0.6.0 ended an alert early, because a longer null route is undone by a deletion. My hand-made alarms had hidden that. The upgrade now asks the tables what the undo would deliver.
+- **"A newly listed destination is a second outage."** On real routers a rack's withdrawal paged twice, since its gateway's /32 is listed apart. One that lies inside an outage's own routes is now passed over.
 - **The sieve missed a rewrite that was a route.** The replay dropped the filters that only a translated source meets. The scene for it was there already.
+
+## Measured
+
+One run each, with dev builds on four busy cores, three switches and `--after 2s`. One change discards 20,000 prefixes, and another brings them back on a second port.
+
+| | 0.6.0 | now |
+|---|---|---|
+| From the verdict to the page | 2.6 s | 2.2 s |
+| From the repair to the end | 15.2 s | 4.4 s |
+
+The cost of sweeps in a large network, with alerts on or off, wasn't measured here.
+
+One run of 0.6.0 with a short retention and a flood had missed pages, and a failed `plan` (L100, L101). Its record is gone. `short_history` makes such a run, with 100 changes retained, and shows neither on the new code.
+`plan` reads no history on the leader, so it was given no hold on any.
 
 ## Memory
 
