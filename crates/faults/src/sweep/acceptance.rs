@@ -12,6 +12,7 @@
 //! for all that the same `expect` covers and the same step moved, less the classes that said no.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
@@ -225,11 +226,11 @@ impl<'a> Acceptances<'a> {
         oracle.apply(&Step { intents: Some(setup.intents.clone()), ..Step::default() });
         source
             .rules(|switch, op| {
-                engine.load(switch, std::slice::from_ref(op));
-                oracle.load(switch, std::slice::from_ref(op));
+                engine.load(switch, from_ref(op));
+                oracle.load(switch, from_ref(op));
             })
             .await?;
-        let mirror = |switch, op: &Op| oracle.load(switch, std::slice::from_ref(op));
+        let mirror = |switch, op: &Op| oracle.load(switch, from_ref(op));
         source.finish_load(&mut engine, (self.from, &setup), self.window, mirror).await?;
         let mut replay = Replay { engine, oracle };
         let trails = self.follow(&mut replay, &headers);
@@ -418,7 +419,11 @@ impl Trail {
     ) {
         let witness = &faults[0].witness;
         let new = Vec::from_iter(faults.iter().filter(|it| !has(&before.faults, &it.cause)));
-        if let Some(all) = expectations.iter().find_map(|it| it.around(&self.header, witness)) {
+        // A blanket `expect` isn't about a fault that its step only gives another cause.
+        let is_worse = after.new_findings(before, witness.topic()).next().is_some();
+        let is_about_it = |it: &&Expectation| is_worse || !Expect::is_blanket(from_ref(&it.expect));
+        let mut expectations = expectations.iter().filter(is_about_it);
+        if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
             self.meant.extend(new.iter().map(|it| (it.cause.clone(), all.clone())));
         } else if !after.has_news_for(before, witness.topic()) {
             let old = before.listed.iter().filter(|it| it.witness.topic() == witness.topic());
@@ -442,8 +447,17 @@ impl Sight {
         let is_wanted = self.is_delivered || before.is_delivered;
         let counts =
             |it: &Finding| it.kind != Kind::BlackHole || it.row == Row::DeadEnd || is_wanted;
-        let mut own = self.findings.iter().filter(|it| (it.kind, it.intent.as_ref()) == topic);
-        own.any(|it| counts(it) && before.findings.binary_search(it).is_err())
+        self.new_findings(before, topic).any(counts)
+    }
+
+    /// Even if nothing delivers the header.
+    fn new_findings(
+        &self,
+        before: &Sight,
+        topic: (Kind, Option<&Name>),
+    ) -> impl Iterator<Item = &Finding> {
+        let own = self.findings.iter().filter(move |it| (it.kind, it.intent.as_ref()) == topic);
+        own.filter(|it| before.findings.binary_search(it).is_err())
     }
 }
 

@@ -130,3 +130,14 @@ fn a_port_that_a_later_change_sends_into_an_expected_fault_pages_and_the_others_
         assert_eq!(scene.settle(), 0, "{is_slow}");
     }
 }
+
+#[test]
+fn a_blanket_expect_does_not_excuse_an_older_fault_by_giving_it_another_cause() {
+    for (matching, pages) in [(json!({}), 1), (json!({"dst": HOSTS[0]}), 0)] {
+        let mut scene = Scene::new(Settings::default());
+        scene.lead("tor1", HOSTS[0], &[]);
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit_with_expect("tor1", vec![route(HOSTS[0], "discard".into())], matching);
+        assert_eq!(scene.settle(), pages);
+    }
+}

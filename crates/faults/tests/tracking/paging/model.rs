@@ -196,7 +196,9 @@ impl Facts {
         let is_worse =
             cuts[0].oracle.new_findings_of(step, header).iter().any(|it| it.kind == kind);
         let begun = &new - &old;
-        if expecting(step, kind, header).next().is_some() {
+        let [had, has] = cuts.map(|cut| cut.oracle.all_findings_of(header));
+        let adds_one = has.iter().any(|it| it.kind == kind && !had.contains(it));
+        if expecting(step, kind, header).any(|it| adds_one || it.dst.is_some()) {
             self.meant.extend(begun);
         } else if is_worse && begun.is_empty() {
             self.meant.retain(|it| it.0 != kind);
