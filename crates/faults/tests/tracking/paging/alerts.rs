@@ -5,17 +5,21 @@
 //!   has such a header.
 //! - No alert begins before some finding of its kind has stood long enough.
 //! - While a header goes on having to page, its kind never stops firing, even for a round.
+//! - A restore at the end loses none of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_faults::Limits;
-use hopcheck_model::{Expect, Fault, Header, Key, Kind, Position, Prefix};
+use hopcheck_model::{
+    Change, Expect, Fault, Header, Key, Kind, Position, Prefix, Seq, Step, SwitchId,
+};
 use rand::prelude::*;
 use serde_json::Value;
 
+use super::cases::Scene;
 use super::leader::{AFTER_MS, Leader};
 use super::model::{Cause, Model};
-use super::world::{World, forgetful, headers};
+use super::world::{SWITCHES, World, forgetful, headers};
 
 const KINDS: [Kind; 2] = [Kind::Loop, Kind::BlackHole];
 
@@ -36,6 +40,7 @@ struct Run {
     spoken: BTreeMap<String, BTreeSet<String>>,
     /// Likewise, the headers that have had one of those, and some finding of its kind ever since.
     followed: BTreeMap<String, BTreeSet<Header>>,
+    history: Vec<Step>,
     place: String,
 }
 
@@ -87,6 +92,7 @@ impl Run {
                 );
                 let before = self.model.latent();
                 self.model.note_step(position, &step);
+                self.history.push(step);
                 self.steps.insert(position, (self.now_ms, &self.model.latent() - &before));
             }
         }
@@ -196,6 +202,35 @@ impl Run {
                     && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
     }
 
+    /// Restores a backup of the first so many steps. The switches then send their tables again, with
+    /// no `expect`, so more may page than before, but nothing less.
+    fn restore(mut self, seed: u64, kept: usize) {
+        assert!((0..100).any(|round| self.round() && round > 1), "the rounds don't end");
+        let (paging, lost) = (self.paging(), self.world.ledger());
+        let mut scene = Scene {
+            world: World::new(seed),
+            now_ms: self.now_ms,
+            ..Scene::new(Default::default())
+        };
+        let (kept, later) = self.history.split_at(kept.min(self.history.len()));
+        kept.iter().for_each(|step| _ = scene.world.record(step.clone()));
+        scene.settle();
+        scene.world.edit(later.iter().flat_map(|it| it.edits.clone()).collect(), Vec::new());
+        for switch in (0..SWITCHES.len() as u32).map(SwitchId) {
+            let [old, new] = [&scene.world.ledger(), &lost]
+                .map(|it| it.switch_tables(switch, it.head().position).unwrap());
+            scene.world.record(Change::new(switch, Seq(0), old.ops_to_reach(&new)).into());
+        }
+        scene.leader.restore_after(self.leader, scene.now_ms);
+        scene.settle();
+        for (header, kind) in paging.into_keys() {
+            let place = format!("seed {seed}, after a restore: the {kind} of {}", dst_of(&header));
+            let is_owed = scene.leader.pages.debts().owed_since(&header).is_some();
+            assert!(is_owed || self.model.owed_since(&header).is_none(), "{place} isn't owed");
+            assert!(scene.leader.paged.values().any(|it| kind_of(it) == kind), "{place} is silent");
+        }
+    }
+
     /// Returns how many headers page.
     fn compare(&mut self, is_all_old: bool) -> usize {
         let (paging, place) = (self.paging(), &self.place);
@@ -258,7 +293,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
-    let (since_ms, told, unnamed, steps, spoken, followed, place) = Default::default();
+    let (since_ms, told, unnamed, steps, spoken, followed, history, place) = Default::default();
     let mut run = Run {
         world,
         leader,
@@ -270,6 +305,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
         steps,
         spoken,
         followed,
+        history,
         place,
     };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
@@ -293,6 +329,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
             counts[1] += usize::from(run.leader.paged.is_empty() && has_findings);
         }
     }
+    run.restore(seed, shards.random_range(..30usize));
     counts
 }
 

@@ -253,7 +253,7 @@ impl World {
         self.record(Step { edits, expect, ..Step::default() }).1
     }
 
-    fn record(&mut self, own: Step) -> (Step, Judgement) {
+    pub fn record(&mut self, own: Step) -> (Step, Judgement) {
         if !self.granted.is_empty() {
             self.log_waivers();
         }
