@@ -48,8 +48,13 @@ The model's rules are the sweep's, written a second time by the same author. So 
 | alerts, seeds 2, 34 and 56 | An alert ended when another root cause took over a destination that it had stopped naming |
 | alerts, seed 261 | A brief loop of a prefix that had long been owed paged at once |
 | alerts, seeds 51, 66 and 222 | A new root cause joined an old alert with no page, because its witness had been failing since that alert's step, or its prefix held one that was owed |
+| a restore after each history, 12 of 1,600 | A backup's acceptance outlived the lost log, in which that fault had ended and come back unexpected. Now the newest record wins once the switches have resynced |
+| 0.6.0's test of random networks, seed 86 | One header spoke for its class, although a filter told its ports apart. A verdict's witness now takes its filters' headers out of an acceptance |
+| the same, seeds 936, 1030 and 1358 | An `agree` intent was listed and never paged: its sample was replayed from one entry |
+| the same, seeds 2460 and 2876 | A blanket `expect` excused an older fault by giving it another cause |
 
-**Wrong guess:** that the sweep would be the hard half. It met the model at the first run, and had one failing seed in 1,300. Nearly all the rest were in deciding which alert speaks for what.
+**Wrong guess:** that equality with the model would be enough. The sweep met it at the first run, with one failing seed in 1,300. But its nine headers differ only in their destination and it has no intents, so three missed pages were left for the older, looser test.
+Of that test's first 4,000 seeds two still fail. In 1574 an expected shut retires the prefix, as meant. 3194 isn't explained: a finding goes on while its cause ends up accepted. The test also no longer asks a page for a loss whose address has since been denied wherever it was delivered (seeds 179 and 1045).
 
 Two things in the judge of alerts are weaker than equality. An alert may speak for causes that its text doesn't show, since one change has one alert. And a header needn't stay covered across a change of its cause if no audit names it:
 the engine's `addresses` leave out some prefixes that hold a link's address (seeds 271, 277 and 359). Its alert then ends, and another begins after `--after`.

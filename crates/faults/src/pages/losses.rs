@@ -73,12 +73,17 @@ impl Loss {
 
 impl Inherited {
     /// An alert adds only what no record has.
-    pub fn add_all<'a>(all: impl Iterator<Item = &'a Self>, debts: &mut Debts, network: &Network) {
+    pub fn add_all<'a>(
+        all: impl Iterator<Item = &'a Self>,
+        debts: &mut Debts,
+        network: &Network,
+        is_resynced: bool,
+    ) {
         let mut sources = Vec::from_iter(all.map(|it| &it.source));
         sources.sort_by_key(|it| matches!(it, Source::Alert { .. }));
         for source in sources {
             match source {
-                Source::Record(lost) => debts.adopt(lost.clone(), network),
+                Source::Record(lost) => debts.adopt(lost.clone(), network, is_resynced),
                 Source::Alert { loss, starts_ms } => {
                     let since = crate::moments::before(Position(0), *starts_ms);
                     loss.add_to(debts, &Moment { switch: loss.switch.clone(), ..since }, network);

@@ -244,7 +244,7 @@ impl Pages {
         let (mut debts, is_resynced) = (self.debts.clone(), !conditions.awaits_a_resync);
         if let Some(setup) = &head.setup {
             let due = self.inherited.iter().filter(|it| is_resynced || !it.is_adopted);
-            Inherited::add_all(due, &mut debts, &setup.network);
+            Inherited::add_all(due, &mut debts, &setup.network, is_resynced);
         }
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
         let fresh = granted.clone().filter(|it| !self.weighed.contains(&it.id));

@@ -24,6 +24,10 @@ pub struct Debts {
     pub(super) vrfs: Vec<Name>,
     pub(super) owed: Vec<Owed>,
     pub(super) accepted: Vec<Accepted>,
+    /// When the newest record that it has adopted was swept.
+    pub(super) adopted_ms: u64,
+    /// What it had accepted before that. This holds for the restored tables, until the resyncs.
+    pub(super) outdated: Vec<Accepted>,
 }
 
 /// Destinations that one step lost, and that nothing has claimed since.
@@ -174,8 +178,8 @@ impl Debts {
     }
 
     /// Takes over the debts of a log that was given up. It knew what became of the backup's, so
-    /// those go.
-    pub fn adopt(&mut self, lost: Debts, network: &Network) {
+    /// those go. If the switches have yet to send their tables again, call it once more after that.
+    pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         self.owed.retain(|it| it.is_adopted || it.since.unix_ms > lost.swept_ms);
         let newer = std::mem::take(&mut self.owed);
@@ -184,7 +188,15 @@ impl Debts {
             owed.parts = owed.parts.iter().filter_map(renumbered).collect();
             self.owed.push(Owed { is_adopted: true, ..owed });
         }
-        for Accepted { cause, headers: Headers { matching, within } } in lost.accepted {
+        if lost.swept_ms > self.adopted_ms {
+            (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
+        }
+        for Accepted { cause, headers } in self.outdated.extract_if(.., |_| is_resynced) {
+            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
+            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
+        }
+        let newest = lost.accepted.into_iter().filter(|_| lost.swept_ms == self.adopted_ms);
+        for Accepted { cause, headers: Headers { matching, within } } in newest {
             let routes = within.ranges().iter().copied().flat_map(prefixes);
             let within = routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst)));
             let matching = Match { vrf: None, ..matching };

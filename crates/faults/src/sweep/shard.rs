@@ -116,6 +116,8 @@ pub(super) async fn sweep(
             vrfs: vrfs.collect(),
             owed,
             accepted,
+            adopted_ms: sweep.debts.adopted_ms,
+            outdated: sweep.debts.outdated.clone(),
         },
         found: findings.found,
         standing: findings.standing,

@@ -74,7 +74,9 @@ fn check(seed: u64, counts: &mut Counts) {
         debts = stored::decode(&stored::encode(&swept.debts)).unwrap();
         if world.rng.random_ratio(1, 8) {
             let lost = std::mem::replace(&mut debts, Debts::starting_at(sweep.at));
-            (0..2).for_each(|_| debts.adopt(lost.clone(), world.oracle.network()));
+            for is_resynced in [false, true] {
+                debts.adopt(lost.clone(), world.oracle.network(), is_resynced);
+            }
         }
     }
 }
