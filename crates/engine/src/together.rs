@@ -13,7 +13,8 @@
 //!   finding.
 //!
 //! An idle change may still move the losses of a header that isn't wanted, and the others could make
-//! it wanted. So a class has none of those if one of its idle changes leads to a loss.
+//! it wanted. So a class has none of those if one of its idle changes leads to a loss. A blind switch
+//! may have made it wanted already, so beside one such an idle change is left out itself.
 //!
 //! Leaving a change out only takes arcs away, so it can't spoil the argument for the others.
 
@@ -51,8 +52,9 @@ impl Engine {
                 return None;
             }
             let mut left_out = HashSet::default();
-            classes()
-                .try_for_each(|class| sift(walker, &class, &starts, stirring, &mut left_out))?;
+            classes().try_for_each(|class| {
+                sift(walker, &class, &starts, (stirring, blind), &mut left_out)
+            })?;
             Some(left_out)
         });
         self.apply(&undo);
@@ -86,7 +88,7 @@ fn sift(
     walker: &mut Walker,
     class: &Class,
     starts: &Starts,
-    stirring: &HashSet<SwitchId>,
+    (stirring, blind): (&HashSet<SwitchId>, &Blind),
     left_out: &mut HashSet<SwitchId>,
 ) -> Option<()> {
     let changed = changed_switches(class);
@@ -127,7 +129,7 @@ fn sift(
         // No old arc rises, so a switch whose new ones all fall is on no cycle of those that stay.
         let (old_height, on_old_cycle) = old_heights[id];
         let falls = !on_old_cycle && onward.clone().all(|to| old_heights[to].0 < old_height);
-        let is_calm = is_idle(&switch)
+        let is_calm = is_idle(&switch) && (blind.any().is_none() || !is_faulty(lookup))
             || admits_sources && !entered[id] && !looping[id]
             || admits_sources
                 && !led_to.contains(&switch)

@@ -110,3 +110,37 @@ fn gate_many_local_routes(at_spine: Value, at_leaf: &str, code: i32) {
     let routes = (0..600).map(|it| route(&format!("10.1.{}.{}", it / 256, it % 256), &["h"]));
     both_exit(&cluster, &line("leaf0", json!({}), &Vec::from_iter(routes)), code);
 }
+
+/// `hub` turns to the `mids`, and they to `last`, which must first stop discarding. Each passes alone.
+#[test]
+fn a_large_round_moves_no_loss_of_what_it_may_deliver() {
+    let mids = Vec::from_iter((0..20).map(|it| format!("mid{it}")));
+    let mids = Vec::from_iter(mids.iter().map(String::as_str));
+    let edges = ["hub", "blind"].map(|name| json!({"name": name, "edge_ports": ["h"]}));
+    let others =
+        mids.iter().chain(&["sink", "last"]).map(|it| json!({"name": it, "transit": true}));
+    let links = mids.iter().flat_map(|&mid| ["hub", "sink", "last"].map(|it| (mid, it)));
+    let links = links.chain([("hub", "sink"), ("last", "sink"), ("hub", "blind")]);
+    let network = json!({
+        "switches": Vec::from_iter(edges.into_iter().chain(others)),
+        "links": Vec::from_iter(links.map(|(x, y)| [x, y, y, x])),
+    });
+    let each = |switches: &[&str], action: Value| {
+        String::from_iter(switches.iter().map(|it| proposal(it, DST, action.clone())))
+    };
+    let base = [
+        each(&["hub"], out(&["sink"])),
+        each(&mids, out(&["sink"])),
+        each(&["sink", "last"], json!("discard")),
+    ];
+    let changes =
+        [each(&["last"], out(&["sink"])), each(&mids, out(&["last"])), each(&["hub"], out(&mids))];
+    let cluster = loaded(&network, &base.concat());
+    let rounds = || {
+        let lines = cluster.run("plan", &["-"], &changes.concat()).exits(0).json();
+        lines.iter().filter_map(|it| it["meta"]["round"].as_u64()).max()
+    };
+    assert_eq!(rounds(), Some(1));
+    cluster.submit(&bad("blind", 1)).exits(2);
+    assert_eq!(rounds(), Some(2));
+}
