@@ -238,6 +238,16 @@ const LIES: &[(&str, Promise, Lie)] = &[
         let (id, _) = record.requests().rfind(|(_, it)| it.way == Way::Search)?;
         reply_to(record, id).map(|lines| lines.retain(|it| !it.contains("\"spine0\"")))
     }),
+    ("a search calls a turned-down change safe", Promise::Search, |record| {
+        let (id, _) = record
+            .requests()
+            .find(|(_, it)| it.way == Way::Search && it.lines[0].contains("true"))?;
+        let line = reply_to(record, id)?.first_mut()?;
+        let mut change: serde_json::Value = line.parse().ok()?;
+        change["standing"] = json!("safe");
+        *line = change.to_string();
+        Some(())
+    }),
     ("a search misses what the gate turned down", Promise::Search, |record| {
         let (id, _) = record
             .requests()

@@ -36,7 +36,8 @@ fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> R
         let mut value: Value = text.parse().map_err(|_| format!("{text} isn't JSON"))?;
         let fields = value.as_object_mut().ok_or("a line is no object")?;
         let [ops, late, others] = ["ops", "late_findings", "notices"].map(|it| fields.remove(it));
-        for field in ["standing", "time", "sender", "turned_down", "edits", "sets_intents"] {
+        let standing = fields.remove("standing");
+        for field in ["time", "sender", "turned_down", "edits", "sets_intents"] {
             fields.remove(field);
         }
         let verdict: Verdict =
@@ -53,7 +54,15 @@ fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> R
             return Err(format!("{text} is out of order"));
         }
         let list = |it: Option<Value>| it.and_then(|it| it.as_array().cloned()).unwrap_or_default();
-        told.insert(line, [(true, list(late)), (false, list(others))]);
+        let (late, others) = (list(late), list(others));
+        let is_clear = verdict.result == Outcome::Safe
+            && !verdict.unchecked
+            && late.is_empty()
+            && !others.iter().any(|it| it["unchecked"] == true || it["expired"] == true);
+        if is_clear != (standing == Some(json!("safe"))) {
+            return Err(format!("{text} has the wrong standing"));
+        }
+        told.insert(line, [(true, late), (false, others)]);
         if found.insert(line, verdict).is_some() && !search.turned_down {
             return Err(format!("{text} is listed twice"));
         }
