@@ -1,20 +1,44 @@
 """The console shows nothing in green that isn't known to be well."""
 
+import contextlib
 import json
 import signal
+import threading
 import time
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
 import pytest
 from browser import Page, flapping, idle, seconds_ago
 from conftest import Cluster, call, eventually, route
 
-from hopcheck import Client
+from hopcheck import Change, Client
 
 
 def history(cluster: Cluster, query: str) -> list[dict[str, Any]]:
     text = call(cluster.gateways[0], f"/v1/history?{query}")[2]
     return [json.loads(line) for line in text.splitlines()]
+
+
+@contextlib.contextmanager
+def webhook() -> Iterator[tuple[str, list[dict[str, Any]]]]:
+    """Its URL, and the alerts that it has taken."""
+    alerts: list[dict[str, Any]] = []
+
+    class Receiver(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["content-length"]))
+            alerts.extend(json.loads(body)["alerts"])
+            self.send_response(200)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Receiver) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/", alerts
+        finally:
+            server.shutdown()
 
 
 def answer_with(page: Page, path: str, script: str) -> None:
@@ -198,3 +222,35 @@ def test_a_phone_does_not_scroll_sideways(page: Page, cluster: Cluster) -> None:
     answer_with(page, "status", "[{...lines[0], nodes: Array(9).fill({name: 'verifier9'})}]")
     page.shows("#health", "verifier9 down")
     assert page.run("return document.documentElement.scrollWidth") <= 340
+
+
+def test_an_outage_that_no_audit_lists_is_shown_as_it_pages(
+    page: Page, cluster: Cluster, client: Client
+) -> None:
+    discard: Change = {
+        "switch": "tor1",
+        "seq": 1,
+        "ops": [{"op": "set_route", "dst": "10.1.1.0/24", "action": "discard"}],
+    }
+    with webhook() as (url, alerts):
+        cluster.run("alerts", "--server", cluster.server, "--webhook", url, "--after", "2s")
+        client.submit([discard])
+        eventually(lambda: alerts)
+        page.shows("#health", "paging for 1 fault")
+        page.shows("#faults li", "Paging: tor1 has lost a destination")
+        assert client.audit() == []
+        assert [it["id"] for it in client.faults()] == [alerts[0]["labels"]["fault"]]
+        page.run(f"location.hash = 'show=fault&id={alerts[0]['labels']['fault']}'")
+        page.shows("#witness-title .badge.bad", "open")
+        assert "doesn't list" in page.facts()["Audit"]
+
+        client.submit([route("tor1", 2, 1, "h")])
+        page.shows("#health", "Healthy")
+        page.shows("#witness-title .badge", "no longer listed")
+        assert "Paging" not in page.facts()
+
+
+def test_the_lag_of_the_sources_is_shown(page: Page) -> None:
+    lagging = "{lead_us: 0, lag_us: 8004000, may_be_fast: true}"
+    answer_with(page, "status", f"[{{...lines[0], time: {lagging}}}]")
+    page.shows("#doubts li", "Most sources are 8.0 s behind")

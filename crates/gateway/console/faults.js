@@ -43,7 +43,7 @@ function linkTo({ id, opened }) {
   return button;
 }
 
-function heading({ id, cause, opened, cleared, blast, waiver, expected, pages }, state, next, gaps) {
+function heading({ id, cause, opened, cleared, blast, waiver, expected, pages, beyond_audit }, state, next, gaps) {
   const { switch: name, seq, unsure } = opened;
   const radius = blast && [
     `prefixes: ${count(blast.prefixes)}`,
@@ -55,7 +55,8 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected, pages },
     ["Opened", when(opened) + (expected ? ", as expected" : "")],
     ["Cleared", cleared && when(cleared)],
     ["Not sure", gaps && `It may stand, since ${gaps}.`],
-    ["Paging", pages && !cleared && "yes"],
+    ["Paging", pages && state[0] === "open" && "yes"],
+    ["Audit", beyond_audit && "An audit doesn't list this outage, so no time is kept for its end. It leaves the list once it is mended, expected or waived."],
     ["Came back", next && linkTo(next)],
     ["Blast radius", radius?.join(", ")],
     ["Waiver", waiver],
@@ -70,8 +71,9 @@ async function livesOf(id) {
 }
 
 /** A fault is shown as cleared only on the cluster's sure word, from a list that lacks nothing. */
-function stateOf(fault, gaps) {
+function stateOf(fault, gaps, last) {
   if (fault && !fault.cleared) return ["open", "bad"];
+  if (!fault && !gaps && last.beyond_audit) return ["no longer listed", "doubt"];
   return fault && !gaps && !fault.cleared.unsure ? ["cleared", "good"] : ["can't tell", "doubt"];
 }
 
@@ -104,7 +106,7 @@ onShow("fault", async ({ id, at }, isWanted) => {
       const since = at === undefined ? "" : ` from position ${at}`;
       throw new Error(`No fault ${id}${since} is open, or among the last that cleared.${gaps ? ` It may be, since ${gaps}.` : ""}`);
     }
-    const state = lives ? stateOf(fault, gaps) : ["out of date", "doubt"];
+    const state = lives ? stateOf(fault, gaps, last) : ["out of date", "doubt"];
     const next = fault && lives[0].opened.position > fault.opened.position && lives[0];
     // Drawing the same text again would undo a selection in it.
     const drawing = JSON.stringify([fault, state, gaps, next && next.opened]);

@@ -45,10 +45,16 @@ function shardRow(shard) {
   return [`${shard.first} to ${shard.last}`, shard.state, rules, replicas];
 }
 
+function lagOfSources({ lag_us: lagUs, may_be_fast: mayBeFast }) {
+  const cause = `Their reports are late${mayBeFast ? ", or their clocks are behind the nodes'" : ""}.`;
+  return lagUs ? [`Most sources are ${(lagUs / 1e6).toFixed(1)} s behind. ${cause}`] : [];
+}
+
 function doubts(status) {
   const waits = (held) => held.waits_for.map(([name, seq]) => `${name} seq ${seq}`).join(", ");
   return [
     status.webhooks.flatMap((it, index) => (it.failure ? [`${it.former ? "Former webhook" : "Webhook"} ${index + 1} fails: ${it.failure}`] : [])),
+    lagOfSources(status.time),
     status.stale.map((it) => `${it.switch} is stale`),
     status.held.map((it) => `${it.switch} seq ${it.seq} waits for ${waits(it)}`),
     status.blind_spots.map((it) => `${it.switch}: ${it.why}`),
