@@ -41,6 +41,19 @@ It can't stop at a changed door, which may stand for unchanged states too.
 
 A guess at the floor for the test with rewrites, 30%, was above what even 0.6.0 passed. It is 20%.
 
+## A second reading
+
+**Plans' large rounds had a hole,** as in 0.6.0. Above eight changes, a round rests on `together.rs`, which lets an idle change move the losses of a header that isn't wanted. A blind switch may deliver that header.
+Two changes that each pass alone then made a new black hole together, in a plan of one round. Beside a blind switch, an idle change that leads to a loss is now left to the search by subsets. That example takes three rounds, where two would do.
+The random test judges single steps, so it couldn't see this, and still doesn't cover rounds.
+
+A dry run of 950 safe changes of a `larkspur` wave (461 switches, `--scale 0.002`), on a cluster:
+
+| blind | 0.6.0 passed | now passed |
+|---|---|---|
+| `pod4-rack5` | 945 | 927 |
+| `spine2-1` | 585 | 584 |
+
 ## What is assumed
 
 - **An `expect` of a black hole covers the loss of a delivery.** Strictly, a blind switch could also have a loop of its own, and the withdrawal would leave an entry with only that: a new `loop` finding. To demand a `loop` expectation for every withdrawal would teach users to hide real loops.

@@ -138,9 +138,13 @@ fn a_large_round_moves_no_loss_of_what_it_may_deliver() {
     let cluster = loaded(&network, &base.concat());
     let rounds = || {
         let lines = cluster.run("plan", &["-"], &changes.concat()).exits(0).json();
-        lines.iter().filter_map(|it| it["meta"]["round"].as_u64()).max()
+        ["last", "hub"].map(|switch| {
+            let line = lines.iter().find(|it| it["switch"] == switch).unwrap();
+            line["meta"]["round"].as_u64().unwrap()
+        })
     };
-    assert_eq!(rounds(), Some(1));
+    assert_eq!(rounds(), [1, 1]);
     cluster.submit(&bad("blind", 1)).exits(2);
-    assert_eq!(rounds(), Some(2));
+    let [last, hub] = rounds();
+    assert!(last < hub, "`last` is in round {last}, and `hub` in {hub}");
 }
