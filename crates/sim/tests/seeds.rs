@@ -56,6 +56,7 @@ fn logs_of_different_histories_neither_mix_nor_erase_each_other() {
     assert_reached(&outcome, "second_foundings drills restores restores_in_any_order");
     assert_reached(&outcome, "restores_by_a_majority");
     assert_reached(&outcome, "named_restores recoveries drill_folders old_disks");
+    assert!(outcome.recovery_ms > 0);
 }
 
 #[test]

@@ -132,10 +132,11 @@ impl Operator<'_> {
             self.stage.world.start(&machine);
         }
         self.stage.record.lock().followed.clear();
-        self.stage.wait_until(|stage| {
+        let is_served = |stage: &Stage| {
             let followed = &stage.record.lock().followed;
             GATEWAYS.iter().all(|name| followed.get(*name) == Some(&log))
-        })?;
+        };
+        self.stage.time_recovery(|stage| stage.wait_until(is_served))?;
         if let Some(name) = with_drill {
             self.stage.world.kill(name);
             self.stage.world.disk(name).replace(false);
@@ -143,7 +144,7 @@ impl Operator<'_> {
         }
         // What another log acknowledged, the operator has given up by naming this one.
         self.stage.record.lock().acknowledged.retain(|it| it.log == log);
-        self.stage.settle()?;
+        self.stage.time_recovery(Stage::settle)?;
         self.stage.record.lock().acknowledged.retain(|it| it.log == log);
         self.stage.check()
     }

@@ -35,6 +35,8 @@ struct Stage {
     record: Arc<Mutex<Record>>,
     /// Entries that must be kept, besides those in the record.
     kept: Vec<Entry>,
+    /// The longest that the log has taken to come back, from the operator's last act.
+    recovery_ms: u64,
 }
 
 pub fn run(seed: u64) -> Result<Outcome, String> {
@@ -53,18 +55,19 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
         };
         world.add(&name, Rc::new(program));
     }
-    let mut stage = Stage { world, logs, failures, record, kept: Vec::new() };
+    let mut stage = Stage { world, logs, failures, record, kept: Vec::new(), recovery_ms: 0 };
     stage.age()?;
     let story = match seed % 4 {
         0 => stage.found_again().map(|()| "second_foundings"),
         1 => stage.bring_in_a_drill().map(|()| "drills"),
         _ => stage.restore(),
     }?;
-    stage.settle()?;
+    stage.time_recovery(Stage::settle)?;
     stage.check()?;
     let mut counts = incidents::play(&mut stage)?;
     counts.insert(story, 1);
-    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), stage.world.now_ms, counts))
+    let outcome = Outcome::new(&stage.world, &Faults::new(&stage.world), 0, counts);
+    Ok(Outcome { recovery_ms: stage.recovery_ms, ..outcome })
 }
 
 impl Stage {
@@ -259,6 +262,16 @@ impl Stage {
             self.world.step();
             self.failures.check(self.world.now_ms)?;
         }
+        Ok(())
+    }
+
+    fn time_recovery(
+        &mut self,
+        wait: impl FnOnce(&mut Self) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let began_ms = self.world.now_ms;
+        wait(self)?;
+        self.recovery_ms = self.recovery_ms.max(self.world.now_ms - began_ms);
         Ok(())
     }
 
