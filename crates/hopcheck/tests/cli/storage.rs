@@ -9,11 +9,17 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, change, eventually, route};
 
-fn segments(dir: &Path) -> Vec<PathBuf> {
+fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     // A running node may remove a folder while it is being listed.
     let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-    let is_segment = |path: &Path| path.extension().is_some_and(|it| it == "segment");
-    paths.flat_map(|path| if is_segment(&path) { vec![path] } else { segments(&path) }).collect()
+    let is_wanted = |path: &Path| path.extension().is_some_and(|it| it == extension);
+    paths.flat_map(|it| if is_wanted(&it) { vec![it] } else { files(&it, extension) }).collect()
+}
+
+/// Those of finished snapshots. The node is still reading a draft's, for their checksums.
+fn segments(dir: &Path) -> Vec<PathBuf> {
+    let is_in_draft = |path: &PathBuf| path.to_string_lossy().contains("/draft-");
+    files(dir, "segment").into_iter().filter(|it| !is_in_draft(it)).collect()
 }
 
 /// Repeats, `watch` and `cut`. Witnesses may differ, and are left out.
@@ -81,6 +87,9 @@ fn damage_that_nothing_reads_is_found_and_mended_once_the_peers_are_whole() {
     let (folder, log) =
         (cluster.folder().join(victim).join("log"), cluster.node(victim)["log"].clone());
     let said = |words| fs::read_to_string(log.as_str().unwrap()).unwrap().matches(words).count();
+    eventually("the base's segments have been read for a checkpoint", || {
+        files(&folder.with_file_name("ledger"), "checkpoint").pop()
+    });
 
     for (seq, is_in_snapshot) in [(1, true), (2, false)] {
         eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
