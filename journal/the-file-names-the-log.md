@@ -33,8 +33,7 @@ L104 had never been reproduced. A test now does on 0.6.0: a gateway that has fol
 
 ## What is left
 
-- A rollback is noticed only by position. If a gateway that restarted too has taken the log past the old end before a survivor connects, it isn't. Survivors connect within
-  a few milliseconds of the election, so this needs all of them paused or cut off.
+- After a rollback, one old disk that is left beside the current ones overwrites them. See the second reading, below.
 - Machines with the old file that reach only each other are a whole cluster. Nothing that they can hear tells them otherwise.
 - A backup of 0.6.0 doesn't have its cluster's name, so only its addresses are compared.
 
@@ -56,3 +55,20 @@ It added more than it deleted: the guesses were about 300 lines, but the file's 
 | A watch with no `log` missed a restore (L68) | It gets the `restored` line if the last position that it saw may have been given out twice | A watch of such a position in the new log gets it too. One that starts at a time doesn't, since that is looked up in the new log |
 | Old damage was found only by a read (L7) | A daily scrub | Mending takes the disk out of the log, so a node waits until its peers are whole. Without that, two rotten blocks would stop a cluster that was running |
 | Full disks couldn't be freed (L75) | The reserve was there already, but dropped files stay linked from the last snapshot, and snapshots came only as the log grew. A full node now takes one. Without that, its test on three 32 MiB disks stays stopped | It doesn't drop history beyond its settings by itself: another program's file must not erase confirmed data |
+
+## A second reading
+
+Another model ran real processes under load, on three log nodes and five, each machine with a cluster file of its own. It recorded every acknowledgement, and looked
+for each in the tables and at its position in `watch`. The scenes were 40 failovers (kills, pauses, power cuts, empty and old disks), two restores in a row with old files and old disks,
+a recovery, a drill's folder, rollbacks, and a cluster that 0.6.0 had restored. No failover looked like a rollback, and `log lost` listed every change that a restore lost.
+
+| found | done |
+|---|---|
+| A rollback went unnoticed once the log had passed its old end | Peers keep their last step's time of logging too, and the leader compares it with its own step at that position. A committed step's time is the same on every node, so this can't stop a healthy log. The entry's term wouldn't do: old disks give out the same terms again. Nor would the position at which the present term began: a deposed leader may tell a peer of its successor's steps |
+| A cluster that 0.6.0 restored has no `log_id`. With all its disks from before the restore, running gateways went back to the old log, and some 600 changes were acknowledged there in 3 s. By reading, 0.6.0 did the same | With no `log_id`, a node never crosses a restore or a recovery of the log that it has followed |
+| The halt said "put the current disks back". Done on all nodes but one, that **erased** the acknowledged changes from them, since the old disk had won more elections. On five nodes, logs with the same last id were left with different entries | Open. The message and the manual now say to leave no old disk. The missing invariant is that a rolled-back disk is of another `History`. It has forked by its first election, before any peer can say so, and a mark that only a majority has leaves the others unmarked |
+| A drill that runs with its own file at a real node's address stops the other real nodes, which take their file to be out of date. Nothing is lost | In the manual |
+| `hopcheck-sim histories` printed a recovery of 0 ms | It measures the longest wait after the operator's last act |
+| The scrub's test failed under load, twice | It damaged files that the node was still reading: a draft snapshot's, whose checksum then covered the damage, and probably a segment that a checkpoint was being made from. It now damages only what nothing reads |
+
+The tests of L2, L5, L7 to L10 and L82 were each seen to fail with their fix switched off. L10 has two guards, and its test fails only without both.

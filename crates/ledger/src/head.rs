@@ -94,6 +94,8 @@ impl Setup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub position: Position,
+    /// When the step at that position was logged, as [`Ledger::logged_us`](crate::Ledger::logged_us) gives it.
+    pub logged_us: Option<u64>,
     pub stored: Position,
     pub notices: u64,
     /// A file has failed a check. The machine fails its next call, and the node should stop.

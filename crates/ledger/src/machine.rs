@@ -93,10 +93,11 @@ impl LedgerMachine {
         let state = self.ledger.state();
         let (position, stored, notices) =
             (state.head.position, state.head.stored, state.head.notices);
+        let logged_us = state.logged_us;
         drop(state);
         self.ledger.progress_sender().send_if_modified(|progress| {
-            let next =
-                Progress { position, stored, notices, damaged: progress.damaged && !restored };
+            let damaged = progress.damaged && !restored;
+            let next = Progress { position, logged_us, stored, notices, damaged };
             std::mem::replace(progress, next) != next
         });
     }
@@ -119,6 +120,9 @@ impl Machine for LedgerMachine {
         if lacks_tunnel_ends {
             self.find_tunnel_ends()?;
         }
+        let position = self.ledger.state().head.position;
+        let logged_us = self.ledger.logged_us(position)?;
+        self.ledger.state().logged_us = logged_us;
         let background = Background::start(&self.ledger, &store)?;
         let ledger = self.ledger.clone();
         self.session = Some(Session { ledger, store, background, open: Unsealed::default() });
@@ -279,6 +283,7 @@ impl Session {
                 Record::encode_origin(&mut origin, unix_us, sender);
             }
             self.open.place(state, &step, &origin, ledger.settings().block_bytes)?;
+            state.logged_us = Some(unix_us);
         }
         self.grow(state, bytes, false)
     }

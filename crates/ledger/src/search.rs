@@ -191,6 +191,18 @@ impl Ledger {
         segments.iter().rev().find_map(|it| search.segment(it).transpose()).transpose()
     }
 
+    /// When the step at a position was logged. `None` if it isn't retained, or is from a release
+    /// that stored no times.
+    pub fn logged_us(&self, position: Position) -> Result<Option<u64>, Error> {
+        let (query, mut unix_us) =
+            (Query { positions: position..=position, ..Query::default() }, None);
+        self.search(&query, |_, record| {
+            unix_us = record.unix_us;
+            ControlFlow::Break(())
+        })?;
+        Ok(unix_us)
+    }
+
     /// False once retention has dropped a change that was turned down.
     pub fn has_all_turned_down(&self) -> Result<bool, Error> {
         let state = self.state();

@@ -68,6 +68,8 @@ pub(crate) struct State {
     pub head: Head,
     /// The latest `seq` of each switch.
     pub cut: Vec<Seq>,
+    /// When the latest step was logged, if that is known.
+    pub logged_us: Option<u64>,
     pub clock: Clock,
     pub archive: Arc<Archive>,
     pub sealed: VecDeque<Arc<Sealed>>,

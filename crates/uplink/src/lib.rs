@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use lineage::{held_by, is_same_node};
 
 pub use clocks::{Reading, Steady, unix_us};
-pub use lineage::{Lead, Lineage, Reached};
+pub use lineage::{LastStep, Lead, Lineage, Reached};
 pub use presence::{PRESENCE_SERVICE, Presence, Timekeeper};
 
 /// How often a log node says that it is there.
@@ -49,8 +49,8 @@ pub enum Downward<T> {
     Members(Vec<Node>),
     /// Comes before `Lead`, and whenever there are more.
     Revoked(Revoked),
-    /// The last position in the log, once that has a base or a step.
-    Reached(u64),
+    /// Where the log ends, once it has a base or a step.
+    Reached(LastStep),
     /// Why no node will lead until an operator has acted.
     Halted(String),
 }
@@ -71,7 +71,7 @@ pub enum Event<Up, Down> {
 /// What the dialer of one log node passes on.
 enum Heard<Up, Down> {
     Lead { lead: Lead, sender: mpsc::Sender<Up>, keep: oneshot::Sender<()> },
-    Reached(u64),
+    Reached(LastStep),
     Message(Down),
     Members(Vec<Node>),
     Beat,
@@ -167,7 +167,7 @@ where
                     self.follow(dialer, lead, keep);
                     return Event::Lead(sender);
                 }
-                Heard::Reached(position) if is_followed => self.note_reached(position),
+                Heard::Reached(last) if is_followed => self.note_reached(last),
                 Heard::Message(message) if is_followed => return Event::Message(message),
                 Heard::Members(members) if is_followed => self.learn_members(members),
                 Heard::Members(members) => self.dial(&members),
@@ -205,18 +205,21 @@ where
         let leader = self.nodes[dialer].clone();
         tracing::info!(leader = leader.name, term, "following");
         self.whereabouts.send_modify(|it| {
-            it.reached.take_if(|known| known.lineage != lineage);
+            // This leader has yet to pass what was known of its log, so that is kept for the next.
+            let first = position.map(|position| LastStep { position, logged_us: None });
+            let known = it.reached.filter(|known| known.lineage == lineage);
+            it.reached = known.or(first.map(|last| Reached { lineage, last }));
             (it.leader, it.lineage, it.refusal) = (Some(leader), lineage, None);
             it.changes += 1;
         });
-        position.into_iter().for_each(|position| self.note_reached(position));
     }
 
-    fn note_reached(&self, position: u64) {
+    fn note_reached(&self, last: LastStep) {
         // Nothing waits for this, so nothing is woken.
         self.whereabouts.send_if_modified(|it| {
-            let position = it.reached.map_or(position, |known| known.position.max(position));
-            it.reached = Some(Reached { lineage: it.lineage, position });
+            if it.reached.is_none_or(|known| known.last.position <= last.position) {
+                it.reached = Some(Reached { lineage: it.lineage, last });
+            }
             false
         });
     }
@@ -315,7 +318,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 heard = next() => match heard? {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
                     Downward::Revoked(more) => self.transport.revocations().extend(more),
-                    Downward::Reached(position) => self.pass(Heard::Reached(position)).await,
+                    Downward::Reached(last) => self.pass(Heard::Reached(last)).await,
                     Downward::Members(members) => self.pass(Heard::Members(members)).await,
                     Downward::Beat => self.pass(Heard::Beat).await,
                     Downward::Lead(_) | Downward::Halted(_) => {}

@@ -42,7 +42,16 @@ pub struct Lead {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reached {
     pub lineage: Lineage,
+    pub last: LastStep,
+}
+
+/// The step that a log ended with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastStep {
     pub position: u64,
+    /// When it was logged. This tells it from a step that took its position after a rollback, as a
+    /// term wouldn't: old disks give out terms again too.
+    pub logged_us: Option<u64>,
 }
 
 impl Lead {
@@ -66,6 +75,11 @@ impl Lead {
             (None, _) if self.is_named => {
                 Some("than a cluster file with no `log_id` follows. Copy the current file here")
             }
+            // Only a file can say that a restored log, or the one before it, is now the right one.
+            (None, Some(known)) if known.lineage.founded_us == self.lineage.founded_us => Some(
+                "than this node has followed, and a restore or a recovery lies between the two. Put \
+                 the current disks back, or restart this node to follow it",
+            ),
             (None, Some(_)) if !has_same_members => Some(
                 "than this node has followed. Stop it if it was given up, or restart this node to \
                  follow it",
@@ -95,7 +109,7 @@ mod tests {
     }
 
     fn log(began_us: u64) -> Lineage {
-        Lineage { began_us, ..Lineage::default() }
+        Lineage { founded_us: began_us, generation: 0, began_us }
     }
 
     fn lead(began_us: u64, members: &str) -> Lead {
@@ -103,7 +117,7 @@ mod tests {
     }
 
     fn follows(lead: &Lead, named: Option<u64>, followed: Option<u64>) -> bool {
-        let reached = followed.map(|it| Reached { lineage: log(it), position: 0 });
+        let reached = followed.map(|it| Reached { lineage: log(it), last: LastStep::default() });
         lead.objection(named.map(HistoryId), reached, &nodes("1a 2b 3c")).is_none()
     }
 
@@ -123,6 +137,19 @@ mod tests {
         let restored = Lead { is_named: true, ..lead(70, "1a 2b 3c") };
         let after = [None, Some(60), Some(70)].map(|followed| follows(&restored, None, followed));
         assert_eq!(after, [false, false, true]);
+    }
+
+    /// Release 0.6.0 named no log when it restored one.
+    #[test]
+    fn nor_one_from_before_or_after_a_restore_of_the_log_that_it_has_followed() {
+        let (founded, members) = (log(60), nodes("1a 2b 3c"));
+        let restored = Lineage { generation: 1, began_us: 70, ..founded };
+        for (followed, offered) in [(restored, founded), (founded, restored)] {
+            let reached = Reached { lineage: followed, last: LastStep::default() };
+            let lead = Lead { lineage: offered, members: members.clone(), ..Lead::default() };
+            assert!(lead.objection(None, Some(reached), &members).is_some());
+            assert_eq!(lead.objection(Some(offered.id()), Some(reached), &members), None);
+        }
     }
 
     #[test]

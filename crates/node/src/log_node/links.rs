@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use hopcheck_cluster::LinkId;
 use hopcheck_cluster::message::FromVerifier;
+use hopcheck_ledger::Progress;
 use hopcheck_net::{Link, LinkError, LinkSender, Node, Revoked, Role};
-use hopcheck_uplink::{BEAT, Downward, Lead};
+use hopcheck_uplink::{BEAT, Downward, LastStep, Lead};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
@@ -157,11 +158,11 @@ async fn write<T: Serialize>(
         {
             sender.feed(&Downward::Message(next));
         }
-        let position = progress.borrow().position;
+        let Progress { position, logged_us, .. } = *progress.borrow();
         // The ledger's lock is taken only until there is a base.
         if told != Some(position) && (told.is_some() || node.ledger.reached().is_some()) {
             told = Some(position);
-            sender.feed(&Downward::<()>::Reached(position.0));
+            sender.feed(&Downward::<()>::Reached(LastStep { position: position.0, logged_us }));
         }
         sender.flush().await?;
     }

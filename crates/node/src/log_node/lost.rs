@@ -1,10 +1,9 @@
 //! Reads a log that no node runs: where it ends, and what it has that a restore lost.
 
-use std::ops::ControlFlow;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use hopcheck_ledger::{LedgerMachine, Placed, Query, Settings};
+use hopcheck_ledger::{LedgerMachine, Placed, Settings};
 use hopcheck_log::{StoppedNode, replay_folder};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Edit, Network, Position};
@@ -23,14 +22,9 @@ pub fn kept_by(config: &Config, name: &str, stopped: &StoppedNode) -> anyhow::Re
     let data_dir = config.node(name)?.data_dir.as_ref().context("it has no `data_dir`")?;
     let mut machine = super::open_ledger(config, data_dir)?;
     stopped.replay(&mut machine)?;
-    let (ledger, mut unix_us) = (machine.ledger(), None);
+    let ledger = machine.ledger();
     let position = ledger.head().position;
-    let last = Query { positions: position..=position, ..Query::default() };
-    ledger.search(&last, |_, record| {
-        unix_us = record.unix_us;
-        ControlFlow::Break(())
-    })?;
-    Ok(Kept { position, unix_us })
+    Ok(Kept { position, unix_us: ledger.logged_us(position)? })
 }
 
 #[derive(Serialize)]

@@ -6,10 +6,11 @@ use hopcheck_cluster::message::{Ancestry, Restore};
 use hopcheck_ledger::{Entry, Error, Ledger};
 use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Position;
-use hopcheck_uplink::Reached;
+use hopcheck_uplink::{LastStep, Reached};
 
 use super::office::{Event, Office};
 use super::{LogNode, lineage};
+use crate::process::blocking;
 
 const BLOB: &str = "restores";
 const DRILL: &str = "drill";
@@ -65,14 +66,17 @@ fn settled_through(ledger: &Ledger) -> Position {
 }
 
 /// Hears how far a gateway or a verifier knows a log to have got, before anything else that it sends.
-/// If that is past the end of this very log, the term ends, and no leader serves the log again.
+/// If this very log lacks that step, the term ends, and no leader serves the log again.
 pub async fn hear(node: &LogNode, office: &Office, reached: Reached) -> Result<(), Deposed> {
     if reached.lineage != lineage::of(node) {
         return note_loss(node, office.term, reached).await;
     }
-    let is_ahead = || Some(Position(reached.position)) > node.ledger.reached();
+    if !lacks(node, reached.last).await {
+        return Ok(());
+    }
     // This leader may have been deposed, and the peer have heard its successor.
-    if is_ahead() && node.log.read_index(office.term).await.map(|_| is_ahead())? {
+    node.log.read_index(office.term).await?;
+    if lacks(node, reached.last).await {
         let entry = Entry::value(ROLLED_BACK, FORMAT_VERSION, &reached);
         let logging = node.log.propose(office.term, entry.encode());
         office.send(Event::Failed(Error::Interrupted)).await?;
@@ -83,6 +87,18 @@ pub async fn hear(node: &LogNode, office: &Office, reached: Reached) -> Result<(
     Ok(())
 }
 
+/// Whether the log ends before this step, or has another at its position. A step whose time isn't
+/// known, or can't be read, proves nothing.
+async fn lacks(node: &LogNode, step: LastStep) -> bool {
+    let (ledger, position) = (node.ledger.clone(), Position(step.position));
+    if Some(position) > ledger.reached() {
+        return true;
+    }
+    let Some(heard_us) = step.logged_us else { return false };
+    let logged_us = blocking(move || ledger.logged_us(position)).await;
+    matches!(logged_us, Ok(Ok(Some(logged_us))) if logged_us != heard_us)
+}
+
 /// Why the log can't be served. A recovery or a restore ends that, since it begins another lineage.
 pub fn halt(node: &LogNode) -> Option<String> {
     node.ledger.blob(ROLLED_BACK)?;
@@ -90,9 +106,10 @@ pub fn halt(node: &LogNode) -> Option<String> {
     (reached.lineage == lineage::of(node)).then(|| {
         format!(
             "the log nodes' disks have been rolled back: the log had reached position {}, and has \
-             lost acknowledged changes. Put the current disks back, or to go on without those \
-             changes, see `hopcheck log recover --help`",
-            reached.position
+             lost acknowledged changes. Stop every log node, and give each its current disk or an \
+             empty one: an old disk that stays would overwrite the current ones. To go on without \
+             those changes, see `hopcheck log recover --help`",
+            reached.last.position
         )
     })
 }
@@ -100,7 +117,8 @@ pub fn halt(node: &LogNode) -> Option<String> {
 /// Notes how far the log that this one has replaced had got.
 async fn note_loss(node: &LogNode, term: Term, old: Reached) -> Result<(), Deposed> {
     let _turn = node.noting_loss.lock().await;
-    let (Ancestry { founded_us, mut restores }, through) = (ancestry(node), Position(old.position));
+    let (Ancestry { founded_us, mut restores }, through) =
+        (ancestry(node), Position(old.last.position));
     if let Some(last) = restores.last_mut()
         && old.lineage.founded_us == founded_us
         && old.lineage.generation < last.unix_s

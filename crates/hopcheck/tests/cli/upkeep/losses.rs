@@ -37,9 +37,9 @@ fn await_loss_of_the_second(cluster: &Cluster) {
     assert_eq!(history(cluster).len(), 1);
 }
 
-#[test]
-fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
-    let mut cluster = with_two_changes(|cluster| {
+/// The folders `log1.old` and so on have only the first of its two changes.
+fn with_old_copies() -> Cluster {
+    with_two_changes(|cluster| {
         history(cluster);
         replace_log(cluster, |cluster| {
             for name in LOGS {
@@ -48,14 +48,42 @@ fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
                 assert!(copy.status().unwrap().success());
             }
         });
-    });
-    replace_log(&mut cluster, |cluster| {
+    })
+}
+
+/// Leaves the current disks as `log1.new` and so on.
+fn roll_back(cluster: &mut Cluster) {
+    replace_log(cluster, |cluster| {
         for name in LOGS {
             let folder = cluster.folder().join(name);
             fs::rename(&folder, folder.with_extension("new")).unwrap();
             fs::rename(folder.with_extension("old"), folder).unwrap();
         }
     });
+}
+
+#[test]
+fn a_rollback_is_noticed_after_the_log_has_passed_its_old_end() {
+    let mut cluster = with_old_copies();
+    let others = ["gateway2", "verifier1", "verifier2", "verifier3"];
+    cluster.signal("gateway1", Signal::SIGSTOP);
+    others.iter().for_each(|name| cluster.kill(name));
+    roll_back(&mut cluster);
+    others.iter().for_each(|name| cluster.restart(name));
+    let forked = change("spine1", 2, &[]) + &change("spine1", 3, &[]);
+    let second = cluster.server.split(',').nth(1).unwrap();
+    let run = Run::new(cluster.dir.path(), &["submit", "--json", "--server", second, "-"], &forked);
+    assert_eq!(run.verdicts(), ["spine1 2 safe", "spine1 3 safe"]);
+    // Nor does it matter who leads by then.
+    replace_log(&mut cluster, |_| {});
+    cluster.signal("gateway1", Signal::SIGCONT);
+    await_log_status(&cluster, "rolled back: the log had reached position 2");
+}
+
+#[test]
+fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
+    let mut cluster = with_old_copies();
+    roll_back(&mut cluster);
     eventually("the gateway says why", || {
         let readiness = cluster.readiness("gateway1");
         readiness.contains("rolled back: the log had reached position 2").then_some(())
@@ -80,6 +108,51 @@ fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
     });
     await_loss_of_the_second(&cluster);
     assert_eq!(cluster.submit(&forked).verdicts(), ["spine1 2 safe"]);
+}
+
+/// Lets the rolled-back log win more elections than the current one had. Then `log1` and `log2` get
+/// their current disks back, and `third` says what becomes of the old disk of `log3`.
+fn with_two_current_disks_back(third: impl FnOnce(&Cluster)) -> Cluster {
+    let least_term = |cluster: &Cluster| {
+        let lines = upkeep(cluster, "log status --json").json();
+        lines.iter().map(|it| it["status"]["last_term"].as_u64()).min().flatten()
+    };
+    let mut cluster = with_old_copies();
+    let current_term = eventually("all answer", || least_term(&cluster));
+    roll_back(&mut cluster);
+    await_log_status(&cluster, "rolled back");
+    while least_term(&cluster) < Some(current_term + 4) {
+        replace_log(&mut cluster, |_| {});
+        await_log_status(&cluster, "rolled back");
+    }
+    replace_log(&mut cluster, |cluster| {
+        for name in &LOGS[..2] {
+            wipe(cluster, name);
+            let folder = cluster.folder().join(name);
+            fs::rename(folder.with_extension("new"), folder).unwrap();
+        }
+        third(cluster);
+    });
+    cluster
+}
+
+#[test]
+fn a_rolled_back_log_goes_on_with_most_current_disks_and_an_empty_one() {
+    let cluster = with_two_current_disks_back(|cluster| wipe(cluster, "log3"));
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
+}
+
+/// Raft takes the old disk's later terms for the more complete log.
+#[test]
+#[should_panic = "the old disk has won"]
+fn known_issue_a_rolled_back_disk_that_stays_does_not_overwrite_the_current_ones() {
+    let cluster = with_two_current_disks_back(|_| {});
+    eventually("the log goes on", || {
+        let said = upkeep(&cluster, "log status").stdout;
+        assert!(!said.contains("rolled back"), "the old disk has won");
+        (cluster.status()["position"] == 2).then_some(())
+    });
 }
 
 #[test]
