@@ -176,7 +176,7 @@ def test_a_browser_with_a_credential_finds_changes_by_their_sender(
     reader = credential(secured, "reader")
     trust_and_hold(tmp_path, reader.with_name("authority.crt"), reader)
     origin = f"https://{secured.gateways[0]}"
-    any_certificate = {f"{origin},*": {"setting": {"filters": [{}]}}}
+    any_certificate: dict[str, object] = {f"{origin},*": {"setting": {"filters": [{}]}}}
     settings = {"profile.content_settings.exceptions.auto_select_certificate": any_certificate}
     with browsing(tmp_path, settings) as page:
         page.browser.get(origin)
