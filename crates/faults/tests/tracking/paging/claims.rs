@@ -217,3 +217,21 @@ fn an_intent_that_compares_entries_pages_although_no_entry_breaks_it_alone() {
     assert!(!scene.world.submit("tor1", vec![route(HOSTS[0], "deny".into())]).is_safe());
     assert_eq!(scene.settle(), 1);
 }
+
+#[test]
+fn neither_a_waiver_of_its_target_nor_anothers_declaration_hides_a_translated_address() {
+    for is_declared in [false, true] {
+        let mut scene = behind(vec![translate(PAIR[0])]);
+        scene.waive("10.0.0.0/24");
+        let lie = json!({"op": "set_local", "id": "l", "dst": PAIR[0], "link": true});
+        scene.world.submit("spine2", Vec::from_iter(is_declared.then_some(lie)));
+        assert_eq!(scene.settle(), 0);
+        scene.world.submit("spine1", port("t2", false));
+        scene.world.submit("tor1", port("up1", false));
+        scene.world.submit("spine1", port("t2", true));
+        assert_eq!(scene.settle(), 1, "{is_declared}");
+        assert_eq!(scene.leader.paged("destinations"), ["10.9.0.1/32"].into());
+        scene.world.submit("tor1", port("up1", true));
+        assert_eq!(scene.settle(), 0);
+    }
+}
