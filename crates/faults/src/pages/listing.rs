@@ -285,7 +285,19 @@ impl Pages {
             let causes = listing.causes.iter().filter(|it| !is_told(it.0)).map(|it| it.1);
             let is_untold = |step| self.outages.iter().all(|it| !it.sample.steps.contains(step));
             let debts = listing.owed.iter().filter(|it| is_untold(&it.0.0)).flat_map(|it| it.1);
-            match left.chain(causes.chain(debts).filter(is_heir)).next() {
+            // A root cause that pages for other destinations doesn't speak for this one's.
+            let named = |prefix: &Prefix| {
+                let mut all = self.outages.iter().filter(|it| it.is_as_grave_as(&outage.sample));
+                all.any(|it| listed_prefixes(&it.sample.fault.witness).any(|own| own == *prefix))
+            };
+            let untold = Vec::from_iter(
+                listed_prefixes(&outage.sample.fault.witness).filter(|it| !named(it)),
+            );
+            let shared = listing
+                .causes
+                .values()
+                .filter(|it| listed_prefixes(&it.fault.witness).any(|own| untold.contains(&own)));
+            match left.chain(causes.chain(debts).chain(shared).filter(is_heir)).next() {
                 Some(Sample { fault, steps, is_mild, .. }) => {
                     outage.causes.insert(id_of(fault));
                     outage.sample.steps.extend(steps.iter().cloned());

@@ -135,8 +135,11 @@ impl Sample {
         let (family, dst) = Family::split(header.dst);
         // One that is listed less its longer routes may lack any address.
         let mut whole = own.addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+        // A sweep may give an outage the witness of another with its root cause.
+        let is_own_witness =
+            own.header == *header && listed_prefixes(own).any(|it| it.holds(family, dst));
         own.topic() == other.fault.witness.topic()
-            && (own.header == *header
+            && (is_own_witness
                 || own.header.vrf == header.vrf && whole.any(|it| it.holds(family, dst)))
     }
 

@@ -512,3 +512,33 @@ fn a_longer_route_inside_a_withdrawn_one_is_no_second_outage() {
     scene.leader.is_overtaxed = false;
     assert_eq!(scene.settle(), 1);
 }
+
+#[test]
+fn each_prefix_that_falls_to_a_wide_null_route_pages() {
+    let mut scene = Scene::new(Settings::default());
+    let racks = ["10.8.0.0/24", "10.9.0.0/24"];
+    scene.world.submit("tor1", vec![route("0.0.0.0/0", "discard".into())]);
+    for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+        racks.iter().for_each(|dst| scene.lead(switch, dst, &[port]));
+    }
+    assert_eq!(scene.settle(), 0);
+    for (earlier, dst) in racks.into_iter().rev().enumerate() {
+        scene.world.submit("tor1", vec![unroute(dst)]);
+        assert_eq!(scene.settle(), earlier + 1);
+    }
+    assert_eq!(scene.leader.paged("destinations"), racks.into());
+}
+
+#[test]
+fn a_loop_keeps_its_alert_when_it_shrinks_into_a_root_cause_that_pages_for_another() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lead("spine1", HOSTS[0], &["t1"]);
+    assert_eq!(scene.settle(), 1);
+    ["spine2", "spine1"].iter().for_each(|it| scene.lead(it, HOSTS[1], &["t1"]));
+    assert_eq!(scene.settle(), 2);
+    scene.lead("spine2", HOSTS[1], &["t2"]);
+    assert_eq!(scene.settle(), 2);
+    assert_eq!(scene.leader.paged("destinations"), ["10.0.0.6/32", "10.0.0.7/32"].into());
+    scene.lead("spine1", HOSTS[1], &["t2"]);
+    assert_eq!(scene.settle(), 1);
+}
