@@ -38,6 +38,7 @@ The old scenes were kept as the judge. On the first run 31 of 159 failed.
 - **"A position names a step."** After a restore the lost log's debts and the new log's share positions, and two outages shared an alert. The switch is now part of the key.
 - **"An alarm's undo names what was delivered."** Only if it sets a route. An upgrade from the real 0.6.0 ended an alert early, because a longer null route is undone by a deletion. My hand-made alarms had hidden that. The upgrade now asks the tables what the undo would deliver.
 - **"A newly listed destination is a second outage."** On real routers a rack's withdrawal paged twice, since its gateway's /32 is listed apart. One that lies inside an outage's own routes is now passed over.
+- **"An outage's witness is its own."** Each sweep gives it its root cause's latest, which may be a second outage's, and that one then never paged. Likewise a loop that shrank into a cause which paged for another prefix lost its alert. A model tester found both by comparing with 0.6.0; the random test had found neither.
 - **The sieve missed a rewrite that was a route.** The replay dropped the filters that only a translated source meets. The scene for it was there already.
 
 ## Measured
