@@ -233,6 +233,39 @@ class Scenes:
             self.must_page()
             self.announce("leaf3", True)
 
+    def scene_restore_of_a_mended_outage(self) -> None:
+        with self.paging_only(FAULT):
+            self.announce("leaf2", False)
+            self.must_page()
+            self.lab.must("log", "backup", "--config", "cluster.toml", "backup-mended")
+            self.announce("leaf2", True)
+        with self.paging_only(BLIND):
+            self.restore("backup-mended", LOG_NODES, lambda: None)
+
+    def scene_restore_under_pending_values(self) -> None:
+        """One route is never installed, and an outage takes another's place while no agent runs."""
+
+        def gate(router: str, dst: str) -> bool:
+            op = {"op": "set_route", "dst": dst, "action": {"ports": ["up1"]}}
+            return self.controller.passes(router, op)
+
+        def break_leaf2() -> None:
+            self.lab.kill("leaf2/agent")
+            sh("leaf2", "ip route add blackhole 10.1.3.64/26")
+            self.lab.start_agent("leaf2")
+
+        with self.paging_only(BLIND, UNMODELLED, FAULT):
+            assert gate("leaf2", "10.1.3.64/26")
+            self.lab.must("log", "backup", "--config", "cluster.toml", "backup-pending")
+            assert gate("leaf1", "10.1.3.128/26")
+            self.restore("backup-pending", LOG_NODES, break_leaf2)
+            self.must_page()
+            until_traces_agree(self.lab)
+            until("it is given up", lambda: "10.1.3.128/26" not in self.lab.must("show", "leaf1"))
+            sh("leaf2", "ip route del blackhole 10.1.3.64/26")
+            assert self.controller.route("leaf1", "10.1.3.128/26", ["up2"])
+            self.controller.take_all_back()
+
     def scene_shut_with_no_agent(self) -> None:
         """The far end's report of the shut must not come after the record has opened the link."""
         with self.paging_only():
