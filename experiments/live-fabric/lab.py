@@ -158,7 +158,7 @@ class Lab:
         )
         self.until_whole()
         self.pager = Pager()
-        self.must("alerts", "--webhook", "http://127.0.0.1:9000/hook", "--after", "5s")
+        self.must("alerts", "--webhook", "http://127.0.0.1:9000/hook")
 
     def start_cluster(self) -> None:
         for router in ROUTERS:

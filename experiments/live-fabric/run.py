@@ -5,7 +5,7 @@
 
 It needs FRR, nftables, iproute2 and ping, and runs in namespaces of its own. The folder must be
 new, and is left with each process's output. It fails on a wrong `safe`, a false page or a missing
-one. All the scenes take about seven minutes.
+one. All the scenes take about ten minutes.
 """
 
 import argparse
@@ -39,8 +39,8 @@ from lab import (
 from pings import lost_flows, until_traces_agree
 
 FAULT, BLIND, UNMODELLED = "HopcheckFault", "HopcheckBlindSpot", "HopcheckUnmodelled"
-# Longer than `--after`, so that a page which is due has come.
-PAGES_DUE_S = 8
+# Longer than the default `--after`, so that a page which is due has come.
+PAGES_DUE_S = 13
 
 
 class Scenes:

@@ -168,7 +168,7 @@ impl Outbox {
             let ended_ms = over.map_or(now_ms, |it| it.0);
             current(&mut self.webhooks).for_each(|it| it.owe_end(alert.clone(), ended_ms));
         }
-        self.follow_resync(situation);
+        self.follow_resync(situation, led_ms);
     }
 
     /// Has what fires and what has just ended sent again: to an Alertmanager, which forgets them when
@@ -181,6 +181,9 @@ impl Outbox {
 
     /// The next post to a webhook, which has one under way at most.
     pub fn poll_notification(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
+        if self.resync.as_ref().is_some_and(|it| !it.may_post) {
+            return None;
+        }
         self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), now_ms)
     }
 

@@ -16,6 +16,8 @@ use crate::pages::Loss;
 
 /// What has come of age has fired by then.
 const LOOK_MS: u64 = 1000;
+/// Posts wait no longer than this after a restore, however long a fault must stand.
+const MOST_SILENCE_MS: u64 = 60_000;
 /// An annotation, and its text.
 const UNSURE: &str = "unsure";
 const CUT_SHORT: &str = "hopcheck's log was restored, and not all of these destinations are known \
@@ -27,6 +29,10 @@ const LOST: &str = "hopcheck's log was restored, and has no such alert now";
 pub(super) struct Resync {
     /// When the last switch had sent its tables, and where.
     pub done: Option<(u64, Position)>,
+    /// The backup's alerts may have been resolved since. So nothing is posted until they have stood
+    /// anew, by when prompt resyncs have ended those that are over.
+    #[serde(default)]
+    pub may_post: bool,
 }
 
 pub fn awaits_a_resync(spots: &[BlindSpot]) -> bool {
@@ -100,12 +106,13 @@ impl Outbox {
 
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that
     /// can't be asked then gets every group whole.
-    pub(super) fn follow_resync(&mut self, situation: &Situation) {
+    pub(super) fn follow_resync(&mut self, situation: &Situation, led_ms: u64) {
         let Situation { paging, waivers, placed, after_ms, now_ms, .. } = *situation;
         self.end_waived_losses(waivers, now_ms);
         let Some(resync) = &mut self.resync else { return };
+        resync.may_post |= led_ms + after_ms.min(MOST_SILENCE_MS) <= now_ms;
         if awaits_a_resync(situation.blind_spots) {
-            *resync = Resync::default();
+            resync.done = None;
             return;
         }
         let (since_ms, seen) = *resync.done.get_or_insert((now_ms, placed));

@@ -188,3 +188,28 @@ fn a_receiver_hears_each_group_whole_every_five_minutes_until_a_day_after_its_la
         }
     }
 }
+
+#[test]
+fn an_alert_of_the_backup_is_posted_again_only_if_it_outlasts_the_restore() {
+    for is_mended in [true, false] {
+        let mut paging = Paging::default();
+        paging.alerts.push(Alert::of_unchecked("it stood at the backup", 0));
+        paging.swept = Some((Base::default(), Position(0)));
+        let mut outbox = Outbox::default();
+        outbox.handle_settings(&["w".into()], 0);
+        update(&mut outbox, &paging, None, &[], 0);
+        assert_eq!(post(&mut outbox), Some(true));
+
+        fail_over(&mut outbox);
+        outbox.handle_generation(1);
+        outbox.repeat(50_000);
+        assert_eq!(post(&mut outbox), None);
+        update(&mut outbox, &paging, None, &[], 50_000);
+        paging.alerts.retain(|_| !is_mended);
+        update(&mut outbox, &paging, None, &[], 59_000);
+        assert_eq!(post(&mut outbox), None);
+        update(&mut outbox, &paging, None, &[], 60_000);
+        fail_over(&mut outbox);
+        assert_eq!(post(&mut outbox), Some(!is_mended));
+    }
+}
