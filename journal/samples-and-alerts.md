@@ -59,3 +59,16 @@ One run of 0.6.0 with a short retention and a flood had missed pages, and a fail
 
 Once, on one saturated core, 0.6.0's leader grew to 2.2 GiB and dropped no history. Its alarms held the whole history while they ran on a thread of the lowest priority, which such a core never runs. That is by reading; it wasn't reproduced.
 A look now runs at normal priority, seeks breaks for a second at most, and then rests. Between looks only the position of the last stored sweep is held, and `max_mib` wins over that.
+
+## What a second reader found
+
+A model written from docs/faults.md alone gave twelve prefixes random histories side by side, on a real cluster with a receiver, and compared what the alerts *name* with what must page.
+The random test had not shown these three, which 0.6.0 got right. `paging::overlaps` has each.
+
+| wrong answer | cause | now |
+|---|---|---|
+| A second outage with a standing root cause never paged, if its address was the lower | A sweep came before its sample was due. The first alert kept its own destinations but took the sweep's witness, which was the second outage's, and so spoke for it | An alert speaks for its witness only if it names that destination |
+| An alert ended when its root cause became one that already paged for another prefix | Only a cause with no alert could be an heir | So can one whose alerts are all for other destinations |
+| An alert for a loop ended when a later change, with an `expect`, only added or took away another cycle | A loop's cause names its switches, so the loop looked new, and was accepted | It isn't accepted while a step of an unexpected loop stands |
+
+The third has a price: if the mistake is then mended and the expected cycle is left, that goes on paging, since acceptances are kept by cause and not by finding.

@@ -410,6 +410,14 @@ impl Trail {
         self.seen = Some(after);
     }
 
+    /// A loop's cause names its switches, so one that grows or shrinks has a new cause, yet still stands.
+    fn reshapes_an_unmeant_loop(&self, [before, after]: [&Sight; 2]) -> bool {
+        let mut loops = before.faults.iter().filter(|it| it.witness.kind == Kind::Loop);
+        let mut steps = before.findings.iter().filter(|it| it.row == Row::On);
+        loops.any(|it| !self.meant.contains_key(&it.cause) && !has(&after.faults, &it.cause))
+            && steps.any(|it| after.findings.binary_search(it).is_ok())
+    }
+
     /// `faults` are all those of one topic that stand after the step.
     fn advance_topic(
         &mut self,
@@ -418,6 +426,9 @@ impl Trail {
         expectations: &[Expectation],
     ) {
         let witness = &faults[0].witness;
+        if witness.kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
+            return;
+        }
         let new = Vec::from_iter(faults.iter().filter(|it| !has(&before.faults, &it.cause)));
         // A blanket `expect` isn't about a fault that its step only gives another cause.
         let is_worse = after.new_findings(before, witness.topic()).next().is_some();

@@ -12,6 +12,7 @@ mod loops;
 mod model;
 mod networks;
 mod outages;
+mod overlaps;
 mod restores;
 mod retirements;
 mod stops;

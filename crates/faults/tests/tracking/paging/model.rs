@@ -199,7 +199,10 @@ impl Facts {
         let [had, has] = cuts.map(|cut| cut.oracle.all_findings_of(header));
         let adds_one = has.iter().any(|it| it.kind == kind && !had.contains(it));
         if expecting(step, kind, header).any(|it| adds_one || it.dst.is_some()) {
-            self.meant.extend(begun);
+            let keeps_a_mistake = kind == Kind::Loop
+                && !(&old - &new).is_subset(&self.meant)
+                && had.iter().any(|it| it.row == Row::On && has.contains(it));
+            self.meant.extend(begun.into_iter().filter(|_| !keeps_a_mistake));
         } else if is_worse && begun.is_empty() {
             self.meant.retain(|it| it.0 != kind);
         } else if !is_worse && !was_listed.is_empty() && was_listed.is_subset(&self.meant) {

@@ -236,11 +236,21 @@ impl World {
         matching: Value,
     ) -> Judgement {
         let text = json!({"kind": "black_hole", "match": matching}).to_string();
-        let mut own = change(self.oracle.network(), switch, ops);
-        own.expect.push(json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap());
-        let judgement = self.record(own.into()).1;
+        let expect = json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap();
+        let judgement = self.submit_with(switch, ops, Some(expect));
         assert!(judgement.is_expected() || judgement.is_safe(), "{judgement:?}");
         judgement
+    }
+
+    pub fn submit_with(
+        &mut self,
+        switch: &str,
+        ops: Vec<Value>,
+        expect: Option<Expect>,
+    ) -> Judgement {
+        let mut own = change(self.oracle.network(), switch, ops);
+        own.expect.extend(expect);
+        self.record(own.into()).1
     }
 
     pub fn declare(&mut self, intent: &Value) {
