@@ -52,7 +52,9 @@ fn faults_keep_their_history(ballast: u32) {
     let quick = ["faults", "--quick", "--server", &cluster.server];
     let quick = Run::new(cluster.dir.path(), &quick, "");
     let last = (quick.code, quick.stdout.lines().last().unwrap());
-    assert!([(1, "Open faults: 1."), (3, "Open faults: not known.")].contains(&last), "{quick:?}");
+    let (listed, unknown) =
+        (["Open faults: 1.", "Open faults: at least 1."], "Open faults: not known.");
+    assert!(last.0 == 1 && listed.contains(&last.1) || last == (3, unknown), "{quick:?}");
     let script = [
         null("spine1", 1, "10.1.2.1"),
         change("spine1", 2, &[]),

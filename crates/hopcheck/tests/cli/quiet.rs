@@ -115,10 +115,8 @@ fn nor_do_false_links_for_its_parts() {
     assert_is_not_hidden("2001:db8:2::/48", &["2001:db8:2::/49", "2001:db8:2:8000::/49"]);
 }
 
-/// The tables don't tell such a subnet from a border's summary of links.
 #[test]
-#[should_panic = "the outage is hidden"]
-fn known_issue_nor_do_those_of_two_switches() {
+fn nor_do_those_of_two_switches() {
     let link = |dst| [json!({"op": "set_local", "id": dst, "dst": dst, "link": true})];
     let changes = change("tor1", 1, &[route("10.2.0.0/16", &["h"])])
         + &change("spine1", 1, &link("10.2.0.0/17"))

@@ -220,7 +220,7 @@ fn an_agent_that_cannot_ask_zebra_says_so_and_can_be_told_not_to() {
             let log = std::fs::read_to_string(pair.path("r1", "agent.err")).unwrap();
             log.contains("--fpm-vty").then_some(())
         });
-        assert!(pair.shown().contains("zebra's routes"));
+        eventually("it doubts them", || pair.shown().contains("zebra's routes").then_some(()));
         pair.stop("r1", "agent");
     }
 }

@@ -59,6 +59,9 @@ fn a_narrow_local_prefix_hides_no_outage_of_another_switch() {
     run_as(&cluster, "spines", "submit -", &change("spine1", 2, &[deliver])).exits(0);
     assert!(is_listed(), "the outage is hidden by a switch that delivers it too");
     run_as(&cluster, "admin", "submit -", &change("tor2", 1, &[local("10.1.2.0/24")])).exits(0);
+    assert!(is_listed(), "a subnet that serves hosts is taken for a link's");
+    let own = json!({"op": "set_local", "id": "10.1.2.0/24", "dst": "10.1.2.0/24"});
+    run_as(&cluster, "admin", "submit -", &change("tor2", 2, &[own])).exits(0);
     assert!(!is_listed());
 }
 
