@@ -72,3 +72,19 @@ a report that is dated before the latest step is `Lagging` too. That is for 12 s
 - Asking only whether the report's own source is level would be simpler, and was not built. A switch with a right clock and a slow link would then never get a late finding.
 - **Left, and assumed away, since most machines' clocks are wrong in each.** Clocks that are set back during a backlog (23 of those 400). A leader that dies within 12 s of a jump, since the next doesn't know of it.
   Fast nodes where only a minority of sources don't measure, since those look like switches with slow clocks. And `replay`, which measures once.
+
+## A restart's backlog was taken for fast clocks
+
+The fault test failed once on a starved machine: an audit blamed an untimed `set_port`, which had three `unchecked` lines. All clocks were right.
+The stored stamps showed why. All log nodes had been killed together, and that the sources were in step was known only to the pings, so it was lost.
+The next leader dated untimed steps by the present, heard reports from 3.6 s before, and stamped 297 of them `Lagging`. A port touches all packets, so it was `unchecked` with some 300 others,
+and its audit listed faults that other changes had made. The lines came three times because leaders changed before the reviews' progress was logged. Such lines may repeat.
+
+0.6.0 had no `Lagging`, and the manual said "have never been level", so the product was wrong and the check is unchanged. The log now has whether the sources were level (`time.level`), and a leader that is handed no lead gives such sources 30 s to catch up.
+
+- The lead itself stays out of the log, for the reason under Options.
+- With no limit, nodes that came back fast would give wrong orders for good. Now they do for 30 s of one leader's term. That breaks the assumption that most machines' clocks are right, but it was `unchecked` before.
+- Not built: holding the rewinds until the sources have caught up, which would need no assumption.
+- Left: a backlog of over 30 s after a restart, and the first start on a log of 0.6.0, are still `Lagging`. The check refuses any audit of an untimed change, though the manual allows one after an `unchecked` line.
+
+`crates/cluster/tests/fleet/restarts.rs` has the tests. Its first two fail without the stored mark.

@@ -24,6 +24,9 @@ const SLEW_US: i64 = 500;
 const LEVEL_EPOCHS: u16 = 600;
 /// A source that measures its offset has done so again within this time.
 pub const REMEASURED_US: u64 = 12_000_000;
+/// After a restart, sources that were level have this long to get through their backlog. Past that,
+/// the nodes may have come back with fast clocks.
+const CATCH_UP_US: u64 = 30_000_000;
 const FAR: i64 = 1 << 62;
 
 /// Votes and offsets are times less `steady_us`.
@@ -43,6 +46,8 @@ pub(crate) struct Clock {
     /// The present and the told time at the last count, and the steady time at which either last jumped.
     counted_offsets_us: Option<[i64; 2]>,
     jumped_us: Option<u64>,
+    /// Until this steady time, lag is taken for the backlog of a restart.
+    catching_up_until_us: u64,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -112,6 +117,7 @@ impl Clock {
             reached_offset_us: None,
             counted_offsets_us: None,
             jumped_us: None,
+            catching_up_until_us: 0,
             voters: Vec::new(),
             epoch_began_us: 0,
             counted_us: 0,
@@ -144,6 +150,11 @@ impl Clock {
         }
         self.counted_offsets_us = None;
         self.count_votes();
+    }
+
+    /// The sources were level with the nodes before those restarted.
+    pub fn expect_backlog(&mut self) {
+        self.catching_up_until_us = self.steady_us + CATCH_UP_US;
     }
 
     /// Notes a progress report that has just arrived, and the time in the switch's last, or 0.
@@ -200,7 +211,15 @@ impl Clock {
 
     /// Whether the present may be ahead of most sources' clocks.
     pub fn may_be_fast(&self) -> bool {
-        self.are_in_step == Some(false)
+        self.are_in_step == Some(false) && self.steady_us >= self.catching_up_until_us
+    }
+
+    /// Whether most sources' clocks agree with the nodes' time. `None` while that is open.
+    pub fn is_level(&self) -> Option<bool> {
+        match self.are_in_step? {
+            true => Some(self.lead_us() <= self.settings.patience_us()),
+            false => self.may_be_fast().then_some(false),
+        }
     }
 
     /// Whether some sources may be on the told time and others on an earlier or later one. Those that
@@ -290,7 +309,7 @@ impl Clock {
         let [has_present_jumped, has_told_jumped] =
             moves_us.map(|it| it > self.settings.patience_us());
         if has_present_jumped || has_told_jumped {
-            self.jumped_us = Some(self.steady_us);
+            (self.jumped_us, self.catching_up_until_us) = (Some(self.steady_us), 0);
         }
         if has_present_jumped {
             let abreast = Some(present.saturating_sub_unsigned(self.settings.patience_us()));

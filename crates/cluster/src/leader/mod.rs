@@ -140,6 +140,8 @@ pub struct Leader {
     waived_until_us: u64,
     /// When [`Self::date_grants`] next has work.
     next_dating_us: u64,
+    /// Whether the log says that the sources' clocks agree with the nodes' time.
+    was_level: bool,
     outbox: Outbox,
 }
 
@@ -190,6 +192,7 @@ impl Leader {
             waived_until_us: waivers::last_expiry_us(&waivers),
             waivers,
             next_dating_us: 0,
+            was_level: false,
             outbox: Outbox::default(),
         };
         if !leader.fleet.has_shards() && !head.is_loading() {

@@ -17,6 +17,7 @@ mod orders;
 mod past_retention;
 mod pending;
 mod refusals;
+mod restarts;
 mod restores;
 mod retries;
 mod ring;

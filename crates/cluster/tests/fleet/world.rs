@@ -200,13 +200,23 @@ impl World {
     }
 
     pub fn replace_leader_after(&mut self, kept: usize) {
+        self.start_leader(kept, self.leader.proven_lead_us());
+    }
+
+    /// Every log node is down for so long, and knows only the log afterwards.
+    pub fn restart_after(&mut self, time: std::time::Duration) {
+        self.now_us += time.as_micros() as u64;
+        self.start_leader(self.uncommitted.len(), None);
+    }
+
+    fn start_leader(&mut self, kept: usize, lead_us: Option<u64>) {
         for entry in std::mem::take(&mut self.uncommitted).into_iter().take(kept) {
             self.machine.apply(0, entry).unwrap();
         }
         self.settings.term += 1;
         self.filters_read = None;
         let mut inherited = reads::inheritance(&self.ledger).unwrap();
-        inherited.lead_us = self.leader.proven_lead_us().map(u64::cast_signed);
+        inherited.lead_us = lead_us.map(u64::cast_signed);
         self.leader = Leader::new(&self.settings, inherited, self.now_us);
         self.leader.handle_gateway_connected(GATEWAY, "gateway".into());
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));

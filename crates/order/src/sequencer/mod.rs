@@ -146,6 +146,14 @@ impl<T> Sequencer<T> {
         self.sources.resume_lead(lead_us);
     }
 
+    /// Call this in place of [`Self::resume_lead`] if no lead was handed over, but the sources
+    /// [were level](Self::is_level) when that was last known.
+    pub fn resume_level(&mut self) {
+        if self.sources.count() > 0 {
+            self.sources.clock.expect_backlog();
+        }
+    }
+
     /// The log's last step has no stamp, so it may be as late as this. [`Self::handle_recall`] will tell.
     pub fn resume_unstamped(&mut self, now_us: u64) {
         self.stamper.resume_unstamped(now_us);

@@ -176,6 +176,11 @@ impl<T> Sequencer<T> {
         self.sources.clock.are_in_step?.then(|| self.sources.clock.lead_us())
     }
 
+    /// Whether most sources' clocks agree with the nodes' time. `None` while that is open.
+    pub fn is_level(&self) -> Option<bool> {
+        self.sources.clock.is_level()
+    }
+
     /// How far the time that sources measure their clocks against is ahead of the nodes'.
     pub fn told_lead_us(&self) -> u64 {
         self.sources.clock.told_lead_us()

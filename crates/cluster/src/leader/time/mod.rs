@@ -58,7 +58,12 @@ impl Leader {
     ) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
-        lead_us.inspect(|&it| self.sequencer.resume_lead(it));
+        self.was_level = stored::was_level(head);
+        match lead_us {
+            Some(lead_us) => self.sequencer.resume_lead(lead_us),
+            None if self.was_level => self.sequencer.resume_level(),
+            None => {}
+        }
         self.sequencer.handle_network(&self.network);
         // They spoke of tables that the log may have lost.
         if is_restored {
@@ -79,6 +84,7 @@ impl Leader {
     pub(super) fn review(&mut self) {
         self.sequencer.set_has_room(self.wants_changes());
         self.log_roster();
+        self.log_level();
         if !self.can_place() {
             return;
         }
@@ -135,6 +141,14 @@ impl Leader {
             let entry = stored::roster_entry(page, switches);
             self.propose(entry.encode(), Proposed::Other);
             self.holding.has_unlogged = true;
+        }
+    }
+
+    /// The lead is handed over in memory, so this is all that outlasts a restart of every log node.
+    fn log_level(&mut self) {
+        if self.sequencer.is_level() == Some(!self.was_level) {
+            self.was_level = !self.was_level;
+            self.propose(stored::level_entry(self.was_level).encode(), Proposed::Other);
         }
     }
 

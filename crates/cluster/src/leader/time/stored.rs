@@ -12,6 +12,7 @@ const FORMAT: u8 = 1;
 const MEMORY: &str = "time.memory";
 /// A page's number follows.
 const ROSTER: &str = "time.roster.";
+const LEVEL: &str = "time.level";
 /// Releases up to 0.6.0 stored a guess at the nodes' clocks, which are now measured.
 const OLD_LEAD: &str = "time.lead";
 /// Release 0.4.0 stored these, with no format: the sources with the memory, and the sign-offs.
@@ -40,6 +41,15 @@ pub fn migration(head: &Head, memory: &Memory) -> Vec<Entry> {
     let old = OLD_BLOBS.into_iter().chain([OLD_LEAD]).filter(|&it| head.blobs.contains_key(it));
     old.flat_map(|name| [memory_entry(memory), Entry::Blob { name: name.into(), value: None }])
         .collect()
+}
+
+/// Whether most sources' clocks agreed with the nodes' time, when that was last known.
+pub fn was_level(head: &Head) -> bool {
+    head.value(LEVEL, FORMAT).unwrap_or(false)
+}
+
+pub fn level_entry(is_level: bool) -> Entry {
+    Entry::value(LEVEL, FORMAT, &is_level)
 }
 
 pub fn memory_entry(memory: &Memory) -> Entry {
