@@ -33,7 +33,7 @@ L104 had never been reproduced. A test now does on 0.6.0: a gateway that has fol
 
 ## What is left
 
-- After a rollback, one old disk that is left beside the current ones overwrites them. See the second reading, below.
+- An old disk that never learned of the halt has no mark, and can still overwrite current ones. See "Marking the disks", below.
 - Machines with the old file that reach only each other are a whole cluster. Nothing that they can hear tells them otherwise.
 - A backup of 0.6.0 doesn't have its cluster's name, so only its addresses are compared.
 
@@ -66,9 +66,28 @@ a recovery, a drill's folder, rollbacks, and a cluster that 0.6.0 had restored. 
 |---|---|
 | A rollback went unnoticed once the log had passed its old end | Peers keep their last step's time of logging too, and the leader compares it with its own step at that position. A committed step's time is the same on every node, so this can't stop a healthy log. The entry's term wouldn't do: old disks give out the same terms again. Nor would the position at which the present term began: a deposed leader may tell a peer of its successor's steps |
 | A cluster that 0.6.0 restored has no `log_id`. With all its disks from before the restore, running gateways went back to the old log, and some 600 changes were acknowledged there in 3 s. By reading, 0.6.0 did the same | With no `log_id`, a node never crosses a restore or a recovery of the log that it has followed |
-| The halt said "put the current disks back". Done on all nodes but one, that **erased** the acknowledged changes from them, since the old disk had won more elections. On five nodes, logs with the same last id were left with different entries | Open. The message and the manual now say to leave no old disk. The missing invariant is that a rolled-back disk is of another `History`. It has forked by its first election, before any peer can say so, and a mark that only a majority has leaves the others unmarked |
+| The halt said "put the current disks back". Done on all nodes but one, that **erased** the acknowledged changes from them, since the old disk had won more elections. On five nodes, logs with the same last id were left with different entries | Mended for disks that have the halt. See "Marking the disks", below |
 | A drill that runs with its own file at a real node's address stops the other real nodes, which take their file to be out of date. Nothing is lost | In the manual |
 | `hopcheck-sim histories` printed a recovery of 0 ms | It measures the longest wait after the operator's last act |
 | The scrub's test failed under load, twice | It damaged files that the node was still reading: a draft snapshot's, whose checksum then covered the damage, and probably a segment that a checkpoint was being made from. It now damages only what nothing reads |
 
 The tests of L2, L5, L7 to L10 and L82 were each seen to fail with their fix switched off. L10 has two guards, and its test fails only without both.
+
+## Marking the disks
+
+A rollback forks a history, and Raft prefers the branch with the later terms, which is the wrong one. The invariant is now that **Raft runs within one branch only**.
+A node that has applied the halt stores `Condition::RolledBack`, and says that it has halted only once that is synced. Marked and unmarked disks count as lost to each other when a node rejoins, and decline each other's
+Raft requests. So most current disks go on beside a marked one, exactly as beside an empty one, and a sole current disk waits untouched for `log recover`.
+
+No rule of Raft is loosened. A node only declines messages, which a network may do too, and leaves a marked disk out of its floor, as it does an empty one. A marked branch acknowledges nothing more.
+
+| instead of | why not |
+|---|---|
+| Asking whether a disk has the step that the halt names | Only the ledger knows, and a node applies nothing beyond its snapshot until Raft runs |
+| Setting the data aside before a log is cut back | Ordinary failovers cut logs too, and the two branches may give one id to different entries, so that nothing is cut |
+| Taking a marked node out of Raft | The last follower would never learn that the halt was committed, and stay unmarked. For the same reason, a stream of appends that is open outlasts the mark |
+
+What is left: a node that was down or cut off at the halt, or stopped before it had applied it, stays unmarked. If it had followed the rolled-back log into later terms, its disk can still overwrite current ones.
+So can any old disk before the halt. The refusal of Raft requests, which matters if a marked node is left running, has no test of its own, and the simulation has no halt.
+
+One wrong guess: a marked node first said "rolled back" whenever it waited, even for silent peers. It now does only beside a disk of the other kind.

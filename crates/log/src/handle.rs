@@ -226,7 +226,8 @@ impl Log {
         self.shared.is_machine_stuck.store(is_stuck, Ordering::Relaxed);
     }
 
-    /// Says why the log's user serves nobody, for the status. Such a log doesn't count as running.
+    /// Says why the log's user serves nobody, which must be that the log has lost acknowledged
+    /// entries. The disk is then marked as [`crate::Condition::RolledBack`] until a recovery.
     pub fn set_halt(&self, reason: Option<String>) {
         *self.shared.halt.lock() = reason;
     }

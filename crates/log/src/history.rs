@@ -25,6 +25,14 @@ pub struct History {
     pub(crate) author: NodeId,
 }
 
+/// A history forks when most of its disks are rolled back. Raft runs within one branch only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    pub history: History,
+    /// See [`crate::Condition::RolledBack`].
+    pub is_rolled_back: bool,
+}
+
 impl History {
     /// That of a disk from a release which stored none. It matches only others of its kind.
     pub(crate) fn unnamed(generation: u64) -> Self {

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use crate::addresses::Addresses;
 use crate::applier::Handed;
+use crate::history::Branch;
 use crate::pipeline::{Answer, Pipeline};
 use crate::raft::{Member, NodeId, Types, Vote};
 use crate::replica::Replica;
@@ -120,7 +121,8 @@ impl Peer {
             true => self.replica.members_addresses(),
             false => Addresses::default(),
         };
-        Request::Raft(history, addresses, request)
+        let branch = Branch { history, is_rolled_back: self.replica.is_rolled_back() };
+        Request::Raft(branch, addresses, request)
     }
 
     /// Raft makes a new `Peer` for each of these, so the link is left for the next.

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::addresses::{Addresses, Answered, Dispute};
 use crate::handle::Shared;
+use crate::history::Branch;
 use crate::host::SharedHost;
 use crate::raft::{LogId, Member, Members, NodeId, Types};
 use crate::rejoin::{Heard, latest_members};
@@ -21,7 +22,7 @@ use crate::snapshot::Snapshots;
 use crate::spares::Spares;
 use crate::store::{Contents, Store};
 use crate::wire::{LeastTerm, Report};
-use crate::{History, LogError};
+use crate::{Condition, History, LogError};
 
 /// A peer whose last report is older than this counts as out of reach.
 const RECENT: Duration = Duration::from_secs(1);
@@ -143,6 +144,14 @@ impl Replica {
         self.store.contents().history()
     }
 
+    pub fn is_rolled_back(&self) -> bool {
+        self.store.synced().head.condition == Condition::RolledBack
+    }
+
+    pub fn branch(&self) -> Option<Branch> {
+        Some(Branch { history: self.history()?, is_rolled_back: self.is_rolled_back() })
+    }
+
     pub fn report(&self) -> Report {
         let (contents, synced) = (self.store.contents(), self.store.synced());
         let members = self.members_in(&contents);
@@ -174,15 +183,15 @@ impl Replica {
         heard_at.is_some_and(|at| at.elapsed() < RECENT.max(2 * self.election_timeout()))
     }
 
-    /// This node's own report, or a peer's if it is within reach. One of another history is never
+    /// This node's own report, or a peer's if it is within reach. One of another branch is never
     /// caught up with this one.
     pub fn recent_report(&self, id: NodeId) -> Option<Report> {
         if id == self.id {
             return Some(self.report());
         }
-        let (history, reports) = (self.history(), self.reports.borrow());
+        let (branch, reports) = (self.branch(), self.reports.borrow());
         let (_, report) = reports.get(&id).filter(|(at, _)| self.is_recent(*at))?;
-        Some(Report { caught_up: report.caught_up && report.history == history, ..report.clone() })
+        Some(Report { caught_up: report.caught_up && report.branch() == branch, ..report.clone() })
     }
 
     /// What this node has to go by, to take part in the log.

@@ -114,6 +114,8 @@ impl Launch {
             failures,
         });
         *self.shared.status.lock() = LogStatus::of(&replica);
+        // It was said of the data that the node had before.
+        self.shared.halt.lock().take();
         self.opened.take().map(|opened| opened.send(()));
 
         let Inbox { links, orders, stop } = inbox;

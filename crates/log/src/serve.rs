@@ -45,14 +45,14 @@ pub(crate) async fn serve(
                 link.sender.feed(&tail::entries_after(&replica, history, after));
             }
             (_, None) => link.sender.feed(&Reply::<()>::Err(Declined::Rejoining)),
-            (Request::Raft(history, ..), _) if Some(history) != replica.history() => {
+            (Request::Raft(branch, ..), _) if Some(branch) != replica.branch() => {
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherHistory));
             }
             (Request::Raft(_, theirs, _), _) if replica.dispute(&link.peer, &theirs).is_some() => {
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherAddresses));
             }
-            (Request::Raft(history, _, RaftRequest::Append(first)), Some(raft)) => {
-                return append_all(&replica, &raft, history, first, link).await;
+            (Request::Raft(branch, _, RaftRequest::Append(first)), Some(raft)) => {
+                return append_all(&replica, &raft, branch.history, first, link).await;
             }
             (Request::Raft(_, _, RaftRequest::Vote(request)), Some(raft)) => {
                 let reply = match refusal(&replica, &request) {
@@ -95,7 +95,8 @@ pub(crate) async fn serve(
     }
 }
 
-/// The sender's window bounds how many appends wait here for the disk.
+/// The sender's window bounds how many appends wait here for the disk. A stream outlasts the halt of
+/// its log, since that is how a follower learns of the halt.
 async fn append_all(
     replica: &Replica,
     raft: &Raft,
@@ -117,7 +118,7 @@ async fn append_all(
             }
             request = link.receiver.recv() => match request? {
                 Request::Raft(of, theirs, RaftRequest::Append(next))
-                    if of == history && replica.dispute(&link.peer, &theirs).is_none() =>
+                    if of.history == history && replica.dispute(&link.peer, &theirs).is_none() =>
                 {
                     waiting.push_back(append(next));
                 }

@@ -72,6 +72,7 @@ impl<'a> Supervisor<'a> {
             if self.is_displaced() {
                 return LogError::Displaced;
             }
+            self.mark_rollback();
             self.catch_up(&metrics);
             self.note_addresses();
             let campaigns = self.watch_leader(&metrics);
@@ -106,6 +107,13 @@ impl<'a> Supervisor<'a> {
         }
     }
 
+    fn mark_rollback(&self) {
+        let (store, is_halted) = (&self.replica.store, self.replica.shared.halt.lock().is_some());
+        if is_halted && store.contents().head.condition != Condition::RolledBack {
+            drop(store.write(vec![Record::Condition(Condition::RolledBack)]));
+        }
+    }
+
     fn catch_up(&self, metrics: &Metrics) {
         let replica = self.replica;
         let condition = replica.store.contents().head.condition;
@@ -135,7 +143,7 @@ impl<'a> Supervisor<'a> {
         };
         let vouches = condition == Condition::Chosen
             && !(has_committed_in_term(metrics) && replica.latest_members().any_majority(is_whole));
-        if condition != Condition::Whole && !vouches {
+        if !matches!(condition, Condition::Whole | Condition::RolledBack) && !vouches {
             drop(replica.store.write(vec![Record::Condition(Condition::Whole)]));
         }
     }
@@ -291,7 +299,9 @@ impl<'a> Supervisor<'a> {
         self.has_recovered |= is_current && is_in_term && self.replica.is_caught_up();
         let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
         let dispute = leader.is_none().then(|| self.replica.heard().disputes().pop_first());
-        let halt = self.replica.shared.halt.lock().clone();
+        // An operator who reads of the halt may stop the node at once, so the mark comes first.
+        let halt =
+            self.replica.shared.halt.lock().clone().filter(|_| self.replica.is_rolled_back());
         *self.replica.shared.status.lock() = LogStatus {
             leader,
             waiting_for: halt.or(dispute.flatten().map(|(_, dispute)| dispute.to_string())),

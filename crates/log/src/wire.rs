@@ -8,6 +8,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
+use crate::history::Branch;
 use crate::raft::{Entry, LogId, Members, NodeId, Types, Vote};
 use crate::snapshot::Manifest;
 use crate::{Condition, History};
@@ -19,9 +20,9 @@ pub(crate) enum Request {
     Report,
     /// [`Report`], made after an attempt to store that term.
     RaiseTerm(LeastTerm),
-    /// Declined by a node of another history, or one that has a member at another address. Of a
+    /// Declined by a node of another branch, or one that has a member at another address. Of a
     /// stream of appends, only the first has the addresses.
-    Raft(History, Addresses, RaftRequest),
+    Raft(Branch, Addresses, RaftRequest),
     /// `Vec<Entry>`: some of those that follow this one.
     Entries(History, LogId),
     /// [`crate::LogStatus`].
@@ -173,6 +174,14 @@ impl Report {
     /// Whether it can be counted on for a quorum, or to lead.
     pub fn is_healthy(&self) -> bool {
         self.caught_up && !self.has_disk_trouble
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.condition == Condition::RolledBack
+    }
+
+    pub fn branch(&self) -> Option<Branch> {
+        Some(Branch { history: self.history?, is_rolled_back: self.is_rolled_back() })
     }
 
     /// The history that the disk has something of. A node that holds none may join any.

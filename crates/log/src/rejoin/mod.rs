@@ -16,6 +16,9 @@
 //! whose disk is of another [`History`] counts as one whose disk is lost. One that has a member at
 //! another address counts as silent, since it may be in a quorum with another process of that name.
 //!
+//! Disks that are marked as rolled back and disks that aren't count as lost to each other. So only a
+//! majority of one kind goes on, and the others wait with their data untouched.
+//!
 //! If the cluster file names a history, the node takes part in no other. It gives up its own only
 //! for a later one, so an out-of-date file erases nothing.
 
@@ -30,6 +33,7 @@ use hopcheck_net::HistoryId;
 pub(crate) use obstacle::Obstacle;
 
 use crate::addresses::Dispute;
+use crate::history::Branch;
 use crate::raft::{LogId, Members, NodeId, Vote};
 use crate::wire::{LeastTerm, Report};
 use crate::{Condition, History};
@@ -181,8 +185,12 @@ impl Heard {
     }
 
     fn join(&self, history: History) -> Step {
-        let members = latest_members(&self.reports, Some(history), &self.listed);
-        let ours = |id| self.reports.get(&id).filter(|report| report.history == Some(history));
+        let is_rolled_back = self.reports[&self.me].is_rolled_back();
+        let mut on_branch = self.reports.clone();
+        on_branch.retain(|_, it| it.branch() == Some(Branch { history, is_rolled_back }));
+        let informed = if on_branch.is_empty() { &self.reports } else { &on_branch };
+        let members = latest_members(informed, Some(history), &self.listed);
+        let ours = |id| on_branch.get(&id);
         let all_ours = || self.reports.keys().filter_map(|id| ours(*id));
         let vote = highest_vote(all_ours());
         // What only a learner has was never committed, and no one who has it can be elected.
@@ -222,11 +230,15 @@ impl Heard {
         if is_chosen && !any_is(Condition::Whole) && members.any_majority(|id| !is_silent(id)) {
             return join;
         }
-        let is_whole = |it: &Report| matches!(it.condition, Condition::Whole | Condition::Chosen);
+        let is_whole = |it: &Report| !matches!(it.condition, Condition::Blank | Condition::Damaged);
         let is_unknown = |id| !ours(id).is_some_and(is_whole);
         let is_unheard = !is_alone && members.any_majority(|id| id == self.me || is_silent(id));
         if is_unheard || members.any_majority(is_unknown) && (has_silent || !is_chosen) {
+            let marked =
+                members.names(|id| self.reports.get(&id).is_some_and(Report::is_rolled_back));
+            let is_forked = self.reports.values().any(|it| it.is_rolled_back() != is_rolled_back);
             return Step::Wait(match (is_divided, has_silent) {
+                (false, _) if is_forked => Obstacle::RolledBack(marked),
                 (true, _) => Obstacle::Divided(holders),
                 (false, true) => Obstacle::Silent(members.names(is_silent)),
                 (false, false) => Obstacle::Lost(members.names(is_unknown)),

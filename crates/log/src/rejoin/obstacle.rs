@@ -16,6 +16,8 @@ pub(crate) enum Obstacle {
     MayHaveGrown(Vec<String>),
     /// These are a quorum, so they may have acknowledged entries that no disk has any more.
     Lost(Vec<String>),
+    /// These are marked as rolled back, and too few disks are of this one's kind.
+    RolledBack(Vec<String>),
     /// The disks hold several histories, and none has enough of them.
     Divided(BTreeMap<History, Vec<String>>),
     /// This peer's cluster file names a history that is later than this node's file and disk.
@@ -60,6 +62,13 @@ impl fmt::Display for Obstacle {
                 f,
                 "the data of {} is empty or damaged, so acknowledged changes may be lost; to go on \
                  with what is left, see `hopcheck log recover --help`",
+                names.join(" and ")
+            ),
+            Obstacle::RolledBack(names) => write!(
+                f,
+                "the data of {} was rolled back, and lacks acknowledged changes; nothing has been \
+                 erased. Stop each such node, give it its current disk or an empty one, and start \
+                 it again. If most current disks are gone, see `hopcheck log recover --help`",
                 names.join(" and ")
             ),
             Obstacle::Divided(holders) => {

@@ -318,3 +318,23 @@ fn five_nodes_do_without_an_entry_that_only_a_full_disk_has_but_three_cannot() {
     reports[1..4].iter_mut().for_each(|report| report.stored_term = 3);
     assert_eq!(step_of_five(&reports, Some(3)), join(1, 5));
 }
+
+fn rolled_back() -> Report {
+    Report { condition: Condition::RolledBack, ..whole(9, 7) }
+}
+
+#[test]
+fn a_rolled_back_disk_counts_as_lost_to_current_ones_and_they_to_it() {
+    let reports = [(1, whole(2, 20)), (2, whole(2, 20)), (3, rolled_back())];
+    let promises = Promises { vote: Some(Vote::new(2, 1)), floor: id(2, 20) };
+    assert_eq!(step(1, &reports), Step::Join(REAL, promises));
+    assert_eq!(step(3, &reports), Step::Wait(Obstacle::RolledBack(vec!["n3".into()])));
+}
+
+#[test]
+fn no_other_disk_joins_a_majority_of_rolled_back_ones() {
+    for own in [whole(2, 20), empty()] {
+        let step = step(1, &[(1, own), (2, rolled_back()), (3, rolled_back())]);
+        assert_eq!(step, Step::Wait(Obstacle::RolledBack(vec!["n2".into(), "n3".into()])));
+    }
+}

@@ -22,6 +22,9 @@ pub enum Condition {
     Whole,
     /// An operator has made it the source of the log, whatever the other disks held.
     Chosen,
+    /// Its log has halted, since it lacks acknowledged entries. It works only with disks that are
+    /// marked so too: its later terms would otherwise win over those that have the entries.
+    RolledBack,
 }
 
 /// Everything but the entries. Each segment begins with a copy, so older ones can be deleted.

@@ -107,8 +107,7 @@ pub fn halt(node: &LogNode) -> Option<String> {
         format!(
             "the log nodes' disks have been rolled back: the log had reached position {}, and has \
              lost acknowledged changes. Stop every log node, and give each its current disk or an \
-             empty one: an old disk that stays would overwrite the current ones. To go on without \
-             those changes, see `hopcheck log recover --help`",
+             empty one, even if it is down now. To go on without those changes, see `hopcheck log recover --help`",
             reached.last.position
         )
     })

@@ -171,6 +171,7 @@ fn describe(name: &str, status: &LogStatus) -> String {
         Condition::Blank => "; its disk was empty",
         Condition::Damaged => "; its disk was damaged",
         Condition::Chosen => "; chosen as the source of the log",
+        Condition::RolledBack => "; its disk is marked as an old copy",
         Condition::Whole => "",
     };
     let troubles = status.disk_trouble.iter().chain(&status.waiting_for);

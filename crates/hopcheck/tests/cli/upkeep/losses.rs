@@ -110,9 +110,9 @@ fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
     assert_eq!(cluster.submit(&forked).verdicts(), ["spine1 2 safe"]);
 }
 
-/// Lets the rolled-back log win more elections than the current one had. Then `log1` and `log2` get
-/// their current disks back, and `third` says what becomes of the old disk of `log3`.
-fn with_two_current_disks_back(third: impl FnOnce(&Cluster)) -> Cluster {
+/// Lets the rolled-back log win more elections than the current one had. Then the first `count`
+/// nodes get their current disks back, and `rest` says what becomes of the other old disks.
+fn with_current_disks_back(count: usize, rest: impl FnOnce(&Cluster)) -> Cluster {
     let least_term = |cluster: &Cluster| {
         let lines = upkeep(cluster, "log status --json").json();
         lines.iter().map(|it| it["status"]["last_term"].as_u64()).min().flatten()
@@ -120,39 +120,56 @@ fn with_two_current_disks_back(third: impl FnOnce(&Cluster)) -> Cluster {
     let mut cluster = with_old_copies();
     let current_term = eventually("all answer", || least_term(&cluster));
     roll_back(&mut cluster);
-    await_log_status(&cluster, "rolled back");
+    eventually("every node has halted", || {
+        let said = upkeep(&cluster, "log status").stdout;
+        (said.matches("the log had reached position 2").count() == LOGS.len()).then_some(())
+    });
     while least_term(&cluster) < Some(current_term + 4) {
         replace_log(&mut cluster, |_| {});
         await_log_status(&cluster, "rolled back");
     }
     replace_log(&mut cluster, |cluster| {
-        for name in &LOGS[..2] {
+        for name in &LOGS[..count] {
             wipe(cluster, name);
             let folder = cluster.folder().join(name);
             fs::rename(folder.with_extension("new"), folder).unwrap();
         }
-        third(cluster);
+        rest(cluster);
     });
     cluster
 }
 
 #[test]
 fn a_rolled_back_log_goes_on_with_most_current_disks_and_an_empty_one() {
-    let cluster = with_two_current_disks_back(|cluster| wipe(cluster, "log3"));
+    let cluster = with_current_disks_back(2, |cluster| wipe(cluster, "log3"));
     assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
     assert_eq!(history(&cluster).len(), 3);
 }
 
-/// Raft takes the old disk's later terms for the more complete log.
+/// Raft alone would take the old disk's later terms for the more complete log.
 #[test]
-#[should_panic = "the old disk has won"]
-fn known_issue_a_rolled_back_disk_that_stays_does_not_overwrite_the_current_ones() {
-    let cluster = with_two_current_disks_back(|_| {});
-    eventually("the log goes on", || {
-        let said = upkeep(&cluster, "log status").stdout;
-        assert!(!said.contains("rolled back"), "the old disk has won");
-        (cluster.status()["position"] == 2).then_some(())
+fn a_rolled_back_disk_that_stays_does_not_overwrite_the_current_ones() {
+    let mut cluster = with_current_disks_back(2, |_| {});
+    await_log_status(&cluster, "the data of log3 was rolled back");
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
+
+    cluster.kill("log3");
+    wipe(&cluster, "log3");
+    cluster.restart("log3");
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+}
+
+#[test]
+fn a_sole_current_disk_waits_beside_rolled_back_ones_and_can_be_recovered_from() {
+    let mut cluster = with_current_disks_back(1, |_| {});
+    await_log_status(&cluster, "the data of log2 and log3 was rolled back");
+    await_log_status(&cluster, "the log had reached position 2");
+    replace_log(&mut cluster, |it| {
+        upkeep(it, "log recover --name log1 --give-up log2,log3").exits(0);
     });
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
 }
 
 #[test]
