@@ -54,6 +54,16 @@ A dry run of 950 safe changes of a `larkspur` wave (461 switches, `--scale 0.002
 | `pod4-rack5` | 945 | 927 |
 | `spine2-1` | 585 | 584 |
 
+## A false alarm about a blind switch's own change
+
+A fault run once saw a dry run on a blind spine answered `unsafe`. Only the start of the answer was kept: a `loop` `cuts_off` witness through that spine.
+The gate doubted an alarm only if each witness went through a blind switch. But ending an entry's last delivery also makes its old loss elsewhere a new `black_hole` `cuts_off`, and that witness avoids the changed switch.
+A small network gives that answer every time, on 0.6.0 too. That the run had such a second witness is inferred, since its record is gone.
+
+An alarm about a step that changes only blind switches now rests on them, wherever its witnesses go. The gate turned such a step down before too: only the reason was wrong.
+
+**Still open, by reading:** if the step changes a known switch, a witness that avoids the blind ones makes it `unsafe`, even where the `cuts_off`, or the header's being wanted, rests on a blind switch's last tables. Nothing passes wrongly by that.
+
 ## What is assumed
 
 - **An `expect` of a black hole covers the loss of a delivery.** Strictly, a blind switch could also have a loop of its own, and the withdrawal would leave an entry with only that: a new `loop` finding. To demand a `loop` expectation for every withdrawal would teach users to hide real loops.

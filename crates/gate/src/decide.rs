@@ -156,8 +156,9 @@ impl<T: Clone> Gate<T> {
         let network = &*candidate.network(view).clone();
         let (spots, asked, mut detail) = (view.spots_with(network), candidate.asked, None);
         let revealed = candidate.revealed(view);
+        let is_revealed = |it| revealed.contains(&it);
         let under_alarm =
-            || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), network);
+            || spots.under_alarm(&candidate.step, &judgement, asked, is_revealed, network);
         match met.or_else(under_alarm) {
             Some(switch) if spots.is_awaited(switch, asked, view.now_us) => {
                 return self.queue.wait_for(Awaited::Blind(switch), candidate);

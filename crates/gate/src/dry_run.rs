@@ -146,7 +146,7 @@ impl<T: Clone> DryRuns<T> {
         for (index, step) in run.steps.iter().enumerate() {
             let revealed = |switch| run.reveals.get(&switch).is_some_and(|&first| first <= index);
             let met = match judgements.get(&index) {
-                Some(judgement) => spots.under_alarm(judgement, run.asked, revealed, network),
+                Some(judgement) => spots.under_alarm(step, judgement, run.asked, revealed, network),
                 None if step.changes.iter().any(|it| it.seq > Seq(0)) => None,
                 None => spots.own(step, run.asked, revealed),
             };

@@ -128,19 +128,24 @@ impl Spots {
         all.filter(|&(_, known_us)| known_us < asked_us).collect()
     }
 
-    /// A blind switch that an alarm rests on: each of its witnesses goes through one. A step that
-    /// passes raises none.
+    /// A blind switch that an alarm rests on: each of its witnesses goes through one, or the step
+    /// changes no other switch. A step that passes raises none.
     pub(crate) fn under_alarm(
         &self,
+        step: &Step,
         judgement: &Judgement,
         asked: Moment,
         is_revealed: impl Fn(SwitchId) -> bool,
         network: &Network,
     ) -> Option<SwitchId> {
         let is_blind = |it: &SwitchId| self.is_blind(*it, asked) && !is_revealed(*it);
+        // Its other tables might make such a step idle, so a witness needn't go through it.
+        let own = || step.changes.iter().map(|change| change.switch);
+        let author =
+            own().next().filter(|_| step.edits.is_empty() && own().all(|it| is_blind(&it)));
         let on = |witness: &Violation| {
             let hops = witness.paths.iter().flat_map(|path| &path.hops);
-            hops.filter_map(|hop| network.switch_id(&hop.switch)).find(is_blind)
+            hops.filter_map(|hop| network.switch_id(&hop.switch)).find(is_blind).or(author)
         };
         let all: Option<Vec<_>> = judgement.violations.iter().map(on).collect();
         let is_alarm = !passes(judgement) && judgement.doubt != Some(Reason::TooComplex);

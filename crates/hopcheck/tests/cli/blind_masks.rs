@@ -148,3 +148,21 @@ fn a_large_round_moves_no_loss_of_what_it_may_deliver() {
     let [last, hub] = rounds();
     assert!(last < hub, "`last` is in round {last}, and `hub` in {hub}");
 }
+
+/// Ending the last delivery makes the old losses at `a` and `b` a new finding, whose witness avoids `blind`.
+#[test]
+fn an_alarm_about_its_own_change_rests_on_it_wherever_the_witnesses_go() {
+    let cluster =
+        star(&[("a", json!("discard")), ("b", json!("discard")), ("blind", json!("deliver"))]);
+    let turns_back = proposal("blind", DST, out(&["c"]));
+    both_exit(&cluster, &turns_back, 3);
+    // A loop between known switches is one whatever else the step does.
+    let loops = [("a", "b"), ("b", "a")].map(|(at, to)| proposal(at, "10.1.8.0/24", out(&[to])));
+    let enters = proposal("hub", "10.1.8.0/24", out(&["a"]));
+    let step = loops.concat() + &enters + &proposal("blind", "10.1.7.0/24", json!("discard"));
+    for mode in ["--dry-run", "--if-safe"] {
+        cluster.run("submit", &[mode, "--atomic", "-"], &step).exits(1);
+    }
+    cluster.submit(&change("blind", 1, &[])).exits(0);
+    both_exit(&cluster, &turns_back, 1);
+}
