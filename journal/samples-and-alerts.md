@@ -72,3 +72,19 @@ The random test had not shown these three, which 0.6.0 got right. `paging::overl
 | An alert for a loop ended when a later change, with an `expect`, only added or took away another cycle | A loop's cause names its switches, so the loop looked new, and was accepted | It isn't accepted while a step of an unexpected loop stands |
 
 The third has a price: if the mistake is then mended and the expected cycle is left, that goes on paging, since acceptances are kept by cause and not by finding.
+
+## An `expect` for unused addresses was lost in an upgrade
+
+A null route for unused addresses, expected under 0.6.0, paged when they came into use after the upgrade. It showed among 22 stories, and not alone.
+
+The upgrade took acceptances from 0.6.0's open faults, and began sweeping where its stored alarms had got to. No audit lists a fault for unused addresses, so only the step itself had that `expect`.
+Alone, the story gave 0.6.0 no reason to store its alarms, so the first sweep began before the step. Any alert after it moved that start past it.
+With 0.6.0's binary, the story alone was right, and beside one paging null route it paged falsely. With the mend that pair is right too (one run each).
+
+| option, by reading | why not |
+|---|---|
+| Begin the first sweep at the oldest step | It would owe again what a waiver had retired, and a long replay may drop acceptances that 0.6.0 had stored |
+| Accept each null route that a retained step expected | A prefix that later fell into it by mistake would be silent |
+| **Sweep the earlier steps apart, and keep only what that accepts** | Chosen. The first sweep reads all the retained history, and holds it until then. That wasn't timed on a large one |
+
+If 0.6.0 had dropped the step from its history, nothing has the `expect`, and the null route pages until it is waived.

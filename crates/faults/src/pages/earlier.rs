@@ -79,7 +79,9 @@ impl Pages {
         let is_followed = !alarms.is_off && excuses.open.values().all(|it| it.meant.is_some());
         let swept = if is_followed { alarms.through } else { Position(0) };
         let swept = swept.max(ledger.oldest()).min(head.stored);
-        let (debts, reading) = (Debts::starting_at(swept), Reading::at(swept, &head));
+        // Excuses lack what was expected for unused addresses, since no audit lists a fault there.
+        let debts = Debts::upgraded_at(swept, ledger.oldest());
+        let reading = Reading::at(swept, &head);
         let mut pages = Self { base: head.base, debts, reading, ..Self::default() };
         for Record { tracked, meant, waived } in excuses.open.values() {
             let is_meant = tracked.expected && waived.as_ref().is_none_or(Vec::is_empty);

@@ -28,6 +28,8 @@ pub struct Debts {
     pub(super) adopted_ms: u64,
     /// What it had accepted before that. This holds for the restored tables, until the resyncs.
     pub(super) outdated: Vec<Accepted>,
+    /// After an upgrade: the steps from here through `swept` have yet to be read for what they expected.
+    pub(super) unread: Option<Position>,
 }
 
 /// Destinations that one step lost, and that nothing has claimed since.
@@ -141,18 +143,25 @@ impl Debts {
         Self { swept, ..Self::default() }
     }
 
+    /// The same, but the first sweep accepts what those of them after `oldest` expected. It takes no
+    /// debts from them, since nothing says any more which of those a waiver retired.
+    pub fn upgraded_at(swept: Position, oldest: Position) -> Self {
+        Self { unread: (oldest < swept).then_some(oldest), ..Self::starting_at(swept) }
+    }
+
     pub fn swept(&self) -> Position {
         self.swept
     }
 
     /// Whether it differs in more than how far it has got.
     pub fn has_news_for(&self, older: &Debts) -> bool {
-        (self.load, &self.owed, &self.accepted) != (older.load, &older.owed, &older.accepted)
+        (self.load, self.unread) != (older.load, older.unread)
+            || (&self.owed, &self.accepted) != (&older.owed, &older.accepted)
     }
 
     /// Once this is in the log, retention keeps the steps that the next sweep needs, if it has room.
     pub fn hold(&self) -> Entry {
-        Ledger::hold_for_sweeps(self.swept)
+        Ledger::hold_for_sweeps(self.unread.unwrap_or(self.swept))
     }
 
     /// For a destination that is known to have been delivered, though not from this log's steps.

@@ -34,7 +34,7 @@ use std::collections::{BTreeMap, VecDeque};
 use futures::FutureExt;
 use hopcheck_cluster::message::{Assignment, Question, Response};
 use hopcheck_cluster::{ShardId, load_of, waivers_in};
-use hopcheck_ledger::{Error, Ledger};
+use hopcheck_ledger::{Error, Head, Ledger};
 use hopcheck_model::{
     Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
     Reason, Row, Scope, Step, Target, Waiver,
@@ -75,6 +75,8 @@ pub struct Sweep {
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
+    /// After an upgrade, a sweep of the steps before it. Only what that accepts is kept.
+    earlier: Option<Box<Sweep>>,
 }
 
 /// A waiver's entry, which the steps in `(after, through]` carry.
@@ -137,19 +139,34 @@ pub enum Origin {
 
 impl Sweep {
     /// One that goes up to the last verdict. It reads the ledger's files.
-    pub fn new(ledger: &Ledger, mut debts: Debts, now_ms: u64) -> Result<Self, Error> {
+    pub fn new(ledger: &Ledger, debts: Debts, now_ms: u64) -> Result<Self, Error> {
         let (_held, head) = (ledger.hold_history(), ledger.head());
+        let mut sweep = Self::through(head.stored, (ledger, &head), debts, now_ms)?;
+        let upgraded = sweep.debts.swept;
+        if let Some(unread) = sweep.debts.unread.filter(|_| ledger.oldest() < upgraded) {
+            let debts = Debts::starting_at(unread);
+            sweep.earlier = Some(Self::through(upgraded, (ledger, &head), debts, now_ms)?.into());
+        }
+        Ok(sweep)
+    }
+
+    fn through(
+        at: Position,
+        (ledger, head): (&Ledger, &Head),
+        mut debts: Debts,
+        now_ms: u64,
+    ) -> Result<Self, Error> {
         let network = &head.setup.as_ref().ok_or(Error::NoNetwork)?.network;
         let load = load_of(head.base);
         if debts.load.is_some() && debts.load != load {
             debts = Debts::default();
         }
-        let (oldest, at) = (ledger.oldest(), head.stored);
+        let oldest = ledger.oldest();
         let has_gap = debts.swept < oldest;
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
         let verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
         let mut granted = Vec::new();
-        for waiver in waivers_in(&head).into_iter().filter(|it| !it.is_for_unmodelled) {
+        for waiver in waivers_in(head).into_iter().filter(|it| !it.is_for_unmodelled) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
                 Ok(through) if through > debts.swept => {
                     granted.push(Granted { expect: waiver.expect, after: waiver.after, through })
@@ -171,6 +188,7 @@ impl Sweep {
             targets,
             granted,
             verdicts,
+            earlier: None,
         })
     }
 
@@ -185,8 +203,12 @@ impl Sweep {
         assignment: Assignment,
         supplier: &mut impl Supplier,
     ) -> Result<Response, Unsupplied> {
-        let sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
-        let swept = shard::sweep(&sweep, &mut Source { supplier, assignment }).await?;
+        let mut sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
+        let source = &mut Source { supplier, assignment };
+        if let Some(earlier) = sweep.earlier.take() {
+            sweep.debts.accepted.extend(shard::sweep(&earlier, source).await?.debts.accepted);
+        }
+        let swept = shard::sweep(&sweep, source).await?;
         Ok(Response::Swept(stored::encode(&swept).into()))
     }
 

@@ -118,6 +118,7 @@ pub(super) async fn sweep(
             accepted,
             adopted_ms: sweep.debts.adopted_ms,
             outdated: sweep.debts.outdated.clone(),
+            unread: None,
         },
         found: findings.found,
         standing: findings.standing,

@@ -131,3 +131,29 @@ fn if_the_history_has_dropped_it_too_it_pages_until_it_is_waived() {
     scene.waive(HOSTS[1]);
     assert_eq!(scene.settle(), 0);
 }
+
+/// An audit lists no fault for unused addresses, so 0.6.0 kept no record of this one.
+#[test]
+fn a_null_route_for_unused_addresses_pages_when_they_come_into_use_only_if_it_was_not_expected() {
+    const UNUSED: &str = "10.0.1.0/24";
+    for is_expected in [true, false] {
+        let mut scene = Scene::new(Settings::default());
+        scene.world.submit("tor2", each(&[UNUSED], "discard".into()));
+        scene.lead("spine1", UNUSED, &["t2"]);
+        scene.lead("spine2", UNUSED, &["t2"]);
+        scene.lead("tor1", UNUSED, &["up1", "up2"]);
+        let null = each(&[UNUSED], "discard".into());
+        match is_expected {
+            true => scene.world.submit_with_expect("spine1", null.clone(), json!({"dst": UNUSED})),
+            false => scene.world.submit("spine1", null.clone()),
+        };
+        assert_eq!(scene.settle(), 0);
+        upgrade(&mut scene, &[], Some(&[]));
+        assert_eq!(scene.settle(), 0);
+        let hosts = each(&[UNUSED], json!({"ports": ["h"]}));
+        scene.world.submit_with_expect("tor2", hosts, json!({"dst": UNUSED}));
+        assert_eq!(scene.settle(), usize::from(!is_expected));
+        scene.world.submit("spine2", null);
+        assert_ne!(scene.settle(), 0, "nobody expected the second");
+    }
+}
