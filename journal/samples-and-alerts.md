@@ -88,3 +88,20 @@ With 0.6.0's binary, the story alone was right, and beside one paging null route
 | **Sweep the earlier steps apart, and keep only what that accepts** | Chosen. The first sweep reads all the retained history, and holds it until then. That wasn't timed on a large one |
 
 If 0.6.0 had dropped the step from its history, nothing has the `expect`, and the null route pages until it is waived.
+
+## The backup's alerts after a restore
+
+A restored outbox posts nothing for `--after`, or a minute if that is less. If resyncs take longer, an outage that was mended since the backup still pages. That is open.
+A second reader looked for an invariant to replace the timer, and found none. These were weighed by reading, and none was built.
+
+| option | why not |
+|---|---|
+| Post nothing until every switch has resynced | One dead switch silences the cluster |
+| Hold back only the backup's alerts until then | A real outage is silent if its page never arrived, or its Alertmanager has restarted. A plain receiver is sent whole groups, and may take what is left out as resolved |
+| Hold back those that an Alertmanager doesn't list | It lists neither one that was resolved nor one that it has forgotten |
+| Hold back those that a surviving disk's outbox had ended | It needs such a disk, and the outage may have come back since. This is the most promising |
+
+Until a switch resyncs, the restored cluster has the same facts whether its outage was mended or not. So any rule risks either the false page or the silence, and the timer at least bounds the silence.
+
+The reading did find that the end of the wait was no reason to store the outbox. If nothing was posted and a switch had yet to resync, each new leader waited again, and held up real pages. It is now stored.
+A leader that is replaced before the wait is over still makes the next begin it again.

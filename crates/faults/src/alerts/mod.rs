@@ -91,9 +91,10 @@ impl Outbox {
         fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> impl PartialEq + use<'a> {
             (key, entry.is_lost, &entry.alert.loss)
         }
+        let may_post = |own: &Self| own.resync.as_ref().map(|it| it.may_post);
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
         self.generation != older.generation
-            || self.resync.is_some() != older.resync.is_some()
+            || may_post(self) != may_post(older)
             || !self.alerts.iter().map(brief).eq(older.alerts.iter().map(brief))
             || self.blind.has_news_for(&older.blind)
             || !self.webhooks.keys().eq(older.webhooks.keys())

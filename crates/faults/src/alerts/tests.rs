@@ -213,3 +213,22 @@ fn an_alert_of_the_backup_is_posted_again_only_if_it_outlasts_the_restore() {
         assert_eq!(post(&mut outbox), Some(!is_mended));
     }
 }
+
+/// Resyncs may take days, and an outbox is stored only when it has news.
+#[test]
+fn the_wait_after_a_restore_once_over_holds_up_no_page_of_the_next_leader() {
+    let (mut outbox, mut paging) = (Outbox::default(), Paging::default());
+    outbox.handle_settings(&["w".into()], 0);
+    outbox.handle_generation(1);
+    let mut logged = outbox.clone();
+    for now_ms in [0, 10_000] {
+        update(&mut outbox, &paging, None, &[], now_ms);
+        if outbox.has_news_for(&logged) {
+            logged = outbox.clone();
+        }
+    }
+    fail_over(&mut logged);
+    paging.alerts.push(Alert::of_unchecked("it began since", 20_000));
+    update(&mut logged, &paging, None, &[], 30_000);
+    assert_eq!(post(&mut logged), Some(true));
+}
