@@ -59,6 +59,9 @@ Of that test's first 4,000 seeds two still fail. In 1574 an expected shut retire
 Two things in the judge of alerts are weaker than equality. An alert may speak for causes that its text doesn't show, since one change has one alert. And a header needn't stay covered across a change of its cause if no audit names it:
 the engine's `addresses` leave out some prefixes that hold a link's address (seeds 271, 277 and 359). Its alert then ends, and another begins after `--after`.
 
+Of 1,000 fresh histories (seeds 400 to 649 in four mixes) six failed. In 564 the sweep left out a filter's fault whose witness was another's, which is mended. In 476, 489, 535 and 615 an alert ended up to `--after` before the next began,
+because it had stopped naming a destination that a younger cause or debt had taken over. In 529 a restore forgot the debt of a link's address that another switch had delivered. Those five are open.
+
 ## Local prefixes
 
 One function, `LocalPrefixes::overruling`, now says which declarations hold against a route, for audits and for sweeps. The oracle has its own copy.

@@ -213,7 +213,9 @@ impl Auditor<'_> {
         hidden.sort_by_key(|it| std::cmp::Reverse(insight(it)));
         let mut shown = BTreeSet::new();
         for fault in hidden {
-            if shown.insert(self.header_of(&fault)) {
+            let (vrf, known) = (&fault.witness.header.vrf, shown.len());
+            shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
+            if shown.len() > known {
                 self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild: true });
             }
         }
