@@ -18,6 +18,8 @@ const SAMPLES_PER_CAUSE: usize = 8;
 /// The step to blame is sought so far before the last sweep, since a waiver or another witness may
 /// have hidden the finding from that.
 const BLAME_STEPS: u64 = 20_000;
+/// An outage remembers this many of its destinations.
+const MOST_NAMED: usize = 64;
 
 /// A sweep's findings, each as the sample that it would be.
 struct Listing<'a> {
@@ -243,6 +245,10 @@ impl Pages {
         let told = self.outages.iter().flat_map(|it| &it.sample.steps);
         let (told, mut unlisted) = (BTreeSet::from_iter(told.cloned()), Vec::new());
         for mut outage in std::mem::take(&mut self.outages) {
+            let room = MOST_NAMED.saturating_sub(outage.named.len());
+            let listed = outage.causes.iter().filter_map(|id| self.destinations.get(id)).flatten();
+            let named = outage.sample.fault.witness.addresses.iter().chain(listed);
+            outage.named.extend(named.take(room).cloned());
             let own = &mut outage.sample;
             let header = own.header().resolve(network);
             let owed = header.and_then(|it| self.debts.owed_since(&it)).map(Culprit::of);
@@ -273,8 +279,10 @@ impl Pages {
                 .filter_map(|id| listing.causes.get(id).filter(|_| !is_told(id)));
             // So does another root cause, or a debt, that has taken over some of its destinations.
             let listed = outage.causes.iter().filter_map(|id| self.destinations.get(id)).flatten();
-            let had =
-                listed.chain(&outage.sample.fault.witness.addresses).filter_map(|it| prefix_of(it));
+            let had = listed
+                .chain(&outage.sample.fault.witness.addresses)
+                .chain(&outage.named)
+                .filter_map(|it| prefix_of(it));
             let had = Vec::from_iter(had);
             let is_heir = |it: &&Sample| {
                 let is_shared = |dst: Prefix| had.iter().any(|own| own.overlaps(dst));

@@ -27,12 +27,15 @@ pub(super) struct Outage {
     pub fired: Position,
     /// The finding by which it did.
     pub finding: Probe,
+    /// Some of the destinations that it has named at any time. A younger fault may have them by now.
+    #[serde(default)]
+    pub named: BTreeSet<String>,
 }
 
 impl Outage {
     pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
         let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
-        Self { sample, id, apart, causes, fired, finding }
+        Self { sample, id, apart, causes, fired, finding, named: BTreeSet::new() }
     }
 
     pub fn tracked(&self) -> TrackedFault {

@@ -371,5 +371,7 @@ fn so_they_do_in_histories_that_once_went_wrong() {
     for (seed, has_flaps) in seeds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         check(seed, Mix { has_flaps, is_varied: false });
     }
-    check(564, Mix { has_flaps: true, is_varied: true });
+    for (seed, has_flaps) in [(476, false), (489, true), (564, true), (615, true)] {
+        check(seed, Mix { has_flaps, is_varied: true });
+    }
 }
