@@ -292,7 +292,8 @@ fn a_waiver_that_retires_one_prefix_of_a_change_leaves_the_other_to_page_at_its_
     pager.until("firing", "tor1 has lost a destination");
     cluster.run("waivers", &["--withdraw", &first], "").exits(0);
     let waivers = ["10.1.1.0/24", "10.1.0.0/16"].map(|dst| waive_black_hole(&cluster, dst));
-    pager.until("resolved", "by tor1 #1");
+    // The other may have fired between the waivers, and would then just go on, with no new post.
+    pager.until_none_fires();
     pager.alerts.clear();
     for waiver in waivers.iter().rev() {
         cluster.run("waivers", &["--withdraw", waiver], "").exits(0);

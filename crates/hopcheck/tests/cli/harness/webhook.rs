@@ -99,6 +99,18 @@ impl Pager {
         }
     }
 
+    /// Waits until the latest word on every alert is that it is resolved.
+    #[track_caller]
+    pub fn until_none_fires(&mut self) {
+        loop {
+            let latest = self.alerts.iter().map(|it| (it["labels"].to_string(), &it["status"]));
+            if std::collections::BTreeMap::from_iter(latest).values().all(|it| *it == "resolved") {
+                return;
+            }
+            self.await_post("resolved", "");
+        }
+    }
+
     #[track_caller]
     fn await_post(&mut self, status: &str, text: &str) {
         let Ok(post) = self.posts.recv_timeout(PATIENCE) else {
