@@ -175,7 +175,8 @@ def test_a_browser_with_a_credential_finds_changes_by_their_sender(
         racks.submit([{"switch": "tor2", "seq": seq, "ops": []}])
     reader = credential(secured, "reader")
     trust_and_hold(tmp_path, reader.with_name("authority.crt"), reader)
-    origin = f"https://{secured.gateways[0]}"
+    # Another test revokes the first gateway.
+    origin = f"https://{secured.gateways[1]}"
     any_certificate: dict[str, object] = {f"{origin},*": {"setting": {"filters": [{}]}}}
     settings = {"profile.content_settings.exceptions.auto_select_certificate": any_certificate}
     with browsing(tmp_path, settings) as page:
