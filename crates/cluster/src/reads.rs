@@ -2,9 +2,10 @@
 //! thread of their own and hands the results in.
 
 use bytes::Bytes;
+use hopcheck_engine::{Engine, Settings};
 use hopcheck_gate::FORGOTTEN;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement, Query};
-use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Targets};
+use hopcheck_model::{Change, Judgement, KeyRange, Op, Position, Scope, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
@@ -49,13 +50,34 @@ pub fn engine_at(
     position: Position,
     scope: &Scope,
     targets: &Targets,
-    mut keep: impl FnMut(&hopcheck_model::Op) -> bool,
-) -> Result<hopcheck_engine::Engine, Error> {
+    keep: impl FnMut(&Op) -> bool,
+) -> Result<Engine, Error> {
+    load(ledger, position, (scope, targets), keep, Settings::default())
+}
+
+/// Likewise, for questions about single headers. Those have no use for a proof.
+pub fn unproved_engine_at(
+    ledger: &Ledger,
+    position: Position,
+    scope: &Scope,
+    targets: &Targets,
+    keep: impl FnMut(&Op) -> bool,
+) -> Result<Engine, Error> {
+    load(ledger, position, (scope, targets), keep, Settings { proof: None, ..Settings::default() })
+}
+
+fn load(
+    ledger: &Ledger,
+    position: Position,
+    (scope, targets): (&Scope, &Targets),
+    mut keep: impl FnMut(&Op) -> bool,
+    settings: Settings,
+) -> Result<Engine, Error> {
     let mirrored = targets.scope(ledger.head().setup.ok_or(Error::NoNetwork)?.network.vrf_slots());
     let held = scope.ranges().iter().chain(mirrored.ranges()).copied().collect();
     let tables = ledger.tables(&held, position)?;
     let intents = Some(tables.setup.intents.clone());
-    let mut engine = hopcheck_engine::Engine::new(tables.setup.network.clone(), scope.clone());
+    let mut engine = Engine::with_settings(tables.setup.network.clone(), scope.clone(), settings);
     engine.mirror(targets);
     for rules in tables {
         rules?.for_each(|switch, op| {

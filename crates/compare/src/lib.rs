@@ -8,17 +8,17 @@ mod random;
 mod run;
 mod shards;
 mod shrink;
-mod successor;
 mod tally;
 mod text;
+mod waves;
 
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, random_case};
 pub use run::{Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, low_budget};
 pub use shards::Shards;
 pub use shrink::shrink;
-pub use successor::{SET_UPS, compare_successor};
 pub use tally::Tally;
+pub use waves::{Waves, compare_wave};
 
 use rayon::prelude::*;
 use std::ops::Range;
@@ -38,8 +38,8 @@ impl std::fmt::Display for Failure {
 
 /// Compares the cases of these seeds, on all cores. A mismatch is printed at once, and then shrunk.
 pub fn compare_seeds(seeds: Range<u64>, features: Features) -> Result<Tally, Box<Failure>> {
-    let compare = |case: &Case, seed| match features.successor {
-        true => compare_successor(case, seed),
+    let compare = |case: &Case, seed| match features.verdicts_only {
+        true => run::compare_verdicts(case, seed),
         false if features.low_limits => compare_at_low_limits(case, seed),
         false if features.low_budget => compare_on_a_low_budget(case, seed),
         false => compare(case),

@@ -123,13 +123,10 @@ fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
         engine.judge(step)
     });
     let is_decided = screened.doubt.is_none() && judgement.doubt.is_none();
-    assert!(
-        !is_decided || screened.unexpected == judgement.unexpected,
-        "screening differs: {step:?}"
-    );
+    assert!(!is_decided || screened.unexpected == judgement.unexpected, "screening differs");
     let gist = |it: &Judgement| (it.kinds(), it.unexpected);
     let is_decided = pieced.doubt.is_none() && judgement.doubt.is_none();
-    assert!(!is_decided || gist(&pieced) == gist(&judgement), "the parts differ: {step:?}");
+    assert!(!is_decided || gist(&pieced) == gist(&judgement), "the parts differ");
     judgement
 }
 

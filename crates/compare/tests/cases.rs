@@ -1,6 +1,6 @@
-//! Shrunk cases that the proof or the core once got wrong. Each file opens by saying what it shows.
+//! Shrunk cases that the engine once got wrong. Each file opens by saying what it shows.
 
-use hopcheck_compare::{Case, Features, SET_UPS, compare, compare_successor, random_case};
+use hopcheck_compare::{Case, Features, compare, random_case};
 use std::path::Path;
 
 #[test]
@@ -10,11 +10,7 @@ fn cases_that_once_failed_get_the_same_answers() {
         let path = entry.unwrap().path();
         let case: Case = std::fs::read_to_string(&path).unwrap().parse().unwrap();
         assert!(!case.turns.is_empty(), "{}", path.display());
-        let successor = (0..SET_UPS).map(|lot| compare_successor(&case, lot));
-        successor
-            .chain([compare(&case)])
-            .find_map(Result::err)
-            .map(|mismatch| format!("{}: {mismatch}\n", path.display()))
+        compare(&case).err().map(|mismatch| format!("{}: {mismatch}\n", path.display()))
     });
     let failures: String = failures.collect();
     assert!(failures.is_empty(), "{failures}");

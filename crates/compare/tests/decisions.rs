@@ -17,7 +17,7 @@ fn methods(features: Features, settings: Settings) -> Vec<Method> {
             let before = engine.odometer();
             let judgement = engine.judge(&turn.step);
             let decision = engine.decision(before, &judgement);
-            let is_cleared = matches!(decision.method, Method::Chart | Method::Sketch);
+            let is_cleared = decision.method == Method::Proof;
             let has_fault = judgement.violations.iter().any(|it| it.intent.is_none());
             assert!(!(is_cleared && has_fault), "seed {seed}: {decision:?}, {:?}", turn.step);
             assert_eq!(decision.method == Method::TooComplex, judgement.doubt.is_some());
@@ -30,18 +30,18 @@ fn methods(features: Features, settings: Settings) -> Vec<Method> {
 #[test]
 fn each_method_is_named_where_it_is_needed_and_nowhere_else() {
     let plain = Features { no_intents: true, no_rewrites: true, ..Features::default() };
-    let usual = [Method::Chart, Method::Sketch, Method::Exact];
+    let usual = [Method::Proof, Method::Exact];
     let rare = |features, settings| {
         let all = methods(features, settings);
-        assert_eq!(all[..3], usual);
-        all[3..].to_vec()
+        assert_eq!(all[..2], usual);
+        all[2..].to_vec()
     };
     let default = Settings::default();
     assert_eq!(rare(plain, default), []);
     assert_eq!(rare(Features { no_intents: false, ..plain }, default), [Method::Intents]);
-    assert_eq!(rare(Features { no_rewrites: false, ..plain }, default), [Method::Rewrites]);
+    assert_eq!(rare(Features { no_rewrites: false, ..plain }, default), []);
 
     let unaided = Settings { shortcuts: false, ..default };
-    assert_eq!(methods(plain, unaided), [Method::Chart, Method::Exact]);
-    assert!(methods(plain, Settings { work_limit: 5, ..unaided }).contains(&Method::TooComplex));
+    assert_eq!(methods(plain, unaided), [Method::Proof, Method::Exact]);
+    assert!(methods(plain, Settings { step_work: 5, ..unaided }).contains(&Method::TooComplex));
 }

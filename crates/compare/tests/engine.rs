@@ -8,7 +8,6 @@ use rayon::prelude::*;
 
 #[test]
 fn random_networks_get_the_same_answers_and_reach_every_shortcut() {
-    // Few networks have a list that counts as a table. One of the later seeds does.
     let [early, later] = [0..600, 900..1000].map(|seeds| {
         compare_seeds(seeds, Features::default()).unwrap_or_else(|failure| panic!("{failure}"))
     });
@@ -27,9 +26,7 @@ fn random_networks_get_the_same_answers_and_reach_every_shortcut() {
 fn fabrics_that_nearly_work_get_the_same_answers() {
     let tiers = Features { tiers: true, ..Features::default() };
     let tally = compare_seeds(0..100, tiers).unwrap_or_else(|failure| panic!("{failure}"));
-    for name in ["engine: charted_steady", "engine: charted_own_paths", "new: inconsistent"] {
-        assert!(tally.get(name) > 50, "{name}\n{tally}");
-    }
+    assert!(tally.get("new: inconsistent") > 50, "{tally}");
 }
 
 #[test]
@@ -54,25 +51,19 @@ fn long_roll_outs_get_the_same_verdicts_and_audits() {
 #[test]
 fn handovers_in_any_order_get_the_same_answers() {
     let handovers = Features { handovers: true, ..Features::default() };
-    let tally = compare_seeds(0..100, handovers).unwrap_or_else(|failure| panic!("{failure}"));
-    assert!(tally.get("engine: misfit_handed_over") > 50, "{tally}");
+    compare_seeds(0..100, handovers).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]
 fn fabrics_whose_transit_switches_make_no_u_turns_get_the_same_answers() {
     let features = Features { tiers: true, few_u_turns: true, ..Features::default() };
-    let tally = compare_seeds(0..100, features).unwrap_or_else(|failure| panic!("{failure}"));
-    assert!(tally.get("engine: charted_steady") > 1000, "{tally}");
+    compare_seeds(0..100, features).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]
 fn tenants_with_gateways_leaks_and_nat_get_the_same_answers() {
     let features = Features { tiers: true, tenants: true, ..Features::default() };
-    let tally = compare_seeds(0..24, features).unwrap_or_else(|failure| panic!("{failure}"));
-    for name in ["course_from_all_senders", "nested_tunnel", "spread_in_pieces", "target_by_switch"]
-    {
-        assert!(tally.get(&format!("engine: {name}")) > 20, "{name}\n{tally}");
-    }
+    compare_seeds(0..24, features).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

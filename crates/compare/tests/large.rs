@@ -13,8 +13,6 @@ fn networks_of_hundreds_of_switches_get_the_same_answers() {
         "new: black_hole",
         "new: inconsistent",
         "audits: with faults",
-        "engine: charted_steady",
-        "engine: sketches",
         "engine: exact_classes",
     ] {
         assert!(tally.get(name) > 10, "{name}\n{tally}");

@@ -1,22 +1,35 @@
-//! The proof and the core, on random networks and on those that nearly work.
+//! The proof and the core, on networks that nearly work.
 
-use hopcheck_compare::{Features, compare_seeds};
-use std::ops::Range;
+use hopcheck_compare::{Features, Tally, Waves, compare_seeds, compare_wave};
+use rayon::prelude::*;
 
-fn agrees(seeds: Range<u64>, features: Features, fewest: u64) {
-    let features = Features { successor: true, no_intents: true, ..features };
-    let tally = compare_seeds(seeds, features).unwrap_or_else(|failure| panic!("{failure}"));
-    for name in ["new: loop", "new: black_hole", "new: inconsistent"] {
-        assert!(tally.get(name) > fewest, "{name}\n{tally}");
-    }
+fn rollouts() -> Features {
+    Features { rollouts: true, no_intents: true, ..Features::default() }
 }
 
 #[test]
 fn jobs_that_are_rolled_out_get_the_checkers_verdicts() {
-    agrees(0..600, Features { rollouts: true, ..Features::default() }, 500);
+    let features = Features { verdicts_only: true, ..rollouts() };
+    let tally = compare_seeds(0..600, features).unwrap_or_else(|failure| panic!("{failure}"));
+    for name in ["verdicts: expected", "new: loop", "new: black_hole", "new: inconsistent"] {
+        assert!(tally.get(name) > 500, "{name}\n{tally}");
+    }
 }
 
 #[test]
-fn random_changes_get_the_checkers_verdicts() {
-    agrees(0..600, Features { no_rewrites: true, ..Features::default() }, 100);
+fn long_histories_get_the_checkers_verdicts_and_audits() {
+    let features = Features { longer: Some(4), no_rewrites: true, ..rollouts() };
+    let tally = compare_seeds(0..16, features).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("audits: with faults") > 20, "{tally}");
+}
+
+#[test]
+fn the_proof_clears_only_what_the_core_would_and_keeps_its_size() {
+    let waves = Waves { scale: 0.0, shape: None, changes: 60 };
+    let tallies = (0..16).into_par_iter().map(|seed| {
+        compare_wave(seed, waves).unwrap_or_else(|problem| panic!("seed {seed}: {problem}"))
+    });
+    let tally = tallies.reduce(Tally::default, Tally::merge);
+    assert!(tally.get("cleared by the proof") > 500, "{tally}");
+    assert!(tally.get("verdicts: unsafe") > 100, "{tally}");
 }

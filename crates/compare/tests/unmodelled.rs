@@ -230,8 +230,7 @@ fn rules_that_come_and_go_change_no_path() {
     });
 }
 
-/// What one shard says of each turn and what several do, with two unmodelled rules.
-fn whole_and_cut_up(seed: u64, features: Features) -> Vec<[Judgement; 2]> {
+fn with_two_rules(seed: u64, features: Features) -> Case {
     let mut case = random_case(seed, features);
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let ops = case.base.iter().flat_map(|line| &line.ops);
@@ -245,6 +244,35 @@ fn whole_and_cut_up(seed: u64, features: Features) -> Vec<[Judgement; 2]> {
         let rule = Unmodelled { id: number.to_string().into(), matching, hook, why: String::new() };
         case = with_rule(&case, switch, Op::SetUnmodelled(rule.into()));
     }
+    case
+}
+
+#[test]
+fn weighing_every_class_gives_the_same_results() {
+    let plain = Features { no_rewrites: true, no_intents: true, ..Features::default() };
+    seeds(SEEDS).for_each(|seed| {
+        let features = match seed / 2 % 8 {
+            0 => Features::default(),
+            1 => Features { only_rewrites: true, ..Features::default() },
+            2 => Features { no_intents: false, ..plain },
+            3 => Features { few_u_turns: true, ..plain },
+            4 | 5 => Features { tiers: true, ..plain },
+            _ => plain,
+        };
+        let case = with_two_rules(seed, features);
+        let mut set_ups = [Settings::default().proof, None]
+            .map(|proof| Shards::new("", &case, Settings { proof, ..Settings::default() }, &[]));
+        for (number, Turn { way, step }) in case.turns.iter().enumerate() {
+            let answers = set_ups.each_mut().map(|it| it.judge(step, *way == Way::DryRun));
+            let [sifted, all] = answers.map(|it| (it.outcome(), topics(&it), passes(&it)));
+            assert_eq!(sifted, all, "{case}\nseed {seed}, turn {number}");
+        }
+    });
+}
+
+/// What one shard says of each turn and what several do, with two unmodelled rules.
+fn whole_and_cut_up(seed: u64, features: Features) -> Vec<[Judgement; 2]> {
+    let case = with_two_rules(seed, features);
     let mut set_ups =
         [&[][..], &case.cuts].map(|cuts| Shards::new("", &case, Settings::default(), cuts));
     let judge = |Turn { way, step }: &Turn| {

@@ -1,9 +1,9 @@
 //! One count of all the work on a step, an audit or a question, and the limit on it.
 //!
 //! A unit is about one step of a diagram. Once the budget is spent, the exact core's sets are
-//! [exhausted](crate::sets::Bdd::exhausted) and the [`Pace`](crate::hurry::Pace) breaks every search
-//! off. What was found until then is true, but nothing is known to be absent. The upkeep of charts and
-//! digests never asks, so all that outlives the step is as it would have been.
+//! [exhausted](crate::sets::Bdd::exhausted) and every search is broken
+//! off. What was found until then is true, but nothing is known to be absent. The upkeep of the proof
+//! never asks, so all that outlives the step is as it would have been.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,6 +20,8 @@ const AUDIT_FACTORS: [u64; 2] = [4, 16];
 const SWITCHES_PER_ALLOWANCE: usize = 1000;
 /// What a stack of headers takes up, in arcs.
 pub(crate) const STACK_SIZE: usize = 32;
+/// Likewise, a node of the core's graph with its hop.
+const NODE_SIZE: usize = 16;
 
 /// Caches alter the counts by some percent. The margin is far wider, since it costs little.
 pub(crate) fn is_near(used: u64, limit: u64) -> bool {
@@ -60,6 +62,26 @@ impl Budget {
     pub fn is_spent(&self) -> bool {
         let limit = self.0.limit.load(Relaxed);
         limit != 0 && self.0.used.load(Relaxed) > limit
+    }
+
+    pub fn left(&self) -> u64 {
+        match self.0.limit.load(Relaxed) {
+            0 => u64::MAX,
+            limit => limit.saturating_sub(self.0.used.load(Relaxed)),
+        }
+    }
+
+    /// Lends the core what is left, up to `most`, and charges what it uses.
+    pub fn lend<T>(
+        &self,
+        most: u64,
+        work: impl FnOnce(&mut hopcheck_tables::Budget) -> T,
+    ) -> (T, u64) {
+        let allowed = self.left().min(most);
+        let mut own = hopcheck_tables::Budget(allowed);
+        let done = work(&mut own);
+        self.charge((allowed - own.0) as usize);
+        (done, allowed - own.0)
     }
 
     pub fn is_half_spent(&self) -> bool {
@@ -116,9 +138,12 @@ impl Job {
         walker.bdd.settle_up();
         let limit = own.saturating_mul(first).saturating_add(more * others).max(1);
         plane.budget.renew(limit);
+        let most_nodes = plane.graph_limit() / NODE_SIZE;
+        walker.core.limit_graphs(most_nodes);
         let done = work(plane, walker);
         let is_close = is_near(plane.budget.0.used.load(Relaxed), limit)
             || is_near(walker.bdd.take_longest_run(), plane.settings.work_limit)
+            || is_near(walker.core.take_largest_graph() as u64, most_nodes as u64)
             || is_near(plane.stacks.len() as u64, plane.most_stacks() as u64);
         walker.close_calls += u64::from(is_close);
         plane.budget.renew(0);
@@ -129,7 +154,7 @@ impl Job {
 impl Plane {
     /// Its rules, and the routes that the open step wrote.
     fn size(&self) -> usize {
-        self.routes.rule_count() + self.filter_count + self.delta.routes.len()
+        self.tables.route_count() + self.tables.filter_count() + self.tables.delta.routes.len()
     }
 
     /// The most that one graph may hold, in arcs.

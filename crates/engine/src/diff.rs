@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{
     End, Header, Match, Prefix, Reachability, Scope, Shift, Step, SwitchId, VrfId,
 };
+use hopcheck_tables::Cube;
 
-use crate::intents::moved_classes;
-use crate::judge::{Area, Comparison, Upstream, areas, changed_pairs, changed_switches};
+use crate::area::changed_switches;
+use crate::moved::Moved;
 use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, Sided};
-use crate::walk::{Analysis, Class, Tracer, Vertex, Walker};
-use crate::{Engine, Settings};
+use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
+use crate::{Engine, Settings, suspects};
 
 /// A shift names this many of its switches, and of its destinations.
 const MOST_NAMED: usize = 32;
@@ -77,7 +78,7 @@ impl Diff {
     fn attempt(&mut self, walker: &mut Walker, class: &Class) -> bool {
         begin(walker, class);
         let steps = walker.bdd.steps();
-        if class.plane.delta.edited || may_shift(walker, class, &mut self.work) {
+        if class.plane.is_edited() || may_shift(walker, class, &mut self.work) {
             self.compare(walker, class, class);
         }
         self.work += (walker.bdd.steps() - steps) as usize;
@@ -174,28 +175,12 @@ impl Engine {
     /// Applies the step, and adds what it does to the destinations in `scope`, a part of the engine's.
     pub fn diff(&mut self, step: &Step, scope: &Scope, diff: &mut Diff) {
         self.across_within(step, Some(scope), |plane, walker| {
-            for area in areas(plane) {
-                let (head, mut seen) = (area.first_class(plane), foldhash::HashSet::default());
-                let mut look_at = |walker: &mut Walker, class: &Class| {
-                    let own =
-                        if class.id == head.id { head.clone() } else { head.inside(class.id) };
-                    !seen.insert(own.dest) || diff.look_at(walker, &own)
-                };
-                if !can_sketch(plane) {
-                    area.classes(plane).find(|class| !look_at(walker, class));
-                    continue;
-                }
-                let whole = Class::over(plane, area.dest);
-                moved_classes(walker, &whole, &mut |walker, class, _| _ = look_at(walker, class));
-                // Sketches pass over an entry that only denies more, so what the changed filters
-                // match is gone through class by class.
-                for filtered in plane.delta.matches.iter().flat_map(|it| Area::of(plane, it)) {
-                    let inner = [(area.dest, filtered.dest), (filtered.dest, area.dest)];
-                    let Some((_, dest)) = inner.into_iter().find(|it| it.0.contains(it.1)) else {
-                        continue;
-                    };
-                    Area { dest, ..area }.classes(plane).find(|class| !look_at(walker, class));
-                }
+            let moved = Moved::new(plane);
+            for area in suspects::meets(plane) {
+                let headers = Cube::of(&area.focus.unwrap_or_default());
+                let mut classes =
+                    headers.into_iter().flat_map(|it| moved.classes(area, it, |_| true));
+                classes.find(|it| !diff.look_at(walker, it));
             }
             diff.incomplete |= plane.budget.is_spent();
         });
@@ -209,16 +194,15 @@ fn begin(walker: &mut Walker, class: &Class) {
     walker.bdd.allow(class.plane.settings.work_limit);
 }
 
-/// Sketches take a rewrite for a delivery.
-fn can_sketch(plane: &Plane) -> bool {
-    let delta = &plane.delta;
-    plane.settings.shortcuts && plane.rewrites.is_empty() && !delta.entangled && !delta.edited
+/// Whether packets come to a changed state only by routes and filters that leave them as they are.
+fn is_plain(plane: &Plane) -> bool {
+    plane.settings.shortcuts && plane.rewrites.is_empty() && !plane.is_edited()
 }
 
 /// Only an entry whose packets can come to a changed switch fares otherwise than it did.
 fn switches_that_may_shift(walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
     let plane = class.plane;
-    if !can_sketch(plane) {
+    if !is_plain(plane) {
         return (0..plane.network().switch_slots() as u32).map(SwitchId).collect();
     }
     let mut upstream = Upstream::of(&changed_switches(class));
@@ -243,8 +227,8 @@ fn switches_that_may_shift(walker: &mut Walker, class: &Class) -> Vec<SwitchId> 
             Sided::from_fn(|side| sides[side].fate(sides[side].graph.id(routes)).delivered);
         delivered.before != delivered.after
             || !config.u_turns
-            || config.may_steer(class.dest)
-            || plane.delta.refiltered.binary_search(&switch).is_ok()
+            || class.may_be_steered(plane.view(Side::After), switch)
+            || plane.delta().refiltered.binary_search(&switch).is_ok()
     });
     switches
 }

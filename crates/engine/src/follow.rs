@@ -40,7 +40,7 @@ impl Engine {
 
     fn reaches_far(&self, switch: SwitchId) -> bool {
         switch.index() < self.network().switch_slots()
-            && self.plane.tables(switch).premises.reach_far()
+            && self.plane.outdated.premises(switch).reach_far()
     }
 
     fn holds_everything(&self) -> bool {

@@ -21,10 +21,10 @@
 use foldhash::HashSet;
 use hopcheck_model::{Step, SwitchId};
 
+use crate::area::{areas, changed_switches};
 use crate::blind::Arrivals;
-use crate::judge::{areas, changed_pairs, changed_switches};
 use crate::store::{Door, Plane, Sided};
-use crate::walk::{Class, Graph, Vertex, Walker, entry_doors};
+use crate::walk::{Class, Graph, Vertex, Walker, changed_pairs, entry_doors};
 use crate::{Blind, Engine};
 
 /// Visits to switches, over all classes. They take some seconds.

@@ -68,7 +68,7 @@ fn a_default_route_is_judged_without_visiting_its_hosts() {
     let bounced = engine.judge(&step(RIGHT, vec![default_route(ports(&["back", "on"]))]));
     assert_eq!(bounced.kinds(), [Kind::Loop]);
     let hits = engine.hits();
-    assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");
+    assert!(hits.exact_classes < 10, "{hits:?}");
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_parallel_port_beside_a_loop_is_judged_without_visiting_the_hosts() {
     engine.apply(&step(RIGHT, vec![default_route(ports(&["on", "out"]))]));
     assert!(engine.judge(&set_twin(true)).is_safe());
     let hits = engine.hits();
-    assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");
+    assert!(hits.exact_classes < 10, "{hits:?}");
 }
 
 #[test]
@@ -122,8 +122,9 @@ fn classes_and_actions_go_with_their_last_route() {
 
 #[test]
 fn a_pathological_list_is_cut_off_and_harms_no_later_change() {
-    let mut engine = diamond(Scope::everything());
-    // Each entry ties a bit of `dst` to a bit of `src`, so the diagram doubles with every one.
+    let settings = Settings { search_limit: 10_000_000, ..Settings::default() };
+    let mut engine = diamond_with(Scope::everything(), settings);
+    // Each entry ties a bit of `dst` to a bit of `src`, so the cubes to search double with every one.
     let list = |proto: Interval, action: Action| {
         let entry = |bit: u32| {
             let address = Some(Masked::new(Family::V6, 1 << bit, 1 << bit));
@@ -139,7 +140,7 @@ fn a_pathological_list_is_cut_off_and_harms_no_later_change() {
     engine.apply(&step(SOURCE, vec![everything(ports(&["left", "right"]))]));
     engine.apply(&step(RIGHT, vec![everything(Action::Deny)]));
     engine.apply(&step(LEFT, vec![everything(Action::Deny)]));
-    // The source denies all that the new list delivers, but only the whole diagram could show it.
+    // The source denies all that the new list delivers, but only a search of them all could show it.
     engine.apply(&step(SOURCE, list(Interval::ANY_PROTO, Action::Deny)));
     let judgement = engine.judge(&step(LEFT, list(Interval::only(6), Action::Deliver)));
     assert_eq!(judgement.doubt, Some(Reason::TooComplex));
@@ -175,7 +176,6 @@ fn an_audit_gets_through_ordinary_lists_that_pass_the_work_limit_together() {
     assert_eq!(causes(&mut engine), [""; 0]);
     engine.apply(&step(LEFT, vec![deny(777, 2)]));
     assert_eq!(causes(&mut engine), ["left has an in filter that denies what other paths deliver"]);
-    assert!(engine.hits().audited_in_halves > 0);
 }
 
 #[test]

@@ -23,7 +23,8 @@ pub(crate) fn engine_for(
 ) -> Result<(Engine, Sieve), Error> {
     let (scope, targets) = (scope_of(&headers), ledger.head().targets);
     let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
-    let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
+    let engine =
+        reads::unproved_engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
     if sieve.has_met_a_rewrite { unsifted(ledger, position, &scope) } else { Ok((engine, sieve)) }
 }
 

@@ -65,7 +65,7 @@ impl Proof {
         key.is_some_and(|key| !self.overtaken.0.iter().any(|range| range.holds(key)))
     }
 
-    /// Shards needn't look for these again. Where a kind is absent, that can take a sketch for each class.
+    /// Shards needn't look for these again. Where a kind is absent, that can take a search of each class.
     pub fn lasting_kinds(&self) -> Vec<Kind> {
         self.witnesses.iter().filter(|(key, _)| self.lasts(*key)).map(|(_, it)| it.kind).collect()
     }

@@ -160,8 +160,6 @@ pub struct SlowStep {
     pub took_us: u64,
     pub age_s: u64,
     pub method: String,
-    pub charts_drawn: u64,
-    pub sketches: u64,
     /// Those that were looked at one by one.
     pub classes: u64,
 }

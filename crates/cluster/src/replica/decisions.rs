@@ -118,8 +118,6 @@ impl Decisions {
                 took_us: it.took.as_micros() as u64,
                 age_s: (now - it.ended).as_secs(),
                 method: it.decision.method.name().into(),
-                charts_drawn: it.decision.charts_drawn,
-                sketches: it.decision.sketches,
                 classes: it.decision.classes,
             }
         };
@@ -137,7 +135,7 @@ mod tests {
             position: None,
             ended: Duration::from_secs(ended_s),
             took: Duration::from_micros(took_us),
-            decision: Decision { method: Method::Exact, charts_drawn: 1, sketches: 0, classes: 1 },
+            decision: Decision { method: Method::Exact, classes: 1 },
         });
     }
 

@@ -68,7 +68,7 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
 /// Wide changes are few here, so that many narrow ones get past each, as in a wave.
 #[test]
 fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(96, |it| it.parse().unwrap());
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(144, |it| it.parse().unwrap());
     let mut overtaken = 0;
     for seed in 0..seeds {
         println!("seed {seed}");

@@ -174,6 +174,7 @@ impl World {
             settings: hopcheck_engine::Settings {
                 quick_visits: self.quick_visits,
                 work_limit: self.work_limit,
+                search_limit: self.work_limit,
                 ..Default::default()
             },
             started_us: self.now_us,

@@ -71,9 +71,9 @@ pub struct Features {
     /// Give each step and audit so little work that many are broken off, and allow `too_complex`
     #[arg(long, conflicts_with = "low_limits")]
     pub low_budget: bool,
-    /// Compare the verdicts of the proof and the core, which the engine doesn't use yet
+    /// Compare no audits, and give each network only one of the engine's set-ups
     #[arg(long)]
-    pub successor: bool,
+    pub verdicts_only: bool,
 }
 
 const PROBES: usize = 4;

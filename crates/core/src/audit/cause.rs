@@ -10,6 +10,8 @@ use crate::packet::PLAIN;
 
 /// A fault lists at most this many of its prefixes.
 const MOST_ADDRESSES: usize = 32;
+/// Where each takes a search, no more than these are counted.
+const MOST_COUNTED: usize = 50_000;
 
 /// Every finding has at least one of these behind it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,7 +118,11 @@ impl Cause {
 
 /// The causes that have been found, each with a witness.
 #[derive(Default)]
-pub struct Causes(BTreeMap<Cause, Found>);
+pub struct Causes {
+    found: BTreeMap<Cause, Found>,
+    /// How many prefixes have been noted for them all.
+    noted: usize,
+}
 
 struct Found {
     witness: Violation,
@@ -126,21 +132,26 @@ struct Found {
 
 impl Causes {
     pub fn has(&self, cause: &Cause) -> bool {
-        self.0.contains_key(cause)
+        self.found.contains_key(cause)
     }
 
     pub(super) fn len(&self) -> usize {
-        self.0.len()
+        self.found.len()
     }
 
     /// Whether it lacks the cause, or has room for more of its addresses.
     pub fn has_room_for(&self, cause: &Cause) -> bool {
-        self.0.get(cause).is_none_or(|it| it.witness.addresses.len() < MOST_ADDRESSES)
+        self.found.get(cause).is_none_or(|it| it.witness.addresses.len() < MOST_ADDRESSES)
+    }
+
+    /// Whether it lacks the cause, or has noted so few prefixes that more are worth a search.
+    pub fn is_counting(&self, cause: &Cause) -> bool {
+        self.noted < MOST_COUNTED || !self.has(cause)
     }
 
     pub(super) fn add(&mut self, cause: Cause, around: String, show: impl FnOnce() -> Violation) {
         let new = || Found { witness: show(), within: Vec::new() };
-        let addresses = &mut self.0.entry(cause).or_insert_with(new).witness.addresses;
+        let addresses = &mut self.found.entry(cause).or_insert_with(new).witness.addresses;
         if !addresses.contains(&around) {
             addresses.push(around);
         }
@@ -148,12 +159,13 @@ impl Causes {
 
     /// Notes a prefix for which its rules act, if it is listed.
     pub fn extend(&mut self, cause: &Cause, dest: Dest) {
-        let Some(Found { within, .. }) = self.0.get_mut(cause) else { return };
+        let Some(Found { within, .. }) = self.found.get_mut(cause) else { return };
+        self.noted += 1;
         within.extend((within.last() != Some(&dest)).then_some(dest));
     }
 
     pub fn into_faults(self, tables: &Tables) -> impl Iterator<Item = Fault> {
-        self.0.into_iter().map(|(cause, Found { witness, within })| {
+        self.found.into_iter().map(|(cause, Found { witness, within })| {
             let count = super::extent::prefixes(tables, &cause, &within);
             let prefixes = (count > witness.addresses.len() as u64).then_some(count);
             Fault { prefixes, ..Fault::new(witness, cause.describe(tables.network(Side::After))) }

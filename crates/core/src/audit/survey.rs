@@ -151,6 +151,14 @@ impl Surveyor<'_, '_> {
     }
 
     fn is_sought(&mut self, cause: &Cause) -> bool {
+        let cube = &self.reach.graph.packet(PLAIN).inner;
+        if self
+            .ground
+            .excuses
+            .is_some_and(|it| it.near(cause, cube).iter().any(|it| it.covers(cube)))
+        {
+            return false;
+        }
         self.survey.glimpsed.push(cause.clone());
         if self.is_greedy { self.known.has_room_for(cause) } else { !self.known.has(cause) }
     }

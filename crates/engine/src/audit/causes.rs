@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Network, Port, Row, Stage, SwitchId, Violation};
+use hopcheck_model::{End, Header, Kind, Network, Port, Row, SwitchId, Violation};
 
 use super::local::excused;
 use crate::sets::{Bdd, Set};
@@ -30,12 +30,6 @@ pub(crate) enum Denier {
     InFilter,
     Route,
     OutFilter,
-}
-
-impl Denier {
-    pub fn at(stage: Stage) -> Self {
-        if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter }
-    }
 }
 
 impl Cause {
@@ -112,19 +106,6 @@ impl<'a> Standing<'a> {
         let entry_count = starts.len();
         starts.extend(switches().map(|switch| State { switch, arrival: None }));
         Self::of_states(walker, class, starts, entry_count)
-    }
-
-    /// As if every state of these switches were a start. It has no entries.
-    pub fn of_every_state(
-        walker: &mut Walker,
-        class: &'a Class<'a>,
-        switches: &[SwitchId],
-    ) -> Self {
-        let states = switches.iter().flat_map(|&switch| {
-            let ports = class.plane.network().switch(switch).ports.keys().cloned().map(Some);
-            ports.chain([None]).map(move |arrival| State { switch, arrival })
-        });
-        Self::of_states(walker, class, states.collect(), 0)
     }
 
     fn of_states(

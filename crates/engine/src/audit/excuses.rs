@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use hopcheck_model::{Expect, Fault, Kind, Local, Match, Name, Scope, Step, Violation};
+use hopcheck_tables::Cube;
 use serde::{Deserialize, Serialize};
 
 use super::{Audit, Auditor, Cause, Standing};
 use crate::Engine;
 use crate::sets::Set;
-use crate::sketch::Survey;
-use crate::store::Dest;
+use crate::store::Plane;
 
 /// Each new witness may have excuses of its own, up to this many times.
 const MOST_AUDITS: usize = 4;
@@ -111,26 +111,29 @@ impl Auditor<'_> {
         }
         bdd.minus(set, excused)
     }
+}
 
-    /// Whether one excuse of the cause holds every header of the prefix that meets the match.
-    pub(super) fn is_excused(&self, cause: &Cause, dest: Dest, matching: &Match) -> bool {
-        let part = Match { vrf: Some(dest.vrf), dst: Some(dest.prefix.into()), ..*matching };
-        let holds_all = |it: &Match| it.covers(&part) || it.covers(matching);
-        self.excuses_of(cause).is_some_and(|all| all.iter().any(holds_all))
-    }
+/// The same for the core. It excuses all of a link's addresses, since a disputed class is walked too.
+pub(super) struct Excuser<'a> {
+    pub plane: &'a Plane,
+    pub excuses: &'a Excuses,
+}
 
-    /// Whether all that a survey leaves to be looked for in a class is excused, cycles apart. A wide
-    /// fault that is excused would otherwise have each of its classes audited by itself.
-    pub(super) fn has_only_excused_leads(&mut self, survey: &Survey, dest: Dest) -> bool {
-        if self.excuses.is_none() || survey.gave_up {
-            return false;
+impl hopcheck_core::Excusing for Excuser<'_> {
+    fn near(&self, cause: &hopcheck_core::Cause, cube: &Cube) -> Vec<Cube> {
+        let kind = match cause {
+            hopcheck_core::Cause::Cycle(_) => Kind::Loop,
+            hopcheck_core::Cause::Deny(..) => Kind::Inconsistent,
+            _ => Kind::BlackHole,
+        };
+        let Some(mut matches) = self.excuses.of(&cause.describe(self.plane.network()), kind, None)
+        else {
+            return Vec::new();
+        };
+        if let Some(dest) = cube.dest().filter(|_| kind == Kind::BlackHole) {
+            let local = self.plane.local.overlapping(dest.vrf, dest.prefix);
+            matches.extend(local.filter(|it| it.is_link).map(Local::matching));
         }
-        let enough = self.enough_addresses;
-        let mut open = survey.causes.iter().filter(|it| self.addresses_of(&it.0) < enough);
-        let are_losses_excused = open.all(|(cause, leads)| {
-            let matches = if leads.anywhere { &[Match::ANY][..] } else { &leads.matches };
-            matches.iter().all(|it| !dest.is_named_by(it) || self.is_excused(cause, dest, it))
-        });
-        are_losses_excused && !self.open_denials(survey, enough).may_name(dest)
+        matches.iter().filter_map(Cube::of).collect()
     }
 }

@@ -1,38 +1,26 @@
-//! The faults that stand, by root cause.
-//!
-//! Sketches say which causes may stand in which classes, a family at a time. The exact core is run
-//! only to witness a cause that isn't known yet, or to name a few more of its addresses.
+//! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
 
 mod causes;
-mod deniers;
+mod classes;
 mod excuses;
-mod family;
 mod header;
 mod local;
-mod single;
-mod survey;
-mod tally;
 
-use std::collections::BTreeMap;
-
-use hopcheck_model::{Fault, Match, SwitchId, Violation};
+use hopcheck_core::{Causes, Core, Ground, Inquiry, KINDS};
+use hopcheck_model::{Fault, Match};
+use hopcheck_proof::Inquirer;
+use hopcheck_tables::Cube;
 use serde::{Deserialize, Serialize};
 
+use crate::area::{Area, Areas, clip, disjoint};
 use crate::budget::Job;
-use crate::judge::{Area, clip};
-use crate::overlay::rewriters;
-use crate::sets::Set;
 use crate::store::{Dest, Plane};
-use crate::walk::{Class, Walker};
-pub(crate) use causes::{Cause, Denier, Standing};
-use deniers::Deniers;
+use crate::walk::Walker;
+pub(crate) use causes::{Cause, Standing};
+use classes::Auditor;
+use excuses::Excuser;
 pub use excuses::Excuses;
 
-/// A fault lists at most this many of its prefixes.
-const MOST_ADDRESSES: usize = 32;
-/// Each address costs a pass over the network. No more are looked for once the passes for one cause
-/// have come to this many switches.
-const SWITCH_VISITS_FOR_ADDRESSES: usize = 8_000;
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;
 
@@ -57,8 +45,11 @@ fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> 
 
 /// All but the broken intents.
 fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
-    let mut auditor = Auditor { excuses, ..Auditor::new(plane, walker) };
-    let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+    let (faults, areas) = match excuses.is_none() || plane.settings.shortcuts {
+        true => by_the_core(plane, &mut walker.core, excuses),
+        false => (Vec::new(), clip(plane, Area::of(plane, &Match::ANY).collect())),
+    };
+    let mut auditor = Auditor::new(plane, walker, excuses);
     let shares = plane.budget.shares(areas.len());
     for area in areas {
         let known = auditor.too_complex.len();
@@ -68,7 +59,34 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
             auditor.too_complex.push(unfinished(plane, area.dest));
         }
     }
-    auditor.finish()
+    let mut audit = auditor.finish();
+    audit.faults.retain(|own| faults.iter().all(|it| it.cause != own.cause));
+    Audit { faults: Fault::merge(faults.into_iter().chain(audit.faults)), ..audit }
+}
+
+/// With the areas that are left to be walked.
+fn by_the_core(plane: &Plane, core: &mut Core, excuses: Option<&Excuses>) -> (Vec<Fault>, Areas) {
+    let excuser = excuses.map(|excuses| Excuser { plane, excuses });
+    let ground = Ground { excuses: excuser.as_ref().map(|it| it as _), ..ground(plane) };
+    let allowed = plane.budget.left() / 4;
+    let mut asker =
+        Asker { plane, ground, core, known: Causes::default(), allowed, left: Vec::new() };
+    match &plane.proof {
+        Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut asker),
+        None => {
+            for root in Cube::ALL.dests(plane.tables.layers.vrf_slots()) {
+                KINDS.into_iter().for_each(|kind| asker.ask(Inquiry::whole(root.into(), kind)));
+            }
+        }
+    }
+    // The core lets any declaration excuse a loss, also of an address that another switch claims.
+    let declared = Vec::from_iter(plane.local.iter().map(|it| it.1.matching()));
+    let declared = disjoint(plane, declared.iter().flat_map(|it| Area::of(plane, it)).collect());
+    let disputed =
+        declared.into_iter().filter(|it| it.classes(plane).any(|it| local::may_be_disputed(&it)));
+    let left = asker.left.iter().flat_map(|it| Area::of(plane, it));
+    let areas = disjoint(plane, left.chain(disputed).collect());
+    (asker.known.into_faults(&plane.tables).collect(), areas)
 }
 
 /// An item of [`Audit::too_complex`].
@@ -76,161 +94,58 @@ pub(crate) fn unfinished(plane: &Plane, dest: Dest) -> String {
     format!("{} in {}", dest.prefix, plane.network().vrf_name(dest.vrf))
 }
 
-#[derive(Clone, Copy)]
-enum Sought<'a> {
-    Everything,
-    /// The cycles that the starts of these switches lead to.
-    CyclesFrom(&'a [SwitchId]),
-}
-
-struct Auditor<'a> {
+struct Asker<'a> {
     plane: &'a Plane,
-    walker: &'a mut Walker,
-    witnesses: BTreeMap<Cause, Violation>,
-    enough_addresses: usize,
-    deniers: Option<Deniers>,
-    /// Whether the last class to be surveyed both ways had fewer leads without the known deniers.
-    omits_deniers: bool,
-    excuses: Option<&'a Excuses>,
-    tally: tally::Tally,
-    too_complex: Vec<String>,
-    /// The last part in which even one header was too complex. It isn't tried again.
-    hopeless: Option<single::Part>,
+    ground: Ground<'a>,
+    core: &'a mut Core,
+    known: Causes,
+    /// The work that is left for all inquiries. Each may use half.
+    allowed: u64,
+    /// What the core gave up on.
+    left: Vec<Match>,
 }
 
-impl<'a> Auditor<'a> {
-    fn new(plane: &'a Plane, walker: &'a mut Walker) -> Self {
-        let affordable = SWITCH_VISITS_FOR_ADDRESSES / plane.network().switch_slots().max(1);
-        Self {
-            plane,
-            walker,
-            witnesses: BTreeMap::new(),
-            enough_addresses: affordable.clamp(1, MOST_ADDRESSES),
-            deniers: None,
-            omits_deniers: false,
-            excuses: None,
-            tally: Default::default(),
-            too_complex: Vec::new(),
-            hopeless: None,
-        }
+impl Asker<'_> {
+    fn most(&self) -> u64 {
+        self.plane.settings.search_limit.min(self.allowed / 2)
     }
+}
 
-    fn area(&mut self, area: &Area) {
+impl Inquirer for Asker<'_> {
+    fn ask(&mut self, inquiry: Inquiry) {
         let plane = self.plane;
-        if plane.settings.shortcuts {
-            self.family(&area.first_class(plane));
-        }
-        if !plane.settings.shortcuts || plane.rewrites.meets(area.dest) {
-            let unsketched = area
-                .classes(plane)
-                .take_while(|_| !plane.budget.is_spent())
-                .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
-            unsketched.for_each(|class| self.counting(&class, |it| it.exactly(&class)));
-        }
-    }
-
-    fn finish(self) -> Audit {
-        let Auditor { plane, witnesses, enough_addresses, tally, too_complex, .. } = self;
-        let faults = witnesses.into_iter().map(|(cause, witness)| {
-            // A cycle is witnessed once for all the classes that have it alike.
-            let is_cycle = matches!(cause, Cause::Cycle(_));
-            let listed = witness.addresses.len();
-            let is_cut_short =
-                (is_cycle || listed >= enough_addresses) && tally.of(&cause) > listed as u64;
-            let prefixes = is_cut_short.then(|| tally.of(&cause));
-            Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
+        let (done, used) = plane.budget.lend(self.most(), |budget| {
+            self.core.audit(&plane.tables, (self.ground, inquiry), &mut self.known, budget)
         });
-        Audit { faults: Fault::merge(faults), too_complex }
+        self.allowed -= used;
+        self.left.extend(done.is_err().then(|| inquiry.cube.matching()));
     }
 
-    fn addresses_of(&self, cause: &Cause) -> usize {
-        self.witnesses.get(cause).map_or(0, |known| known.addresses.len())
-    }
-
-    /// Records every cause that stands in the class.
-    fn exactly(&mut self, class: &Class) {
-        self.look_for(class, Sought::Everything);
-    }
-
-    /// A cause stands in a class just if it does in one of its pieces. Sets get only half of an area's
-    /// budget. The rest is for single headers, so that a few dear classes hide no plain fault.
-    fn look_for(&mut self, class: &Class, sought: Sought) {
-        if self.is_hopeless(class) {
-            return;
-        }
-        let omissions = self.walker.nesting.omissions;
-        let (budget, mut is_cut_short) = (&self.plane.budget, false);
-        let cuts = class.in_pieces(1, |piece, steps| {
-            is_cut_short |= budget.is_half_spent();
-            is_cut_short || self.attempt(piece, sought, steps)
+    fn may_add(&mut self, inquiry: Inquiry) -> bool {
+        let plane = self.plane;
+        let (may_add, used) = plane.budget.lend(self.most(), |budget| {
+            self.core.may_add(&plane.tables, (self.ground, inquiry), &mut self.known, budget)
         });
-        let cuts = cuts.filter(|_| !is_cut_short);
-        if cuts.is_none() {
-            self.probe(class);
-        }
-        match cuts.filter(|_| self.walker.nesting.omissions == omissions) {
-            Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
-            None => self.give_up_on(class),
-        }
+        self.allowed -= used;
+        may_add
     }
 
-    fn is_hopeless(&self, class: &Class) -> bool {
-        self.hopeless == Some((class.dest, class.focus))
+    fn known(&self) -> &Causes {
+        &self.known
     }
 
-    fn give_up_on(&mut self, class: &Class) {
-        let own = unfinished(self.plane, class.dest);
-        self.too_complex.extend((self.too_complex.last() != Some(&own)).then_some(own));
+    fn known_mut(&mut self) -> &mut Causes {
+        &mut self.known
     }
+}
 
-    /// Records what is sought, and says whether that took no more than these steps.
-    fn attempt(&mut self, class: &Class, sought: Sought, steps: u64) -> bool {
-        self.begin();
-        self.walker.bdd.allow(steps);
-        let standing = match sought {
-            Sought::Everything => Standing::new(self.walker, class),
-            Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),
-        };
-        let causes = match sought {
-            _ if self.walker.bdd.exhausted() => return false,
-            Sought::Everything => standing.causes(self.walker),
-            Sought::CyclesFrom(_) => standing.cycles(&mut self.walker.bdd),
-        };
-        self.record(&standing, causes, None);
-        !self.walker.bdd.exhausted()
-    }
-
-    fn begin(&mut self) {
-        self.plane.forget_many_stacks();
-        self.walker.tidy(&self.plane.settings);
-        self.walker.bdd.allow(self.plane.settings.work_limit);
-    }
-
-    /// `shown` are the addresses to name, if the class is one header that stands for more.
-    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
-        let class = standing.analysis.class;
-        for (cause, whole) in causes {
-            self.walker.bdd.spend(1);
-            let Some(first) = class.pick(&mut self.walker.bdd, whole) else { continue };
-            self.tally.own.insert(cause.clone());
-            let set = self.unexcused(standing, &cause, whole);
-            let bdd = &mut self.walker.bdd;
-            let header = if set == whole { Some(first) } else { class.pick(bdd, set) };
-            // Past the work limit a set means nothing, and the class is tried again in pieces.
-            let Some(header) = header.filter(|_| set == whole || !bdd.exhausted()) else {
-                continue;
-            };
-            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
-                continue;
-            }
-            let witness = self
-                .witnesses
-                .entry(cause)
-                .or_insert_with_key(|cause| standing.witness(bdd, cause, header));
-            let addresses = shown.map_or_else(|| class.addresses(bdd, set, &header), str::to_owned);
-            if !witness.addresses.contains(&addresses) {
-                witness.addresses.push(addresses);
-            }
-        }
+fn ground(plane: &Plane) -> Ground<'_> {
+    Ground {
+        scope: plane.scope(),
+        local: &plane.local,
+        excuses: None,
+        exits: plane.proof.as_ref().map(|proof| proof as _),
+        fence: plane.fence(),
+        fewest_broad: plane.settings.fewest_broad,
     }
 }

@@ -30,12 +30,12 @@ impl Engine {
         let header = last.headers.first().unwrap_or(&witness.header).resolve(view.network)?;
         let action = if last.rule.as_ref()?.starts_with("filter ") {
             let doorway = view.doorway(view.door(switch, last.arrival.as_ref()));
-            &doorway.acl.as_ref()?.acting(&header)?.action
+            view.plane.action(view.ranked(doorway.acl.as_ref()?, &(&header).into()).first()?.rule)
         } else {
             let class = Class::over(view.plane, Dest::host(Key::of(&header)));
-            view.plane.actions.get(class.action(Side::After, switch)?)
+            view.plane.action(class.action(Side::After, switch)?)
         };
-        let mut ends = linked_ports(view, switch, action, blind);
+        let mut ends = linked_ports(view, switch, &action, blind);
         ends.find(|end| view.config(end.switch).down.contains(end.port)).map(|end| end.switch)
     }
 }

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Hook, Stage, SwitchId};
 
 use super::roam::{Roaming, states};
-use crate::judge::own_changed_switches;
+use crate::area::own_changed_switches;
 use crate::sets::Set;
 use crate::store::{Side, Sided, StackId};
 use crate::walk::{Class, Effect, Spot, Vertex, Walker};
@@ -22,13 +22,11 @@ pub(super) struct Altered {
 impl Altered {
     /// All of them among these headers, for the packets as they start.
     pub fn as_they_start(walker: &mut Walker, class: &Class, among: Set) -> Vec<Self> {
-        let delta = &class.plane.delta;
-        let regrouped = delta.regrouped_in_vain.iter().copied().filter(|_| delta.edited);
         // A route that does the same as a shorter one can still take packets from an unmodelled rule.
-        let rerouted = class.levels.iter().flat_map(|level| level.edits).map(|edit| edit.switch);
+        let rerouted = class.levels.iter().flat_map(|level| level.rerouted());
         let (plane, network) = (class.plane, class.plane.network());
-        let ruled = rerouted.filter(|&it| plane.unmodelled.contains(&it) && network.has_switch(it));
-        let changed = own_changed_switches(class).into_iter().chain(regrouped).chain(ruled);
+        let ruled = rerouted.filter(|&it| plane.unmodelled.has(it) && network.has_switch(it));
+        let changed = own_changed_switches(class).into_iter().chain(ruled);
         changed.filter_map(|it| Self::at(walker, class, it, StackId::PLAIN, among)).collect()
     }
 
@@ -40,13 +38,11 @@ impl Altered {
         stack: StackId,
         among: Set,
     ) -> Option<Self> {
-        let (plane, delta) = (class.plane, &class.plane.delta);
-        // A shard leaves out the groups that it doesn't use, but they count wherever the cuts are.
-        let is_replugged = delta.replugged.binary_search(&switch).is_ok()
-            || delta.regrouped_in_vain.contains(&switch);
+        let (plane, delta) = (class.plane, class.plane.delta());
+        let is_replugged = delta.is_replugged(switch);
         // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
-        let any_port_counts = delta.edited
-            || plane.unmodelled.contains(&switch) && delta.reported.iter().any(|it| it.0 == switch);
+        let any_port_counts = plane.is_edited()
+            || plane.unmodelled.has(switch) && plane.tables.delta.rewired.contains(&switch);
         if is_replugged && any_port_counts {
             return Some(Self { switch, stack, at_doors: among, at_routes: among });
         }
@@ -124,7 +120,7 @@ fn rerouted(walker: &mut Walker, class: &Class, switch: SwitchId, stack: StackId
         alike.extend(same.map(|&(_, has)| walker.bdd.and(*had, has)));
     }
     let mut differing = !walker.bdd.union(&alike);
-    for rule in class.plane.unmodelled_rules(switch) {
+    for rule in class.plane.unmodelled.on(Side::After, switch) {
         let Some(Hook::Route { length }) = rule.hook else { continue };
         let Sided { before, after } = Sided::from_fn(|side| {
             walker.unrouted((class.plane.view(side), class), switch, stack, &rule.matching, length)

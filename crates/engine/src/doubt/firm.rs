@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Header, Kind, Match, Row, SwitchId, Violation};
 
 use super::Doubt;
-use crate::judge::Comparison;
 use crate::sets::{Bdd, Set};
-use crate::walk::{Analysis, Class, Finding, Mask, Masked, State, Tracer, Vertex, Walker};
+use crate::walk::{
+    Analysis, Class, Comparison, Finding, Mask, Masked, State, Tracer, Vertex, Walker,
+};
 
 pub(super) fn mask(doubts: &[Doubt]) -> Mask {
     let mut mask = Mask::default();

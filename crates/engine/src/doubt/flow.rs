@@ -8,11 +8,12 @@ use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Action, Match, Name, Op, Port, PortSet, Prefix, Step, SwitchId, VrfId};
+use hopcheck_tables::{ActionId, Does, Face};
 use smallvec::SmallVec;
 
 use crate::Engine;
-use crate::store::{ActionId, ClassId, Dest, Plane, Side};
-use crate::walk::{Class, FanId, Fans, Target};
+use crate::store::{Dest, Plane, Rule, Side};
+use crate::walk::Class;
 
 /// A prefix with more routes inside it than this is taken to lead from any switch to any other.
 const MOST_ROUTES_INSIDE: usize = 60_000;
@@ -22,8 +23,13 @@ const MOST_UPSTREAM: usize = 64;
 /// switches in common, and these come to cover the whole network.
 const MOST_SEARCHES_UPSTREAM: usize = 8;
 
-/// Each with its id, if it is a route's of the present tables.
-type Actions<'a> = SmallVec<[(Option<ActionId>, &'a Action); 4]>;
+/// An action of one switch.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Act<'a> {
+    /// Of the present tables.
+    Held(ActionId),
+    Written(&'a Action),
+}
 
 pub struct Flow<'a> {
     rules: Rules<'a>,
@@ -39,22 +45,19 @@ pub struct Region(Option<usize>);
 /// The tables, with every version of what the steps write.
 struct Rules<'a> {
     plane: &'a Plane,
-    fans: &'a Fans,
     routes: HashMap<SwitchId, Vec<(Dest, Option<&'a Action>)>>,
     steering: HashMap<SwitchId, Vec<(&'a Match, &'a Action)>>,
-    groups: HashMap<(SwitchId, &'a Name), Vec<&'a PortSet>>,
+    groups: HashMap<SwitchId, Vec<(&'a Name, &'a PortSet)>>,
     /// The switches at either end of a link that the steps take up or down.
     replugged: HashSet<SwitchId>,
-    hops_by_action: HashMap<ActionId, Rc<Hop>>,
-    /// For the actions that have no id.
-    hops_by_value: HashMap<(SwitchId, &'a Action), Rc<Hop>>,
+    hops: HashMap<(SwitchId, Act<'a>), Rc<Hop>>,
 }
 
 /// What is known of one prefix.
 struct Ways<'a> {
     class: Class<'a>,
     /// The routes for longer prefixes, sorted.
-    inside: Vec<(SwitchId, ActionId)>,
+    inside: Vec<Rule>,
     hops: HashMap<SwitchId, Rc<Hop>>,
     /// `None` if they are many.
     upstream: HashMap<SwitchId, Option<Vec<SwitchId>>>,
@@ -72,19 +75,9 @@ struct Hop {
 impl Engine {
     /// `steps` are the steps with their inverses. The tables may be at any mix of them.
     pub fn flow<'a>(&'a self, steps: impl Iterator<Item = &'a Step>) -> Flow<'a> {
-        let (routes, steering, groups, replugged, hops_by_action, hops_by_value) =
-            Default::default();
-        let (plane, fans) = (&self.plane, &self.walker.fans);
-        let mut rules = Rules {
-            plane,
-            fans,
-            routes,
-            steering,
-            groups,
-            replugged,
-            hops_by_action,
-            hops_by_value,
-        };
+        let (plane, (routes, steering, groups, replugged, hops)) =
+            (&self.plane, Default::default());
+        let mut rules = Rules { plane, routes, steering, groups, replugged, hops };
         for (switch, op) in steps.flat_map(Step::ops) {
             match op {
                 Op::SetRoute { vrf, dst, action } => {
@@ -98,7 +91,7 @@ impl Engine {
                     rules.steering.entry(switch).or_default().push((&it.matching, &it.action));
                 }
                 Op::SetGroup { id, ports } => {
-                    rules.groups.entry((switch, id)).or_default().push(ports)
+                    rules.groups.entry(switch).or_default().push((id, ports))
                 }
                 Op::SetPort { port, .. } => {
                     rules.replugged.insert(switch);
@@ -122,8 +115,9 @@ impl Flow<'_> {
         if let Some(&known) = self.places.get(&dest) {
             return Region(known);
         }
-        let levels = Class::over(self.rules.plane, dest).levels;
-        let around = levels.iter().find(|level| level.rules.is_many()).map(|level| level.dest);
+        let (plane, levels) = (self.rules.plane, Class::over(self.rules.plane, dest).levels);
+        let around =
+            levels.iter().find(|level| plane.is_widely_routed(level.id)).map(|level| level.dest);
         let place = around.into_iter().chain([dest]).find_map(|dest| {
             *self.places.entry(dest).or_insert_with(|| {
                 self.regions.push(Ways::of(self.rules.plane, dest)?);
@@ -158,7 +152,7 @@ impl Flow<'_> {
             }
             Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
                 let mut actions = ways.actions(&self.rules, switch).into_iter();
-                actions.any(|(_, action)| matches!(action, Action::Group(own) if own == id))
+                actions.any(|act| self.rules.is_group(switch, act, id))
             }
             _ => true,
         })
@@ -167,21 +161,13 @@ impl Flow<'_> {
 
 impl<'a> Ways<'a> {
     fn of(plane: &'a Plane, dest: Dest) -> Option<Self> {
-        let (class, routes, mut inside) = (Class::over(plane, dest), &plane.routes, Vec::new());
-        if !dest.is_host() {
-            let longer = || {
-                let leaves = routes.leaves().between(dest.first(), dest.last());
-                let leaves = leaves.flat_map(|cell| cell.leaves()).map(ClassId::Leaf);
-                let classes = routes.trunks_in(dest).map(ClassId::Trunk).chain(leaves);
-                classes.filter(|&id| id != class.id).map(|id| routes.dest_and_rules(id).1)
-            };
-            longer().try_fold(MOST_ROUTES_INSIDE, |room, rules| room.checked_sub(rules.len()))?;
-            longer().for_each(|rules| inside.extend(rules.iter().map(|it| (it.switch, it.action))));
-        }
-        inside.sort_unstable_by_key(|&(switch, action)| (switch, action.index()));
+        let longer = plane.classes_inside(dest).flat_map(|id| plane.rules(id));
+        let mut inside = Vec::from_iter(longer.take(MOST_ROUTES_INSIDE + 1));
+        (inside.len() <= MOST_ROUTES_INSIDE).then_some(())?;
+        inside.sort_unstable();
         inside.dedup();
         let (hops, upstream, downstream) = Default::default();
-        Some(Self { class, inside, hops, upstream, downstream })
+        Some(Self { class: Class::over(plane, dest), inside, hops, upstream, downstream })
     }
 
     /// The switches that may lead to this one, unless they are many. Most are sent a prefix only
@@ -229,14 +215,11 @@ impl<'a> Ways<'a> {
     fn hop(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> &Hop {
         if !self.hops.contains_key(&switch) {
             let hop = match self.actions(rules, switch)[..] {
-                [(Some(id), action)] => rules.hop_of_route(switch, id, action),
+                [act] => rules.hop(switch, act),
                 ref several => {
                     let mut all = Hop::default();
-                    for &(id, action) in several {
-                        let own = match id {
-                            Some(id) => rules.hop_of_route(switch, id, action),
-                            None => rules.hop_of_other(switch, action),
-                        };
+                    for &act in several {
+                        let own = rules.hop(switch, act);
                         all.peers.extend(&own.peers);
                         all.delivers |= own.delivers;
                     }
@@ -251,25 +234,21 @@ impl<'a> Ways<'a> {
     }
 
     /// All that the switch may do with some of the prefix, but for filters that only permit or deny.
-    fn actions(&self, rules: &Rules<'a>, switch: SwitchId) -> Actions<'a> {
+    fn actions(&self, rules: &Rules<'a>, switch: SwitchId) -> SmallVec<[Act<'a>; 4]> {
         let (dest, plane, floor) = (self.class.dest, rules.plane, self.floor(rules, switch));
         let levels = self.class.levels.iter().take_while(|it| it.dest.prefix.length() >= floor);
-        let inside = &self.inside[self.inside.partition_point(|it| it.0 < switch)..];
-        let inside = inside.iter().take_while(|it| it.0 == switch).map(|it| it.1);
+        let inside = &self.inside[self.inside.partition_point(|it| it.switch < switch)..];
+        let inside = inside.iter().copied().take_while(|it| it.switch == switch);
         let routes = levels.filter_map(|level| level.get(Side::After, switch)).chain(inside);
-        let mut actions: Actions = routes.map(|id| (Some(id), plane.actions.get(id))).collect();
+        let headers = Match::route(dest.vrf, dest.prefix);
+        let filters = plane.view(Side::After).steering(switch, &headers).into_iter();
+        let held = routes.chain(filters.map(|it| it.rule));
+        let mut actions = SmallVec::from_iter(held.map(|it| Act::Held(it.action)));
         for &(own, action) in rules.routes.get(&switch).into_iter().flatten() {
-            actions.extend(action.filter(|_| self.may_act(own, floor)).map(|it| (None, it)));
+            actions.extend(action.filter(|_| self.may_act(own, floor)).map(Act::Written));
         }
-        let (config, headers) =
-            (plane.view(Side::After).config(switch), Match::route(dest.vrf, dest.prefix));
-        let ways = config.arrivals.ways.iter().filter(|_| config.filters_forward);
-        let present = ways
-            .filter_map(|way| way.acl.as_ref())
-            .flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]));
-        let written = rules.steering.get(&switch).into_iter().flatten().copied();
-        let filters = present.map(|it| (&it.matching, &it.action)).chain(written);
-        actions.extend(filters.filter(|it| it.0.overlaps(&headers)).map(|it| (None, it.1)));
+        let written = rules.steering.get(&switch).into_iter().flatten();
+        actions.extend(written.filter(|it| it.0.overlaps(&headers)).map(|it| Act::Written(it.1)));
         actions
     }
 
@@ -289,50 +268,41 @@ impl<'a> Ways<'a> {
 }
 
 impl<'a> Rules<'a> {
-    fn hop_of_other(&mut self, switch: SwitchId, action: &'a Action) -> Rc<Hop> {
-        self.hops_by_value.get(&(switch, action)).cloned().unwrap_or_else(|| {
-            let hop = Rc::new(self.hop(switch, action));
-            self.hops_by_value.entry((switch, action)).or_insert(hop).clone()
-        })
-    }
-
-    fn hop_of_route(&mut self, switch: SwitchId, id: ActionId, action: &Action) -> Rc<Hop> {
-        self.hops_by_action.get(&id).cloned().unwrap_or_else(|| {
-            let is_steady = !self.replugged.contains(&switch)
-                && !matches!(action, Action::Group(id) if self.groups.contains_key(&(switch, id)));
-            let hop =
-                Rc::new(match self.fans.known(id).filter(|it| is_steady && it.end().is_none()) {
-                    Some(fan) => self.hop_of_fan(fan),
-                    None => self.hop(switch, action),
-                });
-            self.hops_by_action.entry(id).or_insert(hop).clone()
-        })
-    }
-
-    fn hop_of_fan(&self, fan: FanId) -> Hop {
-        let peers = self.fans.spokes(fan).filter_map(|spoke| match spoke.to {
-            Target::Door(door) => Some(door.switch),
-            Target::Edge(_) | Target::Unlinked(_) => None,
-        });
-        Hop { peers: peers.collect(), delivers: self.fans.delivers(fan) }
-    }
-
-    fn hop(&self, switch: SwitchId, action: &Action) -> Hop {
-        let view = self.plane.view(Side::After);
-        let written = match action {
-            Action::Group(id) => self.groups.get(&(switch, id)),
-            _ => None,
-        };
-        let sets =
-            view.ports_of(switch, action).into_iter().chain(written.into_iter().flatten().copied());
-        let mut hop = Hop { peers: Vec::new(), delivers: *action == Action::Deliver };
-        for port in sets.flat_map(|ports| ports.iter()) {
-            match view.network.switch(switch).ports.get(port) {
-                Some(Port::Link { peer, .. }) => hop.peers.push(*peer),
-                Some(Port::Edge) => hop.delivers = true,
-                None => {}
-            }
+    fn is_group(&self, switch: SwitchId, act: Act, name: &Name) -> bool {
+        match act {
+            Act::Held(id) => self.plane.tables.switch(switch).actions.group(name) == Some(id),
+            Act::Written(action) => matches!(action, Action::Group(own) if own == name),
         }
-        hop
+    }
+
+    fn hop(&mut self, switch: SwitchId, act: Act<'a>) -> Rc<Hop> {
+        self.hops.get(&(switch, act)).cloned().unwrap_or_else(|| {
+            let hop = Rc::new(self.follow(switch, act));
+            self.hops.entry((switch, act)).or_insert(hop).clone()
+        })
+    }
+
+    fn follow(&self, switch: SwitchId, act: Act) -> Hop {
+        let (view, own) = (self.plane.view(Side::After), self.plane.tables.switch(switch));
+        let (wiring, mut ports) = (view.wiring(switch), Vec::new());
+        let delivers = match act {
+            Act::Held(id) => {
+                let held = own.actions.get(id);
+                let is_steady = !self.replugged.contains(&switch);
+                let named = held.ports.iter().filter(|_| held.does == Does::Forward);
+                ports.extend(named.filter(|&port| !(is_steady && wiring.dead.has(port))));
+                id == ActionId::DELIVER
+            }
+            Act::Written(action) => {
+                ports.extend(view.ports_of(switch, action).iter().filter_map(|it| own.port(it)));
+                *action == Action::Deliver
+            }
+        };
+        let groups = self.groups.get(&switch).into_iter().flatten();
+        let written = groups.filter(|it| self.is_group(switch, act, it.0));
+        ports.extend(written.flat_map(|it| it.1.iter()).filter_map(|name| own.port(name)));
+        let mut faces = ports.into_iter().map(|port| wiring.face(port));
+        let peers = faces.clone().filter_map(|face| Some(face.peer()?.0)).collect();
+        Hop { peers, delivers: delivers || faces.any(|face| face == Face::EDGE) }
     }
 }

@@ -1,22 +1,21 @@
 //! Whether a step is *idle*: each state has the same outcome on both sides, and no changed one loops.
 //! Of a header that no rule would deliver, only loops and dead ends count.
 
-use std::sync::Arc;
-
-use hopcheck_model::{Action, Filter, Header, Key, Match, Port, Step, SwitchId};
+use hopcheck_model::{Header, Key, Match, Step, SwitchId};
+use hopcheck_tables::{ActionId, Does};
 
 use super::firm::all_switches;
 use crate::Engine;
-use crate::judge::{Area, areas, changed_switches};
+use crate::area::{Area, areas, changed_switches};
 use crate::sets::Set;
-use crate::store::{Dest, Door, FilterEdit, Plane, Side, Sided};
+use crate::store::{Dest, Door, Rule, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Vertex, Walker};
 
 impl Engine {
     /// A count that stays as it is across the judging of a step only if the step is idle. `None` if
     /// there are intents, which may turn on more than outcomes.
     pub fn stirs(&self) -> Option<u64> {
-        self.plane.intents.is_empty().then_some(self.walker.sketcher.stirred)
+        self.plane.intents.is_empty().then_some(self.walker.stirred)
     }
 
     /// Likewise for a step that touches only these headers, so that other intents don't count.
@@ -24,7 +23,7 @@ impl Engine {
         let plane = &self.plane;
         let has_intent = |it| Area::of(plane, &it).any(|area| plane.intents.may_concern(area));
         let has_one = !plane.intents.is_empty() && headers.into_iter().any(has_intent);
-        (!has_one).then_some(self.walker.sketcher.stirred)
+        (!has_one).then_some(self.walker.stirred)
     }
 
     /// The switches that have a rule which would deliver the header.
@@ -46,19 +45,6 @@ impl Engine {
                 .all(|class| is_idle(walker, &class))
         })
     }
-}
-
-/// A filter is often cleared with no look at every state that it changes. So it counts as a stir,
-/// unless it is a permit that overrides nothing.
-pub(crate) fn note_filters(plane: &Plane, walker: &mut Walker) {
-    let acts = |FilterEdit { switch, filter: own, .. }: &FilterEdit| {
-        let is_overridden = |it: &Arc<Filter>| {
-            (it.stage == own.stage && it.priority <= own.priority)
-                && (it.action != Action::Permit && it.matching.overlaps(&own.matching))
-        };
-        own.action != Action::Permit || plane.filters(*switch).iter().any(is_overridden)
-    };
-    walker.sketcher.stirred += u64::from(plane.delta.filters.iter().any(acts));
 }
 
 fn is_idle(walker: &mut Walker, class: &Class) -> bool {
@@ -94,11 +80,10 @@ fn is_idle(walker: &mut Walker, class: &Class) -> bool {
 
 fn may_deliver(class: &Class, switch: SwitchId) -> bool {
     let (plane, view) = (class.plane, class.plane.view(Side::After));
-    let filters = plane.filters(switch).iter().take_while(|_| !view.config(switch).plain_doors);
-    let filters = filters.filter(|it| class.restrict(&it.matching).is_some()).map(|it| &it.action);
-    let route = class.action(Side::After, switch).map(|id| plane.actions.get(id));
-    filters.chain(route).any(|action| {
-        *action == Action::Deliver
-            || view.live_ports(switch, action, None).any(|(_, faces)| faces == Some(&Port::Edge))
+    let filters = view.steering(switch, &class.whole()).into_iter().map(|it| it.rule);
+    filters.chain(class.action(Side::After, switch)).any(|Rule { action, .. }| {
+        let forwards = plane.tables.switch(switch).actions.get(action).does == Does::Forward;
+        let ports = plane.tables.live_ports(Side::After, switch, action);
+        action == ActionId::DELIVER || forwards && ports.meets(&view.wiring(switch).edges)
     })
 }

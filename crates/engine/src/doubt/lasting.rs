@@ -6,18 +6,22 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
+use hopcheck_core::Kinds;
 use hopcheck_model::{Edit, Key, Kind, Match, Name, Op, Scope, Step, SwitchId, Violation};
 
 use super::firm::{all_switches, entry_finding};
 use super::prior::Prior;
 use super::weigh::{BRIEF_CLASSES, BRIEF_COMPARED, Effort, MOST_FILTERS_FOR_SETS, weigh};
 use super::{Doubt, unmodelled, with_unmodelled};
-use crate::Engine;
+use crate::area::{Area, changed_switches};
+use crate::blame::blame;
 use crate::intents::{Breach, Breaches};
-use crate::judge::{Area, areas, blame, changed_switches, may_gain};
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Plane, Side};
-use crate::walk::{Analysis, Class, Fate, Finding, Mask, Masked, State, Tracer, Vertex, Walker};
+use crate::walk::{
+    Analysis, Class, Fate, Finding, Mask, Masked, State, Tracer, Vertex, Walker, may_gain,
+};
+use crate::{Engine, suspects};
 
 /// Whose findings to follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,11 +198,14 @@ fn classes<'p>(
         let only = |header| Class::over(plane, Dest::host(Key::of(&header))).only(&header);
         return (witness.header.resolve(plane.network()).map(only).into_iter().collect(), true);
     }
-    let most = if plane.filter_count <= MOST_FILTERS_FOR_SETS { BRIEF_CLASSES } else { 0 };
-    let areas = areas(plane);
+    let most = if plane.tables.filter_count() <= MOST_FILTERS_FOR_SETS { BRIEF_CLASSES } else { 0 };
+    let areas = match witness.kind {
+        Kind::Intent => suspects::meets(plane),
+        kind => suspects::new(plane, Kinds::only(kind)),
+    };
     let mut classes = areas.iter().flat_map(|area| area.classes(plane));
     let may_have = |class: &Class| match witness.kind {
-        Kind::Intent => plane.delta.edited || !changed_switches(class).is_empty(),
+        Kind::Intent => plane.is_edited() || !changed_switches(class).is_empty(),
         kind => may_gain(walker, class, &[kind]),
     };
     let compared = BRIEF_COMPARED.div_ceil(plane.network().switch_slots());

@@ -106,7 +106,7 @@ pub(super) fn states(view: View, switch: SwitchId, stack: StackId) -> impl Itera
 /// to more states with the same stack.
 fn turning_points(view: View, class: &Class, rules: &Mask, stack: StackId) -> Vec<SwitchId> {
     let packet = Packet::new(class, stack);
-    let rewrites = |route| class.plane.actions.get(route).rewrite().is_some();
+    let rewrites = |route| class.plane.rewrite(route).is_some();
     let switches = view.network.switches().map(|it| it.0).filter(|&switch| {
         rules.rules.contains_key(&switch)
             || !view.config(switch).plain_doors

@@ -1,6 +1,7 @@
 //! How far the effect of a step can spread.
 
 use hopcheck_model::{Action, ManagementPorts, Op, Step, Target};
+use hopcheck_tables::{Dest, User};
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
@@ -38,23 +39,28 @@ impl Engine {
         let is_wide = |(switch, op): (_, &Op)| match op {
             Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
                 let action = Action::Group(id.clone());
-                let users =
-                    self.plane.actions.find(switch, &action).map_or(0, |(_, routes)| routes);
                 let uses =
                     |op: &Op| matches!(op, Op::SetRoute { action: own, .. } if *own == action);
                 let own = undo.ops().filter(|&(own, op)| own == switch && uses(op));
                 let mut written: Vec<_> = own.filter_map(|(_, op)| op.route()).collect();
                 written.sort_unstable();
                 written.dedup();
-                let mut filters = self.plane.filters(switch).iter();
-                self.plane.rewrites.forwards_by_group()
-                    || users > written.len()
-                    || filters.any(|filter| filter.action == action)
+                let (plane, tables) = (&self.plane, &self.plane.tables);
+                let is_written = |user| match user {
+                    User::Route(layer) => {
+                        let Dest { vrf, prefix } = plane.dest_of(layer);
+                        written.binary_search(&(vrf, prefix)).is_ok()
+                    }
+                    User::Filter(_) => false,
+                };
+                let group = tables.switch(switch).actions.group(id);
+                plane.rewrites.forwards_by_group()
+                    || group.is_some_and(|it| !tables.unsorted_users(switch, it).all(is_written))
             }
             Op::SetPort { .. } | Op::Clear => true,
             Op::SetInterfaces(new) => {
                 ManagementPorts::of(new)
-                    != ManagementPorts::of(&self.plane.tables(switch).interfaces)
+                    != ManagementPorts::of(&self.plane.outdated.interfaces(switch))
             }
             _ => false,
         };

@@ -1,19 +1,19 @@
 //! Looks for firm witnesses of the open step's new findings.
 
-use std::cmp::Reverse;
-
-use foldhash::HashSet;
+use hopcheck_core::Kinds;
 use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, SwitchId, Violation};
 
 use super::firm::{Firm, all_switches};
 use super::prior::Prior;
 use super::unmodelled;
-use crate::chart::Suspect;
-use crate::judge::{Area, Comparison, Expectations, areas, blame, changed_switches, may_gain};
+use crate::area::changed_switches;
+use crate::blame::blame;
+use crate::judge::Expectations;
 use crate::overlay::pieces;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
-use crate::walk::{Analysis, Class, Mask, Vertex, Walker};
+use crate::suspects;
+use crate::walk::{Analysis, Class, Comparison, Mask, Vertex, Walker, may_gain};
 
 /// Past this many filters, comparing a whole class across the whole network can take seconds.
 pub(super) const MOST_FILTERS_FOR_SETS: usize = 5000;
@@ -92,12 +92,14 @@ impl<'a> Scales<'a> {
     /// Goes through the step's classes. `tried` are headers that have proved doubtful.
     fn search(&mut self, tried: &[Header], effort: Effort) {
         let plane = self.plane;
-        let by_sets = effort == Effort::Full || plane.filter_count <= MOST_FILTERS_FOR_SETS;
+        let by_sets =
+            effort == Effort::Full || plane.tables.filter_count() <= MOST_FILTERS_FOR_SETS;
         let (most_classes, mut comparisons) = match effort {
             Effort::Full => (usize::MAX, usize::MAX),
             _ => (BRIEF_CLASSES, BRIEF_COMPARED.div_ceil(plane.network().switch_slots())),
         };
-        let classes = self.suspected_classes(effort);
+        let areas = suspects::new(plane, self.kinds.iter().copied().map(Kinds::only).collect());
+        let classes = areas.iter().flat_map(|area| area.classes(plane));
         let home = |header: &Header| Class::over(plane, Dest::host(Key::of(header))).id;
         let mut homes: Vec<_> = tried.iter().map(home).collect();
         homes.dedup();
@@ -126,28 +128,6 @@ impl<'a> Scales<'a> {
                 self.class(&class, None);
             }
         }
-    }
-
-    /// The step's classes. A brief search leaves out the parts that the charts clear, which on a
-    /// large network would use it up.
-    fn suspected_classes(&self, effort: Effort) -> impl Iterator<Item = Class<'a>> + use<'a> {
-        let (plane, mut areas) = (self.plane, areas(self.plane).into_vec());
-        let is_charted =
-            plane.settings.shortcuts && plane.rewrites.is_empty() && !plane.delta.edited;
-        if effort == Effort::Brief && is_charted {
-            let is_sought = |it: &Suspect| self.kinds.iter().any(|&kind| it.kinds.has(kind));
-            let parts = areas.iter().flat_map(|area| {
-                let suspects = self.walker.charts.suspects(plane, area.dest).into_iter();
-                suspects.filter(is_sought).map(|it| Area { dest: it.dest, ..*area })
-            });
-            areas = parts.collect();
-            // The narrowest go first, and a wider one may hold them again.
-            areas.sort_by_key(|area| (Reverse(area.dest.prefix.length()), area.dest));
-            areas.dedup_by_key(|area| area.dest);
-        }
-        let mut seen = HashSet::default();
-        let classes = areas.into_iter().flat_map(move |area| area.classes(plane));
-        classes.filter(move |class| seen.insert((class.id, class.dest)))
     }
 
     /// For an intent, only the witness at hand is tried.

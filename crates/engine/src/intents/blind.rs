@@ -7,8 +7,8 @@ use hopcheck_model::{Kind, Must, SwitchId};
 
 use super::findings::Case;
 use super::paths::Paths;
+use crate::area::Area;
 use crate::blind::{Altered, Check, Upstream};
-use crate::judge::Area;
 use crate::sets::{Bdd, Set};
 use crate::store::{Side, Sided};
 use crate::walk::{Class, Vertex, Walker};

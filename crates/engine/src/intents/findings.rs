@@ -6,10 +6,9 @@ use super::paths::Paths;
 use super::places::Share;
 use super::set::Watched;
 use super::spread;
-use crate::judge::changed_pairs;
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
-use crate::walk::{Class, Mask, State, Tracer, Vertex, Walker};
+use crate::walk::{Class, Mask, State, Tracer, Vertex, Walker, changed_pairs};
 
 /// The headers whose findings are of interest.
 #[derive(Clone, Copy)]
@@ -154,7 +153,7 @@ impl<'a> Case<'a> {
     /// up to its first changed state, so an entry is worse off only if some changed state is.
     fn suspects(self, walker: &mut Walker, changed: &[SwitchId]) -> Set {
         let (class, plane) = (self.class, self.class.plane);
-        if plane.delta.edited && changed.iter().any(|&switch| self.has_new_states(switch)) {
+        if plane.is_edited() && changed.iter().any(|&switch| self.has_new_states(switch)) {
             return Set::ALL;
         }
         let views = Sided::from_fn(|side| plane.view(side));
@@ -195,7 +194,7 @@ impl<'a> Case<'a> {
         let (plane, from) = (self.class.plane, &self.watched.from);
         let views = Sided::from_fn(|side| plane.view(side));
         let exists = Sided::from_fn(|side| self.has_side(side));
-        if from.has_whole(switch) && plane.delta.refiltered.binary_search(&switch).is_err() {
+        if from.has_whole(switch) && plane.delta().refiltered.binary_search(&switch).is_err() {
             entries.extend(views.after.config(switch).entries.iter().map(|(index, arrival)| {
                 let doors =
                     Sided::from_fn(|side| exists[side].then_some(Door { switch, index: *index }));

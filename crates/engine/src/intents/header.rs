@@ -6,7 +6,7 @@ use super::findings::{Case, Sought};
 use super::set::Watched;
 use super::spread;
 use super::standing::fault;
-use crate::judge::Area;
+use crate::area::Area;
 use crate::sets::Set;
 use crate::store::{Side, Sided};
 use crate::walk::{Class, State, Walker};

@@ -4,7 +4,7 @@ use hopcheck_model::{Must, Name, Row, SwitchId, Violation};
 
 use super::findings::{Case, Entry, Sought};
 use super::spread;
-use crate::judge::Area;
+use crate::area::Area;
 use crate::sets::Set;
 use crate::store::{Side, Sided};
 use crate::walk::{Class, State, Walker};

@@ -10,8 +10,7 @@
 //! | `header` | the same for one header, with counts of entries |
 //! | `listed` | all of them by name, to be followed from one state to the next |
 //! | `range`, `ranges` | where an intent's packets may go at all, kept from step to step |
-//! | `moved` | the classes in which a step may alter what is delivered |
-//! | `sift` | which of those two spares an intent how much |
+//! | `sift` | how much of an intent a step has to look at |
 //! | `search` | which intents and classes a step has to look at |
 //! | `standing` | the same for an audit |
 //! | `blind` | what a step could break if a blind switch had other tables |
@@ -20,7 +19,6 @@ mod blind;
 mod findings;
 mod header;
 mod listed;
-mod moved;
 mod paths;
 mod places;
 mod range;
@@ -36,7 +34,6 @@ use hopcheck_model::Step;
 pub(crate) use blind::broken_for_blind;
 pub(crate) use header::{blast, faults_of};
 pub(crate) use listed::{Breach, Breaches};
-pub(crate) use moved::moved_classes;
 pub(crate) use search::{judge, surely_broken};
 pub(crate) use set::Intents;
 pub(crate) use standing::audit;
@@ -61,7 +58,7 @@ pub(crate) fn open(plane: &mut Plane, fans: &mut Fans) {
     }
     let mut ranges = std::mem::take(&mut plane.intents.ranges);
     // Places are patterns, so they follow the edits. Another VRF may bring other intents into scope.
-    if plane.delta.edited {
+    if plane.is_edited() {
         plane.intents = Intents::new(plane, plane.intents.declared.clone());
         let vrfs = |side| plane.view(side).network.vrfs();
         if !vrfs(Side::Before).eq(vrfs(Side::After)) {

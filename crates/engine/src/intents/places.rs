@@ -40,10 +40,6 @@ impl Picked {
         Self { places: places.map(<[Place]>::to_vec), shares }
     }
 
-    pub fn is_everything(&self) -> bool {
-        self.places.is_none()
-    }
-
     /// Those of which anything is picked, in order.
     pub fn switches(&self) -> impl ExactSizeIterator<Item = SwitchId> {
         self.shares.iter().map(|&(switch, _)| switch)

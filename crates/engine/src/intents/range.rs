@@ -4,30 +4,31 @@
 //! a filter that denies all of its headers. It is kept from step to step and only grows, so it holds
 //! on both sides of a step, and what it lacks is a proof for every class of the intent.
 
-use hopcheck_model::{Action, Match, Must, Name, SwitchId};
+use hopcheck_model::{Must, Name, SwitchId};
 
 use super::places::Share;
 use super::set::Watched;
-use crate::judge::Area;
-use crate::store::{Acl, ActionId, ClassId, Dest, Door, Plane, Rule, Rules, Side, View};
+use crate::area::Area;
+use crate::store::{Acl, Dest, Door, Plane, Rule, Side, View};
 use crate::walk::{Class, FanId, Fans, Target};
 
-/// With more trunks than this inside an intent's prefix, or more that most switches have, its range is
-/// taken to be the whole network as soon as a route acts.
-const MOST_TRUNKS: usize = 4096;
-const MOST_DENSE_TRUNKS: usize = 256;
-/// Up to this many blocks of leaves, it pays to list a prefix's routes before visiting many switches.
-const MOST_LISTED_BLOCKS: usize = 1024;
+/// Up to this many routes, it pays to list a prefix's before visiting many switches.
+const MOST_LISTED: usize = 1 << 19;
 /// A growth past this many switches no longer looks for denies, except on the way out. It is
 /// network-wide by then, and the lists are long.
 const MOST_GUARDED: usize = 1024;
+
+/// A switch that the open step may have given new ways on.
+pub(super) struct Opening {
+    pub switch: SwitchId,
+    /// The neighbours that they lead to. `None` if they may lead anywhere, or to a delivery.
+    pub towards: Option<Vec<SwitchId>>,
+}
 
 #[derive(Default)]
 pub(super) struct Range {
     /// A bit for each switch whose rules may act.
     switches: Vec<u64>,
-    /// It has them all, whatever the bits say.
-    is_everywhere: bool,
     /// Some path may hit.
     pub may_hit: bool,
     /// Some path may be delivered and not arrive.
@@ -50,100 +51,86 @@ impl Range {
 
     #[inline]
     pub fn has(&self, switch: SwitchId) -> bool {
-        self.is_everywhere
-            || self
-                .switches
-                .get(switch.index() / 64)
-                .is_some_and(|word| word >> (switch.index() % 64) & 1 == 1)
+        self.switches
+            .get(switch.index() / 64)
+            .is_some_and(|word| word >> (switch.index() % 64) & 1 == 1)
     }
 
-    /// Takes in what the open step did to these destinations. `acting` are the switches whose actions
-    /// may lead elsewhere, each with whether that may be to a delivery.
+    /// Likewise for its filters, which may be what keeps it out of the range.
+    pub fn may_meet(&self, watched: &Watched, switch: SwitchId) -> bool {
+        self.has(switch) || heeds_denies(watched)
+    }
+
+    /// Takes in what the open step did to these destinations.
     pub fn follow(
         &mut self,
         plane: &Plane,
         fans: &mut Fans,
         watched: &Watched,
         dest: Dest,
-        acting: &[(SwitchId, bool)],
+        openings: &[Opening],
     ) {
-        if self.is_everywhere {
-            return;
-        }
         let view = plane.view(Side::After);
-        let may_grow = |&&(switch, may_deliver): &&(SwitchId, bool)| {
-            self.has(switch)
+        let may_grow = |Opening { switch, towards }: &&Opening| {
+            self.has(*switch)
                 && !watched.excepts(dest)
-                && view.network.has_switch(switch)
-                && (may_deliver || !view.config(switch).peers.iter().all(|&peer| self.has(peer)))
+                && view.network.has_switch(*switch)
+                && !towards.as_ref().is_some_and(|peers| peers.iter().all(|&it| self.has(it)))
         };
-        let known: Vec<SwitchId> = acting.iter().filter(may_grow).map(|it| it.0).collect();
+        let known = Vec::from_iter(openings.iter().filter(may_grow).map(|it| it.switch));
         let picked = || {
-            plane.delta.refiltered.iter().filter(|&&it| watched.from.share(it) != Share::Nothing)
+            plane.delta().refiltered.iter().filter(|&&it| watched.from.share(it) != Share::Nothing)
         };
         if known.is_empty() && picked().next().is_none() {
             return;
         }
         let mut growth = Growth::new(plane, fans, watched, self);
         picked().for_each(|&switch| growth.enter_from(switch));
-        let Some(routes) = Routes::new(plane, dest, watched) else { return growth.give_up() };
+        let routes = Routes::new(plane, dest, watched);
         known.into_iter().for_each(|switch| growth.expand(switch, std::slice::from_ref(&routes)));
         growth.finish();
     }
+}
+
+/// `reach` and `agree` want their packets delivered, so a filter that denies them all is rare.
+fn heeds_denies(watched: &Watched) -> bool {
+    !matches!(watched.intent.must, Must::Reach | Must::Agree)
 }
 
 /// The routes that hold any address of a prefix, less those inside an intent's exceptions.
 struct Routes<'a> {
     watched: &'a Watched,
     around: Class<'a>,
-    /// Those of the trunks inside that aren't listed.
-    trunks: Vec<&'a Rules>,
-    /// The routes of the leaves and of the sparse trunks, sorted, if they have been listed.
+    /// The routes for longer prefixes, sorted and distinct, if they have been listed.
     listed: Option<Vec<Rule>>,
 }
 
 impl<'a> Routes<'a> {
-    /// `None` if they are too many.
-    fn new(plane: &'a Plane, dest: Dest, watched: &'a Watched) -> Option<Self> {
-        let trunks = plane.routes.trunks_in(dest).map(|id| plane.routes.trunk(id));
-        let trunks = trunks.filter(|it| !watched.excepts(it.dest)).map(|it| &it.rules);
-        let trunks: Vec<_> = trunks.take(MOST_TRUNKS + 1).collect();
-        let dense = trunks.iter().filter(|rules| rules.is_many()).count();
-        (trunks.len() <= MOST_TRUNKS && dense <= MOST_DENSE_TRUNKS).then(|| Self {
-            watched,
-            around: Class::over(plane, dest),
-            trunks,
-            listed: None,
-        })
-    }
-
-    fn rules_of(&self, id: ClassId) -> Option<&'a Rules> {
-        let (dest, rules) = self.around.plane.routes.dest_and_rules(id);
-        (!self.watched.excepts(dest)).then_some(rules)
+    fn new(plane: &'a Plane, dest: Dest, watched: &'a Watched) -> Self {
+        Self { watched, around: Class::over(plane, dest), listed: None }
     }
 
     fn list(&mut self) {
-        let (leaves, dest) = (self.around.plane.routes.leaves(), self.around.dest);
-        if leaves.ranks_between(dest.first(), dest.last()).len() <= MOST_LISTED_BLOCKS {
-            let inside = leaves.between(dest.first(), dest.last()).flat_map(|cell| cell.leaves());
-            let inside = inside.filter_map(|leaf| self.rules_of(ClassId::Leaf(leaf)));
-            let mut rules: Vec<Rule> = inside.flat_map(Rules::iter).collect();
-            rules.extend(self.trunks.extract_if(.., |it| !it.is_many()).flat_map(Rules::iter));
-            rules.sort_unstable_by_key(|rule| rule.switch);
+        let Class { plane, dest, .. } = self.around;
+        let inside =
+            plane.classes_inside(dest).filter(|&id| !self.watched.excepts(plane.dest_of(id)));
+        let mut rules = Vec::from_iter(inside.flat_map(|id| plane.rules(id)).take(MOST_LISTED + 1));
+        if rules.len() <= MOST_LISTED {
+            rules.sort_unstable();
+            rules.dedup();
             self.listed = Some(rules);
         }
     }
 
-    fn add_actions(&self, switch: SwitchId, actions: &mut Vec<ActionId>) {
+    fn add_actions(&self, switch: SwitchId, actions: &mut Vec<Rule>) {
         actions.extend(self.around.action(Side::After, switch));
-        actions.extend(self.trunks.iter().filter_map(|rules| rules.get(switch)));
         if let Some(listed) = &self.listed {
             let own = listed[listed.partition_point(|rule| rule.switch < switch)..].iter();
-            return actions.extend(own.take_while(|it| it.switch == switch).map(|it| it.action));
+            return actions.extend(own.take_while(|it| it.switch == switch));
         }
-        let leaves = self.around.plane.routes.leaves();
-        let own = leaves.column_within(switch, self.around.dest).flat_map(|cell| cell.leaves());
-        actions.extend(own.filter_map(|leaf| self.rules_of(ClassId::Leaf(leaf))?.get(switch)));
+        let Class { plane, dest, .. } = self.around;
+        let own = plane.unlike_routes(switch, dest, |id| !self.watched.excepts(plane.dest_of(id)));
+        actions.extend(own.into_iter().map(|it| it.0));
     }
 }
 
@@ -183,9 +170,7 @@ impl<'a> Growth<'a> {
         }
         let plane = self.view.plane;
         let areas = Area::of(plane, &self.watched.intent.matching);
-        let routes: Option<Vec<Routes>> =
-            areas.map(|area| Routes::new(plane, area.dest, self.watched)).collect();
-        let Some(mut routes) = routes else { return self.give_up() };
+        let mut routes = Vec::from_iter(areas.map(|it| Routes::new(plane, it.dest, self.watched)));
         let mut is_listed = false;
         while let Some(switch) = self.open.pop() {
             if self.entered > plane.settings.fewest_together.pow(2)
@@ -195,12 +180,6 @@ impl<'a> Growth<'a> {
             }
             self.expand(switch, &routes);
         }
-    }
-
-    fn give_up(self) {
-        self.range.is_everywhere = true;
-        self.range.may_hit = true;
-        self.range.may_miss |= !self.watched.to.is_everything();
     }
 
     fn enter_from(&mut self, switch: SwitchId) {
@@ -228,11 +207,7 @@ impl<'a> Growth<'a> {
                 return;
             }
         }
-        let acl = || self.view.doorway(door).acl.as_deref();
-        if self.entered > MOST_GUARDED
-            || !self.heeds_denies()
-            || !denies_all(acl(), &watched.intent.matching)
-        {
+        if self.entered > MOST_GUARDED || !self.stops_at(self.view.doorway(door).acl.as_ref()) {
             self.entered += 1;
             self.range.switches[switch.index() / 64] |= 1 << (switch.index() % 64);
             self.open.push(switch);
@@ -242,23 +217,15 @@ impl<'a> Growth<'a> {
     fn expand(&mut self, switch: SwitchId, routes: &[Routes]) {
         let (view, mut actions) = (self.view, Vec::new());
         routes.iter().for_each(|routes| routes.add_actions(switch, &mut actions));
-        actions.sort_unstable_by_key(|action| action.index());
+        actions.sort_unstable();
         actions.dedup();
         for action in actions {
-            let fan = self.fans.of_route(view, switch, Some(action));
+            let fan = self.fans.of_route(view, Some(action));
             self.take(switch, fan);
         }
-        if view.config(switch).plain_doors {
-            return;
-        }
-        let acls = view.config(switch).arrivals.ways.iter().filter_map(|way| way.acl.as_ref());
-        for filter in
-            acls.flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]))
-        {
-            if filter.matching.overlaps(&self.watched.intent.matching) {
-                let fan = self.fans.of_action(view, switch, &filter.action, None);
-                self.take(switch, fan);
-            }
+        for filter in view.steering(switch, &self.watched.intent.matching) {
+            let fan = self.fans.of_route(view, Some(filter.rule));
+            self.take(switch, fan);
         }
     }
 
@@ -269,8 +236,7 @@ impl<'a> Growth<'a> {
         if !self.taken.insert(fan) {
             return;
         }
-        for place in self.fans.span(fan) {
-            let spoke = self.fans.spoke(place);
+        for spoke in self.fans.spokes(fan) {
             if matches!(spoke.to, Target::Door(door) if self.range.has(door.switch)) {
                 continue;
             }
@@ -278,11 +244,7 @@ impl<'a> Growth<'a> {
                 .departure
                 .map(|it| &self.view.config(switch).departures.ways[it.index as usize]);
             match spoke.to {
-                _ if self.heeds_denies()
-                    && denies_all(
-                        way.and_then(|way| way.acl.as_deref()),
-                        &self.watched.intent.matching,
-                    ) => {}
+                _ if self.stops_at(way.and_then(|way| way.acl.as_ref())) => {}
                 Target::Door(door) => self.enter(door),
                 Target::Edge(switch) => self.deliver(switch),
                 Target::Unlinked(_) => {}
@@ -290,9 +252,9 @@ impl<'a> Growth<'a> {
         }
     }
 
-    /// The others want their packets delivered, so a filter that denies them all is rare.
-    fn heeds_denies(&self) -> bool {
-        !matches!(self.watched.intent.must, Must::Reach | Must::Agree)
+    fn stops_at(&self, acl: Option<&Acl>) -> bool {
+        heeds_denies(self.watched)
+            && acl.is_some_and(|acl| self.view.denies_all(acl, &self.watched.intent.matching))
     }
 
     fn deliver(&mut self, switch: SwitchId) {
@@ -300,25 +262,4 @@ impl<'a> Growth<'a> {
         self.range.may_hit |= share != Share::Nothing && self.watched.intent.must != Must::Avoid;
         self.range.may_miss |= share != Share::Whole;
     }
-}
-
-/// Whether some deny covers the match, and nothing but denies before it overlaps it.
-fn denies_all(acl: Option<&Acl>, matching: &Match) -> bool {
-    let Some(acl) = acl else { return false };
-    let Some(dst) = matching.dst else {
-        return first_covers(acl, 0..acl.filters.len() as u32, matching);
-    };
-    let mut specific: Vec<u32> = acl.specific_ranks(dst.enclosing()).collect();
-    if specific.is_empty() {
-        return first_covers(acl, acl.wide_ranks().iter().copied(), matching);
-    }
-    specific.extend(acl.wide_ranks());
-    specific.sort_unstable();
-    first_covers(acl, specific.into_iter(), matching)
-}
-
-fn first_covers(acl: &Acl, ranks: impl Iterator<Item = u32>, matching: &Match) -> bool {
-    let filters = ranks.map(|rank| &acl.filters[rank as usize]);
-    let overlapping = filters.filter(|it| it.matching.overlaps(matching));
-    overlapping.take_while(|it| it.action == Action::Deny).any(|it| it.matching.covers(matching))
 }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Action, Must, Port, PortSet, Prefix, SwitchId};
+use hopcheck_model::{Action, Must, Prefix, SwitchId};
+use hopcheck_tables::Does;
 
-use super::places::Share;
-use super::range::Range;
+use super::range::{Opening, Range};
 use super::set::Watched;
-use crate::judge::{Area, areas};
+use crate::area::{Area, areas};
 use crate::store::{Dest, Plane, Side, Sided};
 use crate::walk::Fans;
 
@@ -29,12 +29,6 @@ impl Ranges {
         self.ranges.get(watched.number).filter(|_| watched.intent.must != Must::Spread)
     }
 
-    /// False only if none of the intent's packets starts at the switch or is acted on by it.
-    pub fn may_meet(&self, watched: &Watched, switch: SwitchId) -> bool {
-        self.of(watched).is_none_or(|range| range.has(switch))
-            || watched.from.share(switch) != Share::Nothing
-    }
-
     /// Call it once a step is open.
     pub fn follow(&mut self, plane: &Plane, fans: &mut Fans) {
         if !plane.rewrites.is_empty() || self.ranges.len() != plane.intents.watched.len() {
@@ -47,11 +41,10 @@ impl Ranges {
             let mut overlapping = plane.intents.within(area).peekable();
             let acting =
                 overlapping.peek().map(|_| acting_switches(plane, &area)).unwrap_or_default();
-            let acting: Vec<_> =
-                acting.into_iter().map(|it| (it, may_deliver_more(plane, it))).collect();
+            let openings = Vec::from_iter(acting.into_iter().filter_map(|it| opening(plane, it)));
             for (watched, part) in overlapping.filter(|it| it.0.intent.must != Must::Spread) {
                 let range = &mut self.ranges[watched.number];
-                range.follow(plane, fans, watched, part.dest, &acting);
+                range.follow(plane, fans, watched, part.dest, &openings);
                 if !range.is_doubted && !proves_enough(range, watched) {
                     range.is_doubted = true;
                     self.doubted.push_back(watched.number);
@@ -93,13 +86,13 @@ fn proves_enough(range: &Range, watched: &Watched) -> bool {
 /// The switches whose actions for the area may lead elsewhere than they did, or to doors that let
 /// more through.
 pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
-    let (delta, view) = (&plane.delta, plane.view(Side::After));
-    let inside = plane.edits_within(area.dest).iter();
+    let (delta, view) = (plane.delta(), plane.view(Side::After));
+    let inside = delta.routes_within(area.dest).iter();
     // An area of a narrowed scope may lie inside an edited prefix.
-    let lengths = 0..if plane.narrowed { area.dest.prefix.length() } else { 0 };
+    let lengths = 0..if plane.narrowed.is_some() { area.dest.prefix.length() } else { 0 };
     let around = lengths.flat_map(|length| {
         let prefix = Prefix::new(area.dest.family(), area.dest.prefix.bits(), length);
-        plane.edits_of(Dest { prefix, ..area.dest })
+        delta.routes_of(Dest { prefix, ..area.dest })
     });
     let mut switches: Vec<SwitchId> = inside.chain(around).map(|edit| edit.switch).collect();
     switches.extend(delta.replugged.iter().chain(&delta.refiltered));
@@ -109,25 +102,31 @@ pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
     switches
 }
 
-/// False if every way that the open step gave the switch is over a link.
-fn may_deliver_more(plane: &Plane, switch: SwitchId) -> bool {
-    let delta = &plane.delta;
-    if delta.edited || delta.routes.len() > MOST_EDITS || delta.refiltered.contains(&switch) {
-        return true;
+/// `None` if the open step gave the switch no new way.
+fn opening(plane: &Plane, switch: SwitchId) -> Option<Opening> {
+    let (delta, own) = (plane.delta(), &plane.tables.delta);
+    let lets_more_through =
+        |id| delta.filters_of(id).iter().any(|it| !it.came || it.filter.action != Action::Deny);
+    let anywhere = Some(Opening { switch, towards: None });
+    if plane.is_edited() || delta.routes.len() > MOST_EDITS || lets_more_through(switch) {
+        return anywhere;
     }
-    let Sided { before, after } = Sided::from_fn(|side| plane.view(side).config(switch));
-    let is_edge = |port: &str| plane.network().switch(switch).ports.get(port) == Some(&Port::Edge);
-    let has_edge = |ports: &PortSet| ports.iter().any(is_edge);
-    let group = |id| plane.view(Side::After).group(switch, id);
-    let mut regrouped = delta.regrouped.iter().filter(|edit| edit.switch == switch);
-    let mut written = delta.routes.iter().filter(|edit| edit.switch == switch);
-    before.down.difference(&after.down).any(|port| is_edge(port))
-        || regrouped.any(|edit| group(&edit.id).is_some_and(has_edge))
-        || written.any(|edit| {
-            match plane.routes.get(edit.dest, switch).map(|id| plane.actions.get(id)) {
-                Some(Action::Ports(ports)) => has_edge(ports),
-                Some(Action::Group(id)) => group(id).is_some_and(has_edge),
-                _ => true,
-            }
-        })
+    let Sided { before, after } = Sided::from_fn(|side| plane.view(side).wiring(switch));
+    let regrouped = own.groups_of(switch).iter().map(|edit| Some(edit.action));
+    let written = own.routes.iter().filter(|it| it.switch == switch).map(|it| it.actions.after);
+    let mut ports = before.dead.minus(&after.dead);
+    for action in regrouped.chain(written) {
+        match action.map(|it| plane.tables.switch(switch).actions.get(it)) {
+            Some(act) if act.does == Does::Forward => ports = ports.or(&act.ports),
+            _ => return anywhere,
+        }
+    }
+    if ports.meets(&after.edges) {
+        return anywhere;
+    }
+    let mut towards = Vec::from_iter(ports.and(&after.links).iter().map(|it| after.peer(it).0));
+    towards.extend(
+        plane.view(Side::After).config(switch).peers.iter().filter(|&&it| lets_more_through(it)),
+    );
+    (!towards.is_empty()).then_some(Opening { switch, towards: Some(towards) })
 }

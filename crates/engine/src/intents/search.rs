@@ -1,28 +1,34 @@
 //! Goes through the intents and classes that a step has to look at.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Intent, Judgement, Kind, Must, Name, Step, SwitchId, Violation};
+use hopcheck_model::{Judgement, Kind, Name, Step, SwitchId, Violation};
+use hopcheck_tables::Cube;
 
 use super::findings::{Case, Sought};
-use super::moved::{may_meet, moved_classes};
 use super::ranges::acting_switches;
 use super::set::Watched;
 use super::sift::{Look, sift};
-use crate::judge::{Area, Expectations, HALVING_FACTOR, areas, blame, changed_switches};
-use crate::store::{Dest, Plane};
-use crate::walk::{Class, Mask, Walker};
+use crate::area::changed_switches;
+use crate::blame::blame;
+use crate::judge::Expectations;
+use crate::moved::Moved;
+use crate::store::Plane;
+use crate::suspects;
+use crate::walk::{Class, HALVING_FACTOR, Mask, Walker};
 
-/// What a look at one intent in one class is taken to cost, in the visits of a [`Pace`](crate::hurry::Pace).
+/// What a look at one intent in one class is taken to cost, in visits to switches.
 const CLASS_VISITS: usize = 256;
+/// A guess for a class that has to be cut up, which is more than a quick step has.
+const SLOW_VISITS: usize = 16_384;
 /// A step that is too complex gets so many looks at one intent in one class.
 const MOST_SAMPLES: usize = 64;
 
 /// Adds a witness for each intent of which the open step makes a finding new. Once the step is too
 /// complex, those are only suspected, from samples.
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: &mut Judgement) {
-    if plane.intents.is_empty() {
+    if plane.intents.is_empty() || walker.has_stopped() {
         return;
     }
     let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
@@ -84,81 +90,36 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn run(mut self, plane: &Plane) -> Vec<Violation> {
-        areas(plane).into_iter().for_each(|area| self.area(plane, area));
+        let moved = LazyCell::new(|| Moved::new(plane));
+        for area in suspects::meets(plane).iter().filter(|it| plane.network().has_vrf(it.dest.vrf))
+        {
+            let acting = LazyCell::new(|| acting_switches(plane, area));
+            for (watched, part) in plane.intents.within(*area) {
+                if self.walker.has_stopped() {
+                    return self.witnesses.into_values().collect();
+                }
+                plane.budget.charge(1);
+                match sift(plane, self.walker, watched, part, &acting) {
+                    Look::Nowhere => {}
+                    Look::WhereMoved(range) => {
+                        let Some(headers) = Cube::of(&watched.intent.matching) else { continue };
+                        let is_near = |switch| range.may_meet(watched, switch);
+                        self.classes(moved.classes(part, headers, is_near), watched);
+                    }
+                    Look::Everywhere => self.classes(part.classes(plane), watched),
+                }
+            }
+        }
         self.witnesses.into_values().collect()
     }
 
-    fn area(&mut self, plane: &Plane, area: Area) {
-        let mut overlapping = plane.intents.within(area).peekable();
-        if overlapping.peek().is_none() || !plane.network().has_vrf(area.dest.vrf) {
-            return;
-        }
-        let (acting, mut pending) =
-            (acting_switches(plane, &area), BTreeMap::<Dest, Vec<_>>::new());
-        for (watched, part) in overlapping {
-            if self.walker.sketcher.pace.has_stopped() {
-                return;
+    fn classes<'p>(&mut self, classes: impl Iterator<Item = Class<'p>>, watched: &Watched) {
+        for class in classes {
+            if self.is_settled(watched) {
+                break;
             }
-            plane.budget.charge(1);
-            match sift(plane, self.walker, watched, part, &acting) {
-                Look::Nowhere => {}
-                Look::WhereMoved => pending.entry(part.dest).or_default().push(watched.number),
-                Look::Everywhere => {
-                    for class in part.classes(plane) {
-                        if self.is_settled(watched) {
-                            break;
-                        }
-                        self.class(&class, watched);
-                    }
-                }
-            }
+            self.class(&class, watched);
         }
-        if pending.len() > plane.settings.fewest_together.pow(2) {
-            pending = [(area.dest, pending.into_values().flatten().collect())].into();
-        }
-        for (dest, mut numbers) in pending {
-            numbers.sort_unstable();
-            self.where_moved(&Class::over(plane, dest), &numbers);
-        }
-    }
-
-    /// Looks at these intents in those of the head's classes whose fate may move against them.
-    fn where_moved(&mut self, head: &Class, numbers: &[usize]) {
-        let (plane, Search { walker, step, expectations, judgement, again, witnesses, samples }) =
-            (head.plane, self);
-        moved_classes(walker, head, &mut |walker, class, moves| {
-            let mut search = Search {
-                walker,
-                step,
-                expectations,
-                judgement,
-                again: *again,
-                witnesses: std::mem::take(witnesses),
-                samples,
-            };
-            for (watched, part) in plane.intents.within(Area { dest: class.dest, focus: None }) {
-                let Intent { must, matching, .. } = &watched.intent;
-                let is_against = *must != Must::NotReach
-                    && may_meet(moves.worse.as_ref(), matching)
-                    || *must != Must::Reach && may_meet(moves.better.as_ref(), matching);
-                if is_against
-                    && numbers.binary_search(&watched.number).is_ok()
-                    && !search.is_settled(watched)
-                {
-                    // An entry is worse off only by way of a state that its packets come to.
-                    if !moves.switches.iter().any(|&it| plane.intents.ranges.may_meet(watched, it))
-                    {
-                        search.walker.hits.intent_moved_elsewhere += 1;
-                        continue;
-                    }
-                    let own = part.first_class(plane);
-                    if own.id == class.id {
-                        search.class(&own, watched);
-                    }
-                }
-            }
-            *witnesses = search.witnesses;
-        });
     }
 
     fn is_too_complex(&self) -> bool {
@@ -175,26 +136,25 @@ impl Search<'_> {
             || self
                 .again
                 .is_some_and(|it| it.visits_left.get() == 0 || !it.broken.iter().any(is_own))
-            || self.walker.sketcher.pace.has_stopped()
+            || self.walker.has_stopped()
             || self.judgement.unexpected && self.witnesses.contains_key(&watched.intent.id)
     }
 
     fn class(&mut self, class: &Class, watched: &Watched) {
         let plane = class.plane;
         let changed = changed_switches(class);
-        if changed.is_empty() && !plane.delta.edited || !plane.network().has_vrf(class.dest.vrf) {
+        if changed.is_empty() && !plane.is_edited() || !plane.network().has_vrf(class.dest.vrf) {
             return;
         }
-        if self.walker.sketcher.pace.allow(CLASS_VISITS).is_break() {
+        if self.walker.budget.spend(CLASS_VISITS).is_err() {
             return;
         }
-        self.walker.sketcher.pace.spend(CLASS_VISITS);
         self.walker.hits.intent_classes += 1;
         let attempt = |piece: &Class, steps| {
             self.is_too_complex()
                 || self.is_settled(watched)
                 || self.attempt(piece, watched, &changed, steps)
-                || self.walker.sketcher.pace.allow_slow().is_break()
+                || self.walker.budget.spend(SLOW_VISITS).is_err()
         };
         match class.in_pieces(HALVING_FACTOR, attempt) {
             Some(cuts) => self.walker.hits.intent_in_halves += cuts as u64,

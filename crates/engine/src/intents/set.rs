@@ -7,7 +7,7 @@ use hopcheck_model::{Family, Intent, Masked, Match, Place, Prefix};
 
 use super::places::Picked;
 use super::ranges::Ranges;
-use crate::judge::Area;
+use crate::area::Area;
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Plane};
 use crate::walk::Class;

@@ -6,9 +6,9 @@ use hopcheck_model::{End, Name, Row, SwitchId};
 
 use super::findings::{Case, Choice, Found, Sought};
 use super::set::Watched;
-use crate::judge::Area;
+use crate::area::Area;
 use crate::sets::Set;
-use crate::store::{ClassId, Door, Plane, Side};
+use crate::store::{Door, Plane, Side};
 use crate::walk::{Analysis, Class, Graph, State, Target, Tracer, Vertex, Walker};
 
 /// A witness of a finding at one of these switches.
@@ -48,23 +48,15 @@ pub(super) fn may_find(
     mut switches: impl Iterator<Item = SwitchId>,
     only_new: bool,
 ) -> bool {
-    let (head, routes) = (part.first_class(plane), &plane.routes);
-    let edited = plane.edits_within(part.dest).iter();
+    let (head, edits) = (part.first_class(plane), &plane.tables.delta);
+    let edited = plane.delta().routes_within(part.dest).iter();
     switches.any(|switch| {
-        let leaves = routes.leaves().column_within(switch, part.dest).flat_map(|it| it.leaves());
-        let inside =
-            routes.trunks_in(part.dest).map(ClassId::Trunk).chain(leaves.map(ClassId::Leaf));
-        let mut tried = foldhash::HashSet::default();
-        let unlike = inside.filter(|&id| {
-            let (dest, rules) = routes.dest_and_rules(id);
-            rules
-                .get(switch)
-                .is_some_and(|action| !plane.edits_of(dest).is_empty() || tried.insert(action))
-        });
+        let unlike = plane.unlike_routes(switch, part.dest, |id| edits.route(id, switch).is_none());
+        let unlike = unlike.into_iter().map(|it| it.1);
         let rerouted = edited
             .clone()
             .filter(|edit| edit.switch == switch)
-            .map(|edit| routes.class_over(edit.dest).0);
+            .map(|edit| plane.class_over(edit.dest));
         [head.id].into_iter().chain(unlike).chain(rerouted).any(|id| {
             walker.tidy(&plane.settings);
             walker.bdd.allow(plane.settings.work_limit);

@@ -7,9 +7,9 @@ use hopcheck_model::{Fault, Kind, Match, Must, Name, Violation};
 use super::findings::{Case, Sought};
 use super::paths::Paths;
 use super::set::Watched;
+use crate::area::{Area, clip};
 use crate::audit::unfinished;
 use crate::budget::Job;
-use crate::judge::{Area, clip};
 use crate::sets::Set;
 use crate::store::{Door, Plane, Side};
 use crate::walk::{Class, Vertex, Walker};
@@ -125,7 +125,7 @@ fn holds_on_routes_of(walker: &mut Walker, head: &Class, watched: &Watched) -> b
 /// The doors of the switches that have a route in the class's levels before the last `shared`.
 fn own_doors(class: &Class, shared: usize) -> impl Iterator<Item = Door> {
     let view = class.plane.view(Side::After);
-    let own = class.levels[..class.levels.len() - shared].iter().flat_map(|it| it.rules.iter());
+    let own = class.levels[..class.levels.len() - shared].iter().flat_map(|it| it.rules());
     let switches = own.map(|rule| rule.switch).filter(move |&it| view.network.has_switch(it));
     switches.flat_map(move |switch| {
         let indexes = 0..view.config(switch).arrivals.ways.len();

@@ -1,8 +1,7 @@
 //! A step's `expect` entries, by destination, so that no class goes through them all.
 
-use hopcheck_model::{Expect, Family, Kind, Match, Name, Prefix, Step, Target};
+use hopcheck_model::{Expect, Family, Kind, Kinds, Match, Name, Prefix, Step, Target};
 
-use crate::kinds::Kinds;
 use crate::sets::{Bdd, Set};
 use crate::store::ByPrefix;
 use crate::walk::Class;
@@ -28,10 +27,6 @@ impl<'a> Expectations<'a> {
             }
         }
         Self { by_prefix, blanket }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.by_prefix.is_empty()
     }
 
     /// The class's headers for which a finding of this kind, and of this intent, isn't expected.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Change, Op, Scope, Seq, Step, SwitchId, Target, Targets};
 
 use crate::Engine;
+use crate::store::Side;
 
 impl Engine {
     /// The targets of the rewrites held so far whose tables the engine lacks. While loading, mirror
@@ -17,56 +18,58 @@ impl Engine {
     /// The targets that must be mirrored before the step is applied, for the rewrites that it installs.
     pub fn lacks_for(&self, step: &Step) -> Targets {
         let targets = step.ops().flat_map(|(_, op)| op.targets());
-        self.lacking(targets.filter(|it| self.plane.holds(it.1)).map(|it| it.0))
+        self.lacking(targets.filter(|it| self.plane.tables.holds(it.1)).map(|it| it.0))
     }
 
     fn lacking(&self, targets: impl Iterator<Item = Target>) -> Targets {
         let mut lacking = Targets::default();
-        lacking.extend(targets.filter(|&it| !self.plane.holds_all(it)));
+        lacking.extend(targets.filter(|&it| !self.plane.tables.holds_all(it)));
         lacking
     }
 
     /// From now on the engine keeps the rules for these targets too. It must then be given their
     /// present tables, by [`Self::load`] or [`Self::apply`], and every later step that touches them.
     pub fn mirror(&mut self, targets: &Targets) {
-        self.plane.mirrored.extend(targets.iter());
-        if !self.plane.is_loading() && self.plane.miss_lowered_filters() {
+        self.plane.tables.mirrored.extend(targets.iter());
+        if !self.plane.tables.is_loading() && self.plane.miss_lowered_filters() {
             self.apply(&Step::default());
         }
     }
 
     pub fn mirrored(&self) -> &Targets {
-        &self.plane.mirrored
+        &self.plane.tables.mirrored
     }
 
     /// Goes back to mirroring only what it did earlier, once the rewrites that needed more are gone.
     pub fn mirror_only(&mut self, earlier: Targets) {
-        if earlier == self.plane.mirrored {
+        if earlier == self.plane.tables.mirrored {
             return;
         }
-        let wider = std::mem::replace(&mut self.plane.mirrored, earlier);
+        let wider = std::mem::replace(&mut self.plane.tables.mirrored, earlier);
         let mut ops = BTreeMap::<SwitchId, Vec<Op>>::new();
-        for (dest, rules) in self.plane.routes.iter().filter(|it| !self.plane.holds(it.0.into())) {
-            for rule in rules.iter() {
+        let tables = &self.plane.tables;
+        for (dest, id) in tables.layers.iter().filter(|it| !tables.holds(it.0.into())) {
+            for rule in self.plane.rules(id) {
                 let op = Op::DeleteRoute { vrf: dest.vrf, dst: dest.prefix };
                 ops.entry(rule.switch).or_default().push(op);
             }
         }
         // The engine may not be told when a filter outside its scope is replaced, so none may stay,
         // not even on a removed switch.
-        for switch in (0..self.plane.network().switch_slots() as u32).map(SwitchId) {
-            let filters = self.plane.filters(switch).iter();
-            for filter in filters.filter(|it| !self.plane.keeps_filter(&it.matching)) {
+        for switch in tables.switch_ids() {
+            let filters = &tables.switch(switch).filters;
+            let is_kept = |slot| tables.keeps_filter(&filters.matching(slot));
+            for (_, filter) in filters.iter(Side::After).filter(|it| !is_kept(it.0)) {
                 ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
             }
         }
-        let earlier = std::mem::replace(&mut self.plane.mirrored, wider);
+        let earlier = std::mem::replace(&mut self.plane.tables.mirrored, wider);
         let changes = ops.into_iter().map(|(switch, ops)| Change::new(switch, Seq(0), ops));
         // The switches keep these routes, so nothing changes for their premises.
         let detour = self.begin_rewind(&Scope::default());
         self.apply(&Step { changes: changes.collect(), ..Step::default() });
         self.end_detour(detour);
-        self.plane.mirrored = earlier;
+        self.plane.tables.mirrored = earlier;
         if self.plane.disown_outdated() {
             self.apply(&Step::default());
         }

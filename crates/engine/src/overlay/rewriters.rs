@@ -1,13 +1,12 @@
 //! The switches that rewrite a class, and those whose rewrites bring its packets back.
 
-use hopcheck_model::{Rewrite, SwitchId};
+use hopcheck_model::{Match, Rewrite, SwitchId};
 use smallvec::SmallVec;
 
-use crate::chart::steering;
 use crate::store::{Dest, Side, end_of, is_mark, only_tunnels};
 use crate::walk::{Class, Fans, Target};
 
-pub(super) type Switches = SmallVec<[SwitchId; 16]>;
+type Switches = SmallVec<[SwitchId; 16]>;
 
 /// The switches at which a rewrite may act on a class's packets as they start, on either side of
 /// the open step, sorted and distinct. It may leave out those that only decapsulate.
@@ -18,40 +17,31 @@ pub(crate) fn rewriters(class: &Class) -> Switches {
         return switches;
     }
     for level in class.levels.iter().filter(|it| plane.rewrites.of_prefix(it.dest).is_some()) {
-        let before = level.edits.iter().filter_map(|edit| Some((edit.switch, edit.before?)));
-        let rules = level.rules.iter().map(|rule| (rule.switch, rule.action)).chain(before);
-        switches
-            .extend(rules.filter(|it| plane.actions.get(it.1).rewrite().is_some()).map(|it| it.0));
+        let before = level.rerouted().filter_map(|switch| level.get(Side::Before, switch));
+        let rules = level.rules().chain(before);
+        switches.extend(rules.filter(|&it| plane.rewrite(it).is_some()).map(|it| it.switch));
     }
     let filters = plane.rewrites.filters_meeting(class.dest);
     switches.extend(filters.filter(|it| class.restrict(&it.1.matching).is_some()).map(|it| it.0));
     plane.budget.charge(switches.len());
     switches.sort_unstable();
     switches.dedup();
-    switches.retain(|&mut switch| plane.delta.edited || plane.network().has_switch(switch));
+    switches.retain(|&mut switch| plane.is_edited() || plane.network().has_switch(switch));
     switches
-}
-
-/// Whether there are surely no more [`rewriters`] than this, at a cost that doesn't grow with them.
-pub(crate) fn has_few_rewriters(class: &Class, most: usize) -> bool {
-    let rewrites = &class.plane.rewrites;
-    let levels = class.levels.iter().filter_map(|level| rewrites.of_prefix(level.dest));
-    let routes: usize = levels.map(|own| own.rules as usize).sum();
-    routes <= most && rewrites.filters_meeting(class.dest).nth(most - routes).is_none()
 }
 
 /// Whether a rewrite may act on the class at one switch, on either side.
 pub(crate) fn rewrites_at(class: &Class, switch: SwitchId) -> bool {
-    [Side::Before, Side::After].into_iter().any(|side| {
-        let config = class.plane.view(side).config(switch);
+    let (plane, headers) = (class.plane, Match::route(class.dest.vrf, class.dest.prefix));
+    Side::BOTH.into_iter().any(|side| {
+        let steering = plane.view(side).steering(switch, &headers);
         route_rewrite(class, side, switch).is_some()
-            || !config.plain_doors
-                && steering(config, class.dest).any(|filter| filter.action.rewrite().is_some())
+            || steering.iter().any(|filter| plane.rewrite(filter.rule).is_some())
     })
 }
 
 fn route_rewrite<'p>(class: &Class<'p>, side: Side, switch: SwitchId) -> Option<&'p Rewrite> {
-    class.plane.actions.get(class.action(side, switch)?).rewrite()
+    class.plane.rewrite(class.action(side, switch)?)
 }
 
 /// The switches whose rewrites may make the class's packets reappear, as they were, on one of these
@@ -77,13 +67,13 @@ pub(crate) fn reappearing<'a>(
         (!landing.is_empty() || is_target && own.others > 0).then_some((level, landing))
     });
     let routes = routes.flat_map(move |(level, landing)| {
-        level.rules.iter().filter_map(move |rule| {
-            let rewrite = plane.actions.get(rule.action).rewrite()?;
+        level.rules().filter_map(move |rule| {
+            let rewrite = plane.rewrite(rule)?;
             let may = match only_tunnels(rewrite, Some(class.dest.vrf)) {
                 true => rewrite.encap.iter().any(|outer| landing.contains(&end_of(outer))),
                 false => is_target,
             };
-            let acts = may && class.action(Side::After, rule.switch) == Some(rule.action);
+            let acts = may && class.action(Side::After, rule.switch) == Some(rule);
             acts.then_some((rule.switch, rewrite))
         })
     });

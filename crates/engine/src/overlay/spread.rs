@@ -6,7 +6,7 @@
 use hopcheck_model::{Prefix, VrfId};
 use smallvec::{SmallVec, smallvec};
 
-use crate::store::{ClassId, Dest, Plane};
+use crate::store::{Dest, Plane};
 use crate::walk::Class;
 
 /// Disjoint parts, in address order, that hold all of the class that is the shard's. Each meets few
@@ -28,9 +28,7 @@ pub(crate) fn pieces<'p>(class: &Class<'p>) -> SmallVec<[Class<'p>; 1]> {
         let halves = [bits | 1 << (127 - length), bits]
             .map(|bits| Dest { prefix: Prefix::new(family, bits, length + 1), ..dest });
         let is_own = |half: &Dest| {
-            plane.scope.touches(half.vrf, half.prefix)
-                && (matches!(class.id, ClassId::Leaf(_))
-                    || plane.routes.class_over(*half).0 == class.id)
+            plane.scope().touches(half.vrf, half.prefix) && plane.class_over(*half) == class.id
         };
         open.extend(halves.into_iter().filter(is_own));
     }
@@ -49,13 +47,13 @@ fn looked_up_in(plane: &Plane, dest: Dest) -> Vec<VrfId> {
     vrfs.split_off(1)
 }
 
-/// Whether more lies inside the prefix than a block of leaves, or a few prefixes that all switches route.
+/// Whether more lies inside the prefix than some dozens of hosts, or a few prefixes that all switches route.
 fn is_crowded(plane: &Plane, vrfs: &[VrfId], prefix: Prefix) -> bool {
     let least = (plane.network().switch_slots() / 16).max(8);
-    let inside = vrfs.iter().flat_map(|&vrf| plane.routes.classes_inside(Dest { vrf, prefix }));
+    let inside = vrfs.iter().flat_map(|&vrf| plane.classes_inside(Dest { vrf, prefix }));
     let mut weight = 0;
-    inside.map(|(.., rules)| rules.len().max(least)).any(|own| {
+    inside.map(|id| plane.rules(id).count().max(least)).any(|own| {
         weight += own;
-        weight > least * plane.settings.block_slots.max(8)
+        weight > least * plane.settings.fewest_together.pow(2).max(8)
     })
 }

@@ -161,6 +161,11 @@ impl Bdd {
         self.charged = self.steps;
     }
 
+    /// Whether the wider budget is.
+    pub fn is_spent(&self) -> bool {
+        self.budget.is_spent()
+    }
+
     pub fn exhausted(&self) -> bool {
         self.exhausted
     }
@@ -201,10 +206,6 @@ impl Bdd {
             }
         }
         Set(index << 1).negated_if(low)
-    }
-
-    pub fn variable(&mut self, level: Level) -> Set {
-        self.branch(level, Set::NONE, Set::ALL)
     }
 
     fn slot_of(&self, node: Node) -> usize {
@@ -302,10 +303,14 @@ impl Bdd {
 mod tests {
     use super::*;
 
+    fn variable(bdd: &mut Bdd, level: Level) -> Set {
+        bdd.branch(level, Set::NONE, Set::ALL)
+    }
+
     #[test]
     fn equal_functions_get_one_handle() {
         let mut bdd = Bdd::new();
-        let [a, b, c] = [0, 1, 2].map(|level| bdd.variable(level));
+        let [a, b, c] = [0, 1, 2].map(|level| variable(&mut bdd, level));
         let either = bdd.or(b, c);
         let factored = bdd.and(a, either);
         let terms = [bdd.and(a, b), bdd.and(c, a)];
@@ -319,7 +324,7 @@ mod tests {
         bdd.allow(10_000);
         let mut set = Set::NONE;
         for level in 0..40 {
-            let (early, late) = (bdd.variable(level), bdd.variable(level + 40));
+            let (early, late) = (variable(&mut bdd, level), variable(&mut bdd, level + 40));
             let pair = bdd.and(early, late);
             set = bdd.or(set, pair);
         }

@@ -3,4 +3,4 @@
 mod bdd;
 mod headers;
 
-pub(crate) use bdd::{Bdd, Level, Set};
+pub(crate) use bdd::{Bdd, Set};

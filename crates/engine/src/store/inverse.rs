@@ -1,8 +1,8 @@
 //! The step that takes another back.
 
-use hopcheck_model::{Action, Change, Edit, Name, Network, Op, Seq, Step, SwitchId, Tables};
+use hopcheck_model::{Change, Edit, Network, Op, Seq, Step, SwitchId};
 
-use super::{Dest, Filters, Plane};
+use super::{Dest, Plane};
 
 impl Plane {
     /// Restores whatever the step writes, as far as this shard holds it.
@@ -21,58 +21,33 @@ impl Plane {
     }
 
     pub fn restoring(&self, switch: SwitchId, op: &Op) -> Vec<Op> {
-        let empty = Tables::default();
-        let tables = self.tables.get(switch.index()).unwrap_or(&empty);
-        let filters = self.filters.get(switch.index());
-        let set_route = |dest: Dest, action: &Action| Op::SetRoute {
-            vrf: dest.vrf,
-            dst: dest.prefix,
-            action: action.clone(),
-        };
-        let filter = |id: &Name| {
-            filters
-                .and_then(|filters| filters.get(id))
-                .cloned()
-                .map_or(Op::DeleteFilter { id: id.clone() }, Op::SetFilter)
-        };
-        let unmodelled = |id: &Name| {
-            tables
-                .unmodelled
-                .get(id)
-                .cloned()
-                .map_or(Op::DeleteUnmodelled { id: id.clone() }, Op::SetUnmodelled)
-        };
-        vec![match op {
+        match op {
+            Op::SetUnmodelled(new) => vec![self.unmodelled.restoring(switch, &new.id)],
+            Op::DeleteUnmodelled { id } => vec![self.unmodelled.restoring(switch, id)],
+            Op::SetLocal(new) => vec![self.local.restoring(switch, &new.id)],
+            Op::DeleteLocal { id } => vec![self.local.restoring(switch, id)],
+            Op::SetPremise(new) => vec![self.outdated.premises(switch).restoring(&new.id)],
+            Op::DeletePremise { id } => vec![self.outdated.premises(switch).restoring(id)],
+            Op::SetInterfaces(_) => vec![Op::SetInterfaces(self.outdated.interfaces(switch))],
             &Op::SetRoute { vrf, dst, .. } | &Op::DeleteRoute { vrf, dst } => {
-                let dest = Dest { vrf, prefix: dst };
-                let action = self.known_route(switch, dest);
-                action.map_or(Op::DeleteRoute { vrf, dst }, |action| set_route(dest, action))
-            }
-            Op::SetGroup { id, .. } | Op::DeleteGroup { id } => match tables.groups.get(id) {
-                Some(ports) => Op::SetGroup { id: id.clone(), ports: ports.clone() },
-                None => Op::DeleteGroup { id: id.clone() },
-            },
-            Op::SetFilter(new) => filter(&new.id),
-            Op::DeleteFilter { id } => filter(id),
-            Op::SetUnmodelled(new) => unmodelled(&new.id),
-            Op::DeleteUnmodelled { id } => unmodelled(id),
-            Op::SetLocal(new) => self.local.restoring(switch, &new.id),
-            Op::DeleteLocal { id } => self.local.restoring(switch, id),
-            Op::SetPremise(new) => tables.premises.restoring(&new.id),
-            Op::DeletePremise { id } => tables.premises.restoring(id),
-            Op::SetInterfaces(_) => Op::SetInterfaces(tables.interfaces.clone()),
-            Op::SetPort { port, .. } => {
-                Op::SetPort { port: port.clone(), up: !tables.down.contains(port) }
+                let action = self.known_route(switch, Dest { vrf, prefix: dst });
+                vec![action.map_or(Op::DeleteRoute { vrf, dst }, |action| Op::SetRoute {
+                    vrf,
+                    dst,
+                    action,
+                })]
             }
             Op::Clear => {
-                let held = self.routes.of_switch(switch).map(|it| (it.0, self.actions.get(it.1)));
-                let routes =
-                    held.chain(self.foreign_routes(switch)).map(|it| set_route(it.0, it.1));
-                let filters =
-                    filters.into_iter().flat_map(Filters::iter).cloned().map(Op::SetFilter);
-                return tables.to_ops().into_iter().chain(filters).chain(routes).collect();
+                let rules = self.unmodelled.declared(switch).cloned().map(Op::SetUnmodelled);
+                let premises = self.outdated.premises(switch).by_id().values().cloned();
+                let foreign = self.foreign_routes(switch).map(|(Dest { vrf, prefix: dst }, it)| {
+                    Op::SetRoute { vrf, dst, action: it.clone() }
+                });
+                let own = self.tables.restoring(switch, op);
+                rules.chain(premises.map(Op::SetPremise)).chain(own).chain(foreign).collect()
             }
-        }]
+            _ => self.tables.restoring(switch, op),
+        }
     }
 }
 

@@ -5,16 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{
-    Action, DoubtedExits, Filter, Longest, Name, Op, Prefix, Premises, Scope, SwitchId, Unmodelled,
-};
+use hopcheck_model::{Action, DoubtedExits, Interface, Longest, Port, Premise, Name, Op, PortSet, Prefix, Premises, Scope, SwitchId, Unmodelled};
 
 use super::followed::Followed;
-use super::{Dest, Plane};
+use super::unmodelled::Id;
+use super::{Dest, Plane, Side};
 
 /// What is held against a switch's premises as one.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Part {
+pub(super) enum Part {
     /// Its ports, and its filters that forward.
     Ports,
     Route(Dest),
@@ -22,18 +21,23 @@ enum Part {
 }
 
 type Place = (SwitchId, Part);
+type Groups = BTreeMap<Name, PortSet>;
 
 #[derive(Default)]
 pub(crate) struct Outdated {
-    rules: BTreeMap<Place, Vec<Arc<Unmodelled>>>,
+    premises: BTreeMap<SwitchId, Premises>,
+    no_premises: Premises,
+    /// How many unmodelled rules each place has, if any.
+    counts: BTreeMap<Place, usize>,
     /// The switches whose premises the open step changed, but for those of single filters.
-    pub(super) renewed: BTreeSet<SwitchId>,
+    renewed: BTreeSet<SwitchId>,
     /// The filters whose premises the open step changed.
     refiltered: Vec<Place>,
-    /// Only for the switches that have any.
-    exits: BTreeMap<SwitchId, DoubtedExits>,
+    interfaces: BTreeMap<SwitchId, Arc<[Interface]>>,
     /// The switches whose interfaces the open step declared.
     redeclared: Vec<SwitchId>,
+    /// Only for the switches that have any.
+    exits: BTreeMap<SwitchId, DoubtedExits>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -44,21 +48,70 @@ pub(crate) struct Outdated {
 }
 
 impl Outdated {
-    pub fn of(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
-        self.places_of(switch).flat_map(|it| it.1)
+    pub fn premises(&self, switch: SwitchId) -> &Premises {
+        self.premises.get(&switch).unwrap_or(&self.no_premises)
     }
 
-    fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = (&Place, &Vec<Arc<Unmodelled>>)> {
-        self.rules.range((switch, Part::Ports)..).take_while(move |it| it.0.0 == switch)
+    pub fn interfaces(&self, switch: SwitchId) -> Arc<[Interface]> {
+        self.interfaces.get(&switch).cloned().unwrap_or_default()
+    }
+
+    fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = Place> {
+        let from = self.counts.range((switch, Part::Ports)..).map(|it| it.0);
+        from.take_while(move |it| it.0 == switch).cloned()
+    }
+
+    /// Whether a route of the switch can bring a rule.
+    fn checks_routes(&self, switch: SwitchId) -> bool {
+        self.premises(switch).bear_on_routes() || self.exits.contains_key(&switch)
+    }
+
+    /// Passes over operations on anything but premises, interfaces and routes.
+    #[inline]
+    pub(super) fn apply(&mut self, switch: SwitchId, op: &Op) {
+        match *op {
+            Op::SetPremise(ref new) => self.write_premise(switch, &new.id, Some(new)),
+            Op::DeletePremise { ref id } => self.write_premise(switch, id, None),
+            Op::SetInterfaces(ref all) => {
+                self.interfaces.insert(switch, all.clone());
+                self.redeclared.push(switch);
+            }
+            Op::SetRoute { vrf, dst, ref action } => {
+                self.write_followed(switch, Dest { vrf, prefix: dst }, Some(action));
+            }
+            Op::DeleteRoute { vrf, dst } => {
+                self.write_followed(switch, Dest { vrf, prefix: dst }, None);
+            }
+            Op::Clear => {
+                self.renewed.extend(self.premises.remove(&switch).map(|_| switch));
+                for dest in Vec::from_iter(self.followed.of(switch).map(|it| it.0)) {
+                    self.write_followed(switch, dest, None);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn write_premise(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Premise>>) {
+        let premises = self.premises.entry(switch).or_default();
+        let mut both = premises.by_id().get(id).into_iter().chain(new);
+        let is_of_a_filter = both.all(|it| it.claim.filter().is_some());
+        match premises.put(id, new) {
+            true if is_of_a_filter => self.refiltered.push((switch, Part::Filter(id.clone()))),
+            true => _ = self.renewed.insert(switch),
+            false => {}
+        }
+    }
+
+    /// A rewind may reach back to before the switch was followed, so it leaves these routes alone.
+    fn write_followed(&mut self, switch: SwitchId, dest: Dest, action: Option<&Action>) {
+        if self.rewound.is_none() && self.followed.put(switch, dest, action) {
+            self.rerouted.push((switch, dest));
+        }
     }
 }
 
 impl Plane {
-    /// Those that a switch declares after the open step, and those for its broken premises.
-    pub fn unmodelled_rules(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
-        self.tables(switch).unmodelled.values().chain(self.outdated.of(switch))
-    }
-
     /// Names a premise that the open step has broken, for people. Shards agree on which comes first.
     pub fn newly_broken(&self) -> Option<String> {
         let describe = |(switch, rule): &(SwitchId, Arc<Unmodelled>)| {
@@ -70,10 +123,10 @@ impl Plane {
     /// Has the next step look again at the rules for prefixes that the shard doesn't hold, or no
     /// longer. Says whether there are any.
     pub fn disown_outdated(&mut self) -> bool {
-        let places = self.outdated.rules.keys();
+        let places = self.outdated.counts.keys();
         let foreign = places.filter(|it| match it.1 {
             Part::Ports => false,
-            Part::Route(dest) => !self.holds(dest.into()),
+            Part::Route(dest) => !self.tables.holds(dest.into()),
             Part::Filter(_) => true,
         });
         self.outdated.renewed = foreign.map(|it| it.0).collect();
@@ -83,71 +136,56 @@ impl Plane {
     /// Has the next step look at the lowered filters that the shard should have, now that it mirrors
     /// more, and lacks. No operation will come for one that was deleted. Says whether there are any.
     pub fn miss_lowered_filters(&mut self) -> bool {
-        let mut missing = Vec::new();
-        for switch in (0..self.tables.len() as u32).map(SwitchId) {
-            let lowered = self.tables(switch).premises.lowered_filters();
-            let absent = lowered.filter(|it| self.filters(switch).get(&it.id).is_none());
-            let held = absent.filter(|it| self.keeps_filter(&it.matching));
-            missing.extend(held.map(|it| (switch, Part::Filter(it.id.clone()))));
+        let Self { tables, outdated, .. } = self;
+        for (&switch, premises) in &outdated.premises {
+            let lowered = premises.lowered_filters();
+            let absent = lowered.filter(|it| tables.switch(switch).filters.find(&it.id).is_none());
+            let held = absent.filter(|it| tables.keeps_filter(&it.matching));
+            outdated.refiltered.extend(held.map(|it| (switch, Part::Filter(it.id.clone()))));
         }
-        self.outdated.refiltered.append(&mut missing);
-        !self.outdated.refiltered.is_empty()
-    }
-
-    pub(super) fn write_premise(&mut self, switch: SwitchId, id: &Name, op: &Op) {
-        let new = if let Op::SetPremise(it) = op { Some(it) } else { None };
-        let premises = &mut self.tables[switch.index()].premises;
-        let mut both = premises.by_id().get(id).into_iter().chain(new);
-        let is_of_a_filter = both.all(|it| it.claim.filter().is_some());
-        match premises.put(id, new) {
-            true if is_of_a_filter => {
-                self.outdated.refiltered.push((switch, Part::Filter(id.clone())))
-            }
-            true => _ = self.outdated.renewed.insert(switch),
-            false => {}
-        }
-    }
-
-    pub(super) fn write_interfaces(&mut self, switch: SwitchId, op: &Op) {
-        self.tables[switch.index()].apply(op);
-        self.outdated.redeclared.push(switch);
-    }
-
-    /// A rewind may reach back to before the switch was followed, so it leaves these routes alone.
-    pub(super) fn write_followed(&mut self, switch: SwitchId, dest: Dest, action: Option<&Action>) {
-        let outdated = &mut self.outdated;
-        if outdated.rewound.is_none() && outdated.followed.put(switch, dest, action) {
-            outdated.rerouted.push((switch, dest));
-        }
+        !outdated.refiltered.is_empty()
     }
 
     /// A switch's route for a prefix, as far as the shard knows.
-    pub(super) fn known_route(&self, switch: SwitchId, dest: Dest) -> Option<&Action> {
-        if !self.holds(dest.into()) {
-            return self.outdated.followed.get(switch, dest);
+    pub(super) fn known_route(&self, switch: SwitchId, dest: Dest) -> Option<Action> {
+        if !self.tables.holds(dest.into()) {
+            return self.outdated.followed.get(switch, dest).cloned();
         }
-        let is_known = dest.vrf.index() < self.network().vrf_slots();
-        is_known.then(|| self.routes.get(dest, switch))?.map(|it| self.actions.get(it))
+        let route = self.tables.layers[self.tables.layers.find(dest)?].get(switch)?.route()?;
+        Some(self.tables.switch(switch).action(route))
     }
 
     /// Those of a followed switch's routes that the shard has no other use for.
     pub(super) fn foreign_routes(&self, switch: SwitchId) -> impl Iterator<Item = (Dest, &Action)> {
-        self.outdated.followed.of(switch).filter(|it| !self.holds(it.0.into()))
+        self.outdated.followed.of(switch).filter(|it| !self.tables.holds(it.0.into()))
+    }
+
+    /// The ports that a switch and each of its peers have reported down.
+    fn down_around(&self, switch: SwitchId) -> BTreeMap<SwitchId, BTreeSet<Name>> {
+        let down = |at| {
+            let own = self.tables.switch(at);
+            let ports = own.wiring(Side::After).down.iter();
+            (at, ports.map(|it| own.port_name(it).clone()).collect())
+        };
+        let peers = self.network().switch(switch).ports.values().filter_map(|it| match it {
+            Port::Link { peer, .. } => Some(*peer),
+            _ => None,
+        });
+        peers.chain([switch]).map(down).collect()
     }
 
     /// Returns the switches whose doubted exits the open step has changed.
     fn review_exits(&mut self, renewed: &BTreeSet<SwitchId>) -> Vec<SwitchId> {
         let mut due = std::mem::take(&mut self.outdated.redeclared);
-        due.extend(&self.delta.replugged);
-        due.extend(renewed.iter().flat_map(|&it| self.peers(it).chain([it])));
-        let all = (0..self.tables.len() as u32).map(SwitchId);
-        due.extend(all.take_while(|_| self.delta.edited));
+        due.extend(&self.tables.delta.rewired);
+        due.extend(renewed.iter().flat_map(|&it| self.view(Side::After).far_ends(it).chain([it])));
+        due.extend(self.tables.switch_ids().take_while(|_| self.is_edited()));
         due.sort_unstable();
         due.dedup();
         due.retain(|&switch| {
-            let of = |at| (&self.tables(at).down, &self.tables(at).premises);
-            let new =
-                DoubtedExits::of((self.network(), switch), &self.tables(switch).interfaces, of);
+            let (down, interfaces) = (self.down_around(switch), self.outdated.interfaces(switch));
+            let of = |at| (&down[&at], self.outdated.premises(at));
+            let new = DoubtedExits::of((self.network(), switch), &interfaces, of);
             match new.is_empty() {
                 true => self.outdated.exits.remove(&switch).is_some(),
                 false => self.outdated.exits.insert(switch, new.clone()) != Some(new),
@@ -156,36 +194,45 @@ impl Plane {
         due
     }
 
-    /// Whether a route of the switch can bring a rule.
-    fn checks_routes(&self, switch: SwitchId) -> bool {
-        self.tables(switch).premises.bear_on_routes() || self.outdated.exits.contains_key(&switch)
-    }
-
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
         self.outdated.came.clear();
         let mut whole = std::mem::take(&mut self.outdated.renewed);
-        whole.extend(self.review_exits(&whole));
         let rerouted = std::mem::take(&mut self.outdated.rerouted);
         let mut places = std::mem::take(&mut self.outdated.refiltered);
-        let premises = |switch| &self.tables(switch).premises;
-        let regrouped = self.delta.regrouped.iter().filter(|it| {
-            let after = self.tables(it.switch).groups.get(&it.id);
-            premises(it.switch).tell_apart([it.before.as_ref(), after])
-                || self.outdated.exits.contains_key(&it.switch)
+        let Outdated { premises, interfaces, .. } = &self.outdated;
+        if whole.is_empty() && premises.is_empty() && interfaces.is_empty() {
+            return;
+        }
+        whole.extend(self.review_exits(&whole));
+        let (tables, delta, outdated) = (&self.tables, &self.tables.delta, &self.outdated);
+        let premises = |switch| outdated.premises(switch);
+        let regrouped = delta.groups.iter().filter(|it| {
+            let own = tables.switch(it.switch);
+            let sides = [&it.before, &own.actions.get(it.action).ports];
+            outdated.exits.contains_key(&it.switch)
+                || !premises(it.switch).is_empty()
+                    && premises(it.switch)
+                        .tell_apart(sides.map(|it| own.port_set(it)).each_ref().map(Some))
         });
         whole.extend(regrouped.map(|it| it.switch));
-        let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
-        let steered = self.delta.filters.iter().filter(|it| forwards(&it.filter.action));
-        let changed = self.delta.replugged.iter().copied().chain(steered.map(|it| it.switch));
-        let changed = changed.filter(|&it| !premises(it).is_empty() || self.checks_routes(it));
-        places.extend(changed.map(|it| (it, Part::Ports)));
-        let filter = |it: &Arc<Filter>| Part::Filter(it.id.clone());
-        let edited = self.delta.filters.iter().filter(|it| premises(it.switch).is_lowered());
-        places.extend(edited.map(|it| (it.switch, filter(&it.filter))));
+        let is_checked = |switch| !premises(switch).is_empty() || outdated.checks_routes(switch);
+        for edit in delta.filters.iter().filter(|it| is_checked(it.switch)) {
+            let own = tables.switch(edit.switch);
+            let entry = own.filters.entry(edit.slot);
+            if matches!(own.action(entry.action).forwarding(), Action::Ports(_) | Action::Group(_)) {
+                places.push((edit.switch, Part::Ports));
+            }
+            if premises(edit.switch).is_lowered() {
+                places.push((edit.switch, Part::Filter(entry.id.clone())));
+            }
+        }
+        let rewired = delta.rewired.iter().filter(|&&it| is_checked(it));
+        places.extend(rewired.map(|&it| (it, Part::Ports)));
         let dest = |(vrf, prefix)| Part::Route(Dest { vrf, prefix });
-        let edits = self.delta.routes.iter().map(|it| (it.switch, it.dest)).chain(rerouted);
-        for (switch, edited) in edits.filter(|it| self.checks_routes(it.0)) {
+        let edits =
+            delta.routes.iter().map(|it| (it.switch, self.dest_of(it.layer))).chain(rerouted);
+        for (switch, edited) in edits.filter(|it| outdated.checks_routes(it.0)) {
             let inside = premises(switch).keys_within(edited.vrf, edited.prefix);
             places.extend(inside.map(dest).chain([Part::Route(edited)]).map(|it| (switch, it)));
         }
@@ -193,81 +240,82 @@ impl Plane {
             let own = premises(switch).keys().map(dest).chain([Part::Ports]);
             places.extend(own.map(|it| (switch, it)));
             if premises(switch).is_lowered() {
-                let all = self.filters(switch).iter().chain(premises(switch).lowered_filters());
-                places.extend(all.map(|it| (switch, filter(it))));
+                let present = tables.switch(switch).filters.iter(Side::After).map(|it| &it.1.id);
+                let ids = present.chain(premises(switch).lowered_filters().map(|it| &it.id));
+                places.extend(ids.map(|id| (switch, Part::Filter(id.clone()))));
             }
-            places.extend(self.peers(switch).map(|it| (it, Part::Ports)));
-            places.extend(self.outdated.places_of(switch).map(|it| it.0.clone()));
+            places.extend(self.view(Side::After).far_ends(switch).map(|it| (it, Part::Ports)));
+            places.extend(outdated.places_of(switch));
+            if outdated.checks_routes(switch) {
+                let breaking = self.breaking_routes(switch).into_iter();
+                places.extend(breaking.map(|it| (switch, Part::Route(it))));
+            }
         }
         places.sort_unstable();
         places.dedup();
-        whole.retain(|&it| self.checks_routes(it));
-        places.extend(self.breaking_routes(&whole));
-        places.into_iter().for_each(|it| self.review(it));
+        for own in places.chunk_by(|a, b| a.0 == b.0) {
+            let groups = self.groups(own[0].0);
+            own.iter().for_each(|it| self.review(it, &groups));
+        }
     }
 
-    fn breaking_routes(&self, switches: &BTreeSet<SwitchId>) -> Vec<Place> {
-        let mut found = Vec::new();
-        let mut check = |switch, dest: Dest, action| {
-            let is_sound = self.broken_at(switch, dest, Some((dest.prefix, action))).is_empty();
-            found.extend((!is_sound).then_some((switch, Part::Route(dest))));
+    fn groups(&self, switch: SwitchId) -> Groups {
+        let own = self.tables.switch(switch);
+        let groups = own.actions.defined_groups();
+        groups.map(|(name, it)| (name.clone(), own.port_set(&own.actions.get(it).ports))).collect()
+    }
+
+    fn breaking_routes(&self, switch: SwitchId) -> Vec<Dest> {
+        let groups = self.groups(switch);
+        let held = self.tables.routes_of(switch).into_iter();
+        let held = held.map(|it| (self.dest_of(it.0), self.tables.switch(switch).action(it.1)));
+        let routes = held.chain(self.foreign_routes(switch).map(|it| (it.0, it.1.clone())));
+        let breaks = |(dest, action): &(Dest, Action)| {
+            !self.broken_at((switch, *dest), Some((dest.prefix, action)), &groups).is_empty()
         };
-        for &switch in switches {
-            self.foreign_routes(switch).for_each(|(dest, it)| check(switch, dest, it));
-        }
-        // A switch's routes are found by a look at every trunk, which a base can't afford for each.
-        if switches.len() > 8 {
-            for (dest, rules) in self.routes.iter() {
-                let rules = rules.iter().filter(|it| switches.contains(&it.switch));
-                rules.for_each(|it| check(it.switch, dest, self.actions.get(it.action)));
-            }
-        } else {
-            for &switch in switches {
-                let own = self.routes.of_switch(switch);
-                own.for_each(|(dest, it)| check(switch, dest, self.actions.get(it)));
-            }
-        }
-        found
+        routes.filter(breaks).map(|it| it.0).collect()
     }
 
-    fn broken_at(&self, switch: SwitchId, dest: Dest, route: Longest) -> Vec<Unmodelled> {
-        let tables = self.tables(switch);
-        let (key, groups) = ((dest.vrf, dest.prefix), &tables.groups);
-        let mut rules = tables.premises.broken_at(key, route, groups);
+    fn broken_at(
+        &self,
+        (switch, dest): (SwitchId, Dest),
+        route: Longest,
+        groups: &Groups,
+    ) -> Vec<Unmodelled> {
+        let key = (dest.vrf, dest.prefix);
+        let mut rules = self.outdated.premises(switch).broken_at(key, route, groups);
         let own = self.outdated.exits.get(&switch).zip(route.filter(|it| it.0 == dest.prefix));
         rules
             .extend(own.and_then(|(exits, (_, action))| exits.taken_by_route(key, action, groups)));
         rules
     }
 
-    fn broken(&self, &(switch, ref part): &Place) -> Vec<Unmodelled> {
-        let tables = self.tables(switch);
+    fn broken(&self, &(switch, ref part): &Place, groups: &Groups) -> Vec<Unmodelled> {
+        let (premises, own) = (self.outdated.premises(switch), self.tables.switch(switch));
         match part {
             Part::Ports => {
-                let of = |at| (&self.tables(at).down, &self.tables(at).premises);
+                let down = self.down_around(switch);
+                let of = |at| (&down[&at], self.outdated.premises(at));
                 let mut rules = Premises::broken_by_ports((self.network(), switch), of);
-                let filters = || self.filters(switch).iter().map(|it| &**it);
-                rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
+                let filters =
+                    Vec::from_iter(own.filters.iter(Side::After).map(|it| own.filter(it.0)));
+                rules.extend(premises.broken_by_filters(&filters, groups));
                 if let Some(exits) = self.outdated.exits.get(&switch) {
-                    rules.extend(exits.taken_by_filters(filters(), &tables.groups));
+                    rules.extend(exits.taken_by_filters(&filters, groups));
                 }
                 rules
             }
-            Part::Route(dest) => self.broken_by_route(switch, *dest),
+            Part::Route(dest) => self.broken_by_route(switch, *dest, groups),
             Part::Filter(id) => {
-                let present = self.filters(switch).get(id).map(|it| &**it);
-                tables.premises.broken_by_edit(id, present, |it| self.keeps_filter(it))
+                let present = own.filters.find(id).map(|slot| own.filter(slot));
+                premises.broken_by_edit(id, present.as_ref(), |it| self.tables.keeps_filter(it))
             }
         }
     }
 
-    fn broken_by_route(
-        &self,
-        switch: SwitchId,
-        dest @ Dest { vrf, prefix }: Dest,
-    ) -> Vec<Unmodelled> {
-        let tables = self.tables(switch);
-        let is_held = self.holds(dest.into());
+    fn broken_by_route(&self, switch: SwitchId, dest: Dest, groups: &Groups) -> Vec<Unmodelled> {
+        let (premises, Dest { vrf, prefix }) = (self.outdated.premises(switch), dest);
+        let is_held = self.tables.holds(dest.into());
         let is_known = is_held || self.outdated.followed.has(switch);
         if !is_known || vrf.index() >= self.network().vrf_slots() {
             return Vec::new();
@@ -276,32 +324,34 @@ impl Plane {
             let prefix = Prefix::new(prefix.family(), prefix.bits(), length);
             Some((prefix, self.known_route(switch, Dest { vrf, prefix })?))
         });
+        let route = route.as_ref().map(|it| (it.0, &it.1));
         // A deleted route's addresses are left to the place around them.
         let is_a_place = route.is_some_and(|it| it.0 == prefix)
-            || tables.premises.keys_within(vrf, prefix).next() == Some((vrf, prefix));
-        let mut rules = if is_a_place { self.broken_at(switch, dest, route) } else { Vec::new() };
-        let premise = |rule: &Unmodelled| tables.premises.by_id().get(&rule.id);
+            || premises.keys_within(vrf, prefix).next() == Some((vrf, prefix));
+        let mut rules =
+            if is_a_place { self.broken_at((switch, dest), route, groups) } else { Vec::new() };
+        let premise = |rule: &Unmodelled| premises.by_id().get(&rule.id);
         rules.retain(|it| is_held || premise(it).is_some_and(|it| it.claim.reaches_far()));
         rules
     }
 
-    fn review(&mut self, place: Place) {
-        if let (Some(scope), &Part::Route(dest)) = (&self.outdated.rewound, &place.1)
-            && !(scope.touches(dest.vrf, dest.prefix) && self.holds(dest.into()))
+    fn review(&mut self, place @ &(switch, ref part): &Place, groups: &Groups) {
+        if let (Some(scope), &Part::Route(dest)) = (&self.outdated.rewound, part)
+            && !(scope.touches(dest.vrf, dest.prefix) && self.tables.holds(dest.into()))
         {
             return;
         }
-        let (switch, new) =
-            (place.0, Vec::from_iter(self.broken(&place).into_iter().map(Arc::new)));
-        let old = self.outdated.rules.remove(&place).unwrap_or_default();
-        let differs = old != new;
-        let came = new.iter().filter(|it| differs && !old.contains(it));
+        let id = |number| Id::Broken(part.clone(), number);
+        let new = Vec::from_iter(self.broken(place, groups).into_iter().map(Arc::new));
+        let count = self.outdated.counts.remove(place).unwrap_or_default();
+        let old = Vec::from_iter((0..count).filter_map(|it| self.unmodelled.get(switch, &id(it))));
+        let came = new.iter().filter(|it| !old.contains(it));
         self.outdated.came.extend(came.map(|it| (switch, it.clone())));
         if !new.is_empty() {
-            self.outdated.rules.insert(place, new);
+            self.outdated.counts.insert(place.clone(), new.len());
         }
-        if differs {
-            self.remodel(switch, old);
+        for number in 0..count.max(new.len()) {
+            self.unmodelled.put(switch, &id(number), new.get(number));
         }
     }
 }

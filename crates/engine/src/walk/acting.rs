@@ -83,7 +83,7 @@ impl Walker {
         for (route, set) in routes {
             let set = self.bdd.and(set, rest);
             match route {
-                Some(route) => actions.push((view.plane.actions.get(route).clone(), set)),
+                Some(route) => actions.push((view.plane.action(route), set)),
                 None => unrouted = set,
             }
         }
@@ -101,8 +101,8 @@ impl Walker {
             for (effect, set) in self.effects(class, stack, &action, set) {
                 let Effect::Act(stack, action) = effect else { continue };
                 let packet = Packet::of(class, stack);
-                for (port, faces) in view.live_ports(switch, action, barred) {
-                    let spoke = Spoke::of(view, switch, port, faces);
+                for (port, _) in view.live_ports(switch, action, barred) {
+                    let spoke = Spoke::of(view, switch, port);
                     let permitted = self.permitted(view, class, packet.as_ref(), spoke);
                     let set = self.bdd.and(set, permitted);
                     let step = || PortStep { port: port.into(), to: spoke.to, stack, set };

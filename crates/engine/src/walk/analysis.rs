@@ -6,7 +6,7 @@ use hopcheck_model::{End, Kind, Name, Row, SwitchId};
 
 use super::{Class, Ending, Graph, Spot, Target, Vertex, VertexId, Walker};
 use crate::sets::{Bdd, Set};
-use crate::store::{Sided, View};
+use crate::store::View;
 
 /// A switch and an arrival port, if there is one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -89,19 +89,6 @@ impl Fate {
             Kind::Intent => unreachable!("intents have findings of their own"),
         };
         if row == Row::CutsOff { bdd.minus(failing, self.delivered) } else { failing }
-    }
-}
-
-impl Sided<Fate> {
-    /// For a changed state, adds the headers for which an entry upstream may have a new finding.
-    pub fn add_gains(self, bdd: &mut Bdd, [looping, lost, inconsistent]: &mut [Set; 3]) {
-        let Sided { before, after } = self;
-        bdd.grow_by_excess(looping, after.looping, before.looping);
-        bdd.grow_by_excess(looping, before.delivered, after.delivered);
-        bdd.grow_by_excess(lost, after.lost, before.lost);
-        bdd.grow_by_excess(lost, before.delivered, after.delivered);
-        bdd.grow_by_excess(inconsistent, after.delivered, before.delivered);
-        bdd.grow_by_excess(inconsistent, after.denied, before.denied);
     }
 }
 

@@ -1,9 +1,10 @@
 //! A class: the headers for which every switch's longest route is the same.
 
 use hopcheck_model::{Header, Interval, Masked, Match, Prefix, SwitchId};
+use hopcheck_tables::Cube;
 
 use crate::sets::{Bdd, Set};
-use crate::store::{ActionId, ClassId, Dest, Plane, RouteEdit, Rules, Side};
+use crate::store::{Dest, LayerId, Plane, Rule, Side, View};
 
 /// What it costs to look at a class at all.
 const CLASS_WORK: usize = 4;
@@ -11,40 +12,25 @@ const CLASS_WORK: usize = 4;
 /// One of the prefixes that hold a class.
 #[derive(Clone, Copy)]
 pub(crate) struct Level<'a> {
+    plane: &'a Plane,
+    pub id: LayerId,
     pub dest: Dest,
-    pub rules: &'a Rules,
-    /// What the open step did to these rules.
-    pub edits: &'a [RouteEdit],
-    /// Has bit `switch % 64` set for each switch with a rule or an edit, which spares most searches.
-    hint: u64,
 }
 
 impl<'a> Level<'a> {
-    fn new(plane: &'a Plane, id: ClassId) -> Self {
-        let (dest, rules) = plane.routes.dest_and_rules(id);
-        let edits = plane.edits_of(dest);
-        let hint = match rules {
-            Rules::Few(few) if edits.len() <= few.len() + 1 => {
-                let switches =
-                    few.iter().map(|rule| rule.switch).chain(edits.iter().map(|edit| edit.switch));
-                switches.fold(0, |hint, switch| hint | 1 << (switch.0 % 64))
-            }
-            _ => u64::MAX,
-        };
-        Self { dest, rules, edits, hint }
+    #[inline]
+    pub fn get(&self, side: Side, switch: SwitchId) -> Option<Rule> {
+        self.plane.tables.route(side, self.id, switch).map(|action| Rule { switch, action })
     }
 
-    #[inline(always)]
-    pub fn get(&self, side: Side, switch: SwitchId) -> Option<ActionId> {
-        if self.hint >> (switch.0 % 64) & 1 == 0 {
-            return None;
-        }
-        if side == Side::Before
-            && let Ok(place) = self.edits.binary_search_by_key(&switch, |edit| edit.switch)
-        {
-            return self.edits[place].before;
-        }
-        self.rules.get(switch)
+    /// Its routes after the open step.
+    pub fn rules(&self) -> impl Iterator<Item = Rule> + use<'a> {
+        self.plane.rules(self.id)
+    }
+
+    /// The switches whose routes the open step changed.
+    pub fn rerouted(&self) -> impl Iterator<Item = SwitchId> + use<'a> {
+        self.plane.tables.delta.routes_of(self.id).iter().map(|edit| edit.switch)
     }
 }
 
@@ -52,7 +38,7 @@ impl<'a> Level<'a> {
 #[derive(Clone)]
 pub(crate) struct Class<'a> {
     pub plane: &'a Plane,
-    pub id: ClassId,
+    pub id: LayerId,
     /// The class's prefix, or one inside it. Addresses of longer classes are left out of it.
     pub dest: Dest,
     /// Limits the fields other than the VRF and `dst`.
@@ -65,40 +51,16 @@ pub(crate) struct Class<'a> {
 
 impl<'a> Class<'a> {
     /// The whole of a class.
-    pub fn new(plane: &'a Plane, id: ClassId) -> Self {
+    pub fn new(plane: &'a Plane, id: LayerId) -> Self {
         plane.budget.charge(CLASS_WORK);
-        let (dest, _) = plane.routes.dest_and_rules(id);
-        let above = match id {
-            ClassId::Trunk(trunk) => plane.routes.trunk(trunk).parent,
-            ClassId::Leaf(_) => Some(plane.routes.trunk_over(dest)),
-        };
-        let above = plane.routes.outward(above);
-        let levels =
-            [id].into_iter().chain(above.map(ClassId::Trunk)).map(|id| Level::new(plane, id));
+        let (dest, outward) = (plane.dest_of(id), plane.tables.layers.outward(id));
+        let levels = outward.map(|id| Level { plane, id, dest: plane.dest_of(id) });
         Self { plane, id, dest, focus: None, is_whole_prefix: false, levels: levels.collect() }
     }
 
     /// The part within `dest` of the class of the longest prefix that holds all of `dest`.
     pub fn over(plane: &'a Plane, dest: Dest) -> Self {
-        Self { dest, ..Self::new(plane, plane.routes.class_over(dest).0) }
-    }
-
-    /// A class's own routes, as if no shorter prefix had any.
-    pub fn alone(plane: &'a Plane, id: ClassId) -> Self {
-        let level = Level::new(plane, id);
-        Self {
-            plane,
-            id,
-            dest: level.dest,
-            focus: None,
-            is_whole_prefix: false,
-            levels: vec![level],
-        }
-    }
-
-    /// The whole of a class inside this one, with the same focus.
-    pub fn inside(&self, id: ClassId) -> Self {
-        Self { focus: self.focus, ..Self::new(self.plane, id) }
+        Self { dest, ..Self::new(plane, plane.class_over(dest)) }
     }
 
     /// A part that holds all the headers that meet the match. `None` if there are none.
@@ -122,19 +84,30 @@ impl<'a> Class<'a> {
     }
 
     /// Whether all that the match names of the class's prefix belongs to a longer class, or
-    /// to another shard.
+    /// to another shard. This one then lacks its longer routes.
     pub fn is_hidden(&self, matching: &Match) -> bool {
-        let (ClassId::Trunk(_), Some(dst)) = (self.id, matching.dst) else { return false };
+        let (plane, Some(dst)) = (self.plane, matching.dst) else { return false };
         let named = Dest { prefix: dst.enclosing(), ..self.dest };
         !self.is_whole_prefix
             && named != self.dest
             && self.dest.contains(named)
-            && (self.plane.routes.class_over(named).0 != self.id || self.is_elsewhere(named))
+            && (plane.class_over(named) != self.id || !plane.tables.holds(named.into()))
     }
 
-    /// Whether a part of the class's prefix is another shard's. This one then lacks its longer routes.
-    pub fn is_elsewhere(&self, part: Dest) -> bool {
-        !self.plane.narrowed && !self.plane.holds(part.into())
+    /// All of its prefix, within its focus.
+    pub fn whole(&self) -> Match {
+        let (vrf, dst) = (Some(self.dest.vrf), Some(self.dest.prefix.into()));
+        Match { vrf, dst, ..self.focus.unwrap_or_default() }
+    }
+
+    /// The same. `None` if the focus leaves nothing.
+    pub fn cube(&self) -> Option<Cube> {
+        Cube::of(&self.whole())
+    }
+
+    /// False if the switch's `in` filters at most permit and deny its destinations.
+    pub fn may_be_steered(&self, view: View, switch: SwitchId) -> bool {
+        !view.steering(switch, &Match::route(self.dest.vrf, self.dest.prefix)).is_empty()
     }
 
     /// Just this header, which must be one of the class. All its sets are constants.
@@ -154,13 +127,13 @@ impl<'a> Class<'a> {
 
     /// The route that acts at a switch, and the prefix that it is for.
     #[inline]
-    pub fn route(&self, side: Side, switch: SwitchId) -> Option<(ActionId, &Level<'a>)> {
+    pub fn route(&self, side: Side, switch: SwitchId) -> Option<(Rule, &Level<'a>)> {
         self.levels.iter().find_map(|level| Some((level.get(side, switch)?, level)))
     }
 
     /// The action of the route that acts at a switch.
     #[inline(always)]
-    pub fn action(&self, side: Side, switch: SwitchId) -> Option<ActionId> {
+    pub fn action(&self, side: Side, switch: SwitchId) -> Option<Rule> {
         for level in &self.levels {
             if let Some(action) = level.get(side, switch) {
                 return Some(action);
@@ -172,11 +145,7 @@ impl<'a> Class<'a> {
     /// A match relative to the class, or `None` if none of the class's headers can meet it.
     /// Whatever all of them meet is left open, so equal meanings mostly come out as equal values.
     pub fn restrict(&self, matching: &Match) -> Option<Match> {
-        let whole = Match {
-            vrf: Some(self.dest.vrf),
-            dst: Some(self.dest.prefix.into()),
-            ..self.focus.unwrap_or_default()
-        };
+        let whole = self.whole();
         if !matching.overlaps(&whole) {
             return None;
         }
@@ -210,18 +179,13 @@ impl<'a> Class<'a> {
             return None;
         }
         let set = self.focused(bdd, set);
-        let dst = self.plane.scope.within(self.dest.range()).find_map(|range| {
+        let dst = self.plane.scope().within(self.dest.range()).find_map(|range| {
             let mut from = range.first.dst;
             loop {
                 let dst = bdd
                     .least_dst(set, self.dest.prefix, from)
                     .filter(|&dst| dst <= range.last.dst)?;
-                let ClassId::Trunk(trunk) = self.id else { return Some(dst) };
-                from = self
-                    .plane
-                    .routes
-                    .own_address(trunk, dst)
-                    .filter(|&own| own <= range.last.dst)?;
+                from = self.plane.own_address(self.id, dst).filter(|&own| own <= range.last.dst)?;
                 if from == dst {
                     return Some(dst);
                 }
@@ -242,9 +206,7 @@ impl<'a> Class<'a> {
     pub fn addresses(&self, bdd: &Bdd, set: Set, header: &Header) -> String {
         let length = bdd.dst_length(set, header.dst).max(self.dest.prefix.length());
         let dest = Dest { prefix: Prefix::new(header.family, header.dst, length), ..self.dest };
-        let inner =
-            matches!(self.id, ClassId::Trunk(trunk) if self.plane.routes.trunk(trunk).inner);
-        if inner && !dest.is_host() {
+        if !dest.is_host() && self.plane.has_inner(self.id) {
             format!("{} less its longer routes", dest.prefix)
         } else {
             dest.prefix.to_string()

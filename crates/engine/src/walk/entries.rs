@@ -12,7 +12,7 @@ pub(crate) fn entry_doors(
     doors: &mut Vec<(State, Sided<Option<Door>>)>,
 ) {
     let views = Sided::from_fn(|side| plane.view(side));
-    if !plane.delta.is_refiltered(switch) {
+    if !plane.delta().is_refiltered(switch) {
         doors.extend(views.after.config(switch).leading_entries().iter().map(
             |(index, arrival)| {
                 (

@@ -11,15 +11,13 @@ use super::cycles::Components;
 use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
 use super::sample::Sample;
-use super::{
-    Class, Ending, FanId, Graph, GuardId, Landing, STACK_WORK, Spot, Target, Vertex, Walker,
-};
+use super::{Class, Ending, FanId, Graph, GuardId, STACK_WORK, Spot, Target, Vertex, Walker};
 use crate::budget::{STACK_SIZE, is_near};
 use crate::sets::Set;
-use crate::store::{ActionId, Door, StackId, View};
+use crate::store::{Door, Rule, StackId, View};
 
 /// What a vertex, an ending or a guard's clause counts for, in arcs.
-pub(crate) const ITEM_SIZE: usize = 4;
+const ITEM_SIZE: usize = 4;
 
 impl Graph {
     /// Once the walker's sets are exhausted, it has the roots but may lack any path from them.
@@ -205,31 +203,15 @@ impl<'p> Builder<'_, 'p> {
     }
 
     #[inline]
-    fn route(&mut self, stack: StackId, switch: SwitchId, route: Option<ActionId>, set: Set) {
+    fn route(&mut self, stack: StackId, switch: SwitchId, route: Option<Rule>, set: Set) {
         let plane = self.view.plane;
-        let fan = self.walker.fans.of_route(self.view, switch, route);
+        let fan = self.walker.fans.of_route(self.view, route);
         // To a fan, a rewrite looks like `deliver`.
         let may_rewrite = !plane.rewrites.is_empty() && fan.end() == Some(End::Delivered);
         match route.filter(|_| may_rewrite) {
-            Some(route) => self.act(stack, switch, plane.actions.get(route), None, set),
+            Some(route) => self.act(stack, switch, &plane.action(route), None, set),
             None => self.fan_out(stack, switch, fan, set),
         }
-    }
-
-    /// Leads from a fan straight to the ends of the tunnel that the packet is in, if it can.
-    fn abridge(&mut self, stack: StackId, packet: &Packet, fan: FanId) -> Option<()> {
-        let underlay = packet.underlay().filter(|_| self.walker.tunnels.abridged)?;
-        let (view, ends) = (self.view, self.walker.tunnel_ends(self.view, underlay, fan)?);
-        let landing = |switch| Landing::at(underlay, view.side, switch);
-        ends.iter().all(|&(switch, _)| landing(switch) != Landing::OtherRewrite).then_some(())?;
-        for (switch, end) in ends {
-            match landing(switch) {
-                Landing::Decap(route) => self.route(stack, switch, Some(route), Set::ALL),
-                _ => self.end(switch, end, Set::ALL),
-            }
-        }
-        self.walker.hits.abridged_tunnel += 1;
-        Some(())
     }
 
     fn expand(&mut self, vertex: Vertex) {
@@ -265,17 +247,15 @@ impl<'p> Builder<'_, 'p> {
                     None => self.arc(stack, Spot::Routes(door.switch), rest),
                 }
             }
-            (Spot::Fan(fan), Some(packet)) if self.abridge(stack, packet, fan).is_some() => {}
             (Spot::Fan(fan), _) => {
-                let places = self.walker.fans.span(fan);
+                let spokes = Vec::from_iter(self.walker.fans.spokes(fan));
                 let nesting = &mut self.walker.nesting;
                 let sample = self.sample.as_mut().filter(|_| packet.is_some());
                 let ways = match sample.is_none_or(|it| it.is_first_at(fan)) {
-                    true => nesting.ways(stack.depth(), places.len()),
-                    false => nesting.one_of(places.len()),
+                    true => nesting.ways(stack.depth(), spokes.len()),
+                    false => nesting.one_of(spokes.len()),
                 };
-                for place in places.take(ways) {
-                    let spoke = self.walker.fans.spoke(place);
+                for spoke in spokes.into_iter().take(ways) {
                     let permitted = self.walker.permitted(view, class, packet, spoke);
                     if let Some(departure) = spoke.departure {
                         self.end(departure.switch, End::Denied, !permitted);

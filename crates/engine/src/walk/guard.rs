@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_model::{Action, Family, Match, VrfId};
+use hopcheck_tables::Slot;
 use smallvec::SmallVec;
 
 use super::Class;
 use crate::sets::{Bdd, Set};
-use crate::store::{Acl, Dest};
+use crate::store::{Acl, Dest, LayerId, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct GuardId(u32);
@@ -24,6 +25,9 @@ impl GuardId {
         self.0 as usize
     }
 }
+
+/// Enough for the lists that one class meets in a large network.
+const MOST_BY_CLASS: usize = 1 << 15;
 
 /// The first that matches acts. The last is never `Permit`.
 type Clauses = Arc<[(Match, Action)]>;
@@ -52,14 +56,16 @@ struct Context {
     focus: u32,
 }
 
-/// The rank of each filter that names a `dst`, with how many leading bits the class decides.
-type Specifics = SmallVec<[(u32, u8); 4]>;
+/// The slot of each filter that names a `dst`, with how many leading bits the class decides.
+type Specifics = SmallVec<[(Slot, u8); 4]>;
 
 pub(crate) struct Guards {
     guards: Vec<Guard>,
     ids: HashMap<Clauses, GuardId>,
-    plain: HashMap<Context, GuardId>,
     specific: HashMap<(Context, Specifics), GuardId>,
+    /// A walk asks about one list many times, and each answer takes a scan of it. These last only
+    /// while the classes do.
+    by_class: HashMap<(Context, LayerId, Dest, bool), GuardId>,
     /// A number for each focus, from 1.
     foci: HashMap<Match, u32>,
     /// The focus last asked about, and its number.
@@ -72,7 +78,7 @@ impl Guards {
         let mut guards = Self {
             guards: Vec::new(),
             ids: HashMap::default(),
-            plain: HashMap::default(),
+            by_class: HashMap::default(),
             specific: HashMap::default(),
             foci: HashMap::default(),
             focus: (Match::ANY, 0),
@@ -84,11 +90,22 @@ impl Guards {
     }
 
     pub fn items(&self) -> usize {
-        self.clause_count + self.foci.len() + self.plain.len() + self.specific.len()
+        self.clause_count + self.foci.len() + self.specific.len()
+    }
+
+    /// Call it when a step is opened or closed.
+    pub fn forget_classes(&mut self) {
+        if !self.by_class.is_empty() {
+            self.by_class = HashMap::default();
+        }
     }
 
     pub fn forget_sets(&mut self) {
         self.guards.iter_mut().for_each(|guard| guard.split = None);
+    }
+
+    pub fn len_of(&self, id: GuardId) -> usize {
+        self.guards[id.index()].clauses.len()
     }
 
     /// Whether it does nothing but permit and deny.
@@ -96,16 +113,7 @@ impl Guards {
         self.guards[id.index()].only_denies
     }
 
-    pub fn actions(&self, id: GuardId) -> impl Iterator<Item = &Action> {
-        self.guards[id.index()].clauses.iter().map(|(_, action)| action)
-    }
-
-    /// Whether it tells some of its class's destinations from others.
-    pub fn names_dst(&self, id: GuardId) -> bool {
-        self.guards[id.index()].clauses.iter().any(|(matching, _)| matching.dst.is_some())
-    }
-
-    pub fn within(&mut self, acl: &Acl, class: &Class) -> GuardId {
+    pub fn within(&mut self, view: View, acl: &Acl, class: &Class) -> GuardId {
         let Dest { vrf, prefix } = class.dest;
         let focus = class.focus.as_ref().map_or(0, |focus| {
             if self.focus.0 != *focus {
@@ -115,37 +123,42 @@ impl Guards {
             self.focus.1
         });
         let context = Context { acl: acl.serial, vrf, family: prefix.family(), focus };
-        let mut specifics: Specifics =
-            acl.specific_ranks(prefix).filter_map(|rank| decided(acl, rank, class)).collect();
-        if specifics.is_empty() {
-            if let Some(&id) = self.plain.get(&context) {
-                return id;
-            }
-            let id = self.restrict(acl, &[], class);
-            self.plain.insert(context, id);
+        let key = (context, class.id, class.dest, class.is_whole_prefix);
+        if let Some(&id) = self.by_class.get(&key) {
             return id;
         }
-        class.plane.budget.charge(specifics.len());
+        if self.by_class.len() >= MOST_BY_CLASS {
+            self.by_class.clear();
+        }
+        let id = self.restrict(view, acl, class, context);
+        self.by_class.insert(key, id);
+        id
+    }
+
+    fn restrict(&mut self, view: View, acl: &Acl, class: &Class, context: Context) -> GuardId {
+        let Some(headers) = class.cube() else { return GuardId::PERMIT };
+        let (prefix, mut slots, mut specifics) = (class.dest.prefix, Vec::new(), Specifics::new());
+        view.overlapping(acl, &headers, |slot, cube| {
+            if cube.has_gaps() || cube.prefix(prefix.family()).length() > 0 {
+                let matching = cube.matching();
+                let Some(dst) = matching.dst.filter(|_| !class.is_hidden(&matching)) else {
+                    return;
+                };
+                specifics.push((slot, prefix.length().min(128 - dst.mask.trailing_zeros() as u8)));
+            }
+            slots.push(slot);
+        });
+        class.plane.budget.charge(slots.len());
         specifics.sort_unstable();
         let key = (context, specifics);
         self.specific.get(&key).copied().unwrap_or_else(|| {
-            let id = self.restrict(acl, &key.1, class);
+            let clauses = view.in_order(acl.switch, slots);
+            let id = self.of_clauses(clauses.filter_map(|it| {
+                Some((class.restrict(&it.matching)?, view.plane.action(it.rule)))
+            }));
             self.specific.insert(key, id);
             id
         })
-    }
-
-    fn restrict(&mut self, acl: &Acl, specifics: &[(u32, u8)], class: &Class) -> GuardId {
-        let mut ranks: Vec<u32> = acl
-            .wide_ranks()
-            .iter()
-            .copied()
-            .chain(specifics.iter().map(|&(rank, _)| rank))
-            .collect();
-        class.plane.budget.charge(ranks.len());
-        ranks.sort();
-        let filters = ranks.into_iter().map(|rank| &acl.filters[rank as usize]);
-        self.of_clauses(filters.filter_map(|it| Some((class.restrict(&it.matching)?, &it.action))))
     }
 
     /// The guard whose clauses match what `translate` makes of this one's.
@@ -156,14 +169,16 @@ impl Guards {
     ) -> GuardId {
         let clauses = self.guards[id.index()].clauses.clone();
         self.of_clauses(
-            clauses.iter().filter_map(|(matching, action)| Some((translate(matching)?, action))),
+            clauses
+                .iter()
+                .filter_map(|(matching, action)| Some((translate(matching)?, action.clone()))),
         )
     }
 
-    fn of_clauses<'a>(&mut self, all: impl Iterator<Item = (Match, &'a Action)>) -> GuardId {
+    fn of_clauses(&mut self, all: impl Iterator<Item = (Match, Action)>) -> GuardId {
         let mut clauses = Vec::new();
         for (matching, action) in all {
-            clauses.push((matching, action.clone()));
+            clauses.push((matching, action));
             if matching == Match::ANY {
                 break;
             }
@@ -204,15 +219,6 @@ impl Guards {
             Split { acted_on: bdd.union(&sets), actions }
         })
     }
-}
-
-/// `None` if the filter's `dst` misses the class, as one with gaps in its mask may.
-fn decided(acl: &Acl, rank: u32, class: &Class) -> Option<(u32, u8)> {
-    let matching = &acl.filters[rank as usize].matching;
-    let dst = matching.dst.filter(|dst| dst.overlaps(class.dest.prefix.into()))?;
-    let relevant =
-        matching.vrf.is_none_or(|vrf| vrf == class.dest.vrf) && !class.is_hidden(matching);
-    relevant.then(|| (rank, class.dest.prefix.length().min(128 - dst.mask.trailing_zeros() as u8)))
 }
 
 /// The headers that match any clause, and those that each action other than `Permit` takes.

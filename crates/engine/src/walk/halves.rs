@@ -9,6 +9,9 @@ use hopcheck_model::{Interval, Masked, Match};
 use super::Class;
 use crate::store::Side;
 
+/// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.
+pub(crate) const HALVING_FACTOR: u64 = 10;
+
 /// One class is cut no more often than this.
 const MOST_CUTS: usize = 4096;
 /// What it costs to hold one match against every cut.
@@ -52,7 +55,7 @@ impl<'a> Class<'a> {
     /// each side, as with masks that are scattered over many bits.
     fn halves(&self) -> Option<impl Iterator<Item = Class<'a>>> {
         let matches = self.telling_matches();
-        self.plane.budget.charge(self.plane.filter_count / 4 + matches.len() * CUT_WORK);
+        self.plane.budget.charge(self.plane.tables.filter_count() / 4 + matches.len() * CUT_WORK);
         let meeting = |half: &Match| matches.iter().filter(|it| it.overlaps(half)).count();
         let sizes = self.cuts(&matches).map(|cut| (meeting(&cut[0]).max(meeting(&cut[1])), cut));
         let (larger, cut) = sizes.min_by_key(|&(larger, _)| larger)?;
@@ -64,12 +67,12 @@ impl<'a> Class<'a> {
     fn telling_matches(&self) -> Vec<Match> {
         let view = self.plane.view(Side::After);
         let mut matches = HashSet::default();
+        let Some(headers) = self.cube() else { return Vec::new() };
         for acl in view.network.switches().flat_map(|(switch, _)| view.config(switch).acls()) {
-            let ranks =
-                acl.wide_ranks().iter().copied().chain(acl.specific_ranks(self.dest.prefix));
-            let own = ranks.map(|rank| &acl.filters[rank as usize].matching);
-            let telling = |it: &&Match| self.restrict(it).is_some_and(|it| it != Match::ANY);
-            matches.extend(own.filter(telling).filter(|it| !self.is_hidden(it)));
+            view.overlapping(acl, &headers, |slot, cube| {
+                let own = view.filters(acl.switch).matching(slot);
+                matches.extend((!cube.covers(&headers) && !self.is_hidden(&own)).then_some(own));
+            });
         }
         matches.into_iter().collect()
     }

@@ -29,7 +29,7 @@ impl Walker {
                     })
                 };
                 let met = ports.as_ref().is_none_or(is_behind).then(|| {
-                    self.unfiltered(class, stack, view.doorway(door), matching, *priority)
+                    self.unfiltered((view, class), stack, view.doorway(door), matching, *priority)
                 });
                 Vec::from_iter(met.map(|set| (stack, set)))
             }
@@ -44,7 +44,13 @@ impl Walker {
                             Vec::from_iter(named.map(|it| departures.index_of(Some(it))));
                         doors.dedup();
                         for doorway in doors.into_iter().map(|it| &departures.ways[it as usize]) {
-                            let own = self.unfiltered(class, leaving, doorway, matching, *priority);
+                            let own = self.unfiltered(
+                                (view, class),
+                                leaving,
+                                doorway,
+                                matching,
+                                *priority,
+                            );
                             met.push((leaving, self.bdd.and(own, set)));
                         }
                     }
@@ -70,7 +76,7 @@ impl Walker {
     /// The headers that meet the match, and no filter of the doorway above this priority.
     fn unfiltered(
         &mut self,
-        class: &Class,
+        (view, class): (View, &Class),
         stack: StackId,
         doorway: &Doorway,
         matching: &Match,
@@ -80,7 +86,9 @@ impl Walker {
         let Some(acl) = doorway.acl.as_ref().filter(|_| !matched.is_empty()) else {
             return matched;
         };
-        let above = acl.filters.iter().take_while(|it| it.priority > priority);
+        let headers = Packet::of(class, stack).map_or_else(|| class.cube(), |it| it.seen.cube());
+        let filters = headers.map(|it| view.ranked(acl, &it)).unwrap_or_default();
+        let above = filters.iter().take_while(|it| it.priority > priority);
         let taken = class.outermost_in(&mut self.bdd, stack, above.map(|it| &it.matching));
         self.bdd.minus(matched, taken)
     }

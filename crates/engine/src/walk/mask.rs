@@ -1,7 +1,7 @@
 //! A graph without the steps and endings that rest on switches whose tables are in doubt.
 
 use foldhash::HashMap;
-use hopcheck_model::{End, Hook, Match, Name, Port, SwitchId};
+use hopcheck_model::{End, Hook, Match, Name, SwitchId};
 
 use super::cycles::Components;
 use super::graph::Arrow;
@@ -77,12 +77,11 @@ impl Mask {
     fn doubtful_links<'a>(&self, view: View<'a>) -> HashMap<SwitchId, Vec<&'a Name>> {
         let mut links: HashMap<SwitchId, Vec<&Name>> = HashMap::default();
         for &switch in self.ports.iter().filter(|&&switch| view.network.has_switch(switch)) {
-            for port in view.config(switch).down.iter() {
-                if let Some(Port::Link { peer, peer_port }) =
-                    view.network.switch(switch).ports.get(port)
-                    && !view.config(*peer).down.contains(peer_port)
-                {
-                    links.entry(*peer).or_default().push(peer_port);
+            let wiring = view.wiring(switch);
+            for (peer, far) in wiring.down.iter().filter_map(|port| wiring.face(port).peer()) {
+                if !view.wiring(peer).down.has(far) {
+                    let name = view.plane.tables.switch(peer).port_name(far);
+                    links.entry(peer).or_default().push(name);
                 }
             }
         }
@@ -157,9 +156,7 @@ impl<'a> Analysis<'a> {
         let mut sent = Set::NONE;
         for (action, set) in walker.actions_at(self.view, self.class, vertex).0 {
             let named = self.view.ports_of(switch, action.forwarding());
-            if named.is_some_and(|named| {
-                named.iter().any(|name| ports.iter().any(|port| *port == name))
-            }) {
+            if ports.iter().any(|port| named.contains(&port.as_str())) {
                 walker.bdd.grow_by(&mut sent, set);
             }
         }

@@ -1,4 +1,4 @@
-//! The exact core: what happens to every header of one class, on one side of a step.
+//! What happens to every header of one class, on one side of a step.
 //!
 //! It takes no shortcuts and draws no verdicts. From the bottom up:
 //!
@@ -16,10 +16,12 @@
 mod acting;
 mod analysis;
 mod class;
+mod comparison;
 mod cycles;
 mod entries;
 mod explore;
 mod fan;
+pub(crate) mod gains;
 mod graph;
 mod guard;
 mod halves;
@@ -27,49 +29,47 @@ mod hooks;
 mod mask;
 mod nesting;
 mod onward;
-mod ports;
 mod rewrite;
 mod sample;
-mod spokes;
 mod trace;
-mod tunnel;
-mod twins;
 mod union;
+mod upstream;
 mod witness;
 
 use hopcheck_model::Stage;
+use hopcheck_tables::Budget;
 
 pub(crate) use analysis::{Analysis, Fate, Finding, State};
 pub(crate) use class::{Class, Level};
+pub(crate) use comparison::Comparison;
 pub(crate) use entries::entry_doors;
-pub(crate) use explore::ITEM_SIZE;
 pub(crate) use fan::{FanId, Fans, Spoke, Target};
+pub(crate) use gains::{changed_pairs, gaining, may_gain};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
+pub(crate) use halves::HALVING_FACTOR;
 pub(crate) use mask::{Mask, Masked};
 pub(crate) use nesting::{Nesting, STACK_WORK};
 pub(crate) use rewrite::{Effect, Packet};
 pub(crate) use trace::Tracer;
-pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
-pub(crate) use twins::Twins;
+pub(crate) use upstream::Upstream;
 
-use crate::budget::Budget;
-use crate::chart::Charts;
+use crate::hurry::UNHURRIED;
 use crate::sets::Bdd;
-use crate::sketch::{Digests, Sketcher};
-use crate::store::{Closed, Door, View};
+use crate::store::{Door, Plane, View};
 use crate::{Hits, Settings};
 
 /// Scratch space and caches. Emptying it changes no answer.
 pub(crate) struct Walker {
+    pub core: hopcheck_core::Core,
     pub bdd: Bdd,
     pub guards: Guards,
     pub fans: Fans,
-    pub tunnels: Tunnels,
     pub nesting: Nesting,
-    pub sketcher: Sketcher,
-    pub digests: Digests,
-    pub charts: Charts,
+    /// What a hurried step has left.
+    pub budget: Budget,
+    /// How many of the steps that were judged may not be idle.
+    pub stirred: u64,
     pub hits: Hits,
     /// How many graphs have been too large so far.
     pub graphs_given_up: u64,
@@ -107,16 +107,15 @@ impl Room {
 }
 
 impl Walker {
-    pub fn new(budget: &Budget) -> Self {
+    pub fn new(budget: &crate::budget::Budget) -> Self {
         Self {
+            core: Default::default(),
             bdd: Bdd::on(budget.clone()),
             guards: Guards::new(),
-            fans: Fans::new(),
-            tunnels: Tunnels::default(),
+            fans: Fans::default(),
+            budget: UNHURRIED,
+            stirred: 0,
             nesting: Nesting::default(),
-            sketcher: Sketcher::new(budget.clone()),
-            digests: Digests::default(),
-            charts: Charts::default(),
             hits: Hits::default(),
             graphs_given_up: 0,
             close_calls: 0,
@@ -126,7 +125,7 @@ impl Walker {
 
     /// Whether a limit on work may have kept a finding from being seen.
     pub fn has_given_up(&self) -> bool {
-        self.bdd.exhausted() || self.nesting.omissions > 0 || self.sketcher.pace.has_stopped()
+        self.bdd.exhausted() || self.nesting.omissions > 0 || self.has_stopped()
     }
 
     /// What the filters at a door of this stage do within the class.
@@ -137,15 +136,14 @@ impl Walker {
         doors.ways[door.index as usize]
             .acl
             .as_ref()
-            .map_or(GuardId::PERMIT, |acl| self.guards.within(acl, class))
+            .map_or(GuardId::PERMIT, |acl| self.guards.within(view, acl, class))
     }
 
-    /// Drops what a closed step made invalid.
-    pub fn forget(&mut self, closed: &Closed) {
+    /// Drops what the open step makes invalid. Call it just before that is closed.
+    pub fn forget(&mut self, plane: &Plane) {
+        self.guards.forget_classes();
+        self.fans.forget(plane);
         self.nesting = Nesting::default();
-        self.tunnels.forget();
-        self.tunnels.forget_filters(&closed.switches);
-        self.fans.forget(closed);
         self.room.note_step();
     }
 
@@ -164,8 +162,8 @@ impl Walker {
         if has_many_guards {
             self.guards = Guards::new();
         }
-        if self.fans.limit_actions(settings.cache_items / 2) {
-            self.tunnels.forget();
+        if self.fans.items() > settings.cache_items * 2 {
+            self.fans = Fans::default();
         }
     }
 }

@@ -4,7 +4,6 @@
 //! constants. Sets go on describing the starting header. An outer header is one concrete packet, and
 //! never splits the class.
 
-use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use hopcheck_model::{
@@ -13,9 +12,9 @@ use hopcheck_model::{
 use smallvec::{SmallVec, smallvec};
 
 use super::{Class, GuardId, Level, Walker};
-use crate::judge::Area;
+use crate::area::Area;
 use crate::sets::{Bdd, Set};
-use crate::store::{ActionId, Dest, Door, Plane, Side, Stack, StackId, View};
+use crate::store::{Dest, Door, Plane, Rule, Side, Stack, StackId, View};
 
 /// What it costs to look a stack up.
 const EFFECT_WORK: usize = 8;
@@ -23,14 +22,12 @@ const EFFECT_WORK: usize = 8;
 /// A class's packets under one stack, as rules see them.
 pub(crate) struct Packet<'p> {
     /// Holds the outermost header.
-    seen: Class<'p>,
+    pub(super) seen: Class<'p>,
     /// The classes inside `seen`, each before those inside it. Only a VRF lookup has any.
     /// Each has its set of headers, once that is needed.
     inside: Vec<(Class<'p>, OnceCell<Set>)>,
     /// The outermost header's constants, if it has any beside its VRF and `dst`.
     fixed: Option<Fields>,
-    /// Whether the outermost is among the outer headers that rules put on, which are `seen`'s focus.
-    is_as_put_on: bool,
 }
 
 impl<'p> Packet<'p> {
@@ -48,12 +45,7 @@ impl<'p> Packet<'p> {
             // A header that was changed in the tunnel may be unlike all that were put on.
             let focus = seen.focus.filter(|focus| focus.holds(outer));
             let fixed = Some(Fields::of(outer));
-            return Self {
-                seen: Class { focus, ..seen },
-                inside: Vec::new(),
-                fixed,
-                is_as_put_on: focus.is_some(),
-            };
+            return Self { seen: Class { focus, ..seen }, inside: Vec::new(), fixed };
         }
         let Dest { vrf, prefix } = class.dest;
         let moved = stack.inner.applied_to(&Header::to(vrf, prefix.family(), prefix.bits()));
@@ -69,23 +61,10 @@ impl<'p> Packet<'p> {
                 seen: Class { focus: area.focus, ..class.clone() },
                 inside: Vec::new(),
                 fixed,
-                is_as_put_on: false,
             };
         }
-        let mut inside =
-            Vec::from_iter(area.classes(plane).skip(1).map(|it| (it, OnceCell::new())));
-        inside.sort_unstable_by_key(|it| it.0.dest);
-        Self {
-            seen: Class { is_whole_prefix: true, ..area.first_class(plane) },
-            inside,
-            fixed,
-            is_as_put_on: false,
-        }
-    }
-
-    /// In a tunnel, the class of all outer headers to its end.
-    pub(super) fn underlay(&self) -> Option<&Class<'p>> {
-        self.is_as_put_on.then_some(&self.seen)
+        let inside = area.classes(plane).skip(1).map(|it| (it, OnceCell::new())).collect();
+        Self { seen: Class { is_whole_prefix: true, ..area.first_class(plane) }, inside, fixed }
     }
 
     /// The prefixes that hold some of the packets.
@@ -94,11 +73,7 @@ impl<'p> Packet<'p> {
     }
 
     /// The routes that may act at a switch, whatever their headers. One may come twice.
-    pub fn all_routes(
-        &self,
-        side: Side,
-        switch: SwitchId,
-    ) -> impl Iterator<Item = Option<ActionId>> {
+    pub fn all_routes(&self, side: Side, switch: SwitchId) -> impl Iterator<Item = Option<Rule>> {
         let exists = self.seen.plane.view(side).network.has_vrf(self.seen.dest.vrf);
         let longer = self.inside.iter().filter_map(move |it| it.0.levels[0].get(side, switch));
         let routes = [self.seen.action(side, switch)].into_iter().chain(longer.map(Some));
@@ -112,7 +87,7 @@ impl<'p> Packet<'p> {
         class: &Class,
         side: Side,
         switch: SwitchId,
-    ) -> SmallVec<[(Option<ActionId>, Set); 1]> {
+    ) -> SmallVec<[(Option<Rule>, Set); 1]> {
         if !class.plane.view(side).network.has_vrf(self.seen.dest.vrf) {
             return smallvec![(None, Set::ALL)];
         }
@@ -173,16 +148,6 @@ impl<'p> Class<'p> {
             terms.filter_map(|term| Packet::requires(self, &fixed.unwrap_or_default(), &term));
         self.set_of(bdd, &Vec::from_iter(own))
     }
-
-    /// The class of the outermost header, unless a VRF lookup has spread the packets over several.
-    pub fn under(&self, stack: StackId) -> Option<Cow<'_, Class<'p>>> {
-        if stack == StackId::PLAIN {
-            return Some(Cow::Borrowed(self));
-        }
-        let Stack { inner, outer } = &*self.plane.stacks.get(stack);
-        let is_spread = outer.is_empty() && inner.vrf.is_some() && inner.dst.is_none();
-        (!is_spread).then(|| Cow::Owned(Packet::new(self, stack).seen))
-    }
 }
 
 /// What becomes of a packet that a rewrite acts on.
@@ -207,7 +172,7 @@ impl Walker {
         let guard = self.guard(view, packet.map_or(class, |it| &it.seen), stage, door);
         match packet.and_then(|it| it.fixed.as_ref()) {
             Some(fixed) if guard != GuardId::PERMIT => {
-                class.plane.budget.charge(self.guards.actions(guard).count());
+                class.plane.budget.charge(self.guards.len_of(guard));
                 self.guards.translated(guard, |term| Packet::requires(class, fixed, term))
             }
             _ => guard,
@@ -295,4 +260,16 @@ fn settings(
         variants.retain(|(_, set)| !set.is_empty());
     }
     variants
+}
+
+impl Class<'_> {
+    /// The class of the outermost header, unless a VRF lookup has spread the packets over several.
+    pub fn under(&self, stack: StackId) -> Option<std::borrow::Cow<'_, Self>> {
+        if stack == StackId::PLAIN {
+            return Some(std::borrow::Cow::Borrowed(self));
+        }
+        let Stack { inner, outer } = &*self.plane.stacks.get(stack);
+        let is_spread = outer.is_empty() && inner.vrf.is_some() && inner.dst.is_none();
+        (!is_spread).then(|| std::borrow::Cow::Owned(Packet::new(self, stack).seen))
+    }
 }

@@ -6,11 +6,12 @@ use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Action, End, Header, Hop, Key, Name, Path, Port, SwitchId};
+use hopcheck_tables::ActionId;
 
 use super::fan::Spoke;
 use super::{Analysis, Class, Ending, Spot, State, Target, Vertex, VertexId};
 use crate::sets::Bdd;
-use crate::store::{Dest, Door, StackId};
+use crate::store::{Acl, Dest, Door, StackId};
 
 /// What a state does with the header.
 struct Choice<'a> {
@@ -20,7 +21,7 @@ struct Choice<'a> {
 }
 
 struct Exit<'a> {
-    port: &'a str,
+    port: Name,
     faces: Option<&'a Port>,
     to: Target,
     /// The id of the `out` filter that denies the header.
@@ -154,7 +155,7 @@ impl<'a> Tracer<'a> {
             let exit =
                 exits.iter().find(fits).expect("a port lies behind each arc and ending of a fan");
             let rule = exit.denied_by.map(|id| format!("out filter {id}: deny")).or(rule);
-            hops.push(self.hop(&state, stack, Some(exit.port), rule));
+            hops.push(self.hop(&state, stack, Some(&exit.port), rule));
             let Some(Port::Link { peer, peer_port }) = exit.faces.filter(|_| exit.end().is_none())
             else {
                 return Path { end, hops };
@@ -201,16 +202,17 @@ impl<'a> Tracer<'a> {
             _ => view.plane.stacks.get(id).outermost(&self.header),
         });
         let doorway = door.map(|door| view.doorway(door));
-        let filter = doorway.and_then(|it| it.acl.as_ref()?.acting(&header));
+        let acting = |acl: &Acl, header: &Header| view.ranked(acl, &header.into()).first().copied();
+        let filter = doorway.and_then(|it| acting(it.acl.as_ref()?, &header));
         let elsewhere = (stacks[0] != StackId::PLAIN)
             .then(|| Class::over(view.plane, Dest::host(Key::of(&header))));
         let route = elsewhere.as_ref().unwrap_or(self.analysis.class).route(view.side, switch);
         let (action, rule) = match (filter, route.filter(|_| view.network.has_vrf(header.vrf))) {
-            (Some(filter), _) if filter.action != Action::Permit => {
-                (&filter.action, format!("filter {}", filter.id))
+            (Some(filter), _) if filter.rule.action != ActionId::PERMIT => {
+                (view.plane.action(filter.rule), format!("filter {}", filter.id))
             }
             (_, Some((action, level))) => {
-                (view.plane.actions.get(action), format!("route {}", level.dest.prefix))
+                (view.plane.action(action), format!("route {}", level.dest.prefix))
             }
             (_, None) => return Choice { rule: None, exits: Vec::new() },
         };
@@ -218,13 +220,13 @@ impl<'a> Tracer<'a> {
         let exits = view.live_ports(switch, action.forwarding(), barred).map(|(port, faces)| {
             let acl = view.config(switch).departures.way_of(Some(port)).acl.as_ref();
             let denying = acl
-                .and_then(|acl| acl.acting(&leaving))
-                .filter(|filter| filter.action == Action::Deny);
+                .and_then(|acl| acting(acl, &leaving))
+                .filter(|filter| filter.rule.action == ActionId::DENY);
             Exit {
-                port,
+                port: port.into(),
                 faces,
-                to: Spoke::of(view, switch, port, faces).to,
-                denied_by: denying.map(|filter| &filter.id),
+                to: Spoke::of(view, switch, port).to,
+                denied_by: denying.map(|filter| filter.id),
             }
         });
         let rule =

@@ -37,13 +37,13 @@ fn status_and_metrics_say_how_each_change_was_decided() {
     assert_eq!(metric(&cluster, "decided", "exact"), 0.0);
 
     cluster.submit(&change("tor1", 1, &[route("10.1.2.0/24", &["up1"])])).exits(0);
-    assert_eq!(listed(&cluster, "tor1", "sketch")["classes"], 0);
+    assert_eq!(listed(&cluster, "tor1", "proof")["classes"], 0);
 
     let looped = cluster.submit(&change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])).exits(1);
     let step = listed(&cluster, "spine1", "exact");
     assert_eq!(step["seq"], 1, "{step}");
     assert_eq!(step["position"], looped.json()[0]["position"]);
-    for size in ["took_us", "sketches", "classes"] {
+    for size in ["took_us", "classes"] {
         assert!(step[size].as_u64().unwrap() > 0, "{step}");
     }
 
@@ -51,7 +51,7 @@ fn status_and_metrics_say_how_each_change_was_decided() {
     cluster.run("submit", &["--dry-run", "-"], &change("spine2", 1, &[null])).exits(1);
     assert_eq!(listed(&cluster, "spine2", "exact")["position"], Value::Null);
 
-    for method in ["sketch", "exact"] {
+    for method in ["proof", "exact"] {
         let status = cluster.status();
         let decided = items(&status["decided"]).find(|it| it["method"] == method).unwrap();
         assert!(decided["steps"].as_u64() > Some(0) && decided["seconds"].as_f64() > Some(0.0));
@@ -63,5 +63,5 @@ fn status_and_metrics_say_how_each_change_was_decided() {
     let args = ["status", "--server", &cluster.server];
     let text = crate::harness::Run::new(&cluster.folder(), &args, "").exits(0).stdout;
     let has_row = |words: &[&str]| text.lines().any(|row| words.iter().all(|it| row.contains(it)));
-    assert!(has_row(&["spine1 seq 1", "exact"]) && has_row(&["sketch", "%"]), "{text}");
+    assert!(has_row(&["spine1 seq 1", "exact"]) && has_row(&["proof", "%"]), "{text}");
 }

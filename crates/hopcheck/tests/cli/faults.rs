@@ -171,8 +171,16 @@ fn an_audit_that_is_too_complex_is_unknown_in_files_and_on_a_cluster() {
     let base = [tied("spine1", 254), tied("spine2", 255), spread, nowhere].concat();
     let (dir, cluster) = (fabric(), Cluster::fabric(&[]));
     cluster.run("load", &["-"], &base).exits(0);
-    let files = Run::new(dir.path(), &["audit", "--network", "network.json", "--base", "-"], &base);
-    for run in [files, cluster.run("audit", &[], "")] {
+    let args = ["audit", "--network", "network.json", "--base", "-", "--intents", "intents.jsonl"];
+    Run::new(dir.path(), &args[..5], &base).exits(0);
+    cluster.run("audit", &[], "").exits(0);
+
+    // The lists are compared entry by entry, but an intent needs the whole diagram.
+    let intent =
+        r#"{"id": "v6", "must": "reach", "from": [{"switch": "tor1"}], "match": {"dst": "::/0"}}"#;
+    std::fs::write(dir.path().join("intents.jsonl"), intent).unwrap();
+    cluster.run("intents", &["-"], intent).exits(3);
+    for run in [Run::new(dir.path(), &args, &base), cluster.run("audit", &[], "")] {
         assert!(run.exits(3).stderr.contains("::/0 in default is too complex to audit"));
     }
 }

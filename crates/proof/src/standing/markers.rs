@@ -44,9 +44,9 @@ impl Audit<'_> {
             for &inquiry in asked {
                 let Some(cube) = inquiry.cube.and(&marked) else { continue };
                 let switch = inquiry.place.switch().expect("a mark has one");
-                let is_apart =
-                    switch != id && tables.switch(switch).wiring(Side::After).is_cut_off();
-                if !is_apart && self.inquirer.may_add(Inquiry { cube, ..inquiry }) {
+                let is_apart = tables.switch(switch).wiring(Side::After).is_cut_off();
+                // At its own switch a marked packet is past all filters, as no plain one is.
+                if switch == id || !is_apart && self.inquirer.may_add(Inquiry { cube, ..inquiry }) {
                     doubtful.push((cube, inquiry.kind));
                 }
             }

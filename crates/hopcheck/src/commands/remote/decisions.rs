@@ -27,23 +27,13 @@ pub fn write(f: &mut fmt::Formatter<'_>, status: &Status) -> fmt::Result {
     let mut slowest = Vec::from_iter(shards.flat_map(|it| it.slowest.iter().map(|s| (it.id, s))));
     slowest.sort_by_key(|(_, step)| Reverse(step.took_us));
     if !slowest.is_empty() {
-        let columns = [
-            "slowest",
-            "position",
-            "shard",
-            "took",
-            "decided by",
-            "charts drawn",
-            "sketches",
-            "classes",
-            "when",
-        ];
+        let columns = ["slowest", "position", "shard", "took", "decided by", "classes", "when"];
         writeln!(f, "\n{}", table(columns, slowest.into_iter().take(SlowStep::KEPT).map(row)))?;
     }
     Ok(())
 }
 
-fn row((shard, step): (u64, &SlowStep)) -> [String; 9] {
+fn row((shard, step): (u64, &SlowStep)) -> [String; 7] {
     [
         match (&step.switch, step.seq) {
             (Some(switch), Some(seq)) => format!("{} seq {seq}", Escaped(switch)),
@@ -53,8 +43,6 @@ fn row((shard, step): (u64, &SlowStep)) -> [String; 9] {
         shard.to_string(),
         format!("{:.3} ms", step.took_us as f64 / 1e3),
         step.method.clone(),
-        HumanCount(step.charts_drawn).to_string(),
-        HumanCount(step.sketches).to_string(),
         HumanCount(step.classes).to_string(),
         format!("{} s ago", step.age_s),
     ]

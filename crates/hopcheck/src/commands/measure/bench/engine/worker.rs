@@ -58,7 +58,7 @@ pub struct Notes {
 
 /// Whether the engine's proof didn't clear the step, and left it to the exact core.
 fn was_left_suspect(method: Method) -> bool {
-    !matches!(method, Method::Chart | Method::Sketch)
+    method != Method::Proof
 }
 
 pub fn run(

@@ -1,0 +1,152 @@
+//! Audits class by class, with sets of headers. It takes what the core gives up on, and the local
+//! prefixes that another switch may claim.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Fault, Match, Violation};
+
+use super::{Audit, Cause, Excuses, Standing, unfinished};
+use crate::area::Area;
+use crate::sets::Set;
+use crate::store::{Dest, Plane};
+use crate::walk::{Class, Walker};
+
+/// A fault lists at most this many of its prefixes.
+const MOST_ADDRESSES: usize = 32;
+
+pub(super) struct Auditor<'a> {
+    pub plane: &'a Plane,
+    pub walker: &'a mut Walker,
+    pub excuses: Option<&'a Excuses>,
+    pub too_complex: Vec<String>,
+    witnesses: BTreeMap<Cause, Violation>,
+    /// The last part in which even one header was too complex. It isn't tried again.
+    hopeless: Option<(Dest, Option<Match>)>,
+}
+
+impl<'a> Auditor<'a> {
+    pub fn new(plane: &'a Plane, walker: &'a mut Walker, excuses: Option<&'a Excuses>) -> Self {
+        let (too_complex, witnesses) = Default::default();
+        Self { plane, walker, excuses, too_complex, witnesses, hopeless: None }
+    }
+
+    pub fn area(&mut self, area: &Area) {
+        let plane = self.plane;
+        let classes = area.classes(plane).take_while(|_| !plane.budget.is_spent());
+        let own = classes.filter(|it| plane.scope().touches(it.dest.vrf, it.dest.prefix));
+        own.for_each(|class| self.exactly(&class));
+    }
+
+    pub fn finish(self) -> Audit {
+        let network = self.plane.network();
+        let faults = self.witnesses.into_iter().map(|it| Fault::new(it.1, it.0.describe(network)));
+        Audit { faults: faults.collect(), too_complex: self.too_complex }
+    }
+
+    /// A cause stands in a class just if it does in one of its pieces. Sets get only half of an area's
+    /// budget. The rest is for single headers, so that a few dear classes hide no plain fault.
+    fn exactly(&mut self, class: &Class) {
+        if self.is_hopeless(class) {
+            return;
+        }
+        let omissions = self.walker.nesting.omissions;
+        let (budget, mut is_cut_short) = (&self.plane.budget, false);
+        let cuts = class.in_pieces(1, |piece, steps| {
+            is_cut_short |= budget.is_half_spent();
+            is_cut_short || self.attempt(piece, steps)
+        });
+        let cuts = cuts.filter(|_| !is_cut_short);
+        if cuts.is_none() {
+            self.probe(class);
+        }
+        if cuts.is_none() || self.walker.nesting.omissions > omissions {
+            self.give_up_on(class);
+        }
+    }
+
+    fn is_hopeless(&self, class: &Class) -> bool {
+        self.hopeless == Some((class.dest, class.focus))
+    }
+
+    fn give_up_on(&mut self, class: &Class) {
+        let own = unfinished(self.plane, class.dest);
+        self.too_complex.extend((self.too_complex.last() != Some(&own)).then_some(own));
+    }
+
+    /// Records what is sought, and says whether that took no more than these steps.
+    fn attempt(&mut self, class: &Class, steps: u64) -> bool {
+        self.begin();
+        self.walker.bdd.allow(steps);
+        let standing = Standing::new(self.walker, class);
+        if self.walker.bdd.exhausted() {
+            return false;
+        }
+        let causes = standing.causes(self.walker);
+        self.record(&standing, causes, None);
+        !self.walker.bdd.exhausted()
+    }
+
+    fn begin(&mut self) {
+        self.plane.forget_many_stacks();
+        self.walker.tidy(&self.plane.settings);
+        self.walker.bdd.allow(self.plane.settings.work_limit);
+    }
+
+    /// `shown` are the addresses to name, if the class is one header that stands for more.
+    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
+        let class = standing.analysis.class;
+        for (cause, whole) in causes {
+            self.walker.bdd.spend(1);
+            let Some(first) = class.pick(&mut self.walker.bdd, whole) else { continue };
+            let set = self.unexcused(standing, &cause, whole);
+            let bdd = &mut self.walker.bdd;
+            let header = if set == whole { Some(first) } else { class.pick(bdd, set) };
+            // Past the work limit a set means nothing, and the class is tried again in pieces.
+            let Some(header) = header.filter(|_| set == whole || !bdd.exhausted()) else {
+                continue;
+            };
+            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
+                continue;
+            }
+            let witness = self
+                .witnesses
+                .entry(cause)
+                .or_insert_with_key(|cause| standing.witness(bdd, cause, header));
+            let addresses = shown.map_or_else(|| class.addresses(bdd, set, &header), str::to_owned);
+            if !witness.addresses.contains(&addresses) {
+                witness.addresses.push(addresses);
+            }
+        }
+    }
+
+    /// Records the causes of one header of the class. Where even that is too complex, or work is
+    /// running short, it records those that a sample of the header's paths shows.
+    pub(super) fn probe(&mut self, class: &Class) {
+        if self.is_hopeless(class) {
+            return;
+        }
+        let is_hurried = self.plane.budget.is_half_spent();
+        if !is_hurried && self.one_header(class) {
+            return;
+        }
+        let mut sufficed = false;
+        let lacks_some =
+            Walker::sampling(self, |it| it.walker, |it| sufficed = it.one_header(class));
+        if !is_hurried || lacks_some || !sufficed {
+            self.give_up_on(class);
+            self.hopeless = Some((class.dest, class.focus));
+        }
+    }
+
+    /// Says whether the limits on work allowed it.
+    fn one_header(&mut self, class: &Class) -> bool {
+        self.begin();
+        let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return true };
+        let (shown, only) =
+            (class.addresses(&self.walker.bdd, Set::ALL, &header), class.only(&header));
+        let standing = Standing::new(self.walker, &only);
+        let causes = standing.causes(self.walker);
+        self.record(&standing, causes, Some(&shown));
+        !self.walker.bdd.exhausted()
+    }
+}
