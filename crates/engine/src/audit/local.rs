@@ -69,9 +69,10 @@ pub(super) fn may_be_disputed(class: &Class) -> bool {
     };
     let claims = |switch| {
         class.route(Side::After, switch).is_some_and(|(_, route)| {
-            let route = (dest.vrf, route.dest.prefix);
-            Local::is_claimed_by(route, declarations().map(|it| it.1.matching()))
-                || plane.local.fill(route, |_| true)
+            let place = (dest.vrf, dest.prefix);
+            let holding =
+                plane.local.overruling(route.dest.prefix, place, plane.network(), |_| true);
+            holding.len() < declarations().count()
         })
     };
     let view = plane.view(Side::After);
@@ -85,8 +86,9 @@ pub(super) fn may_be_disputed(class: &Class) -> bool {
         class.may_be_steered(view, switch) || class.action(Side::After, switch).is_some_and(ends)
     };
     let chain = plane.tables.layers.chain(plane.tables.layers.over(dest));
-    proof
-        .of(&plane.tables, &dest.into(), &chain)
-        .into_iter()
-        .any(|it| !declares(it) && delivers(it) && claims(it))
+    declarations().any(|(switch, it)| it.is_link && delivers(switch))
+        || proof
+            .of(&plane.tables, &dest.into(), &chain)
+            .into_iter()
+            .any(|it| !declares(it) && delivers(it) && claims(it))
 }

@@ -36,6 +36,6 @@ impl Engine {
             view.plane.action(class.action(Side::After, switch)?)
         };
         let mut ends = linked_ports(view, switch, &action, blind);
-        ends.find(|end| view.config(end.switch).down.contains(end.port)).map(|end| end.switch)
+        ends.find(|end| view.is_down(end.switch, end.port)).map(|end| end.switch)
     }
 }

@@ -24,11 +24,9 @@ pub(super) fn linked_ports<'a>(
     action: &'a Action,
     blind: &'a Blind,
 ) -> impl Iterator<Item = FarEnd<'a>> {
-    let named = view.ports_of(switch, action.forwarding()).into_iter().flat_map(|it| it.iter());
+    let named = view.ports_of(switch, action.forwarding()).into_iter();
     named.filter_map(move |port| match view.network.switch(switch).ports.get(port)? {
-        Port::Link { peer, peer_port }
-            if blind.has(*peer) && !view.config(switch).down.contains(port) =>
-        {
+        Port::Link { peer, peer_port } if blind.has(*peer) && !view.is_down(switch, port) => {
             Some(FarEnd { switch: *peer, port: peer_port })
         }
         _ => None,

@@ -31,12 +31,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) use ends::Altered;
 pub(crate) use upstream::{Arrivals, Upstream};
 
+use crate::area::changed_switches;
 use crate::intents::broken_for_blind;
-use crate::judge::{Expectations, areas, changed_pairs, changed_switches};
-use crate::overlay::rider_areas;
+use crate::judge::Expectations;
+use crate::overlay::{is_entangled, rider_areas};
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
-use crate::walk::{Analysis, Class, Graph, Vertex, Walker, entry_doors};
+use crate::suspects;
+use crate::walk::{Analysis, Class, Graph, Vertex, Walker, changed_pairs, entry_doors};
 use links::{first_met, linked_ports};
 
 /// A step that touches more classes than this, and whose altered paths have more states too, is taken
@@ -89,12 +91,14 @@ pub(crate) fn depended_on(
     let most_steps = walker.bdd.steps().saturating_add(plane.settings.work_limit);
     let (arrivals, expectations) = (Arrivals::new(plane, blind), Expectations::of(step));
     let mut check = Check { blind, arrivals, expectations, visits: 0 };
-    areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
-        let met = check.class(walker, &class);
-        let is_spent = walker.has_given_up() || walker.bdd.steps() > most_steps;
-        let gives_up = is_spent || count > MOST_CLASSES && check.visits > MOST_VISITS;
-        met.or(blind.any().filter(|_| gives_up))
-    })
+    suspects::meets(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(
+        |(class, count)| {
+            let met = check.class(walker, &class);
+            let is_spent = walker.has_given_up() || walker.bdd.steps() > most_steps;
+            let gives_up = is_spent || count > MOST_CLASSES && check.visits > MOST_VISITS;
+            met.or(blind.any().filter(|_| gives_up))
+        },
+    )
 }
 
 /// A blind switch that the step writes to, or of which it alters a link. Any of its routes may use that.
@@ -102,7 +106,7 @@ fn rewired(plane: &Plane, step: &Step, blind: &Blind) -> Option<SwitchId> {
     let views = Sided::from_fn(|side| plane.view(side));
     let peers = step.ops().filter_map(|(switch, op)| {
         let Op::SetPort { port, .. } = op else { return None };
-        let is_down = Sided::from_fn(|side| views[side].config(switch).down.contains(port));
+        let is_down = Sided::from_fn(|side| views[side].is_down(switch, port));
         match views.after.network.switch(switch).ports.get(port)? {
             Port::Link { peer, .. } if is_down.before != is_down.after => Some(*peer),
             _ => None,
@@ -113,7 +117,7 @@ fn rewired(plane: &Plane, step: &Step, blind: &Blind) -> Option<SwitchId> {
         network.has_switch(switch).then(|| &network.switch(switch).ports)
     };
     let edited = blind.switches.iter().copied().filter(|&switch| {
-        plane.delta.edited && ports(Side::Before, switch) != ports(Side::After, switch)
+        plane.is_edited() && ports(Side::Before, switch) != ports(Side::After, switch)
     });
     step.changes.iter().map(|it| it.switch).chain(peers).chain(edited).find(|&it| blind.has(it))
 }
@@ -196,13 +200,13 @@ fn routes_alike(class: &Class, switch: SwitchId, blind: &Blind) -> bool {
     let plane = class.plane;
     let Sided { before, after } = Sided::from_fn(|side| plane.view(side));
     let action = class.action(Side::After, switch);
-    !plane.delta.entangled
+    !is_entangled(plane)
         && !plane.rewrites.forwards_by_group()
-        && plane.delta.filters_of(switch).is_empty()
+        && plane.delta().filters_of(switch).is_empty()
         && before.network.has_switch(switch)
         && after.network.has_switch(switch)
         && class.action(Side::Before, switch) == action
-        && action.map(|id| plane.actions.get(id)).is_none_or(|action| {
+        && action.map(|rule| plane.action(rule)).as_ref().is_none_or(|action| {
             action.rewrite().is_none()
                 && before
                     .live_ports(switch, action, None)

@@ -58,7 +58,7 @@ impl<'a> Arrivals<'a> {
             view.network.switch(sender).ports.values().filter_map(move |port| match port {
                 // The blind switch's own end may be up, whatever it has reported.
                 Port::Link { peer, peer_port }
-                    if !blind.has(*peer) && !view.config(*peer).down.contains(peer_port) =>
+                    if !blind.has(*peer) && !view.is_down(*peer, peer_port) =>
                 {
                     Some((sender, Vertex::Door(view.door(*peer, Some(peer_port)))))
                 }

@@ -5,7 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Action, DoubtedExits, Interface, Longest, Port, Premise, Name, Op, PortSet, Prefix, Premises, Scope, SwitchId, Unmodelled};
+use hopcheck_model::{
+    Action, DoubtedExits, Interface, Longest, Name, Op, Port, PortSet, Prefix, Premise, Premises,
+    Scope, SwitchId, Unmodelled,
+};
 
 use super::followed::Followed;
 use super::unmodelled::Id;
@@ -220,7 +223,8 @@ impl Plane {
         for edit in delta.filters.iter().filter(|it| is_checked(it.switch)) {
             let own = tables.switch(edit.switch);
             let entry = own.filters.entry(edit.slot);
-            if matches!(own.action(entry.action).forwarding(), Action::Ports(_) | Action::Group(_)) {
+            if matches!(own.action(entry.action).forwarding(), Action::Ports(_) | Action::Group(_))
+            {
                 places.push((edit.switch, Part::Ports));
             }
             if premises(edit.switch).is_lowered() {
