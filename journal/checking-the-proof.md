@@ -73,8 +73,8 @@ were wrong. All three are mended, and 1.4 million of those steps came after the 
 | `rewrite-sets-what-is-there` | A missed finding. `Graph::move_to` kept the hop of a route that set a field to the last cube's only value | reading |
 | `rewrite-enters-the-fence` | A missed finding. Fenced denies were passed over if the graph's last packet had only changed its VRF | reading |
 
-The generators seem seldom to make a route set a field to a value that filters match. [A script](../experiments/dense-rewrites/dense.py) does little else, on 3 to 6 switches with two
-values for each field. It caught the unmended engine three times in 9,500 steps, and the mended one never in 143,000. `crates/compare` still lacks such a generator.
+The generators seem seldom to make a route set a field to a value that filters match. A script does little else, on 3 to 6 switches with two
+values for each field. It caught the unmended engine three times in 9,500 steps, and the mended one never in 143,000. It is now `hopcheck-compare --dense`.
 Reading `apart.rs` in both crates, `sites.rs`, `leaks.rs`, twin links, `only_narrows` and `merge_those_of_broken_switches` showed no fault.
 
 ## Open

@@ -16,6 +16,8 @@ pub struct Case {
     pub turns: Vec<Turn>,
     /// Where the destinations are cut into ranges, which are dealt to shards.
     pub cuts: Vec<Key>,
+    /// Each bit lowers one of the engine's thresholds, in the set-up that mixes them.
+    pub low_thresholds: u64,
 }
 
 #[derive(Clone)]
@@ -63,6 +65,16 @@ impl Case {
             case.turns.push(Turn { way: Way::Judge, step });
         }
         Ok(Case { network: network.into(), ..case })
+    }
+
+    /// Reads each file of a folder as a whole case, in the order of their names.
+    pub fn read_all(folder: &Path) -> anyhow::Result<Vec<Case>> {
+        let paths = std::fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
+        let mut paths = paths.collect::<anyhow::Result<Vec<_>>>()?;
+        anyhow::ensure!(!paths.is_empty(), "{} has no cases", folder.display());
+        paths.sort();
+        let read = |path| std::fs::read_to_string(path)?.parse();
+        paths.iter().map(|it| read(it).with_context(|| it.display().to_string())).collect()
     }
 
     pub fn write(&self, folder: &Path) -> anyhow::Result<()> {

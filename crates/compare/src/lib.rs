@@ -10,11 +10,14 @@ mod shards;
 mod shrink;
 mod tally;
 mod text;
+mod thresholds;
 mod waves;
 
 pub use case::{Case, Turn, Way, shared_folder};
-pub use random::{Features, random_case};
-pub use run::{Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, low_budget};
+pub use random::{Features, random_case, variation};
+pub use run::{
+    Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, compare_verdicts, low_budget,
+};
 pub use shards::Shards;
 pub use shrink::shrink;
 pub use tally::Tally;
@@ -38,14 +41,31 @@ impl std::fmt::Display for Failure {
 
 /// Compares the cases of these seeds, on all cores. A mismatch is printed at once, and then shrunk.
 pub fn compare_seeds(seeds: Range<u64>, features: Features) -> Result<Tally, Box<Failure>> {
+    compare_cases(seeds, features, |seed| random_case(seed, features))
+}
+
+/// Likewise for variations of some cases, which take turns.
+pub fn compare_variations(
+    seeds: Range<u64>,
+    features: Features,
+    cases: &[Case],
+) -> Result<Tally, Box<Failure>> {
+    compare_cases(seeds, features, |seed| variation(&cases[seed as usize % cases.len()], seed))
+}
+
+fn compare_cases(
+    seeds: Range<u64>,
+    features: Features,
+    make: impl Fn(u64) -> Case + Sync,
+) -> Result<Tally, Box<Failure>> {
     let compare = |case: &Case, seed| match features.verdicts_only {
-        true => run::compare_verdicts(case, seed),
+        true => compare_verdicts(case, seed),
         false if features.low_limits => compare_at_low_limits(case, seed),
         false if features.low_budget => compare_on_a_low_budget(case, seed),
         false => compare(case),
     };
     let outcomes = seeds.into_par_iter().map(|seed| {
-        let case = random_case(seed, features);
+        let case = make(seed);
         compare(&case, seed).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))
     });
     outcomes.try_reduce(Tally::default, |a, b| Ok(a.merge(b))).map_err(|failure| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 /// Makes the `n`th simplification of one kind. `None` if there are no more than `n`.
 type Simplify = fn(&mut Case, usize) -> Option<()>;
 
-const SIMPLIFICATIONS: [Simplify; 14] = [
+const SIMPLIFICATIONS: [Simplify; 15] = [
     |case, n| remove_turns(case, 16 * n, 16),
     |case, n| remove_turns(case, 4 * n, 4),
     |case, n| remove([&mut case.turns], n),
@@ -23,6 +23,7 @@ const SIMPLIFICATIONS: [Simplify; 14] = [
     |case, n| remove([&mut case.cuts], n),
     remove_from_the_network,
     remove_a_next_hop,
+    raise_a_threshold,
 ];
 
 pub fn shrink(mut case: Case, fails: impl Fn(&Case) -> bool) -> Case {
@@ -65,6 +66,12 @@ fn remove<'a, T: 'a>(lists: impl IntoIterator<Item = &'a mut Vec<T>>, mut n: usi
 /// The last turn stays.
 fn remove_turns(case: &mut Case, first: usize, count: usize) -> Option<()> {
     (first + count < case.turns.len()).then(|| drop(case.turns.drain(first..first + count)))
+}
+
+fn raise_a_threshold(case: &mut Case, n: usize) -> Option<()> {
+    let bit = (0..u64::BITS).filter(|bit| case.low_thresholds >> bit & 1 == 1).nth(n)?;
+    case.low_thresholds ^= 1 << bit;
+    Some(())
 }
 
 fn remove_a_change(case: &mut Case, n: usize) -> Option<()> {

@@ -1,7 +1,7 @@
 //! A whole case as text, which is how failures are printed and kept.
 //!
-//! Each line is a word and its JSON. After `network`, `base`, `intent` and `cut` come the turns. Each
-//! opens with `turn` and its way, and has `edit`s, `change`s, and perhaps `intents` with new ones.
+//! Each line is a word and its JSON. After `network`, `base`, `intent`, `cut` and `low` come the turns.
+//! Each opens with `turn` and its way, and has `edit`s, `change`s, and perhaps `intents` with new ones.
 
 use crate::{Case, Turn, Way};
 use anyhow::{Context, anyhow, bail};
@@ -30,6 +30,9 @@ impl fmt::Display for Case {
         self.intents.iter().try_for_each(|it| writeln!(f, "intent {}", Json(network, it)))?;
         for cut in &self.cuts {
             writeln!(f, "cut {}", serde_json::to_string(cut).map_err(|_| fmt::Error)?)?;
+        }
+        if self.low_thresholds != 0 {
+            writeln!(f, "low {}", self.low_thresholds)?;
         }
         for (Turn { way, step }, network) in
             self.turns.iter().zip(&self.networks().unwrap_or_default())
@@ -88,6 +91,7 @@ impl Reader {
             ("base", None) => case.base.push(json::parse_base_line(network, text)?),
             ("intent", None) => case.intents.push(json::parse_held_intent(network, text)?),
             ("cut", None) => case.cuts.push(serde_json::from_str(rest)?),
+            ("low", None) => case.low_thresholds = rest.parse()?,
             ("turn", _) => {
                 let mut ways = [Way::Judge, Way::Apply, Way::DryRun, Way::Audit].into_iter();
                 let way = ways.find(|way| format!("{way:?}") == rest).context("no such way")?;

@@ -1,6 +1,6 @@
 //! Shrunk cases that the engine once got wrong. Each file opens by saying what it shows.
 
-use hopcheck_compare::{Case, Features, compare, random_case};
+use hopcheck_compare::{Case, Features, compare, compare_variations, random_case};
 use std::path::Path;
 
 #[test]
@@ -14,6 +14,16 @@ fn cases_that_once_failed_get_the_same_answers() {
     });
     let failures: String = failures.collect();
     assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn so_do_variations_of_them() {
+    let cases = Case::read_all(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases")).unwrap();
+    let features = Features { verdicts_only: true, ..Features::default() };
+    let tally = compare_variations(0..1500, features, &cases).unwrap_or_else(|it| panic!("{it}"));
+    for name in ["verdicts: safe", "new: loop", "new: black_hole", "new: inconsistent"] {
+        assert!(tally.get(name) > 500, "{name}\n{tally}");
+    }
 }
 
 #[test]

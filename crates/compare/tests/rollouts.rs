@@ -17,6 +17,15 @@ fn jobs_that_are_rolled_out_get_the_checkers_verdicts() {
 }
 
 #[test]
+fn rewrites_into_and_out_of_filters_get_the_checkers_verdicts() {
+    let features = Features { dense: true, verdicts_only: true, ..Features::default() };
+    let tally = compare_seeds(0..300, features).unwrap_or_else(|failure| panic!("{failure}"));
+    for kind in ["loop", "black_hole", "inconsistent"] {
+        assert!(tally.get(&format!("new after a rewrite: {kind}")) > 50, "{kind}\n{tally}");
+    }
+}
+
+#[test]
 fn long_histories_get_the_checkers_verdicts_and_audits() {
     let features = Features { longer: Some(4), no_rewrites: true, ..rollouts() };
     let tally = compare_seeds(0..16, features).unwrap_or_else(|failure| panic!("{failure}"));

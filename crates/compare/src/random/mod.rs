@@ -5,6 +5,7 @@
 //! share of its rules that are drawn blindly (`blind`) instead of by routing (`routed`).
 
 mod blind;
+mod dense;
 mod intents;
 mod kept;
 mod large;
@@ -15,6 +16,8 @@ mod routed;
 mod tenants;
 mod tiers;
 mod topology;
+
+pub use rollouts::variation;
 
 use crate::{Case, Turn, Way};
 use hopcheck_model::{Change, Expect, Key, Kind, Match, Network, Op, Prefix, Seq, Step};
@@ -62,6 +65,9 @@ pub struct Features {
     /// Start from a network that works, and roll out ACLs, flows, detours and the like, change by change
     #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants", "large", "probing"])]
     pub rollouts: bool,
+    /// Use a few switches whose rules set the fields that filters match
+    #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants", "large", "rollouts"])]
+    pub dense: bool,
     /// Take this many times as many steps
     #[arg(long, value_name = "TIMES")]
     pub longer: Option<usize>,
@@ -95,6 +101,7 @@ struct Draw {
     /// Whether it has what `kept` adds.
     is_well_kept: bool,
     has_tiers: bool,
+    is_dense: bool,
     tenants: tenants::Tenants,
     has_few_u_turns: bool,
     /// The address that is handed back and forth.
@@ -114,32 +121,17 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let features = Features { tiers: features.tiers || features.handovers, ..features };
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (intending, editing) = (rng.random_ratio(1, 4), rng.random_ratio(1, 4));
-    let mut draw = Draw {
-        chaos: [0.0, 0.0, 0.03, 0.1, 0.3, 1.0]
-            [rng.random_range(0..if features.probing { 3 } else { 6 })],
-        filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
-        rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
-        has_tiers: features.tiers,
-        tenants: Default::default(),
-        has_few_u_turns: features.few_u_turns,
-        handed_over: None,
-        favoured: Vec::new(),
-        is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
-        rng,
-        network: Network::default(),
-        destinations: Vec::new(),
-        matches: Vec::new(),
-        tables: BTreeMap::new(),
-        repairs: Vec::new(),
-    };
+    let mut draw = Draw::new(rng, seed, features);
     let (intending, editing) = (
         intending && !features.no_intents && !features.tiers,
-        editing && !features.no_edits && !features.tiers && !features.tenants,
+        editing && !features.no_edits && !features.tiers && !features.tenants && !features.dense,
     );
     let mut rollouts = None;
     if features.rollouts {
         draw.rewriting &= features.only_rewrites || seed.is_multiple_of(3);
         rollouts = Some(rollouts::Rollouts::new(&mut draw));
+    } else if features.dense {
+        draw.dense();
     } else if features.large {
         (draw.chaos, draw.has_tiers) = (draw.chaos.min(0.3), draw.chance(0.5));
         draw.rewriting &= features.only_rewrites;
@@ -159,8 +151,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     if features.tenants {
         draw.lay_tenants();
     }
-    let base = draw.tables.iter().map(|(&id, tables)| Change::new(id, Seq(0), tables.to_ops()));
-    let (network, base) = (draw.network.clone().into(), base.collect());
+    let (network, base) = (draw.network.clone().into(), draw.as_base());
     let intents = if intending { draw.intents() } else { Vec::new() };
     let mut turns: Vec<Turn> = Vec::new();
     for _ in 0..features.longer.unwrap_or(1) * if features.large { 60 } else { 30 } {
@@ -171,18 +162,55 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         turns.extend((0..if features.probing { PROBES } else { 0 }).map(|_| draw.probe()));
         turns.push(draw.turn(intending, editing));
     }
-    let mut seqs = BTreeMap::<SwitchId, Seq>::new();
-    for change in turns.iter_mut().flat_map(|turn| &mut turn.step.changes) {
-        change.seq = *seqs.entry(change.switch).and_modify(|it| *it = it.next()).or_insert(Seq(1));
-    }
-    let mut case = Case { network, base, intents, turns, cuts: draw.several(1, 5, Draw::cut) };
+    number_changes(&mut turns);
+    let cuts = draw.several(1, 5, Draw::cut);
+    let mut case = Case { network, base, intents, turns, cuts, low_thresholds: draw.rng.random() };
     if features.marks {
         draw.add_marks(&mut case);
     }
     case
 }
 
+fn number_changes(turns: &mut [Turn]) {
+    let mut seqs = BTreeMap::<SwitchId, Seq>::new();
+    for change in turns.iter_mut().flat_map(|turn| &mut turn.step.changes) {
+        change.seq = *seqs.entry(change.switch).and_modify(|it| *it = it.next()).or_insert(Seq(1));
+    }
+}
+
 impl Draw {
+    fn new(mut rng: ChaCha8Rng, seed: u64, features: Features) -> Self {
+        Self {
+            chaos: [0.0, 0.0, 0.03, 0.1, 0.3, 1.0]
+                [rng.random_range(0..if features.probing { 3 } else { 6 })],
+            filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
+            rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
+            has_tiers: features.tiers,
+            is_dense: features.dense,
+            tenants: Default::default(),
+            has_few_u_turns: features.few_u_turns,
+            handed_over: None,
+            favoured: Vec::new(),
+            is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
+            rng,
+            network: Network::default(),
+            destinations: Vec::new(),
+            matches: Vec::new(),
+            tables: BTreeMap::new(),
+            repairs: Vec::new(),
+        }
+    }
+
+    /// The tables so far.
+    fn as_base(&self) -> Vec<Change> {
+        let line = |(&id, tables): (_, &Tables)| {
+            let mut ops = tables.to_ops();
+            ops.retain(|op| self.fit(std::slice::from_ref(op)));
+            Change::new(id, Seq(0), ops)
+        };
+        self.tables.iter().filter(|it| self.network.has_switch(*it.0)).map(line).collect()
+    }
+
     fn below(&mut self, end: usize) -> usize {
         self.rng.random_range(0..end)
     }
@@ -314,6 +342,7 @@ impl Draw {
             let (switch, most) = (self.switch(), if self.chance(0.15) { 4 } else { 1 });
             let ops = self.several(1, most, |draw| match draw.chance(draw.chaos.max(0.1)) {
                 _ if !draw.tenants.is_empty() && draw.chance(0.35) => draw.tenant_op(switch),
+                _ if draw.is_dense => draw.dense_op(switch),
                 _ if draw.has_tiers => draw.tiers_op(switch),
                 true => draw.blind_op(switch),
                 false => draw.routine_op(switch),

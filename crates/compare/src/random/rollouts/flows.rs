@@ -142,7 +142,7 @@ impl Rollouts {
         for _ in 0..1 + usize::from(is_rival) {
             match draw.below(8) {
                 0 | 1 if !is_rival => return [(switch, vec![delete])].into(),
-                0 | 2 => filter.priority += draw.one_of(&[-5, 1, 5]),
+                0 | 2 => filter.priority = filter.priority.saturating_add(draw.one_of(&[-5, 1, 5])),
                 3 => filter.ports = draw.any_ports(switch),
                 4 => filter.matching.dport = draw.usual_match().dport,
                 5 => filter.matching.dst = draw.usual_match().dst,

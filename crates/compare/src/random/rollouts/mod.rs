@@ -8,12 +8,16 @@ mod acls;
 mod flows;
 mod routes;
 mod shapes;
+mod variations;
+
+pub use variations::variation;
 
 use super::Draw;
 use crate::{Turn, Way};
 use hopcheck_model::{Change, Interval, Masked, Match, Name, Op, Port, PortSet, Seq, Step};
 use hopcheck_model::{SwitchId, Tables};
 use rand::prelude::*;
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 /// How many turns take the place of one of the other generators'.
@@ -79,6 +83,8 @@ pub(super) struct Rollouts {
     delivering: f64,
     /// The share of jobs that are shuffled, and that of changes that are left out.
     sloppiness: f64,
+    /// How many turns of a hundred are dry runs.
+    dry_runs: usize,
     /// Those under way, each with what would take back its changes so far. That of a retreat isn't kept.
     open: Vec<(Job, Option<Job>)>,
     retreats: Vec<Job>,
@@ -100,6 +106,7 @@ impl Rollouts {
             grouping: draw.one_of(&[0.0, 0.3, 0.9]),
             delivering: draw.one_of(&[0.0, 0.0, 0.1, 0.6]),
             sloppiness: draw.one_of(&[0.0, 0.05, 0.2]),
+            dry_runs: 40,
             ..Self::default()
         };
         own.lay_routes(draw);
@@ -134,10 +141,10 @@ impl Rollouts {
     }
 
     pub(super) fn turn(&mut self, draw: &mut Draw, editing: bool) -> Turn {
-        let way = match draw.below(100) {
-            0..40 => Way::DryRun,
-            40 => Way::Audit,
-            _ => Way::Judge,
+        let way = match draw.below(100).cmp(&self.dry_runs) {
+            Ordering::Less => Way::DryRun,
+            Ordering::Equal => Way::Audit,
+            Ordering::Greater => Way::Judge,
         };
         let kept = (way == Way::DryRun)
             .then(|| (draw.network.clone(), draw.tables.clone(), draw.destinations.clone()));
@@ -235,7 +242,7 @@ fn carry_out(draw: &mut Draw, (switch, ops): &(SwitchId, Vec<Op>)) -> (SwitchId,
 
 impl Draw {
     /// Each link's port, with the switch and the port at its far end.
-    fn links(&self, switch: SwitchId) -> Vec<(Name, SwitchId, Name)> {
+    pub(super) fn links(&self, switch: SwitchId) -> Vec<(Name, SwitchId, Name)> {
         let ports = self.network.switch(switch).ports.iter();
         let links = ports.filter_map(|(name, port)| match port {
             Port::Link { peer, peer_port } => Some((name.clone(), *peer, peer_port.clone())),
@@ -244,7 +251,7 @@ impl Draw {
         links.collect()
     }
 
-    fn edge_ports(&self, switch: SwitchId) -> PortSet {
+    pub(super) fn edge_ports(&self, switch: SwitchId) -> PortSet {
         self.network.switch(switch).edge_ports().collect()
     }
 

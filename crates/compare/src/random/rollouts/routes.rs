@@ -45,7 +45,7 @@ impl Draw {
         first.into_iter().chain(self.several(more, more, other)).collect()
     }
 
-    pub(super) fn some_of(&mut self, ports: &[Name]) -> PortSet {
+    pub(in crate::random) fn some_of(&mut self, ports: &[Name]) -> PortSet {
         let count = 1 + self.below(ports.len().max(1));
         ports.choose_multiple(&mut self.rng, count).collect()
     }
