@@ -57,6 +57,9 @@ pub trait Tables {
     fn overlook_blind(&mut self) -> bool;
 }
 
+/// A change to more classes is taken to stir, unless the proof shows that it doesn't.
+const MOST_WALKED_CLASSES: usize = 16;
+
 /// An engine that stays as the moves leave it.
 pub struct Local<'a> {
     engine: &'a mut Engine,
@@ -112,8 +115,17 @@ impl<'a> Local<'a> {
                 _ => Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() },
             },
         };
-        self.engine.apply(&undo);
-        (judgement, stirs.is_none() || stirs != self.engine.stirs())
+        let is_proved_idle = stirs == self.engine.stirs();
+        // The proof can't tell beside a loss, and a round is the smaller for each change in doubt.
+        let is_plain =
+            step.ops().all(|(_, op)| op.route().is_some()) && !self.engine.has_rewrites();
+        let is_idle = if !is_proved_idle && is_plain && passes(&judgement) {
+            self.engine.apply_and_is_idle(&undo, MOST_WALKED_CLASSES)
+        } else {
+            self.engine.apply(&undo);
+            is_proved_idle
+        };
+        (judgement, stirs.is_none() || !is_idle)
     }
 }
 

@@ -34,15 +34,16 @@ impl Engine {
     }
 
     /// Applies a step that only changes tables, and says whether it is idle for the headers that no rule
-    /// rewrites. It goes through every
-    /// class with the exact core, so it is for checking what [`Engine::stirs`] says.
-    pub fn apply_and_is_idle(&mut self, step: &Step) -> bool {
+    /// rewrites. It is exact where [`Engine::stirs`] may err, but walks each class, and says no if the
+    /// step touches more than so many.
+    pub fn apply_and_is_idle(&mut self, step: &Step, most_classes: usize) -> bool {
         self.across(step, |plane, walker| {
             let areas = areas(plane);
-            let classes = areas.iter().flat_map(|area| area.classes(plane));
-            classes
-                .filter(|class| !plane.rewrites.meets(class.dest))
-                .all(|class| is_idle(walker, &class))
+            let classes = || areas.iter().flat_map(|area| area.classes(plane));
+            classes().nth(most_classes).is_none()
+                && classes()
+                    .filter(|class| !plane.rewrites.meets(class.dest))
+                    .all(|class| is_idle(walker, &class) && !walker.has_given_up())
         })
     }
 }

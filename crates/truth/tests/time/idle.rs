@@ -21,7 +21,7 @@ fn idle_steps(seed: u64) -> usize {
         let stirs = quick.stirs();
         let is_idle = quick.judge(step).is_safe() && quick.stirs() == stirs;
         assert!(
-            exact.apply_and_is_idle(step) || !is_idle,
+            exact.apply_and_is_idle(step, usize::MAX) || !is_idle,
             "seed {seed}: {:?}",
             step.changes[0].ops
         );
