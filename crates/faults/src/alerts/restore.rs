@@ -5,7 +5,7 @@
 
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Kind, Match, Position, Waiver};
+use hopcheck_model::{Kind, Match, Position};
 use serde::{Deserialize, Serialize};
 
 use super::alert::Witnessed;
@@ -107,8 +107,8 @@ impl Outbox {
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that
     /// can't be asked then gets every group whole.
     pub(super) fn follow_resync(&mut self, situation: &Situation, led_ms: u64) {
-        let Situation { paging, waivers, placed, after_ms, now_ms, .. } = *situation;
-        self.end_waived_losses(waivers, now_ms);
+        let Situation { paging, placed, after_ms, now_ms, .. } = *situation;
+        self.end_waived_losses(situation);
         let Some(resync) = &mut self.resync else { return };
         resync.may_post |= led_ms + after_ms.min(MOST_SILENCE_MS) <= now_ms;
         if awaits_a_resync(situation.blind_spots) {
@@ -136,13 +136,16 @@ impl Outbox {
     }
 
     /// Nothing can show that an alert is over if its destinations aren't all known, so a waiver ends it.
-    fn end_waived_losses(&mut self, waivers: &[Waiver], now_ms: u64) {
+    fn end_waived_losses(&mut self, &Situation { waivers, network, now_ms, .. }: &Situation) {
         let is_waived = |entry: &Entry| {
-            let first =
-                entry.alert.loss.iter().flat_map(|it| it.prefixes.values()).flatten().next();
-            let own = Match { dst: first.map(|&it| it.into()), ..Match::ANY };
+            let mut all = entry.alert.loss.iter().flat_map(|it| &it.prefixes);
+            let first = all.find_map(|(vrf, prefixes)| {
+                // A VRF that the restored log lacks is covered only by a waiver for all VRFs.
+                let vrf = network.and_then(|it| it.past_vrf_id(vrf));
+                Some(Match { vrf, dst: Some((*prefixes.first()?).into()), ..Match::ANY })
+            });
             let mut waived = waivers.iter().filter(|it| it.expect.kind == Kind::BlackHole);
-            waived.any(|it| it.expect.matching.overlaps(&own))
+            first.is_some_and(|first| waived.any(|it| it.expect.matching.covers(&first)))
         };
         let ended = self.alerts.extract_if(.., |_, it| it.is_cut_short() && is_waived(it));
         for (_, Entry { alert, .. }) in ended {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hopcheck_cluster::message::BlindSpot;
 use hopcheck_cluster::{Standing, UnmodelledIndex};
-use hopcheck_model::{Match, Position, Waiver};
+use hopcheck_model::{Match, Network, Position, Waiver};
 
 use super::Alert;
 use crate::pages::Paging;
@@ -21,6 +21,7 @@ const SHOWN_DESTINATIONS: usize = 8;
 /// All that alerts follow from.
 pub struct Situation<'a> {
     pub paging: &'a Paging,
+    pub network: Option<&'a Network>,
     /// Since when a sweep has been wanted, if one is.
     pub unswept_ms: Option<u64>,
     /// It only names the change that mended a fault.

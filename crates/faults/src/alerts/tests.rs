@@ -14,6 +14,7 @@ fn update(
 ) {
     outbox.update(&Situation {
         paging,
+        network: None,
         unswept_ms,
         register: &Register::default(),
         waivers: &[],

@@ -209,6 +209,7 @@ impl Leader {
         self.outbox.handle_settings(&[URL.into()], now_ms);
         self.outbox.update(&Situation {
             paging: &self.pages.paging(&ledger.head()),
+            network: head.setup.as_ref().map(|it| &*it.network),
             unswept_ms: None,
             register: &self.tracker.register,
             waivers,

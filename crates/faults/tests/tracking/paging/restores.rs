@@ -1,5 +1,6 @@
 //! A prefix that is newer than the backup goes on paging after a restore.
 
+use hopcheck_model::{Expect, Interval, Kind, Match, VrfId};
 use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
@@ -206,6 +207,16 @@ fn mend_all_but(left: usize, count: usize) -> usize {
 }
 
 fn mend_all_after(restore: fn(&mut Leader, Leader, u64), left: usize, count: usize) -> usize {
+    let (mut scene, all) = restore_a_large_loss(restore, count);
+    all.iter().filter(|it| **it != all[left]).for_each(|it| deliver(&mut scene, it));
+    scene.settle()
+}
+
+/// Also returns the lost prefixes.
+fn restore_a_large_loss(
+    restore: fn(&mut Leader, Leader, u64),
+    count: usize,
+) -> (Scene, Vec<String>) {
     let subnet = |it: usize| format!("10.{}.{}.0/24", 9 + it / 128, 2 * (it % 128));
     let all = Vec::from_iter((0..count).map(subnet));
     let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
@@ -218,8 +229,7 @@ fn mend_all_after(restore: fn(&mut Leader, Leader, u64), left: usize, count: usi
     restore(&mut scene.leader, lost.leader, scene.now_ms);
     scene.settle();
     assert_eq!(scene.settle(), 1);
-    all.iter().filter(|it| **it != all[left]).for_each(|it| deliver(&mut scene, it));
-    scene.settle()
+    (scene, all)
 }
 
 #[test]
@@ -279,4 +289,23 @@ fn all_of_a_large_change_is_followed_if_only_an_alertmanager_has_its_alert() {
     assert_eq!(mend_all_after(by_an_alertmanager, 64, 65), 1);
     let left = mend_all_after(by_an_alertmanager, 319, 320);
     assert_eq!(left, 1, "it is past what the annotation holds");
+}
+
+#[test]
+fn an_alert_that_was_cut_short_ends_only_by_a_waiver_for_all_of_its_first_prefix() {
+    let (mut scene, all) = restore_a_large_loss(Leader::restore_by_an_alertmanager, 1100);
+    for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+        let routes = all.iter().map(|it| route(it, json!({"ports": [port]})));
+        scene.world.submit(switch, routes.collect());
+    }
+    let first = Match::route(VrfId(0), NEW.parse().unwrap());
+    for (matching, firing) in [
+        (Match { vrf: Some(VrfId(1)), ..first }, 1),
+        (Match { dport: Interval::only(80), ..first }, 1),
+        (Match::route(VrfId(0), "10.9.0.0/25".parse().unwrap()), 1),
+        (first, 0),
+    ] {
+        scene.world.waive(Expect { kind: Kind::BlackHole, matching, intent: None }, scene.now_ms);
+        assert_eq!(scene.settle(), firing, "{matching:?}");
+    }
 }

@@ -127,6 +127,7 @@ impl Sender {
             let unmodelled = delivery.unmodelled.borrow().clone();
             self.outbox.update(&Situation {
                 paging: &paging,
+                network: serving.node.ledger.head().setup.as_ref().map(|it| &*it.network),
                 unswept_ms: pager
                     .unswept_for()
                     .map(|it| now_ms.saturating_sub(it.as_millis() as u64)),
