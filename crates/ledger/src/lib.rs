@@ -42,6 +42,7 @@ use hopcheck_model::rules;
 pub use late::StepNotice;
 pub use ledger::{HeldHistory, Ledger, Usage};
 pub use machine::LedgerMachine;
+pub use manifest::head_of_snapshot;
 pub use placings::Placement;
 pub use record::Record;
 pub use rules::Rules;

@@ -61,6 +61,12 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
     }
 }
 
+/// Reads only the head of a snapshot, which then has no `setup`.
+pub fn head_of_snapshot(snapshot: &Path) -> Result<Head, Error> {
+    let Manifest { head, .. } = FileReader::open(&snapshot.join(FILE_NAME))?.read_root()?;
+    Ok(head)
+}
+
 /// Reads a snapshot, and links its files into the store. No history is replayed. Also says whether
 /// the snapshot is too old to tell if the network has a tunnel end.
 pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<(State, bool), Error> {

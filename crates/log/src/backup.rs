@@ -39,10 +39,15 @@ pub(crate) fn open(
 }
 
 /// Describes the cluster that a backup was taken of, if its name or its log nodes' addresses are
-/// not those in `config`.
-pub fn other_origin(backup: &Path, config: &Config) -> Result<Option<String>, LogError> {
+/// not those in `config`. For a backup that has no name, `name_in` looks among the machine's files.
+pub fn other_origin(
+    backup: &Path,
+    config: &Config,
+    name_in: impl FnOnce(&Path) -> Option<String>,
+) -> Result<Option<String>, LogError> {
     let (_, manifest) = open(backup, Manifest::read)?;
     let name = fs::read_to_string(backup.join(CLUSTER)).ok();
+    let name = name.or_else(|| name_in(&backup.join("files")));
     if let Some(name) = name.as_deref().map(str::trim).filter(|it| *it != config.cluster) {
         return Ok(Some(format!("the cluster {name:?}")));
     }

@@ -7,5 +7,7 @@ mod log_node;
 mod process;
 mod verifier;
 
-pub use log_node::{Kept, drill_mark, kept_by, lost_lines, run_log, run_log_with};
+pub use log_node::{
+    Kept, cluster_named_in, drill_mark, kept_by, lost_lines, run_log, run_log_with,
+};
 pub use verifier::{retire, run_verifier};

@@ -174,6 +174,22 @@ fn backups_of_earlier_releases_are_restored_whole() {
 }
 
 #[test]
+fn a_backup_of_0_6_0_is_not_restored_unasked_under_another_cluster_name() {
+    let dir = tempfile::tempdir().unwrap();
+    tar(&["-xz"], &archives().join("0.6.0.tar.gz"), dir.path());
+    // With no such node, it stops before it asks at the file's ports, which may be another test's.
+    let restore = ["log", "restore", CONFIG, BACKUP, "--name=nobody"];
+    let refusal = || Run::new(dir.path(), &restore, "").exits(2).stderr;
+    assert!(refusal().contains("nobody"), "{}", refusal());
+
+    let file = dir.path().join("cluster/cluster.toml");
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    let name = std::mem::replace(&mut config.cluster, "practice".into());
+    config.save(&file).unwrap();
+    assert!(refusal().contains(&format!("the backup is of the cluster {name:?}")), "{}", refusal());
+}
+
+#[test]
 #[ignore = "run once for a release that changes what is stored"]
 fn write_archive() {
     let name = std::env::var("HOPCHECK_ARCHIVE").unwrap_or(env!("CARGO_PKG_VERSION").into());

@@ -1,9 +1,12 @@
 //! What each restore or recovery of the log kept and lost, and the halt of a log that was rolled back.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use hopcheck_cluster::BlindSpots;
 use hopcheck_cluster::message::{Ancestry, Restore};
-use hopcheck_ledger::{Entry, Error, Ledger};
+use hopcheck_faults::stored;
+use hopcheck_ledger::{Entry, Error, Ledger, head_of_snapshot};
 use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Position;
 use hopcheck_uplink::{LastStep, Reached};
@@ -21,6 +24,13 @@ const FORMAT_VERSION: u8 = 1;
 /// The entry that makes a restored log a drill, or the real one again.
 pub fn drill_mark(is_drill: bool) -> Bytes {
     Entry::value(DRILL, FORMAT_VERSION, &is_drill).encode()
+}
+
+/// The cluster that a snapshot of release 0.6.0 is of. That release kept the name in its outbox.
+pub fn cluster_named_in(snapshot: &Path) -> Option<String> {
+    let head = head_of_snapshot(snapshot).ok()?;
+    let outbox: serde_json::Value = stored::decode(head.blobs.get("outbox")?)?;
+    outbox["home"]["cluster"].as_str().map(Into::into)
 }
 
 /// A drill must not speak for the cluster that it is a copy of.

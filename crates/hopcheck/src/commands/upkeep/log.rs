@@ -230,7 +230,8 @@ impl Source {
         printer: &mut Printer,
     ) -> anyhow::Result<()> {
         let mark = (drill || take_over).then(|| hopcheck_node::drill_mark(drill));
-        let origin = hopcheck_log::other_origin(&backup, &Config::load(&self.config)?)?;
+        let config = Config::load(&self.config)?;
+        let origin = hopcheck_log::other_origin(&backup, &config, hopcheck_node::cluster_named_in)?;
         if let Some(origin) = origin.filter(|_| mark.is_none()) {
             bail!(
                 "nothing was changed, because the backup is of {origin}, unlike the cluster file. \
