@@ -33,9 +33,9 @@ L104 had never been reproduced. A test now does on 0.6.0: a gateway that has fol
 
 ## What is left
 
-- An old disk that never learned of the halt has no mark, and can still overwrite current ones. See "Marking the disks", below.
+- Two narrow forks don't show. See "Comparing the logs", below.
 - Machines with the old file that reach only each other are a whole cluster. Nothing that they can hear tells them otherwise.
-- A backup of 0.6.0 doesn't have its cluster's name, so only its addresses are compared.
+- A backup of 0.5.0 or earlier doesn't have its cluster's name, so only its addresses are compared. 0.6.0's was thought not to, but has it in the alerts' outbox.
 
 ## The test
 
@@ -87,7 +87,32 @@ No rule of Raft is loosened. A node only declines messages, which a network may 
 | Setting the data aside before a log is cut back | Ordinary failovers cut logs too, and the two branches may give one id to different entries, so that nothing is cut |
 | Taking a marked node out of Raft | The last follower would never learn that the halt was committed, and stay unmarked. For the same reason, a stream of appends that is open outlasts the mark |
 
-What is left: a node that was down or cut off at the halt, or stopped before it had applied it, stays unmarked. If it had followed the rolled-back log into later terms, its disk can still overwrite current ones.
-So can any old disk before the halt. The refusal of Raft requests, which matters if a marked node is left running, has no test of its own, and the simulation has no halt.
+A node that was down or cut off at the halt, or stopped before it had applied it, stays unmarked. That is the next section's subject.
+The refusal of Raft requests, which matters if a marked node is left running, has no test of its own, and the simulation has no halt.
 
 One wrong guess: a marked node first said "rolled back" whenever it waited, even for silent peers. It now does only beside a disk of the other kind.
+
+## Comparing the logs
+
+An unmarked disk that had followed the rolled-back log into later terms still overwrote the current ones. The invariant is now that **a node works with no peer whose log contradicts its own**, halt or no halt.
+Each node stores the last entry that it knows its own leader to have committed. Reports, and the first of each stream of Raft requests, carry that and the last entry of each leader, with a hash (`fork`).
+A log of a later leader that lacks a committed entry is a fork, and so are two entries under one id. Forked disks count as lost to each other, as marked and unmarked ones do.
+
+| instead of | why not |
+|---|---|
+| Only refusing to cut committed entries | The old disk has by then become the floor, so the current majority can't elect one of its own. And entries under one id are never cut |
+| Storing every commit | An earlier leader's entry may be committed by a later one, and a healthy log of a leader in between lack it |
+| Syncing the commit before the acknowledgement | A second sync for every change. The note shares the next write, or is written alone after 10 ms |
+| Dropping the mark | A comparison can't say which side is current. The mark can, and covers disks that 0.6.0 wrote |
+
+What is left, for an unmarked disk only. It may have run on so far that it has purged the entry at which the current disks end, which takes 64 MiB of entries by default, or 256 elections.
+Or the current disks may have no note of any commit since the copy: they stopped within moments of the first one, or 0.6.0 wrote them.
+
+## The recorder's G11 and G12
+
+Three runs on 0.6.0 broke G11 three times and G12 twice. In each, the product did what its manual says, and the recorder's model is older than that.
+
+| check | the cases | the manual |
+|---|---|---|
+| G12 compares a rule's value now with its value after the change | A later change had written the rule, which had the same value again | Such a rule stays as it is |
+| G11 never counts later lines of the same submission | Another submission had replaced part of that later line | It then counts |

@@ -5,7 +5,7 @@
 //! - the disk: `store` (votes and entries), `snapshot`, `backup`, `scrub`, `relief` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` (disks of another log),
-//!   `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
+//!   `fork` (disks that were rolled back), `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
 //! An entry is acknowledged only when a quorum has synced it, and stays in the log through any
@@ -17,6 +17,7 @@ mod applier;
 mod backup;
 mod error;
 mod folder;
+mod fork;
 mod handle;
 mod history;
 mod host;

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
 use crate::addresses::{Addresses, Answered, Dispute};
+use crate::fork::Outline;
 use crate::handle::Shared;
 use crate::history::Branch;
 use crate::host::SharedHost;
@@ -152,6 +153,26 @@ impl Replica {
         Some(Branch { history: self.history()?, is_rolled_back: self.is_rolled_back() })
     }
 
+    pub fn outline(&self) -> Outline {
+        Outline::of(&self.store.contents())
+    }
+
+    pub fn contradicts(&self, theirs: &Outline) -> bool {
+        theirs.contradicts(&self.store.contents())
+    }
+
+    /// Whether this peer's last report showed that its log and this node's have forked.
+    pub fn has_forked_from(&self, id: NodeId) -> bool {
+        self.reports.borrow().get(&id).is_some_and(|(_, report)| report.is_forked)
+    }
+
+    /// Its report to a peer with this log.
+    pub fn report_to(&self, theirs: &Outline) -> Report {
+        // The outline is taken last, so that it has every entry that the rest speaks of.
+        let own = self.report();
+        Report { outline: self.outline(), is_forked: self.contradicts(theirs), ..own }
+    }
+
     pub fn report(&self) -> Report {
         let (contents, synced) = (self.store.contents(), self.store.synced());
         let members = self.members_in(&contents);
@@ -172,6 +193,8 @@ impl Replica {
             addresses: self.addresses(members.as_ref()),
             members,
             condition: synced.head.condition,
+            outline: Outline::default(),
+            is_forked: false,
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
             has_disk_trouble: self.disk_trouble().is_some(),
@@ -191,7 +214,8 @@ impl Replica {
         }
         let (branch, reports) = (self.branch(), self.reports.borrow());
         let (_, report) = reports.get(&id).filter(|(at, _)| self.is_recent(*at))?;
-        Some(Report { caught_up: report.caught_up && report.branch() == branch, ..report.clone() })
+        let is_on_branch = report.branch() == branch && !report.is_forked;
+        Some(Report { caught_up: report.caught_up && is_on_branch, ..report.clone() })
     }
 
     /// What this node has to go by, to take part in the log.

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::applier::Handed;
 use crate::host::{Lane, is_disk_full};
 use crate::members::set_members;
-use crate::raft::{Raft, Types, Vote};
+use crate::raft::{Raft, Types, Vote, node_id};
 use crate::replica::Replica;
 use crate::snapshot::{Manifest, Snapshot};
 use crate::votes::{pre_vote, refusal, store_term};
@@ -35,10 +35,11 @@ pub(crate) async fn serve(
         let request = link.receiver.recv().await?;
         let raft = started.borrow().clone();
         match (request, raft) {
-            (Request::Report, _) => link.sender.feed(&Reply::Ok(replica.report())),
-            (Request::RaiseTerm(least), _) => {
-                _ = timeout(RAISING, store_term(&replica, &started, least)).await;
-                link.sender.feed(&Reply::Ok(replica.report()));
+            (Request::Report(theirs, least_term), _) => {
+                if let Some(least) = least_term {
+                    _ = timeout(RAISING, store_term(&replica, &started, least)).await;
+                }
+                link.sender.feed(&Reply::Ok(replica.report_to(&theirs)));
             }
             (Request::Status, _) => link.sender.feed(&Reply::Ok(&*replica.shared.status.lock())),
             (Request::Entries(history, after), _) => {
@@ -48,7 +49,15 @@ pub(crate) async fn serve(
             (Request::Raft(branch, ..), _) if Some(branch) != replica.branch() => {
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherHistory));
             }
-            (Request::Raft(_, theirs, _), _) if replica.dispute(&link.peer, &theirs).is_some() => {
+            (Request::Raft(_, theirs, _), _)
+                if replica.contradicts(&theirs.outline)
+                    || replica.has_forked_from(node_id(&link.peer)) =>
+            {
+                link.sender.feed(&Reply::<()>::Err(Declined::Forked));
+            }
+            (Request::Raft(_, theirs, _), _)
+                if replica.dispute(&link.peer, &theirs.addresses).is_some() =>
+            {
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherAddresses));
             }
             (Request::Raft(branch, _, RaftRequest::Append(first)), Some(raft)) => {
@@ -118,7 +127,7 @@ async fn append_all(
             }
             request = link.receiver.recv() => match request? {
                 Request::Raft(of, theirs, RaftRequest::Append(next))
-                    if of.history == history && replica.dispute(&link.peer, &theirs).is_none() =>
+                    if of.history == history && replica.dispute(&link.peer, &theirs.addresses).is_none() =>
                 {
                     waiting.push_back(append(next));
                 }

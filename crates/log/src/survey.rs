@@ -67,9 +67,10 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infal
     let mut was_reachable = false;
     loop {
         let least_term = replica.least_term.lock().filter(|_| !replica.is_caught_up());
-        let request = least_term.map_or(Request::Report, Request::RaiseTerm);
+        let request = Request::Report(replica.outline(), least_term);
         match peer.ask::<Report>(request).await.inspect_err(|_| replica.spares.forget(&name)) {
-            Ok(report) => {
+            Ok(mut report) => {
+                report.is_forked |= replica.contradicts(&report.outline);
                 was_reachable = true;
                 if let Some(own) = report.addresses.0.get(&id).map(|it| it.address()) {
                     replica.answered.lock().insert(id, (address.clone(), own.clone()));

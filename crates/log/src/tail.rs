@@ -24,6 +24,7 @@ pub(crate) async fn copy(
     let mut reports = replica.heard().reports;
     let is_rolled_back = replica.is_rolled_back();
     reports.retain(|_, it| it.held() == Some(history) && it.is_rolled_back() == is_rolled_back);
+    reports.retain(|_, it| !it.is_forked);
     let own_last = reports.remove(&replica.id).and_then(|own| own.last);
     let has_leader = reports.iter().any(|(id, report)| report.leads(*id));
     let holder = reports.iter().find(|(_, report)| report.promised == floor);

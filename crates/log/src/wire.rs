@@ -8,6 +8,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
+use crate::fork::Outline;
 use crate::history::Branch;
 use crate::raft::{Entry, LogId, Members, NodeId, Types, Vote};
 use crate::snapshot::Manifest;
@@ -16,13 +17,10 @@ use crate::{Condition, History};
 /// Each is answered with a [`Reply`] of the type named.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// [`Report`].
-    Report,
-    /// [`Report`], made after an attempt to store that term.
-    RaiseTerm(LeastTerm),
-    /// Declined by a node of another branch, or one that has a member at another address. Of a
-    /// stream of appends, only the first has the addresses.
-    Raft(Branch, Addresses, RaftRequest),
+    /// [`Report`], for a node with this log. If there is a term, it follows an attempt to store that.
+    Report(Outline, Option<LeastTerm>),
+    /// Declined by a node of another branch, or one that has a member at another address.
+    Raft(Branch, Introduction, RaftRequest),
     /// `Vec<Entry>`: some of those that follow this one.
     Entries(History, LogId),
     /// [`crate::LogStatus`].
@@ -31,6 +29,13 @@ pub(crate) enum Request {
     Backup,
     /// `()`, once the voters are exactly these.
     SetMembers(Members),
+}
+
+/// What a node checks before its Raft hears the sender. It is empty after the first of a stream.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub addresses: Addresses,
+    pub outline: Box<Outline>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +67,8 @@ pub(crate) enum Declined {
     Rejoining,
     #[error("its disk holds another log")]
     OtherHistory,
+    #[error("its disk contradicts this one")]
+    Forked,
     #[error("it has a log node at another address")]
     OtherAddresses,
     #[error("it doesn't lead the log")]
@@ -152,6 +159,10 @@ pub(crate) struct Report {
     pub members: Option<Members>,
     pub addresses: Addresses,
     pub condition: Condition,
+    /// Empty in a node's report to itself.
+    pub outline: Outline,
+    /// Whether its log and that of the node which asked contradict each other.
+    pub is_forked: bool,
     pub caught_up: bool,
     /// Whether it has applied all that it knew, a moment ago, to be committed by a live leader.
     pub is_current: bool,

@@ -16,8 +16,9 @@
 //! whose disk is of another [`History`] counts as one whose disk is lost. One that has a member at
 //! another address counts as silent, since it may be in a quorum with another process of that name.
 //!
-//! Disks that are marked as rolled back and disks that aren't count as lost to each other. So only a
-//! majority of one kind goes on, and the others wait with their data untouched.
+//! Disks that are marked as rolled back and disks that aren't count as lost to each other, and so do
+//! two that have [forked](crate::fork). So only a majority of one kind goes on, and the others wait
+//! with their data untouched.
 //!
 //! If the cluster file names a history, the node takes part in no other. It gives up its own only
 //! for a later one, so an out-of-date file erases nothing.
@@ -187,7 +188,9 @@ impl Heard {
     fn join(&self, history: History) -> Step {
         let is_rolled_back = self.reports[&self.me].is_rolled_back();
         let mut on_branch = self.reports.clone();
-        on_branch.retain(|_, it| it.branch() == Some(Branch { history, is_rolled_back }));
+        on_branch.retain(|_, it| {
+            !it.is_forked && it.branch() == Some(Branch { history, is_rolled_back })
+        });
         let informed = if on_branch.is_empty() { &self.reports } else { &on_branch };
         let members = latest_members(informed, Some(history), &self.listed);
         let ours = |id| on_branch.get(&id);
@@ -236,9 +239,12 @@ impl Heard {
         if is_unheard || members.any_majority(is_unknown) && (has_silent || !is_chosen) {
             let marked =
                 members.names(|id| self.reports.get(&id).is_some_and(Report::is_rolled_back));
-            let is_forked = self.reports.values().any(|it| it.is_rolled_back() != is_rolled_back);
+            let marks_differ =
+                self.reports.values().any(|it| it.is_rolled_back() != is_rolled_back);
+            let forked = members.names(|id| self.reports.get(&id).is_some_and(|it| it.is_forked));
             return Step::Wait(match (is_divided, has_silent) {
-                (false, _) if is_forked => Obstacle::RolledBack(marked),
+                (false, _) if marks_differ => Obstacle::RolledBack(marked),
+                (false, _) if !forked.is_empty() => Obstacle::Forked(forked),
                 (true, _) => Obstacle::Divided(holders),
                 (false, true) => Obstacle::Silent(members.names(is_silent)),
                 (false, false) => Obstacle::Lost(members.names(is_unknown)),

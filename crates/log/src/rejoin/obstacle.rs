@@ -18,6 +18,8 @@ pub(crate) enum Obstacle {
     Lost(Vec<String>),
     /// These are marked as rolled back, and too few disks are of this one's kind.
     RolledBack(Vec<String>),
+    /// These have logs that contradict this one's, and too few disks agree with it.
+    Forked(Vec<String>),
     /// The disks hold several histories, and none has enough of them.
     Divided(BTreeMap<History, Vec<String>>),
     /// This peer's cluster file names a history that is later than this node's file and disk.
@@ -69,6 +71,14 @@ impl fmt::Display for Obstacle {
                 "the data of {} was rolled back, and lacks acknowledged changes; nothing has been \
                  erased. Stop each such node, give it its current disk or an empty one, and start \
                  it again. If most current disks are gone, see `hopcheck log recover --help`",
+                names.join(" and ")
+            ),
+            Obstacle::Forked(names) => write!(
+                f,
+                "this disk contradicts the data of {}, so one side is an old copy that has run on \
+                 by itself; nothing has been erased. Stop each node that has an old copy, give it \
+                 its current disk or an empty one, and start it again. If most current disks are \
+                 gone, see `hopcheck log recover --help`",
                 names.join(" and ")
             ),
             Obstacle::Divided(holders) => {

@@ -51,6 +51,8 @@ pub(crate) enum Record {
     Seal,
     /// All that follows is of this history.
     History(History),
+    /// See [`Contents::committed`].
+    Committed(LogId),
 }
 
 impl Head {
@@ -60,7 +62,7 @@ impl Head {
             Record::Purge(id) => self.purged = self.purged.max(Some(*id)),
             Record::Condition(condition) => self.condition = *condition,
             Record::History(history) => self.history = Some(*history),
-            Record::Entry(_) | Record::Truncate(_) | Record::Seal => {}
+            Record::Entry(_) | Record::Truncate(_) | Record::Seal | Record::Committed(_) => {}
         }
     }
 }
@@ -71,6 +73,9 @@ pub(crate) struct Contents {
     pub head: Head,
     pub entries: BTreeMap<u64, Entry>,
     pub weight_bytes: u64,
+    /// The last entry of this history that its own leader is known to have committed. So every later
+    /// leader has it, which isn't so of an earlier leader's entry that is committed along with it.
+    pub committed: Option<LogId>,
     /// Every index that has held members. Some may since have been dropped or reused.
     members_at: BTreeSet<u64>,
 }
@@ -78,6 +83,11 @@ pub(crate) struct Contents {
 impl Contents {
     /// Returns the entries that the record drops, since freeing many of them takes a while.
     pub fn apply(&mut self, record: &Record) -> BTreeMap<u64, Entry> {
+        match record {
+            Record::Committed(id) => self.committed = Some(*id),
+            Record::History(new) if self.head.history != Some(*new) => self.committed = None,
+            _ => {}
+        }
         self.head.apply(record);
         let dropped = match record {
             Record::Entry(entry) => {
@@ -93,9 +103,11 @@ impl Contents {
                 let kept = self.entries.split_off(&(id.index + 1));
                 std::mem::replace(&mut self.entries, kept)
             }
-            Record::Vote(_) | Record::Condition(_) | Record::Seal | Record::History(_) => {
-                BTreeMap::new()
-            }
+            Record::Vote(_)
+            | Record::Condition(_)
+            | Record::Seal
+            | Record::History(_)
+            | Record::Committed(_) => BTreeMap::new(),
         };
         self.weight_bytes -= dropped.values().map(Entry::weight_bytes).sum::<u64>();
         dropped

@@ -156,6 +156,15 @@ impl RaftLogStorage<Types> for Store {
         self.write(vec![Record::Vote(*vote)]).await
     }
 
+    /// Not waited for, nor given back to Raft at a start. It only serves to show a fork.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let leader = self.contents().head.vote.map(|vote| vote.leader_id);
+        if let Some(id) = committed.filter(|id| Some(id.leader_id) == leader) {
+            self.submit(vec![Record::Committed(id)], || {});
+        }
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = EntryOf<Types>> + Send,

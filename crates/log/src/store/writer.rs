@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::contents::Record;
 use super::segments::{Segment, Segments};
@@ -22,6 +22,9 @@ const WRITE_BYTES: u64 = 8 << 20;
 /// No working disk takes this long over one write.
 const STALL: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
+/// How long a note of what is committed waits to share the next write. Under load, a sync of its own
+/// would hold up entries.
+const LINGER: Duration = Duration::from_millis(10);
 /// Zeroing doubles the bytes written. It pays for small writes, not for a bulk load.
 const BULK_FILL: Duration = Duration::from_millis(250);
 
@@ -67,6 +70,10 @@ impl Writer {
                 records.extend(submission.records);
                 callbacks.push(submission.durable);
                 next = if bytes < WRITE_BYTES { queue.try_recv().ok() } else { None };
+                let is_note = |record: &Record| matches!(record, Record::Committed(_));
+                if next.is_none() && !records.is_empty() && records.iter().all(is_note) {
+                    next = timeout(LINGER, queue.recv()).await.ok().flatten();
+                }
             }
             let records: Arc<[Record]> = records.into();
             self.persist(|| {

@@ -110,13 +110,23 @@ fn a_log_whose_disks_were_all_rolled_back_stops_until_it_is_recovered() {
     assert_eq!(cluster.submit(&forked).verdicts(), ["spine1 2 safe"]);
 }
 
+/// Gives these nodes their current disks.
+fn put_back(cluster: &Cluster, names: &[&str]) {
+    for name in names {
+        wipe(cluster, name);
+        let folder = cluster.folder().join(name);
+        fs::rename(folder.with_extension("new"), folder).unwrap();
+    }
+}
+
+fn least_term(cluster: &Cluster) -> Option<u64> {
+    let lines = upkeep(cluster, "log status --json").json();
+    lines.iter().map(|it| it["status"]["last_term"].as_u64()).min().flatten()
+}
+
 /// Lets the rolled-back log win more elections than the current one had. Then the first `count`
 /// nodes get their current disks back, and `rest` says what becomes of the other old disks.
 fn with_current_disks_back(count: usize, rest: impl FnOnce(&Cluster)) -> Cluster {
-    let least_term = |cluster: &Cluster| {
-        let lines = upkeep(cluster, "log status --json").json();
-        lines.iter().map(|it| it["status"]["last_term"].as_u64()).min().flatten()
-    };
     let mut cluster = with_old_copies();
     let current_term = eventually("all answer", || least_term(&cluster));
     roll_back(&mut cluster);
@@ -129,11 +139,7 @@ fn with_current_disks_back(count: usize, rest: impl FnOnce(&Cluster)) -> Cluster
         await_log_status(&cluster, "rolled back");
     }
     replace_log(&mut cluster, |cluster| {
-        for name in &LOGS[..count] {
-            wipe(cluster, name);
-            let folder = cluster.folder().join(name);
-            fs::rename(folder.with_extension("new"), folder).unwrap();
-        }
+        put_back(cluster, &LOGS[..count]);
         rest(cluster);
     });
     cluster
@@ -165,6 +171,61 @@ fn a_sole_current_disk_waits_beside_rolled_back_ones_and_can_be_recovered_from()
     let mut cluster = with_current_disks_back(1, |_| {});
     await_log_status(&cluster, "the data of log2 and log3 was rolled back");
     await_log_status(&cluster, "the log had reached position 2");
+    replace_log(&mut cluster, |it| {
+        upkeep(it, "log recover --name log1 --give-up log2,log3").exits(0);
+    });
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
+}
+
+/// log3 follows the rolled-back log into later terms than the current one had, and is down when
+/// that halts. So its disk has no mark.
+fn with_a_halt_that_log3_missed() -> Cluster {
+    let mut cluster = with_old_copies();
+    let current_term = eventually("all answer", || least_term(&cluster));
+    let witnesses = ["gateway1", "gateway2", "verifier1", "verifier2", "verifier3"];
+    witnesses.iter().for_each(|name| cluster.signal(name, Signal::SIGSTOP));
+    roll_back(&mut cluster);
+    let all_follow = |cluster: &Cluster| {
+        let lines = upkeep(cluster, "log status --json").json();
+        let follows = |it: &Value| it["leader"].is_string() && it["has_recovered"] == true;
+        least_term(cluster).filter(|_| lines.iter().all(|it| follows(&it["status"])))
+    };
+    while eventually("all follow a leader", || all_follow(&cluster)) < current_term + 4 {
+        replace_log(&mut cluster, |_| {});
+    }
+    cluster.kill("log3");
+    witnesses.iter().for_each(|name| cluster.signal(name, Signal::SIGCONT));
+    eventually("the other two have halted", || {
+        let said = upkeep(&cluster, "log status").stdout;
+        (said.matches("the log had reached position 2").count() == 2).then_some(())
+    });
+    LOGS[..2].iter().for_each(|name| cluster.kill(name));
+    cluster
+}
+
+#[test]
+fn an_old_disk_that_missed_the_halt_does_not_overwrite_the_current_ones() {
+    let mut cluster = with_a_halt_that_log3_missed();
+    put_back(&cluster, &LOGS[..2]);
+    LOGS.iter().for_each(|name| cluster.restart(name));
+    await_log_status(&cluster, "this disk contradicts the data of log1 and log2");
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
+
+    cluster.kill("log3");
+    wipe(&cluster, "log3");
+    cluster.restart("log3");
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+}
+
+#[test]
+fn nor_does_a_disk_that_missed_the_halt_overwrite_a_sole_current_one() {
+    let mut cluster = with_a_halt_that_log3_missed();
+    put_back(&cluster, &["log1"]);
+    wipe(&cluster, "log2");
+    LOGS.iter().for_each(|name| cluster.restart(name));
+    await_log_status(&cluster, "this disk contradicts the data of log3");
     replace_log(&mut cluster, |it| {
         upkeep(it, "log recover --name log1 --give-up log2,log3").exits(0);
     });
