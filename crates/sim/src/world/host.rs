@@ -104,8 +104,6 @@ impl Host for SimulatedHost {
 /// A link on which a node that asks what a peer holds is answered by itself. It then takes its own
 /// disk for the whole truth, as plain Raft does.
 fn asking_itself(environment: Environment, peer: Node) -> Link {
-    /// The whole of the request for a report: the first variant, which has no fields.
-    const REPORT: &[u8] = &[0];
     let link_over = |stream| {
         let (reader, writer) = tokio::io::split(stream);
         Link::over(reader, writer, "", SERVICE)
@@ -115,7 +113,9 @@ fn asking_itself(environment: Environment, peer: Node) -> Link {
     tokio::spawn(async move {
         let Environment { name, network, .. } = environment;
         let first = inner.receiver.recv_frame().await?;
-        let target = if first.bytes() == REPORT { &name } else { &peer.name };
+        // The first variant of a request, which ends with no term to store.
+        let is_for_a_report = matches!(first.bytes()[..], [0, .., 0]);
+        let target = if is_for_a_report { &name } else { &peer.name };
         let mut outer = network.connect(&name, target, SERVICE).await?;
         outer.sender.feed_frame(&first);
         loop {
