@@ -62,7 +62,18 @@ A small network gives that answer every time, on 0.6.0 too. That the run had suc
 
 An alarm about a step that changes only blind switches now rests on them, wherever its witnesses go. The gate turned such a step down before too: only the reason was wrong.
 
-**Still open, by reading:** if the step changes a known switch, a witness that avoids the blind ones makes it `unsafe`, even where the `cuts_off`, or the header's being wanted, rests on a blind switch's last tables. Nothing passes wrongly by that.
+## The same for a known switch's change
+
+This was found by reading, and then reproduced. The judge: an alarm that is called sure must stand if the blind switch delivers everything.
+
+| rule | seeds | sure alarms | wrongly |
+|---|---|---|---|
+| A witness that avoids blind switches is sure | 300 | 2,283 | 13 |
+| Unless it is expected, or is an old failure whose `cuts_off` a blind switch decides | 300 | 2,251 | 5 |
+| Or an old denial, which a blind switch's delivery would have made inconsistent already | 8,000 | 60,013 | 0 |
+
+Doubting every `cuts_off` whose entry reaches a blind switch was rejected on paper: beside a blind spine, a rack's null route for its own prefix would be `unknown`.
+The random test has no rewrites and no intents. An alarm still takes a header for wanted if a blind switch last delivered it, and a known path's new failure for new although a blind switch may have had the like.
 
 ## What is assumed
 

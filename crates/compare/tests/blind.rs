@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_compare::{Case, Features, Shards, Way, random_case};
-use hopcheck_engine::Settings;
+use hopcheck_engine::{Blind, Depth, Engine, Settings};
 use hopcheck_model::{Action, Expect, Filter, Kind, Match, Name, Op, Prefix, Stage, Step};
-use hopcheck_model::{Network, Rewrite, SwitchId, VrfId};
+use hopcheck_model::{Network, Rewrite, Scope, SwitchId, VrfId};
 use hopcheck_oracle::Oracle;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -172,4 +172,52 @@ fn in_fabrics_that_work() {
 #[test]
 fn with_tunnels_and_other_rewrites() {
     check(150, Features { only_rewrites: true, ..Features::default() }, 0.2);
+}
+
+/// Each alarm that is called sure beside a blind switch, and whether it stands if that delivers everything.
+/// Such tables make every header wanted and have no old fault to hide a new one, so it must.
+fn sure_alarms(seed: u64, case: &Case) -> Vec<(String, bool)> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut oracle = Oracle::new(case.network.clone());
+    let mut engine = Engine::new(case.network.clone(), Scope::everything());
+    for line in &case.base {
+        oracle.load(line.switch, &line.ops);
+        engine.load(line.switch, &line.ops);
+    }
+    engine.finish_load();
+    let (id, matching, action) = ("all".into(), Match::ANY, Action::Deliver);
+    let all = Filter { id, stage: Stage::In, priority: 0, ports: None, matching, action };
+    let (delivers, mut alarms) = ([Op::Clear, Op::SetFilter(all.into())], Vec::new());
+    for (number, turn) in case.turns.iter().enumerate() {
+        let step = Step { intents: None, ..turn.step.clone() };
+        let switches = oracle.network().switches().map(|(id, _)| id);
+        let unchanged = switches.filter(|&id| step.changes.iter().all(|it| it.switch != id));
+        for switch in unchanged.choose_multiple(rng, 2) {
+            let (blind, undo) =
+                (Blind { switches: vec![switch], may_tunnel: false }, engine.inverse(&step));
+            let (judgement, met) = engine.judge_and_meet(&step, Depth::Verdict, &blind);
+            engine.apply(&undo);
+            if judgement.unexpected && met.is_none() {
+                let mut truth = oracle.clone();
+                truth.load(switch, &delivers);
+                let story = format!("seed {seed}, turn {number}, beside {switch:?}: {judgement:?}");
+                alarms.push((story, truth.judge(&step).unexpected));
+            }
+        }
+        if turn.way != Way::DryRun {
+            oracle.apply(&step);
+            engine.apply(&step);
+        }
+    }
+    alarms
+}
+
+#[test]
+fn a_sure_alarm_stands_if_the_blind_switch_delivers() {
+    let case = |seed| random_case(seed, Features { no_rewrites: true, ..Features::default() });
+    let all: Vec<_> = seeds(300).flat_map(|it| sure_alarms(it, &case(it))).collect();
+    let wrong = Vec::from_iter(all.iter().filter(|(_, stands)| !stands).map(|(story, _)| story));
+    println!("{} alarms were sure, and {} of those wrongly", all.len(), wrong.len());
+    assert!(wrong.is_empty(), "{}", wrong.iter().min_by_key(|it| it.len()).unwrap());
+    assert!(all.len() >= 5 * seeds(300).count());
 }

@@ -108,7 +108,7 @@ impl<'a> Local<'a> {
         let judgement = match self.blind.switches.is_empty() {
             true => self.engine.judge(step),
             false => match self.engine.judge_and_meet(step, Depth::Alarm, &self.blind) {
-                (judgement, None) => judgement,
+                (judgement, met) if met.is_none() || judgement.unexpected => judgement,
                 _ => Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() },
             },
         };

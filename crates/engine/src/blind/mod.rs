@@ -18,7 +18,7 @@
 //! | `ends` | the headers that can end otherwise from a changed state |
 //! | `links` | where packets may go to a blind switch |
 //! | `upstream` | where they may come to the change from |
-//! | `alarms` | the opposite question: whether an alarm rests on a blind switch's ports |
+//! | `alarms` | the opposite question: whether an alarm rests on a blind switch |
 
 mod alarms;
 mod ends;
@@ -28,6 +28,7 @@ mod upstream;
 use hopcheck_model::{Edit, Op, Port, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use alarms::under_alarm;
 pub(crate) use ends::Altered;
 pub(crate) use upstream::{Arrivals, Upstream};
 

@@ -166,3 +166,19 @@ fn an_alarm_about_its_own_change_rests_on_it_wherever_the_witnesses_go() {
     cluster.submit(&change("blind", 1, &[])).exits(0);
     both_exit(&cluster, &turns_back, 1);
 }
+
+#[test]
+fn so_does_an_old_loss_that_cuts_an_entry_off_only_by_its_last_tables() {
+    let lost = [("a", json!("discard")), ("b", json!("discard"))];
+    let with = |more: &[(&str, Value)]| star(&[&lost, more].concat());
+    // It may have stopped delivering already.
+    let cluster = with(&[("blind", json!("deliver"))]);
+    let leaves = proposal("hub", DST, out(&["a", "b"]));
+    both_exit(&cluster, &leaves, 3);
+    cluster.submit(&change("blind", 1, &[])).exits(0);
+    both_exit(&cluster, &leaves, 1);
+    // It may have begun to. But the end of `c`'s own delivery is sure.
+    let cluster = with(&[("c", json!("deliver")), ("blind", json!("deny"))]);
+    both_exit(&cluster, &proposal("c", DST, out(&["blind"])), 3);
+    both_exit(&cluster, &leaves, 1);
+}
