@@ -54,8 +54,19 @@ With the `Lowered` premise deleted it fails at seed 0. With it, 166 seeds pass:
 **A wrong guess.** The test first took a deny with no `ports` for one rule in a prerouting chain, and seeds 21, 83 and 148 disagreed. In the model such a filter also covers what the router itself sends.
 "Exact by construction" holds only if the user installs the deny for those packets too.
 
+## A rule's other pieces
+
+At first, deleting one piece of a rule by hand put only that piece in doubt, though the device can only have lost the whole rule.
+
+| option | result |
+|---|---|
+| Doubt the whole switch | Every shard would still have to learn of the deletion, and all the switch's traffic would be `unknown` |
+| A new claim that lists a rule's pieces | A new stored format, and nothing for bases that exist |
+| Tell the pieces by their ids, which `import` already numbers | **Chosen.** A shard also notes the filters with negative priorities outside its range, and the leader sends it their changes |
+
+After the 17 such edits of the packet test's 16 seeds, 314 of 2,037 probes are `unknown`. A step that writes one piece now looks at all of its rule's. That cost, and the shards' added memory, weren't measured.
+
 ## Left
 
-- The doubt after a deletion by hand covers the deleted filters' matches. If one piece of a rule is deleted and recorded in spite of its `unknown`, later verdicts for the rule's other pieces are firm.
 - A used id is kept while any lowered deny or unmodelled rule overlaps it. Under a policy of `drop` that is for ever. Passing over wide denies was weighed on paper: a ban that such a deny hid for a while would lose its mark.
 - IPsec policies can't be proposed, since `ip xfrm policy` leaves out the masks that the agent reads.

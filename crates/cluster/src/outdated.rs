@@ -47,9 +47,10 @@ pub fn outdated(
     let of = |at| states_of(&all, at, &none);
     let broken = all.iter().map(|(&switch, tables)| {
         let mut rules = Premises::broken_by_ports((&network, switch), of);
-        let filters = || tables.filters.values().map(|it| &**it).filter(|it| is_held(&it.matching));
+        let all = || tables.filters.values().map(|it| &**it);
+        let filters = || all().filter(|it| is_held(&it.matching));
         rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
-        rules.extend(tables.premises.broken_by_edits(filters(), is_held));
+        rules.extend(tables.premises.broken_by_edits(all(), is_held));
         rules.extend(exits[&switch].taken_by_filters(filters(), &tables.groups));
         rules.extend(broken_by_routes(tables, &exits[&switch]));
         (switch, rules)

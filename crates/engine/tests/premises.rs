@@ -161,6 +161,47 @@ fn a_shard_doubts_just_the_edits_of_lowered_filters_that_matter_in_its_range() {
     hold_against(any_ops_of_filters, is_edited);
 }
 
+fn any_ops_of_pieces(below: Below) -> Vec<Op> {
+    let id = ["f", "f (2)", "f, leaving (2)", "f2"][below(4) as usize];
+    let dst = ["64.0.0.0/3", "128.0.0.0/2"][below(2) as usize];
+    let new = filter(id, dst, -1, Action::Deny);
+    match below(20) {
+        0..10 => lowered(new),
+        10..12 => vec![Op::DeleteFilter { id: id.into() }, Op::DeletePremise { id: id.into() }],
+        12 => vec![Op::SetFilter(new)],
+        13..16 => vec![Op::DeleteFilter { id: id.into() }],
+        16..19 => vec![premise("lowered", Claim::Lowered)],
+        _ => vec![Op::Clear],
+    }
+}
+
+#[test]
+fn a_shard_doubts_its_pieces_of_a_rule_that_lacks_one_in_any_range() {
+    hold_against(any_ops_of_pieces, |tables, scope| {
+        let pieces = || tables.premises.lowered_filters().filter(|it| it.id != "f2");
+        is_edited(tables, scope)
+            || tables.premises.is_lowered()
+                && pieces().any(|it| tables.filters.get(&it.id) != Some(it))
+                && pieces().any(|it| scope.touches(VRF, it.matching.dst.unwrap().enclosing()))
+    });
+}
+
+#[test]
+fn a_piece_that_a_shard_has_stopped_mirroring_is_not_missing() {
+    let (near, far) = ("10.0.0.0/8", "192.0.2.0/24");
+    let pieces = [("f", near), ("f (2)", far)].map(|it| filter(it.0, it.1, -1, Action::Deny));
+    let base = [vec![premise("lowered", Claim::Lowered)], pieces.map(lowered).concat()].concat();
+    let mut own = engine(&KeyRange::of(VRF, near.parse().unwrap()).into(), &base);
+    let mut targets = Targets::default();
+    targets.insert(Target { vrf: Some(VRF), dst: far.parse().unwrap() });
+    own.mirror(&targets);
+    own.apply(&step(base));
+    own.mirror_only(Targets::default());
+    assert_eq!(own.unmodelled_switches(), 0);
+    own.apply(&step(vec![Op::DeleteFilter { id: "f (2)".into() }]));
+    assert_eq!(own.unmodelled_switches(), 1);
+}
+
 fn any_op_at_a_management_port(below: Below) -> Op {
     let port = |name: &str, role, addresses| {
         let vrf = "default".into();

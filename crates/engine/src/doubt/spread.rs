@@ -1,6 +1,6 @@
 //! How far the effect of a step can spread.
 
-use hopcheck_model::{Action, ManagementPorts, Op, Step, Target};
+use hopcheck_model::{Action, ManagementPorts, Op, Step, Target, Written};
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
@@ -35,6 +35,9 @@ impl Engine {
         if !step.edits.is_empty() || step.intents.is_some() {
             return Spread::Everything;
         }
+        // An edit of one piece by hand puts the rule's others in doubt.
+        let is_by_hand =
+            !step.ops().any(|(_, op)| matches!(op.written(), Some(Written::Premise(_))));
         let is_wide = |(switch, op): (_, &Op)| match op {
             Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
                 let action = Action::Group(id.clone());
@@ -56,7 +59,8 @@ impl Engine {
                 ManagementPorts::of(new)
                     != ManagementPorts::of(&self.plane.tables(switch).interfaces)
             }
-            _ => false,
+            _ => matches!(op.written(), Some(Written::Filter(id))
+                if is_by_hand && self.plane.tables(switch).premises.lowered_filter(id).is_some()),
         };
         let is_small = step.ops().nth(MOST_OPS).is_none();
         let names_group =

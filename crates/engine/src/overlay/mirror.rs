@@ -52,12 +52,14 @@ impl Engine {
                 ops.entry(rule.switch).or_default().push(op);
             }
         }
+        let mut dropped = Vec::new();
         // The engine may not be told when a filter outside its scope is replaced, so none may stay,
         // not even on a removed switch.
         for switch in (0..self.plane.network().switch_slots() as u32).map(SwitchId) {
             let filters = self.plane.filters(switch).iter();
             for filter in filters.filter(|it| !self.plane.keeps_filter(&it.matching)) {
                 ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
+                dropped.push((switch, filter.clone()));
             }
         }
         let earlier = std::mem::replace(&mut self.plane.mirrored, wider);
@@ -67,6 +69,9 @@ impl Engine {
         self.apply(&Step { changes: changes.collect(), ..Step::default() });
         self.end_detour(detour);
         self.plane.mirrored = earlier;
+        for (switch, filter) in dropped {
+            self.plane.outdated.note_foreign(switch, &filter.id, Some(&filter));
+        }
         if self.plane.disown_outdated() {
             self.apply(&Step::default());
         }

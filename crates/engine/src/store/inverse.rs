@@ -32,6 +32,7 @@ impl Plane {
         let filter = |id: &Name| {
             filters
                 .and_then(|filters| filters.get(id))
+                .or_else(|| self.outdated.foreign_piece(switch, id))
                 .cloned()
                 .map_or(Op::DeleteFilter { id: id.clone() }, Op::SetFilter)
         };
@@ -68,8 +69,9 @@ impl Plane {
                 let held = self.routes.of_switch(switch).map(|it| (it.0, self.actions.get(it.1)));
                 let routes =
                     held.chain(self.foreign_routes(switch)).map(|it| set_route(it.0, it.1));
+                let filters = filters.into_iter().flat_map(Filters::iter);
                 let filters =
-                    filters.into_iter().flat_map(Filters::iter).cloned().map(Op::SetFilter);
+                    filters.chain(self.outdated.foreign_pieces(switch)).cloned().map(Op::SetFilter);
                 return tables.to_ops().into_iter().chain(filters).chain(routes).collect();
             }
         }]

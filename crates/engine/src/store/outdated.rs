@@ -19,6 +19,8 @@ enum Part {
     Ports,
     Route(Dest),
     Filter(Name),
+    /// The filters that come of this rule of the device's.
+    Pieces(Name),
 }
 
 type Place = (SwitchId, Part);
@@ -28,8 +30,10 @@ pub(crate) struct Outdated {
     rules: BTreeMap<Place, Vec<Arc<Unmodelled>>>,
     /// The switches whose premises the open step changed, but for those of single filters.
     pub(super) renewed: BTreeSet<SwitchId>,
-    /// The filters whose premises the open step changed.
+    /// The filters whose premises the open step changed, and the foreign pieces that it did.
     refiltered: Vec<Place>,
+    /// The filters for other shards' addresses that may be pieces of a rule.
+    foreign_pieces: BTreeMap<SwitchId, BTreeMap<Name, Arc<Filter>>>,
     /// Only for the switches that have any.
     exits: BTreeMap<SwitchId, DoubtedExits>,
     /// The switches whose interfaces the open step declared.
@@ -46,6 +50,25 @@ pub(crate) struct Outdated {
 impl Outdated {
     pub fn of(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
         self.places_of(switch).flat_map(|it| it.1)
+    }
+
+    pub fn foreign_piece(&self, switch: SwitchId, id: &Name) -> Option<&Arc<Filter>> {
+        self.foreign_pieces.get(&switch)?.get(id)
+    }
+
+    pub fn foreign_pieces(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Filter>> {
+        self.foreign_pieces.get(&switch).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Takes note of the filter that has an id now, if that is one which the shard doesn't keep.
+    pub fn note_foreign(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Filter>>) {
+        let new = new.filter(|it| it.may_be_a_piece());
+        if self.foreign_piece(switch, id) != new {
+            let own = self.foreign_pieces.entry(switch).or_default();
+            own.remove(id);
+            own.extend(new.map(|it| (id.clone(), it.clone())));
+            self.refiltered.push((switch, Part::Filter(id.clone())));
+        }
     }
 
     fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = (&Place, &Vec<Arc<Unmodelled>>)> {
@@ -74,7 +97,7 @@ impl Plane {
         let foreign = places.filter(|it| match it.1 {
             Part::Ports => false,
             Part::Route(dest) => !self.holds(dest.into()),
-            Part::Filter(_) => true,
+            Part::Filter(_) | Part::Pieces(_) => true,
         });
         self.outdated.renewed = foreign.map(|it| it.0).collect();
         !self.outdated.renewed.is_empty()
@@ -199,6 +222,11 @@ impl Plane {
             places.extend(self.peers(switch).map(|it| (it, Part::Ports)));
             places.extend(self.outdated.places_of(switch).map(|it| it.0.clone()));
         }
+        let rules = places.iter().filter_map(|(switch, part)| match part {
+            Part::Filter(id) => Some((*switch, Part::Pieces(Filter::rule_of(id).into()))),
+            _ => None,
+        });
+        places.extend(Vec::from_iter(rules));
         places.sort_unstable();
         places.dedup();
         whole.retain(|&it| self.checks_routes(it));
@@ -257,6 +285,14 @@ impl Plane {
             Part::Filter(id) => {
                 let present = self.filters(switch).get(id).map(|it| &**it);
                 tables.premises.broken_by_edit(id, present, |it| self.keeps_filter(it))
+            }
+            Part::Pieces(rule) => {
+                let has = |piece: &Filter| {
+                    let held = self.filters(switch).get(&piece.id);
+                    let present = held.or_else(|| self.outdated.foreign_piece(switch, &piece.id));
+                    present.is_some_and(|it| **it == *piece)
+                };
+                tables.premises.broken_by_missing_piece(rule, has, |it| self.keeps_filter(it))
             }
         }
     }

@@ -31,12 +31,9 @@ pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mu
             continue;
         }
         let rule = doubt.as_ref().map_or(&id, |it| &it.rule);
-        let suffix = if stage == Stage::Out { ", leaving" } else { "" };
-        let id = format!("{}{suffix}", if rule.is_empty() { "accepted" } else { rule });
-        let id = match *uses.entry(id.clone()).and_modify(|count| *count += 1).or_insert(1) {
-            1 => id.into(),
-            count => format!("{id} ({count})").into(),
-        };
+        let rule = if rule.is_empty() { "accepted" } else { rule };
+        let number = uses.entry(rule.into()).and_modify(|count| *count += 1).or_insert(1);
+        let id = Filter::piece_id(rule, stage, *number);
         priority -= 1;
         if let (None, Some(action)) = (&doubt, then) {
             let filter = Filter { id, stage, priority, ports, matching, action };

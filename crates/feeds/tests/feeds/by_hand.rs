@@ -271,6 +271,24 @@ fn what_lay_under_a_rule_is_in_doubt_if_that_is_lifted_by_hand_and_firm_from_a_s
 }
 
 #[test]
+fn all_of_a_rule_is_in_doubt_while_one_of_its_filters_is_deleted_by_hand() {
+    let rules = ["-p tcp -m multiport --dports 22,80 -j DROP", "-p tcp -m tcp --dport 25 -j DROP"];
+    let whole = || filtering("ACCEPT", &rules);
+    let [ssh, web, mail, other] = [22, 80, 25, 443].map(|it| format!("{HOST} proto=6 dport={it}"));
+    let mut filters = whole().tables().filters.clone().into_values();
+    let piece =
+        filters.find(|it| it.action == Action::Deny && it.matching.dport.holds(22)).unwrap();
+    let edited = whole().after(&[Op::DeleteFilter { id: piece.id.clone() }]);
+    edited.expect(&[
+        (&ssh, "unknown"),
+        (&web, "unknown"),
+        (&mail, "denied r"),
+        (&other, "delivered r:wan"),
+    ]);
+    edited.after(&[Op::SetFilter(piece)]).expect(&[(&ssh, "denied r"), (&web, "denied r")]);
+}
+
+#[test]
 fn only_a_deny_above_the_routers_rules_is_firm_by_hand() {
     let after = |op| {
         filtering("ACCEPT", &["-d 192.0.2.7/32 -j ACCEPT", "-d 192.0.2.0/24 -j DROP"]).after(&[op])

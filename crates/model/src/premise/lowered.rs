@@ -4,15 +4,39 @@
 //! known to match an edit of the rules. The exception is a deny above them all, and they have negative
 //! priorities to leave it room. Any other edit puts its headers in doubt, unless the premises change with it.
 //!
-//! Each filter is held against its own premise alone, since a shard has only some of a switch's filters.
+//! The filters that come of one rule are its *pieces*, and their ids say so. A device can't lose one
+//! piece alone, so an edit of any puts them all in doubt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{Claim, Premises};
-use crate::{Action, Filter, Match, Name, Unmodelled};
+use crate::{Action, Filter, Match, Name, Stage, Unmodelled};
+
+const LEAVING: &str = ", leaving";
 
 impl Filter {
+    /// The id of a rule's piece. Those of each stage count from 1.
+    pub fn piece_id(rule: &str, stage: Stage, number: u32) -> Name {
+        let suffix = if stage == Stage::Out { LEAVING } else { "" };
+        match number {
+            1 => format!("{rule}{suffix}").into(),
+            _ => format!("{rule}{suffix} ({number})").into(),
+        }
+    }
+
+    /// The rule that a [piece's id](Self::piece_id) names.
+    pub fn rule_of(id: &str) -> &str {
+        let numbered = id.strip_suffix(')').and_then(|it| it.rsplit_once(" ("));
+        let first = numbered.filter(|it| it.1.parse::<u32>().is_ok()).map_or(id, |it| it.0);
+        first.strip_suffix(LEAVING).unwrap_or(first)
+    }
+
+    /// Then every shard must know whether the switch has it, whatever it matches.
+    pub fn may_be_a_piece(&self) -> bool {
+        self.priority < 0
+    }
+
     /// Whether it is a deny that lies above every lowered filter.
     pub fn is_deny_on_top(&self) -> bool {
         self.action == Action::Deny && self.priority >= 0
@@ -56,7 +80,29 @@ impl Premises {
         rules.collect()
     }
 
-    /// Likewise for all of a switch's filters.
+    /// The rules that stand for the pieces that are left of a rule, unless the switch `has` them all.
+    pub fn broken_by_missing_piece(
+        &self,
+        rule: &str,
+        has: impl Fn(&Filter) -> bool,
+        is_held: impl Fn(&Match) -> bool,
+    ) -> Vec<Unmodelled> {
+        let alike = self.by_id.range(Name::from(rule)..).take_while(|it| it.0.starts_with(rule));
+        let filters = alike.filter_map(|it| it.1.claim.filter());
+        let pieces = filters.filter(|it| it.may_be_a_piece() && Filter::rule_of(&it.id) == rule);
+        let premise = self.lowered.values().next();
+        let Some(premise) = premise.filter(|_| !pieces.clone().all(|it| has(it))) else {
+            return Vec::new();
+        };
+        let left = pieces.filter(|it| has(it) && is_held(&it.matching));
+        let rules = left.map(|it| Unmodelled {
+            id: format!("filter {}, whose rule was edited by hand", it.id).into(),
+            ..premise.rule(it.matching, None)
+        });
+        rules.collect()
+    }
+
+    /// Both of those, given all of a switch's filters, held or not.
     pub fn broken_by_edits<'a>(
         &self,
         filters: impl IntoIterator<Item = &'a Filter>,
@@ -65,15 +111,15 @@ impl Premises {
         if !self.is_lowered() {
             return Vec::new();
         }
-        let (mut rules, mut present) = (Vec::new(), BTreeSet::new());
-        for filter in filters.into_iter().filter(|it| is_held(&it.matching)) {
-            present.insert(&filter.id);
-            rules.extend(self.broken_by_edit(&filter.id, Some(filter), &is_held));
+        let present = BTreeMap::from_iter(filters.into_iter().map(|it| (&it.id, it)));
+        let has = |it: &Filter| present.get(&it.id) == Some(&it);
+        let missing = Vec::from_iter(self.lowered_filters().filter(|it| !has(it)).map(|it| &it.id));
+        let mut rules = Vec::new();
+        for id in present.keys().chain(missing.iter().filter(|it| !present.contains_key(*it))) {
+            rules.extend(self.broken_by_edit(id, present.get(id).copied(), &is_held));
         }
-        for gone in
-            self.lowered_filters().filter(|it| is_held(&it.matching) && !present.contains(&it.id))
-        {
-            rules.extend(self.broken_by_edit(&gone.id, None, &is_held));
+        for rule in BTreeSet::from_iter(missing.iter().map(|it| Filter::rule_of(it))) {
+            rules.extend(self.broken_by_missing_piece(rule, has, &is_held));
         }
         rules
     }
