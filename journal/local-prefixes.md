@@ -25,3 +25,13 @@ A loopback only excuses "no route". Its loss is still an unsafe verdict, and [pa
 That was not enough. With a link shut, the lab still audited red: the spines share an AS, so one has no route at all to the leaf that it lost. No host's packet is
 lost, only the spine's own. So `import` now makes a switch `transit` if it only joins others. It doesn't where fewer than two switches face hosts,
 since a network of routers and loopbacks would then have no entry, and no black hole could ever be found.
+
+## A link that an edit removes
+
+Its subnet stayed a link's, so its later loss never paged. A declaration names no port, but a switch's interfaces tell which port has the subnet. Bridges for containers are told by the ids that agents give them.
+
+| option | result |
+|---|---|
+| The edit deletes the declaration | Edits leave tables and `seq`s alone, and adding the link again wouldn't bring it back |
+| It stops counting while no linked port has the subnet | On paper: an address that stays on the unplugged port was never announced, so each removal would page |
+| It then counts as a subnet that isn't announced | **Chosen.** The removal is quiet, and a later loss pages |

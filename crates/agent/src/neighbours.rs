@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hopcheck_client::Client;
-use hopcheck_feeds::CONTAINER_ID_BEGINS;
 use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, is_forwarded, local_id};
+use hopcheck_model::CONTAINER_ID_BEGINS;
 use hopcheck_model::{Family, Switch, SwitchId, SwitchInterfaces, Tables};
 use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Prefix, Role};
 use tokio::sync::Notify;

@@ -1,7 +1,7 @@
 //! The engine against the checker, where some routed prefixes are declared local.
 
 use hopcheck_compare::{Features, compare, random_case};
-use hopcheck_model::{Local, Op, Prefix};
+use hopcheck_model::{Interface, Local, Op, Prefix, Role};
 use rayon::prelude::*;
 
 #[test]
@@ -25,6 +25,19 @@ fn local_prefixes_excuse_the_same_losses_in_both_audits() {
             let link =
                 narrow.map(|(vrf, dst)| Local { id: "narrow".into(), vrf, dst, is_link: true });
             change.ops.extend(link.filter(|_| seed % 3 > 0).map(|it| Op::SetLocal(it.into())));
+            // Any port may have the subnet, so that only some declarations are a link's.
+            let known = case.network.switches().find(|it| it.0 == change.switch && seed % 4 < 2);
+            if let Some(name) = known.and_then(|(_, it)| it.ports.keys().cycle().nth(number)) {
+                let address = dst.to_string().try_into().unwrap();
+                let port = Interface {
+                    name: name.clone(),
+                    role: Role::Data,
+                    vrf: "default".into(),
+                    addresses: vec![address],
+                    tunnels: Vec::new(),
+                };
+                change.ops.push(Op::SetInterfaces([port].into()));
+            }
         }
         compare(&case).unwrap_or_else(|mismatch| panic!("seed {seed}: {mismatch}"));
     });

@@ -208,7 +208,8 @@ impl Cut {
         let mut oracle = Oracle::new(tables.setup.network.clone());
         oracle.apply(&Step { intents: Some(tables.setup.intents.clone()), ..Step::default() });
         let (sieve, filters) = (Sieve::new(unrewritten), HashSet::default());
-        let mut cut = Self { oracle, local: LocalPrefixes::default(), routed, sieve, filters };
+        let local = LocalPrefixes::new(tables.setup.network.clone());
+        let mut cut = Self { oracle, local, routed, sieve, filters };
         for rules in tables {
             rules?.for_each(|switch, op| _ = cut.load(switch, op));
         }
@@ -221,6 +222,7 @@ impl Cut {
         if matters {
             self.oracle.apply(&Step { changes: Default::default(), ..step.clone() });
         }
+        step.edits.iter().for_each(|edit| self.local.edit(edit));
         step.ops().for_each(|(switch, op)| matters |= self.load(switch, op));
         matters
     }

@@ -24,6 +24,6 @@ pub use device::{Device, Interface, InterfaceKind, Resolution};
 pub use forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 pub use import::{Format, Import, import};
 pub use listed::ListedRules;
-pub use local::{CONTAINER_ID_BEGINS, local_id};
+pub use local::local_id;
 pub use lower::{DamagedBridges, Declarations, Directory, Lowered, Surroundings, is_forwarded};
 pub use lower::{claim_filters, keep_used_ids};

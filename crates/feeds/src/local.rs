@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Local, Name, Network, Op, Port, Prefix, SwitchId, Tables, VrfId};
+use hopcheck_model::{
+    Action, CONTAINER_ID_BEGINS, Local, Name, Network, Op, Port, Prefix, SwitchId, Tables, VrfId,
+};
 
 use crate::cabling::End;
 use crate::device::{Device, InterfaceKind, host};
-
-/// It tells [`Device::container_subnets`] from other local prefixes.
-pub const CONTAINER_ID_BEGINS: &str = "bridge ";
 
 impl Device {
     /// What a switch can tell by itself: its links' subnets, and its loopback and management addresses.

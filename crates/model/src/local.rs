@@ -8,12 +8,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    End, Expect, Family, Header, Kind, Match, Name, Network, Op, Port, Prefix, SwitchId, Tables,
-    VrfId,
+    Edit, End, Expect, Family, Header, Interface, Kind, Match, Name, Network, Op, Port, Prefix,
+    SwitchId, Tables, VrfId,
 };
 
 /// Declarations cover a route between them only if they are at most this many bits longer.
 const MOST_PART_BITS: u8 = 8;
+
+/// It marks the subnet of a bridge for containers, which is declared as a link's although no link has it.
+pub const CONTAINER_ID_BEGINS: &str = "bridge ";
 
 /// A switch's own prefix, to which other switches need no route: a loopback, or a subnet that
 /// isn't announced. It outlasts a `clear`, as a port's state does.
@@ -69,32 +72,92 @@ impl Tables {
 }
 
 /// The local prefixes of all switches.
+///
+/// On a switch that declares its interfaces, a subnet is a link's only while a linked port has it.
+/// Otherwise it counts as one that isn't announced, whose loss is a fault.
 #[derive(Clone, Debug, Default)]
 pub struct LocalPrefixes {
+    network: Arc<Network>,
+    interfaces: BTreeMap<SwitchId, Arc<[Interface]>>,
+    /// As they were declared.
     by_id: BTreeMap<(SwitchId, Name), Arc<Local>>,
+    /// As they count.
     by_prefix: BTreeMap<(VrfId, Prefix), Vec<Declaration>>,
 }
 
 type Declaration = (SwitchId, Arc<Local>);
 
 impl LocalPrefixes {
-    /// Passes over operations on anything else.
+    pub fn new(network: Arc<Network>) -> Self {
+        Self { network, ..Self::default() }
+    }
+
+    /// Passes over operations on anything but these and interfaces.
     pub fn apply(&mut self, switch: SwitchId, op: &Op) {
-        let old = match op {
-            Op::SetLocal(new) => {
-                self.by_prefix.entry((new.vrf, new.dst)).or_default().push((switch, new.clone()));
-                self.by_id.insert((switch, new.id.clone()), new.clone())
+        match op {
+            Op::SetLocal(new) => self.insert(switch, new.clone()),
+            Op::DeleteLocal { id } => self.remove(switch, id),
+            Op::SetInterfaces(all) => {
+                self.interfaces.insert(switch, all.clone());
+                self.review(switch);
             }
-            Op::DeleteLocal { id } => self.by_id.remove(&(switch, id.clone())),
-            _ => None,
+            _ => {}
+        }
+    }
+
+    pub fn edit(&mut self, edit: &Edit) {
+        let relinked = match edit {
+            Edit::AddLink(ends) | Edit::RemoveLink(ends) => ends.iter().map(|it| it.0).collect(),
+            Edit::RemoveSwitch(id) => {
+                let peers = self.network.switch(*id).ports.values().filter_map(|it| match it {
+                    Port::Link { peer, .. } => Some(*peer),
+                    Port::Edge => None,
+                });
+                peers.chain([*id]).collect()
+            }
+            _ => BTreeSet::new(),
         };
-        let Some(old) = old else { return };
+        Arc::make_mut(&mut self.network).apply(edit).expect("a step's edits have been checked");
+        relinked.into_iter().for_each(|it| self.review(it));
+    }
+
+    fn review(&mut self, switch: SwitchId) {
+        let own = self.by_id.range((switch, Name::default())..).take_while(|it| it.0.0 == switch);
+        let links = Vec::from_iter(own.map(|it| it.1).filter(|it| it.is_link).cloned());
+        links.into_iter().for_each(|it| self.insert(switch, it));
+    }
+
+    fn insert(&mut self, switch: SwitchId, new: Arc<Local>) {
+        self.remove(switch, &new.id);
+        let counted = match new.is_link && self.lacks_a_link(switch, &new) {
+            true => Arc::new(Local { is_link: false, ..Local::clone(&new) }),
+            false => new.clone(),
+        };
+        self.by_prefix.entry((new.vrf, new.dst)).or_default().push((switch, counted));
+        self.by_id.insert((switch, new.id.clone()), new);
+    }
+
+    fn remove(&mut self, switch: SwitchId, id: &Name) {
+        let Some(old) = self.by_id.remove(&(switch, id.clone())) else { return };
         let alike = self.by_prefix.entry((old.vrf, old.dst)).or_default();
-        let place = alike.iter().position(|it| it.0 == switch && it.1 == old);
+        let place = alike.iter().position(|it| it.0 == switch && it.1.id == *id);
         alike.swap_remove(place.expect("both maps have it"));
         if alike.is_empty() {
             self.by_prefix.remove(&(old.vrf, old.dst));
         }
+    }
+
+    fn lacks_a_link(&self, switch: SwitchId, local: &Local) -> bool {
+        let network = &self.network;
+        let has_it = |port: &Interface| {
+            port.addresses.iter().any(|it| it.subnet().overlaps(local.dst))
+                && network.has_switch(switch)
+                && matches!(network.switch(switch).ports.get(&port.name), Some(Port::Link { .. }))
+                && *network.vrf_name(local.vrf) == port.vrf
+        };
+        let declared = self.interfaces.get(&switch).filter(|it| !it.is_empty());
+        !local.id.starts_with(CONTAINER_ID_BEGINS)
+            && declared.is_some_and(|it| !it.iter().any(has_it))
     }
 
     /// The operation that leaves an id as it is now.

@@ -3,14 +3,15 @@
 use crate::bdd::Bdd;
 use crate::graph::{Graph, PerNode};
 use crate::sets::Sets;
-use hopcheck_model::{Action, End, Family, Port, Prefix, SwitchId};
+use hopcheck_model::{Action, CONTAINER_ID_BEGINS, End, Family, Local, Port, Prefix, SwitchId};
 use std::collections::BTreeSet;
 
 /// The headers whose loss in this way a local prefix excuses: some switch declares them, and none that
 /// doesn't both delivers and claims them.
 pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
-    let declared =
-        (0..graph.cut.tables.len() as u32).map(|it| declared_by(graph, sets, SwitchId(it), end));
+    let switches = (0..graph.cut.tables.len() as u32).map(SwitchId);
+    let local = Vec::from_iter(switches.clone().map(|it| excusing(graph, it, end)));
+    let declared = switches.map(|it| declared_by(graph, sets, it, &local[it.index()]));
     let declared = Vec::from_iter(declared);
     let mut excused = sets.any(declared.iter().copied());
     if excused == Bdd::FALSE {
@@ -21,9 +22,8 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
         let all = &mut delivered[node.state.switch.index()];
         *all = sets.or(*all, here);
     }
-    let by_switch = graph.cut.tables.iter().map(|table| {
-        let all = table.local.values();
-        let here = all.filter(|it| it.excuses(end) && it.vrf == sets.block.range.first.vrf);
+    let by_switch = local.iter().map(|own| {
+        let here = own.iter().filter(|it| it.vrf == sets.block.range.first.vrf);
         BTreeSet::from_iter(here.map(|it| it.dst))
     });
     let by_switch = Vec::from_iter(by_switch.filter(|it| !it.is_empty()));
@@ -35,12 +35,11 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
             && !(add_up_to(&prefixes, route, 8)
                 && by_switch.iter().any(|it| add_up_to(it, route, 8)))
     };
-    let all =
-        || graph.cut.tables.iter().flat_map(|it| it.local.values()).filter(|it| it.excuses(end));
+    let all = || local.iter().flatten();
     let narrow =
         all().filter(|it| it.dst.length() >= if it.dst.family() == Family::V4 { 24 } else { 64 });
     let narrow = sets.first_match(narrow.map(|it| (it.matching(), true)));
-    let confirmed = confirmed_links(graph, sets);
+    let confirmed = confirmed_links(graph, sets, &local);
     for ((table, delivered), own) in graph.cut.tables.iter().zip(delivered).zip(declared) {
         let undeclared = sets.minus(delivered, own);
         let undeclared = sets.minus(undeclared, confirmed);
@@ -62,10 +61,29 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
     excused
 }
 
+/// A switch's declarations that excuse this end. If it lists its interfaces, only the subnets of its
+/// linked ports and its bridges for containers are links'.
+fn excusing(graph: &Graph, switch: SwitchId, end: End) -> Vec<Local> {
+    let (table, network) = (graph.cut.table(switch), &graph.cut.network);
+    let is_on_a_link = |local: &Local| {
+        let all = table.interfaces.iter();
+        all.filter(|port| port.addresses.iter().any(|it| it.subnet().overlaps(local.dst)))
+            .filter(|port| port.vrf == *network.vrf_name(local.vrf))
+            .any(|port| {
+                network.switch(switch).ports.get(&port.name).is_some_and(|it| *it != Port::Edge)
+            })
+    };
+    let counted = table.local.values().map(|it| {
+        let needs_none = table.interfaces.is_empty() || it.id.starts_with(CONTAINER_ID_BEGINS);
+        Local { is_link: it.is_link && (needs_none || is_on_a_link(it)), ..Local::clone(it) }
+    });
+    counted.filter(|it| it.excuses(end)).collect()
+}
+
 /// A link's subnet doesn't count where its switch sends just that subnet out of a live edge port.
-fn declared_by(graph: &Graph, sets: &mut Sets, switch: SwitchId, end: End) -> Bdd {
+fn declared_by(graph: &Graph, sets: &mut Sets, switch: SwitchId, declared: &[Local]) -> Bdd {
     let (table, mut all) = (graph.cut.table(switch), Bdd::FALSE);
-    for local in table.local.values().filter(|it| it.excuses(end)) {
+    for local in declared {
         let mut own = sets.first_match([(local.matching(), true)]);
         let route = table.routes.longest(local.vrf, local.dst).filter(|it| it.0 == local.dst);
         let ports = route.and_then(|(_, action)| match action.forwarding() {
@@ -92,9 +110,9 @@ fn declared_by(graph: &Graph, sets: &mut Sets, switch: SwitchId, end: End) -> Bd
 }
 
 /// The subnets of two or four addresses that both ends of some link declare as a link's.
-fn confirmed_links(graph: &Graph, sets: &mut Sets) -> Bdd {
-    let subnets = |switch| {
-        let own = graph.cut.table(switch).local.values().filter(|it| it.is_link);
+fn confirmed_links(graph: &Graph, sets: &mut Sets, local: &[Vec<Local>]) -> Bdd {
+    let subnets = |switch: SwitchId| {
+        let own = local[switch.index()].iter().filter(|it| it.is_link);
         let small = own.filter(|it| (1..=2).contains(&(it.dst.family().width() - it.dst.length())));
         BTreeSet::from_iter(small.map(|it| it.matching()))
     };

@@ -20,7 +20,7 @@ pub(crate) struct Table {
     /// They alter no path, and are kept only to be named.
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
     pub premises: Arc<hopcheck_model::Premises>,
-    /// Only a trace reads them.
+    /// Only traces and audits read them.
     pub interfaces: Arc<[hopcheck_model::Interface]>,
 }
 

@@ -133,6 +133,7 @@ impl Plane {
 
     pub(super) fn write_interfaces(&mut self, switch: SwitchId, op: &Op) {
         self.tables[switch.index()].apply(op);
+        self.local.apply(switch, op);
         self.outdated.redeclared.push(switch);
     }
 

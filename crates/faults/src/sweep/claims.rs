@@ -152,7 +152,8 @@ struct Reading {
 
 impl ClaimsReader {
     pub fn new(network: Arc<Network>, scope: Scope) -> Self {
-        let (local, rewritten, switches) = Default::default();
+        let (rewritten, switches) = Default::default();
+        let local = LocalPrefixes::new(network.clone());
         Self { network, scope, local, rewritten, switches }
     }
 
@@ -173,7 +174,7 @@ impl ClaimsReader {
                 longest.push(KeyRange::of(*vrf, *dst), route, |part, it| keep(own, part, it));
             }
             Op::SetFilter(filter) if !diverts(filter) => {}
-            Op::SetLocal(_) => self.local.apply(id, op),
+            Op::SetLocal(_) | Op::SetInterfaces(_) => self.local.apply(id, op),
             _ => tables.apply(op),
         }
     }

@@ -164,7 +164,7 @@ impl Switches {
             let written = std::mem::take(&mut interest.routes).into_iter().collect();
             (switch, (interest, written))
         });
-        let (local, tables) = Default::default();
+        let (local, tables) = (LocalPrefixes::new(network.clone().into()), HashMap::default());
         Self { network, local, scope, tables, interests: interests.collect() }
     }
 
@@ -250,6 +250,7 @@ impl Switches {
     }
 
     pub fn declare(&mut self, step: &Step) {
+        step.edits.iter().for_each(|edit| self.local.edit(edit));
         step.ops().for_each(|(switch, op)| self.local.apply(switch, op));
     }
 

@@ -267,6 +267,29 @@ fn a_links_subnet_that_has_come_to_serve_hosts_pages_although_it_is_still_declar
 }
 
 #[test]
+fn so_does_one_whose_link_an_edit_has_removed() {
+    let subnets = [("up1", "10.2.1.0/24"), ("up2", "10.2.2.0/24")];
+    let ports = subnets.map(|(name, dst)| json!({"name": name, "addresses": [dst]}));
+    let mut ops = vec![json!({"op": "set_interfaces", "interfaces": ports})];
+    for (_, dst) in subnets {
+        ops.push(json!({"op": "set_local", "id": dst, "dst": dst, "link": true}));
+        ops.push(set(dst, "deliver"));
+    }
+    ops.push(route("10.1.1.0/24", &["up1"]));
+    let drained = change("tor1", 0, &[route("10.1.2.0/24", &["up1"])]);
+    let cluster = fabric_with(&[change("tor2", 0, &ops), drained]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let edit = json!({"edits": [{"op": "remove_link", "link": ["tor2", "up2", "spine2", "t2"]}]});
+    cluster.run("edit", &["-"], &format!("{edit}\n")).exits(0);
+    cluster.submit(&null("tor2", 1, "10.2.1.0/24")).exits(1);
+    cluster.run("audit", &[], "").exits(0);
+    cluster.submit(&null("tor2", 2, "10.2.2.0/24")).exits(1);
+    assert_eq!(pager.until("firing", "by tor2 #2")["annotations"]["destinations"], "10.2.2.0/24");
+    let is_of_it = |it: &Value| it["annotations"]["destinations"] == "10.2.2.0/24";
+    assert!(pager.alerts.iter().all(is_of_it), "{:#?}", pager.alerts);
+}
+
+#[test]
 fn a_waiver_for_a_prefix_leaves_what_is_translated_into_it_to_page() {
     let translate = json!({"set": {"dst": "10.1.2.7"}, "ports": ["up1"]});
     let nat = json!({"op": "set_route", "dst": "203.0.113.7", "action": translate});
