@@ -3,7 +3,7 @@
 use crate::check::check_some;
 use crate::record::{Event, LateCopy, Mode, Request, Way};
 use crate::{Promise, Record};
-use hopcheck_model::{Kind, Outcome, Position, Seq, Verdict};
+use hopcheck_model::{Kind, Notice, Outcome, Position, Seq, Verdict};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
@@ -27,7 +27,7 @@ fn tell(
     let try_lie = |&(text, promise, lie): &(&'static str, Promise, Lie)| {
         let mut altered = record.clone();
         let is_caught = lie(&mut altered).is_some() && {
-            let differs = |event: usize| altered.events[event] != record.events[event];
+            let differs = |event: usize| altered.events.get(event) != record.events.get(event);
             let report = check_some(&altered, |it| it == promise, differs);
             report.broken.iter().any(|it| it.promise == promise)
         };
@@ -335,6 +335,15 @@ const LIES: &[(&str, Promise, Lie)] = &[
         last.violations = all.into_iter().filter(|it| it.header.vrf == "timed").collect();
         Some(())
     }),
+    ("an untimed change is audited for no reason", Promise::NoPhantom, |record| {
+        add_audit(record).map(|[ground, _]| ground.unchecked = false)
+    }),
+    ("its audit's witness takes a wrong turn", Promise::NoPhantom, |record| {
+        add_audit(record).map(|[_, it]| it.violations[0].paths[0].hops[0].out = Some("none".into()))
+    }),
+    ("its audit is of no cut", Promise::NoPhantom, |record| {
+        add_audit(record).map(|[_, it]| _ = it.seqs.insert("none".into(), Seq(1)))
+    }),
     ("timed alarms are left out", Promise::NoneMissed, |record| {
         history(record).for_each(make_safe);
         erase_notices(record)
@@ -512,6 +521,30 @@ fn erase_from_history(record: &mut Record, chosen: impl Fn(&Verdict) -> bool) ->
     let is_chosen =
         |event: &Event| matches!(event, Event::Saw(id, it) if *id == watch && chosen(it));
     record.events.iter_mut().find(|(_, it)| is_chosen(it)).map(|(_, event)| *event = nothing())
+}
+
+/// Calls an untimed change unchecked, and adds a true audit of it. `None` unless the check accepts both.
+fn add_audit(record: &mut Record) -> Option<[&mut Notice; 2]> {
+    let (watch, _) = record.requests().rfind(|(_, it)| is_history(it))?;
+    let (.., alarm) = record.answers_to("orderly").find(|(.., it)| !it.violations.is_empty())?;
+    let (position, violations) = (alarm.position?, alarm.violations.clone());
+    let own =
+        Notice { position, switch: alarm.switch.clone()?, seq: alarm.seq?, ..Notice::default() };
+    let cut = history(record).filter(|it| it.position <= Some(position));
+    let seqs = cut.filter_map(|it| it.switch.clone().zip(it.seq)).collect();
+    let audit = Notice { late: true, audit: true, seqs, violations, ..own.clone() };
+    let time = record.events.last()?.0;
+    for notice in [Notice { unchecked: true, ..own }, audit] {
+        record.events.push((time, Event::Noticed(watch, notice.into())));
+    }
+    let is_accepted =
+        check_some(record, |it| it == Promise::NoPhantom, |_| false).broken.is_empty();
+    match &mut record.events[..] {
+        [.., (_, Event::Noticed(_, ground)), (_, Event::Noticed(_, audit))] if is_accepted => {
+            Some([ground, audit])
+        }
+        _ => None,
+    }
 }
 
 fn erase_notices(record: &mut Record) -> Option<()> {

@@ -6,6 +6,7 @@ use super::{Findings, Promise, show};
 use crate::record::Event;
 use crate::world::CLOCK_ERROR_US;
 use hopcheck_model::{Change, Kind, Name, Notice, Seq, Step, Violation};
+use hopcheck_oracle::Oracle;
 use hopcheck_truth::{Alarm, Installed};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +39,12 @@ pub fn check(history: &History, findings: &Findings) {
     }
     history.notices.par_iter().filter(|(_, notice)| notice.late).for_each(|&(event, notice)| {
         findings.count("timed: late findings", 1);
-        if let Err(problem) = walk(history, notice, &changes) {
+        let is_timed = timed.contains(&(notice.switch.clone(), notice.seq));
+        let walked = match notice.audit && !is_timed {
+            true => walk_audit(history, notice, &changes),
+            false => walk(history, notice, &changes),
+        };
+        if let Err(problem) = walked {
             findings.fail(Promise::NoPhantom, event, format!("{problem}: {}", show(notice)));
         }
     });
@@ -73,8 +79,6 @@ fn walk(
     notice: &Notice,
     changes: &[(u64, usize, Change)],
 ) -> Result<(), String> {
-    let is_in_ring =
-        |witness: &&Violation| witness.hops().all(|hop| hop.switch.starts_with("ring"));
     let (mut oracle, mut own) = (history.base(), None);
     for (.., change) in changes {
         let name = history.network.switch_name(change.switch);
@@ -93,6 +97,48 @@ fn walk(
         oracle.confirm(&own, std::slice::from_ref(witness)).map_err(|error| error.to_string())?;
     }
     Ok(())
+}
+
+fn is_in_ring(witness: &&Violation) -> bool {
+    witness.hops().all(|hop| hop.switch.starts_with("ring"))
+}
+
+/// An untimed step is audited only if its past couldn't be judged. The audit blames nobody, but each
+/// witness stands on the cut that it spells out, which is one of the log's, and stood in a true state.
+fn walk_audit(
+    history: &History,
+    audit: &Notice,
+    changes: &[(u64, usize, Change)],
+) -> Result<(), String> {
+    let own = match audit.edit {
+        Some(position) => history.entries.iter().position(|it| it.position == position),
+        None => history.changes.get(&(audit.switch.clone(), audit.seq)).map(|it| it.0),
+    };
+    let own = own.ok_or("its step isn't in the history")?;
+    let is_ground = |it: &Notice| {
+        let is_own = (&it.switch, it.seq, it.edit) == (&audit.switch, audit.seq, audit.edit);
+        is_own && (it.unchecked || it.expired) || it.others > 0
+    };
+    if !history.notices.iter().any(|it| is_ground(it.1)) {
+        return Err("no line says that its step is unchecked".into());
+    }
+    let (mut oracle, mut seqs) = history.after(own + 1);
+    let mut later =
+        history.entries[own + 1..].iter().take_while(|it| it.position <= audit.position);
+    let stands = |oracle: &Oracle, witness| {
+        has_seqs(witness, &audit.seqs).is_ok() && oracle.confirm_standing(witness).is_ok()
+    };
+    while seqs != audit.seqs || !audit.violations.iter().all(|it| stands(&oracle, it)) {
+        let entry = later.next().ok_or("its witnesses stand on no cut with its `seqs`")?;
+        history.advance(&mut oracle, &mut seqs, &entry.step);
+    }
+    let (mut unseen, mut truth) =
+        (Vec::from_iter(audit.violations.iter().filter(is_in_ring)), history.base());
+    for (.., change) in changes {
+        truth.apply(&change.clone().into());
+        unseen.retain(|it| !hopcheck_truth::stands(it, &truth));
+    }
+    unseen.is_empty().then_some(()).ok_or_else(|| "no true state had its fault".into())
 }
 
 /// Every switch catches up here, so each suspected kind is confirmed or withdrawn.
