@@ -37,7 +37,7 @@ pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
         seqs,
         turned_down: ledger.turned_down(),
         shelf_filters: ledger.shelf_filters().clone(),
-        lead_us: None,
+        time: None,
         head,
     })
 }

@@ -16,7 +16,7 @@ mod stamp;
 mod stamper;
 mod status;
 
-pub use clock::REMEASURED_US;
+pub use clock::HandedTime;
 pub use progress::{Marks, Progress};
 pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};

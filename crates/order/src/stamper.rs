@@ -128,7 +128,9 @@ impl Stamper {
             let timing = match moment.timing {
                 _ if at_us < self.history_begins_us => Timing::BeforeHistory,
                 _ if at_us < self.untimed_us && sources.clock.may_be_fast() => Timing::Lagging,
-                _ if is_overtaken && sources.clock.may_be_split() => Timing::Lagging,
+                _ if is_overtaken && sources.clock.may_be_split(change.switch.index(), at_us) => {
+                    Timing::Lagging
+                }
                 timing => timing,
             };
             Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us }

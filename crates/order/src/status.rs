@@ -48,6 +48,9 @@ pub struct StaleSwitch {
 pub struct ClusterTime {
     /// How far most sources are ahead of the nodes. The time is theirs.
     pub lead_us: u64,
+    /// How far the nodes' clocks were set back, or forward if it is negative, without the time following.
+    #[serde(default)]
+    pub kept_us: i64,
     /// How far nearly all sources are behind, if that makes them stale.
     pub lag_us: u64,
     /// Most sources neither measure their clocks nor have been abreast, so a lag may be the clocks' fault.

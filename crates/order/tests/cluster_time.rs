@@ -28,6 +28,8 @@ struct Scene {
     sequencer: Sequencer<()>,
     switches: Vec<Switch>,
     nodes_skew_us: i64,
+    /// How far their clocks have been set since the leader began.
+    nodes_step_us: i64,
     true_us: u64,
 }
 
@@ -35,7 +37,7 @@ impl Scene {
     fn new(switches: Vec<Switch>, nodes_skew_us: i64, true_us: u64, is_heir: bool) -> Self {
         let count = switches.len();
         let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
-        let mut scene = Self { sequencer, switches, nodes_skew_us, true_us };
+        let mut scene = Self { sequencer, switches, nodes_skew_us, nodes_step_us: 0, true_us };
         let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
         scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
         scene
@@ -51,7 +53,7 @@ impl Scene {
         for _ in 0..us / TICK_US {
             self.true_us += TICK_US;
             let wall_us = self.wall_us();
-            let told_us = wall_us + self.sequencer.told_lead_us();
+            let told_us = wall_us.saturating_add_signed(self.sequencer.handed_time().told_ahead_us);
             for (switch, it) in (0..).map(SwitchId).zip(&mut self.switches) {
                 let Some(delay_us) = it.delay_us else { continue };
                 let clock_us = if it.measures { told_us } else { self.true_us };
@@ -69,6 +71,11 @@ impl Scene {
             }
         }
         last
+    }
+
+    fn set_nodes(&mut self, step_us: i64) {
+        self.nodes_step_us = step_us;
+        self.sequencer.handle_nodes_time(step_us);
     }
 
     fn delay_all(&mut self, delay_us: u64) {
@@ -181,8 +188,10 @@ fn takeover(sources: usize, delay_us: u64, nodes_skew_us: i64) -> Scene {
 /// The leader changes, and reports are then so late.
 fn hand_over(old: Scene, delay_us: u64) -> Scene {
     let switches = old.switches.iter().map(|&it| Switch { claimed_us: 0, ..it }).collect();
-    let mut scene = Scene::new(switches, old.nodes_skew_us, old.true_us, true);
-    old.sequencer.proven_lead_us().inspect(|it| scene.sequencer.resume_lead(it.cast_signed()));
+    let mut scene = Scene::new(switches, old.nodes_skew_us + old.nodes_step_us, old.true_us, true);
+    let mut time = old.sequencer.handed_time();
+    time.told_ahead_us -= old.nodes_step_us;
+    scene.sequencer.resume_time(Some(time), false);
     scene.delay_all(delay_us);
     scene.pass(SECOND_US / 5);
     scene
@@ -227,11 +236,10 @@ fn nodes_that_are_put_right_make_no_source_stale() {
     for skew_us in [-HOUR_US, -4_000_000, 4_000_000, HOUR_US] {
         let mut scene = takeover(5, 0, skew_us);
         scene.pass(100 * SECOND_US);
-        scene.sequencer.handle_nodes_time(-skew_us);
+        scene.set_nodes(-skew_us);
         scene.pass(3 * SECOND_US);
         assert_eq!(scene.sequencer.stale().count(), 0);
         scene.check_for(10);
-        scene.nodes_skew_us = 0;
         hand_over(scene, 0).check_for(120);
     }
 }
@@ -292,6 +300,39 @@ fn sources_that_measure_never_push_the_time_on() {
     assert_eq!(scene.sequencer.present_us(), scene.true_us + 5000);
 }
 
+/// Five sources measure, and the nodes' clocks have just been set.
+fn set_under_agents(step_us: i64) -> Scene {
+    let mut scene = takeover(5, 0, 0);
+    scene.switches.iter_mut().for_each(|it| it.measures = true);
+    scene.pass(SECOND_US);
+    scene.set_nodes(step_us);
+    scene
+}
+
+#[test]
+fn the_time_is_kept_through_leaders_until_no_source_measures_it() {
+    for step_us in [-HOUR_US, -300_000, 300_000, HOUR_US] {
+        let mut scene = set_under_agents(step_us);
+        for _ in 0..3 {
+            scene = hand_over(scene, 0);
+            scene.check_for(60);
+            assert_eq!(scene.sequencer.cluster_time().kept_us, -step_us);
+        }
+        scene.switches.iter_mut().for_each(|it| it.measures = false);
+        scene.pass(SECOND_US);
+        assert_eq!(scene.sequencer.cluster_time().kept_us, 0);
+    }
+}
+
+#[test]
+fn a_small_step_is_followed_too_slowly_for_them_to_notice() {
+    let mut scene = set_under_agents(20_000);
+    for tens in 1..=30 {
+        scene.pass(10 * SECOND_US);
+        assert_eq!(scene.sequencer.handed_time().told_ahead_us, 1000 * tens.min(20));
+    }
+}
+
 #[test]
 fn fast_nodes_make_only_the_sources_stale_that_do_not_measure() {
     for skew_us in [300_000, 8_000_000, HOUR_US] {
@@ -311,7 +352,7 @@ fn fast_nodes_make_only_the_sources_stale_that_do_not_measure() {
 fn no_change_waits_for_a_time_that_the_nodes_had_wrong() {
     let mut scene = takeover(20, 0, HOUR_US);
     scene.sequencer.place(&[], scene.wall_us()).unwrap();
-    scene.sequencer.handle_nodes_time(-HOUR_US);
+    scene.set_nodes(-HOUR_US);
     scene.pass(SECOND_US);
     scene.check_prompt_change().unwrap();
 }

@@ -1,8 +1,8 @@
 //! The cluster's time, measured by round trips.
 //!
 //! Each log node knows every other node's clock from its pings. The **nodes' time** is the median over
-//! machines, so it is the same whoever leads. The leader tells it on, with any lead that the sources
-//! have. Everything here is an offset from a process's own [`Steady`] clock, which never steps.
+//! machines, so it is the same whoever leads. The leader makes the cluster's time of it, and tells
+//! that on. Everything here is an offset from a process's own [`Steady`] clock, which never steps.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

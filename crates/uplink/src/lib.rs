@@ -27,7 +27,7 @@ use lineage::{held_by, is_same_node};
 
 pub use clocks::{Reading, Steady, unix_us};
 pub use lineage::{LastStep, Lead, Lineage, Reached};
-pub use presence::{PRESENCE_SERVICE, Presence, Timekeeper};
+pub use presence::{PRESENCE_SERVICE, Presence, Timekeeper, ToldTime};
 
 /// How often a log node says that it is there.
 pub const BEAT: Duration = Duration::from_millis(40);

@@ -28,8 +28,21 @@ const FIRST_SURVEY: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 struct Told {
     answered_us: RangeInclusive<u64>,
-    /// How far the sources' time is ahead of the nodes', if that is known.
-    lead_us: Option<u64>,
+    note: Vec<u8>,
+}
+
+/// The cluster's time, as a leader tells it.
+pub struct ToldTime {
+    /// How far it is ahead of [`Timekeeper::clock`].
+    pub ahead_us: i64,
+    /// What the next leader needs to know with it.
+    pub note: Vec<u8>,
+}
+
+/// The same, by a node's own steady clock.
+struct MeasuredTime {
+    offset: Offset,
+    note: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,13 +52,12 @@ struct Pong {
     unix_us: u64,
 }
 
-/// Answers one log node's pings for ever. Each goes to `heard`, with the cluster's time and the
-/// sources' lead if it tells them.
+/// Answers one log node's pings for ever. Each goes to `heard`, with the cluster's time if it tells that.
 async fn answer(
     transport: &Transport,
     (own, node): (&Node, &Node),
     steady: Steady,
-    heard: impl Fn(Option<(Offset, Option<u64>)>),
+    heard: impl Fn(Option<MeasuredTime>),
 ) {
     let echo = async || -> Result<(), LinkError> {
         let mut link = transport.connect(node, PRESENCE_SERVICE).await?;
@@ -54,7 +66,10 @@ async fn answer(
             let ping = timeout(SILENCE, link.receiver.recv::<Option<Told>>()).await;
             let ours = answered_us..=answered_us;
             let told = ping.map_err(std::io::Error::from)??;
-            heard(told.map(|it| (Offset::of(it.answered_us, ours), it.lead_us)));
+            heard(told.map(|it| MeasuredTime {
+                offset: Offset::of(it.answered_us, ours),
+                note: it.note,
+            }));
             answered_us = steady.now_us();
             let pong = Pong { role: own.role, machine: own.machine().into(), unix_us: unix_us() };
             link.sender.send(&pong).await?;
@@ -99,10 +114,10 @@ impl Heard {
 
     /// Answers one log node's pings for ever.
     pub async fn answer(self, transport: Transport, node: Node, own: Node) {
-        let note = |told: Option<(Offset, Option<u64>)>| {
+        let note = |told: Option<MeasuredTime>| {
             let mut nodes = self.nodes.lock();
             let known = nodes.get(&node.name).and_then(|it| it.time);
-            let time = told.map(|(new, _)| known.map_or(new, |it| new.narrowed_by(it)));
+            let time = told.map(|new| known.map_or(new.offset, |it| new.offset.narrowed_by(it)));
             nodes.insert(node.name.clone(), LastPing { at: Instant::now(), time });
         };
         note(None);
@@ -129,22 +144,12 @@ struct Clocks {
     survey: Survey,
     own_us: i64,
     nodes_us: i64,
-    /// The cluster's time, if the last leader knew that the sources keep up with it.
-    sources_us: Option<i64>,
-    /// How far the time that this node tells is ahead of the nodes'. `None` until a new leader has said.
-    told_lead_us: Option<u64>,
+    /// What the last leader told, which may be this node.
+    last_told: Option<MeasuredTime>,
+    /// The time that this node tells. `None` until a new leader has said.
+    telling_us: Option<i64>,
     /// An old term's may outlive the start of the next.
     timekeepers: usize,
-}
-
-impl Clocks {
-    fn lead_us(&self) -> Option<i64> {
-        Some(self.sources_us?.saturating_sub(self.nodes_us))
-    }
-
-    fn set_lead(&mut self, lead_us: Option<u64>) {
-        self.sources_us = lead_us.map(|it| self.nodes_us.saturating_add_unsigned(it));
-    }
 }
 
 impl Presence {
@@ -180,11 +185,13 @@ impl Presence {
 
     /// Answers the other log nodes' pings.
     pub async fn answer_peers(&self, transport: &Transport) -> Infallible {
-        let heard = |told: Option<(Offset, Option<u64>)>| {
+        let heard = |told: Option<MeasuredTime>| {
             let mut clocks = self.clocks.lock();
-            told.filter(|_| clocks.timekeepers == 0)
-                .into_iter()
-                .for_each(|it| clocks.set_lead(it.1));
+            if let Some(mut new) = told.filter(|_| clocks.timekeepers == 0) {
+                let known = clocks.last_told.as_ref();
+                new.offset = known.map_or(new.offset, |it| new.offset.narrowed_by(it.offset));
+                clocks.last_told = Some(new);
+            }
         };
         let peers = self.config.nodes_with(Role::Log).filter(|it| it.name != self.own.name);
         join_all(peers.map(|peer| answer(transport, (&self.own, peer), self.steady, heard))).await;
@@ -219,7 +226,7 @@ impl Presence {
             sleep(REDIAL).await;
         }
         let mut clocks = self.clocks.lock();
-        (clocks.timekeepers, clocks.told_lead_us) = (clocks.timekeepers + 1, None);
+        (clocks.timekeepers, clocks.telling_us) = (clocks.timekeepers + 1, None);
         Timekeeper { presence: self.clone(), began_us: clocks.nodes_us }
     }
 
@@ -235,11 +242,10 @@ impl Presence {
 
     fn tell(&self, trip: RangeInclusive<u64>) -> Option<Told> {
         let clocks = self.clocks.lock();
-        let lead_us = clocks.lead_us().map(|it| it.max(0).unsigned_abs());
-        let ahead_us = clocks.nodes_us.saturating_add_unsigned(clocks.told_lead_us?);
+        let (ahead_us, note) = (clocks.telling_us?, clocks.last_told.as_ref()?.note.clone());
         let time_us = |it: &u64| it.saturating_add_signed(ahead_us);
         let answered_us = time_us(trip.start())..=time_us(trip.end());
-        (clocks.timekeepers > 0).then_some(Told { answered_us, lead_us })
+        (clocks.timekeepers > 0).then_some(Told { answered_us, note })
     }
 }
 
@@ -260,16 +266,22 @@ impl Timekeeper {
         self.presence.clocks.lock().nodes_us.saturating_sub(self.began_us)
     }
 
-    /// How far the sources' time is ahead of the nodes'. At first, as the last leader knew it.
-    pub fn lead_us(&self) -> Option<i64> {
-        self.presence.clocks.lock().lead_us()
+    /// The time that the last leader told, counted on by this node's steady clock.
+    pub fn last_told(&self) -> Option<ToldTime> {
+        let clocks = self.presence.clocks.lock();
+        let MeasuredTime { offset, note } = clocks.last_told.as_ref()?;
+        let told_us = offset.as_of(self.presence.steady.now_us()).estimate_us(self.began_us);
+        Some(ToldTime { ahead_us: told_us.saturating_sub(self.began_us), note: note.clone() })
     }
 
-    /// Takes how far ahead of the nodes' the time is that gateways are to tell, and that of the sources.
-    pub fn set_leads(&self, told_us: u64, proven_us: Option<u64>) {
+    pub fn tell(&self, ToldTime { ahead_us, note }: ToldTime) {
+        let (telling_us, now_us) =
+            (self.began_us.saturating_add(ahead_us), self.presence.steady.now_us());
+        let told_us = now_us.saturating_add_signed(telling_us);
+        let offset = Offset::of(told_us..=told_us, now_us..=now_us);
         let mut clocks = self.presence.clocks.lock();
-        clocks.told_lead_us = Some(told_us);
-        clocks.set_lead(proven_us);
+        (clocks.telling_us, clocks.last_told) =
+            (Some(telling_us), Some(MeasuredTime { offset, note }));
     }
 }
 

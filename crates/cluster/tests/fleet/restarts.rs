@@ -1,4 +1,4 @@
-//! A restart of every log node leaves a backlog, which isn't taken for wrong clocks.
+//! A restart of every log node leaves a backlog, which is told from wrong clocks by waiting for its end.
 
 use std::time::Duration;
 
@@ -32,13 +32,15 @@ fn restarted(lag_us: u64) -> World {
 }
 
 /// The stamp of a lagging source's change, which arrives after an untimed one to the same route.
-fn timing_of_an_overtaken_report(world: &mut World) -> Timing {
+/// From a second later, the sources are so far behind.
+fn timing_of_an_overtaken_report(world: &mut World, last_lag_us: u64) -> Timing {
     let route = out_of("10.0.9.9", "host");
     world.submit(world.change("s3", r#""seq": 1,"#, &[&route]));
     report_for(world, 1, LAG_US);
     let timed = format!(r#""seq": 1, "time_us": {},"#, world.leader.now_us() - LAG_US + 1);
     world.submit(world.change("s0", &timed, &[&route]));
     report_for(world, 1, LAG_US);
+    report_for(world, 30, last_lag_us);
     world.run_until("both are answered", World::is_answered);
     let last = world.ledger.steps(Position(0)).last().unwrap().unwrap();
     assert!(last.step.changes[0].time_us.is_some());
@@ -47,7 +49,12 @@ fn timing_of_an_overtaken_report(world: &mut World) -> Timing {
 
 #[test]
 fn sources_that_were_level_have_their_backlog_put_in_order() {
-    assert_eq!(timing_of_an_overtaken_report(&mut restarted(0)), Timing::Reported);
+    assert_eq!(timing_of_an_overtaken_report(&mut restarted(0), 0), Timing::Reported);
+}
+
+#[test]
+fn but_not_if_it_never_ends_since_the_nodes_may_have_come_back_fast() {
+    assert_eq!(timing_of_an_overtaken_report(&mut restarted(0), LAG_US), Timing::Lagging);
 }
 
 #[test]
@@ -55,12 +62,12 @@ fn even_if_the_leader_changes_before_they_have_caught_up() {
     let mut world = restarted(0);
     world.replace_leader();
     report_for(&mut world, 1, LAG_US);
-    assert_eq!(timing_of_an_overtaken_report(&mut world), Timing::Reported);
+    assert_eq!(timing_of_an_overtaken_report(&mut world, 0), Timing::Reported);
 }
 
 #[test]
 fn sources_that_never_were_level_are_still_doubted() {
-    assert_eq!(timing_of_an_overtaken_report(&mut restarted(LAG_US)), Timing::Lagging);
+    assert_eq!(timing_of_an_overtaken_report(&mut restarted(LAG_US), 0), Timing::Lagging);
 }
 
 #[test]
@@ -70,5 +77,5 @@ fn so_are_those_that_do_not_catch_up_and_a_restart_does_not_end_that() {
     assert!(world.leader.status().time.may_be_fast);
     world.restart_after(OUTAGE);
     report_for(&mut world, 1, LAG_US);
-    assert_eq!(timing_of_an_overtaken_report(&mut world), Timing::Lagging);
+    assert_eq!(timing_of_an_overtaken_report(&mut world, 0), Timing::Lagging);
 }

@@ -200,7 +200,7 @@ impl World {
     }
 
     pub fn replace_leader_after(&mut self, kept: usize) {
-        self.start_leader(kept, self.leader.proven_lead_us());
+        self.start_leader(kept, Some(self.leader.handed_time()));
     }
 
     /// Every log node is down for so long, and knows only the log afterwards.
@@ -209,14 +209,14 @@ impl World {
         self.start_leader(self.uncommitted.len(), None);
     }
 
-    fn start_leader(&mut self, kept: usize, lead_us: Option<u64>) {
+    fn start_leader(&mut self, kept: usize, time: Option<hopcheck_order::HandedTime>) {
         for entry in std::mem::take(&mut self.uncommitted).into_iter().take(kept) {
             self.machine.apply(0, entry).unwrap();
         }
         self.settings.term += 1;
         self.filters_read = None;
         let mut inherited = reads::inheritance(&self.ledger).unwrap();
-        inherited.lead_us = lead_us.map(u64::cast_signed);
+        inherited.time = time;
         self.leader = Leader::new(&self.settings, inherited, self.now_us);
         self.leader.handle_gateway_connected(GATEWAY, "gateway".into());
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));

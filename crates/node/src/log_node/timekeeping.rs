@@ -1,29 +1,38 @@
-//! Keeps the leader in step with the nodes' time, and the nodes with the sources' lead.
+//! Keeps the leader in step with the nodes' time, and the nodes with the cluster's.
 
 use std::time::Duration;
 
 use hopcheck_log::{Deposed, Log};
-use hopcheck_order::REMEASURED_US;
-use hopcheck_uplink::{BEAT, Timekeeper};
+use hopcheck_order::HandedTime;
+use hopcheck_uplink::{BEAT, Timekeeper, ToldTime};
 use tokio::time::{Instant, sleep};
 
 use super::office::Office;
 
 /// The leader's own clock never steps, so it takes a new term to follow the nodes' further than this.
 const MOST_ERROR_US: u64 = 1_000_000;
-/// Only the leader that saw the time jump knows that sources have yet to follow, so it stays until they have.
-const HANDOVER_DELAY: Duration = Duration::from_micros(REMEASURED_US);
+/// Machines' clocks are set one by one, and one new term is enough for all.
+const HANDOVER_DELAY: Duration = Duration::from_secs(12);
+
+/// The last leader's time, held against this one's clock.
+pub fn handed_time(keeper: &Timekeeper) -> Option<HandedTime> {
+    let told = keeper.last_told()?;
+    let mut time: HandedTime = postcard::from_bytes(&told.note).ok()?;
+    time.told_ahead_us = told.ahead_us;
+    Some(time)
+}
 
 pub async fn follow(keeper: Timekeeper, office: Office, log: Log) -> Result<(), Deposed> {
     let mut right_at = Instant::now();
     while right_at.elapsed() < HANDOVER_DELAY {
         let ahead_us = keeper.nodes_ahead_us();
-        let leads = office.call(move |leader| {
+        let time = office.call(move |leader| {
             leader.handle_nodes_time(ahead_us);
-            (leader.told_lead_us(), leader.proven_lead_us())
+            leader.handed_time()
         });
-        let (told_us, proven_us) = leads.await?;
-        keeper.set_leads(told_us, proven_us);
+        let time = time.await?;
+        let note = postcard::to_stdvec(&time).expect("it is plain data");
+        keeper.tell(ToldTime { ahead_us: time.told_ahead_us, note });
         if ahead_us.unsigned_abs() <= MOST_ERROR_US {
             right_at = Instant::now();
         }

@@ -3,9 +3,9 @@
 use hopcheck_model::SwitchId;
 
 use super::{Moment, Sources};
-use crate::Timing;
 use crate::clock::difference;
 use crate::status::ClockFault;
+use crate::{HandedTime, Timing};
 
 impl Sources {
     pub fn handle_wall_time(&mut self, now_us: u64) {
@@ -14,9 +14,13 @@ impl Sources {
     }
 
     /// Call this after [`Self::resume`].
-    pub fn resume_lead(&mut self, lead_us: i64) {
+    pub fn resume_time(&mut self, handed: Option<HandedTime>, was_level: bool) {
         let switches = Vec::from_iter(self.iter().map(|it| it.0.index()));
-        self.clock.resume_lead(switches.into_iter(), lead_us);
+        match handed {
+            Some(handed) => self.clock.resume(&switches, handed),
+            None if was_level && self.count() > 0 => self.clock.expect_backlog(),
+            None => {}
+        }
     }
 
     /// A time later than this is taken for a wrong clock.
@@ -38,6 +42,7 @@ impl Sources {
 
     /// Replaces a time in the future with the one reached, so that it neither waits nor hurries others.
     pub(super) fn read_clock(&mut self, index: usize, time_us: u64) -> Moment {
+        self.clock.handle_claim(index, time_us);
         let now_us = self.clock.reached_us();
         let by_us = difference(time_us, now_us).unsigned_abs();
         let mut moment = Moment { time_us, timing: Timing::Reported };

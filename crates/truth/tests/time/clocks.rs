@@ -1,6 +1,8 @@
 //! Random changes, some untimed, while the nodes' clocks are off or are set, reports run late and
 //! leaders change. The network is that of [`crate::scripts`].
 
+use std::collections::BTreeMap;
+
 use hopcheck_model::SwitchId;
 use hopcheck_order::Settings;
 use rand::seq::IndexedRandom;
@@ -48,10 +50,17 @@ fn honest_story(trace: &Trace) -> Result<String, String> {
 
 /// Returns the stories.
 fn check(run: impl Fn(u64, &mut ChaCha8Rng) -> Result<String, String> + Sync) -> Vec<String> {
+    check_so_many(400, run)
+}
+
+fn check_so_many(
+    count: u64,
+    run: impl Fn(u64, &mut ChaCha8Rng) -> Result<String, String> + Sync,
+) -> Vec<String> {
     let run = |seed| {
         run(seed, &mut ChaCha8Rng::seed_from_u64(seed)).map_err(|it| format!("seed {seed}: {it}"))
     };
-    let all: Vec<_> = seeds(400).into_par_iter().map(run).collect();
+    let all: Vec<_> = seeds(count).into_par_iter().map(run).collect();
     let failures = Vec::from_iter(all.iter().filter_map(|it| it.as_ref().err()));
     assert!(
         failures.is_empty(),
@@ -70,14 +79,23 @@ fn is_proved(story: &str) -> bool {
     !story.contains("unchecked") && !story.contains("expired")
 }
 
+fn assert_proved(stories: &[String], least_percent: usize) {
+    let proved = percent(stories, is_proved);
+    println!("{proved}% are proved");
+    assert!(proved >= least_percent, "only {proved}% are proved");
+}
+
+fn same_story(right: &Trace, off: &Trace) -> Result<String, String> {
+    let (right, off) = (honest_story(right)?, honest_story(off)?);
+    if right == off { Ok(off) } else { Err(format!("{off}, but with right clocks {right}")) }
+}
+
 #[test]
 fn sources_that_measure_get_the_answers_of_right_clocks() {
     let stories = check(|seed, rng| {
         let right = Trace { measures: true, ..migration(seed, rng) };
         let nodes_skews_us = vec![(0, *SKEWS_US.choose(rng).unwrap())];
-        let [right, off] = [&right, &Trace { nodes_skews_us, ..right.clone() }].map(honest_story);
-        let (right, off) = (right?, off?);
-        if right == off { Ok(off) } else { Err(format!("{off}, but with right clocks {right}")) }
+        same_story(&right, &Trace { nodes_skews_us, ..right.clone() })
     });
     assert_eq!(percent(&stories, is_proved), 100);
     assert!(percent(&stories, |it| it.contains("late:")) >= 20, "the traces prove nothing");
@@ -91,9 +109,7 @@ fn others_get_no_phantom_and_no_silent_miss() {
         let skew_us = if trace.backlog.from_us < 0 { skew_us.max(0) } else { skew_us };
         honest_story(&Trace { nodes_skews_us: vec![(0, skew_us)], ..trace })
     });
-    let proved = percent(&stories, is_proved);
-    println!("{proved}% are proved");
-    assert!(proved >= 40, "only {proved}% are proved");
+    assert_proved(&stories, 40);
 }
 
 #[test]
@@ -111,35 +127,97 @@ fn nor_does_any_when_the_nodes_clocks_are_set() {
     });
 }
 
-#[test]
-fn nor_while_they_follow_that_one_by_one() {
-    let stories = check(|seed, rng| {
-        let (trace, skew_us) = (migration(seed, rng), *SKEWS_US.choose(rng).unwrap());
-        // A clock that steps back has its reports dated by their arrival, which a backlog makes wrong.
-        let skew_us = if trace.backlog.delay_us > 0 { skew_us.abs() } else { skew_us };
-        let set_us = rng.random_range(250_000..600_000);
-        let again = |it| (SwitchId(it), set_us + rng.random_range(0..2_000_000));
-        honest_story(&Trace {
-            nodes_skews_us: vec![(set_us, skew_us)],
-            measures: true,
-            remeasures_us: (0..5).map(again).collect(),
-            failovers_us: vec![],
-            ..trace
-        })
-    });
-    let proved = percent(&stories, is_proved);
-    println!("{proved}% are proved");
-    assert!(proved >= 10, "only {proved}% are proved");
+/// Sources measure again within 2 s of this time. A third never do, like `replay`.
+fn remeasures_us(from_us: u64, rng: &mut ChaCha8Rng) -> BTreeMap<SwitchId, u64> {
+    let again = |it| (SwitchId(it), from_us + rng.random_range(0..3_000_000));
+    (0..5).map(again).filter(|it| it.1 < from_us + 2_000_000).collect()
+}
+
+/// Some of the timed switches, but not all.
+fn some_sources(rng: &mut ChaCha8Rng) -> Vec<SwitchId> {
+    let count = rng.random_range(1..=3);
+    [0, 2, 3, 4].map(SwitchId).choose_multiple(rng, count).copied().collect()
 }
 
 #[test]
-fn nor_when_one_source_has_set_its_clock_by_fast_nodes_and_the_others_have_not() {
+fn sources_that_measure_lose_nothing_when_the_nodes_clocks_are_set() {
     check(|seed, rng| {
-        let mut unmeasured = Vec::from_iter([0, 2, 3, 4].map(SwitchId));
-        unmeasured.remove(rng.random_range(0..3));
+        let set_us = rng.random_range(100_000..1_500_000);
+        let remeasures_us = remeasures_us(set_us, rng);
+        let right = Trace { measures: true, remeasures_us, ..migration(seed, rng) };
+        let nodes_skews_us = vec![(set_us, *SKEWS_US.choose(rng).unwrap())];
+        same_story(&right, &Trace { nodes_skews_us, ..right.clone() })
+    });
+}
+
+#[test]
+fn fast_nodes_mislead_nobody_whichever_sources_measure() {
+    let stories = check(|seed, rng| {
+        let unmeasured = some_sources(rng);
         let nodes_skews_us = vec![(0, SKEWS_US.choose(rng).unwrap().abs())];
         honest_story(&Trace { nodes_skews_us, measures: true, unmeasured, ..migration(seed, rng) })
     });
+    assert_proved(&stories, 20);
+}
+
+#[test]
+fn nor_do_nodes_whose_clocks_are_set_wrong_or_put_right() {
+    let stories = check(|seed, rng| {
+        let (set_us, skew_us) =
+            (rng.random_range(100_000..1_500_000), *SKEWS_US.choose(rng).unwrap());
+        let nodes_skews_us = match rng.random() {
+            true => vec![(set_us, skew_us)],
+            false => vec![(0, skew_us.abs()), (set_us, 0)],
+        };
+        honest_story(&Trace {
+            nodes_skews_us,
+            measures: true,
+            unmeasured: some_sources(rng),
+            remeasures_us: remeasures_us(set_us, rng),
+            ..migration(seed, rng)
+        })
+    });
+    assert_proved(&stories, 40);
+}
+
+/// Every log node restarts, and comes back with its clock so far ahead.
+fn restart(skew_us: i64, seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let back_us = 1000 * rng.random_range(100..1500);
+    Trace {
+        nodes_skews_us: vec![(back_us, skew_us)],
+        failovers_us: vec![back_us],
+        restarts: true,
+        measures: rng.random(),
+        unmeasured: if rng.random() { some_sources(rng) } else { Vec::new() },
+        remeasures_us: remeasures_us(back_us, rng),
+        ..migration(seed, rng)
+    }
+}
+
+#[test]
+fn nor_do_nodes_that_come_back_fast_from_a_restart() {
+    check_so_many(100, |seed, rng| {
+        honest_story(&restart(SKEWS_US.choose(rng).unwrap().abs(), seed, rng))
+    });
+}
+
+fn prompt_restart(skew_us: i64, seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let mut traces = std::iter::repeat_with(|| restart(skew_us, seed, rng));
+    traces.find(|it| it.backlog.delay_us == 0).unwrap()
+}
+
+/// Slow nodes that have never heard a prompt report can't know how slow they are.
+#[test]
+fn nor_slow_ones_while_reports_are_prompt() {
+    check_so_many(100, |seed, rng| {
+        honest_story(&prompt_restart(-SKEWS_US.choose(rng).unwrap().abs(), seed, rng))
+    });
+}
+
+#[test]
+fn right_clocks_and_prompt_reports_leave_all_proved_through_a_restart() {
+    let stories = check(|seed, rng| honest_story(&prompt_restart(0, seed, rng)));
+    assert_proved(&stories, 100);
 }
 
 #[test]

@@ -12,7 +12,9 @@ use hopcheck_model::{
 };
 use hopcheck_oracle::Oracle;
 use hopcheck_order::review::{Action, Found, Memory, Recall, Review, Reviewer, Task};
-use hopcheck_order::{Event, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status};
+use hopcheck_order::{
+    Event, HandedTime, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status,
+};
 use hopcheck_rewind::{History, Rewind};
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
 
@@ -23,6 +25,8 @@ const LOOK_AHEAD: usize = 4;
 const TICK_US: u64 = 1000;
 const SLICES_PER_TICK: usize = 4;
 const MARK_EVERY_US: u64 = 10_000;
+/// After a restart, late reports may wait this long to see whether their sources catch up.
+const CATCH_UP_US: u64 = 30_000_000;
 
 #[derive(Clone, Default)]
 pub struct Trace {
@@ -38,6 +42,8 @@ pub struct Trace {
     pub skews_us: BTreeMap<SwitchId, i64>,
     /// At each of these times the leader and the shards are replaced, and start from the log.
     pub failovers_us: Vec<u64>,
+    /// Each of those is a restart of every log node, so that only the log is left.
+    pub restarts: bool,
     /// Rewinds go in pieces of so many steps, and pause wherever they can while more steps come.
     pub piece_steps: Option<usize>,
     /// In this time, rewinds that go back over any step are put off, as for a lost replica.
@@ -73,7 +79,7 @@ pub struct Trace {
     pub measures: bool,
     /// But not these.
     pub unmeasured: Vec<SwitchId>,
-    /// When each sets its clock again, if it does.
+    /// When each sets its clock again, by the time that it is then told, if it does.
     pub remeasures_us: BTreeMap<SwitchId, u64>,
     pub backlog: Backlog,
 }
@@ -104,8 +110,9 @@ pub struct Log {
     pub notices: Vec<(Notice, u64)>,
     memory: Memory,
     roster: Roster,
-    /// How far the sources' time is known to be ahead of true time. The other log nodes hear of it.
-    sources_skew_us: Option<i64>,
+    /// The other log nodes hear of it, and hold it against true time.
+    time: Option<HandedTime>,
+    was_level: bool,
     edits: usize,
     /// Taken every 100 ms.
     pub statuses: Vec<Status>,
@@ -173,7 +180,9 @@ impl<'a> Service<'a> {
         let skew_us = trace.nodes_skew_us(now_us);
         let wall_us = now_us.saturating_add_signed(skew_us);
         sequencer.resume(log.roster.clone(), last, wall_us);
-        log.sources_skew_us.inspect(|it| sequencer.resume_lead(it - skew_us));
+        let mut time = log.time.filter(|_| !trace.restarts);
+        time.iter_mut().for_each(|it| it.told_ahead_us -= skew_us);
+        sequencer.resume_time(time, log.was_level);
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
         if trace.is_busy {
             (reviewer.cheap_steps, reviewer.most_unreviewed) = (0, 0);
@@ -348,8 +357,8 @@ impl<'a> Service<'a> {
         while let Some((page, switches)) = self.sequencer.poll_roster() {
             log.roster.insert_page(page, switches);
         }
-        let lead_us = self.sequencer.proven_lead_us().map(u64::cast_signed);
-        log.sources_skew_us = lead_us.map(|it| it + self.trace.nodes_skew_us(now_us));
+        log.time.insert(self.sequencer.handed_time()).told_ahead_us += self.skew_us;
+        log.was_level = self.sequencer.is_level().unwrap_or(log.was_level);
         log.crowded = log.crowded.max(self.reviewer.crowded());
         let floor = self.reviewer.history_floor().unwrap_or_default();
         self.shards.iter_mut().for_each(|(_, history)| history.trim(floor));
@@ -376,9 +385,16 @@ impl Trace {
         begun.map_or(0, |it| it.1)
     }
 
-    fn source_time_us(&self, switch: SwitchId, true_us: u64) -> u64 {
-        let again_us = self.remeasures_us.get(&switch).map(|it| START_US + it);
-        let skew_us = self.nodes_skew_us(again_us.filter(|&it| it <= true_us).unwrap_or(START_US));
+    /// `told_us` has how far ahead of true time the cluster's was, when each source measured again.
+    fn source_time_us(
+        &self,
+        switch: SwitchId,
+        true_us: u64,
+        told_us: &BTreeMap<SwitchId, i64>,
+    ) -> u64 {
+        let again =
+            told_us.get(&switch).filter(|_| START_US + self.remeasures_us[&switch] <= true_us);
+        let skew_us = again.copied().unwrap_or(self.nodes_skew_us(START_US));
         true_us.saturating_add_signed(if self.is_measured(switch) { skew_us } else { 0 })
     }
 
@@ -423,12 +439,16 @@ impl Trace {
         // The sources must get past the last untimed change.
         let fast_us = self.nodes_skews_us.iter().map(|it| it.1.unsigned_abs()).max().unwrap_or(0);
         end_us += fast_us + self.backlog.delay_us;
+        if self.restarts && fast_us > 0 {
+            end_us += CATCH_UP_US;
+        }
         let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
         if self.sign_off_us.is_some() {
             end_us = end_us.max(START_US + self.short_handed_us.end + 1_200_000);
         }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
+        let mut told_us = BTreeMap::new();
         let rewind_us = self.first_rewind_us.unwrap_or(settings.rewind_us);
         let mut service = Service::start(
             self,
@@ -451,6 +471,10 @@ impl Trace {
             if self.nodes_skew_us(now_us) != self.nodes_skew_us(now_us - TICK_US) {
                 service.sequencer.handle_nodes_time(self.nodes_skew_us(now_us) - service.skew_us);
             }
+            for (&switch, _) in self.remeasures_us.iter().filter(|it| START_US + it.1 <= now_us) {
+                let told = || service.skew_us + service.sequencer.handed_time().told_ahead_us;
+                told_us.entry(switch).or_insert_with(told);
+            }
             while let Some(change) =
                 unsent.pop_front_if(|change| START_US + change.at_us.unwrap() <= now_us)
             {
@@ -458,8 +482,11 @@ impl Trace {
                 last_seqs[change.switch.index()] = change.seq;
                 sent.push(Change {
                     time_us: change.time_us.map(|it| {
-                        self.source_time_us(change.switch, START_US.saturating_add_signed(it))
-                            as i64
+                        self.source_time_us(
+                            change.switch,
+                            START_US.saturating_add_signed(it),
+                            &told_us,
+                        ) as i64
                     }),
                     ..change.clone()
                 });
@@ -499,7 +526,7 @@ impl Trace {
                     let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))
                 });
-                let time_us = self.source_time_us(switch, time_us);
+                let time_us = self.source_time_us(switch, time_us, &told_us);
                 let has_lost_one = self.lost_us.get(&switch).is_some_and(|&it| it <= trace_us);
                 Progress {
                     sign_off: now_us >= sign_off_us,

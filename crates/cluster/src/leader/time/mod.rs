@@ -7,6 +7,7 @@ mod trust;
 
 use hopcheck_ledger::{Entry, Error, Head};
 use hopcheck_model::Position;
+use hopcheck_order::HandedTime;
 use hopcheck_order::review::{Action, Memory, Recall};
 
 use super::batches::Proposed;
@@ -39,14 +40,9 @@ impl Leader {
         self.sequencer.handle_nodes_time(ahead_us);
     }
 
-    /// How far the cluster's time is ahead of the nodes', if the sources are known to keep up with it.
-    pub fn proven_lead_us(&self) -> Option<u64> {
-        self.sequencer.proven_lead_us()
-    }
-
-    /// How far the time that gateways tell is to be ahead of the nodes'.
-    pub fn told_lead_us(&self) -> u64 {
-        self.sequencer.told_lead_us()
+    /// The time that gateways are to tell, and what the next leader needs to carry it on.
+    pub fn handed_time(&self) -> HandedTime {
+        self.sequencer.handed_time()
     }
 
     pub(super) fn resume_time(
@@ -54,16 +50,12 @@ impl Leader {
         head: &Head,
         memory: Memory,
         is_restored: bool,
-        lead_us: Option<i64>,
+        handed: Option<HandedTime>,
     ) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
         self.was_level = stored::was_level(head);
-        match lead_us {
-            Some(lead_us) => self.sequencer.resume_lead(lead_us),
-            None if self.was_level => self.sequencer.resume_level(),
-            None => {}
-        }
+        self.sequencer.resume_time(handed, self.was_level);
         self.sequencer.handle_network(&self.network);
         // They spoke of tables that the log may have lost.
         if is_restored {
@@ -144,7 +136,7 @@ impl Leader {
         }
     }
 
-    /// The lead is handed over in memory, so this is all that outlasts a restart of every log node.
+    /// The time is handed over in memory, so this is all that outlasts a restart of every log node.
     fn log_level(&mut self) {
         if self.sequencer.is_level() == Some(!self.was_level) {
             self.was_level = !self.was_level;

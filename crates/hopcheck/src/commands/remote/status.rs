@@ -109,6 +109,12 @@ impl Overview<'_> {
             let way = if *ahead_us > 0 { "ahead" } else { "behind" };
             write!(f, "\nThe clock of {name} is {by_s:.3} s {way}. It is corrected for.")?;
         }
+        if time.kept_us != 0 {
+            let by_s = seconds(time.kept_us.unsigned_abs());
+            let way = if time.kept_us > 0 { "back" } else { "forward" };
+            write!(f, "\nThe nodes' clocks were set {way} by {by_s:.3} s. ")?;
+            write!(f, "The cluster keeps its time while any source measures it.")?;
+        }
         if time.lead_us > 0 {
             let lead_s = seconds(time.lead_us);
             write!(f, "\nThe time is that of most sources, {lead_s:.3} s ahead of the nodes.")?;

@@ -1,6 +1,7 @@
 //! Nodes whose clocks are wrong, or are set while they run.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use hopcheck_client::{Client, Target};
@@ -17,16 +18,26 @@ const FAKETIME: [(&str, &str); 3] = [
     ("FAKETIME_FORCE_MONOTONIC_FIX", "0"),
 ];
 
-/// The nodes start with clocks an hour off, which are then put right.
-fn changes_are_dated_by_the_new_time(offset: &str) {
+fn set_clocks(dir: &Path, offset: &str) {
+    let next = dir.join("clock.next");
+    fs::write(&next, offset).and_then(|()| fs::rename(&next, dir.join("clock"))).unwrap();
+}
+
+/// A loaded cluster whose clocks are so far off, and can be set.
+fn with_clocks(offset: &str) -> Cluster {
     let dir = fabric();
-    let (file, next) = (dir.path().join("clock"), dir.path().join("clock.next"));
-    let set_clock = |offset: &str| fs::write(&next, offset).and_then(|()| fs::rename(&next, &file));
-    set_clock(offset).unwrap();
+    let file = dir.path().join("clock");
+    set_clocks(dir.path(), offset);
     let more =
         [("FAKETIME_TIMESTAMP_FILE", file.to_str().unwrap()), ("FAKETIME_CACHE_DURATION", "1")];
     let cluster = Cluster::start_with(dir, &[], &[&FAKETIME[..], &more].concat());
     cluster.run("load", &["base.jsonl"], "").exits(0);
+    cluster
+}
+
+/// The nodes start with clocks an hour off, which are then put right.
+fn changes_are_dated_by_the_new_time(offset: &str) {
+    let cluster = with_clocks(offset);
     let mut seq = 0;
     let mut seconds_off = || {
         seq += 1;
@@ -37,7 +48,7 @@ fn changes_are_dated_by_the_new_time(offset: &str) {
         Some(time.elapsed().unwrap_or_else(|ahead| ahead.duration()).as_secs())
     };
     assert!(eventually("a change is in the history", &mut seconds_off) > 3000);
-    set_clock("+0").unwrap();
+    set_clocks(cluster.dir.path(), "+0");
     eventually("a change has the right time", || seconds_off().filter(|&it| it < 600));
 }
 
@@ -51,6 +62,31 @@ fn a_leader_follows_its_clock_when_that_is_set_forward() {
 #[test]
 fn and_when_it_is_set_back() {
     changes_are_dated_by_the_new_time("+3600");
+}
+
+#[needs("faketime")]
+#[tokio::test]
+async fn the_time_that_a_source_measures_outlasts_a_step_of_all_clocks_and_its_leader() {
+    for step_s in [-3600i64, 3600] {
+        let mut cluster = with_clocks("+0");
+        let report = json!({"switch": "tor1", "seq": 0, "time_us": now_us(), "is_measured": true});
+        eventually("it is a source", || {
+            post(&cluster, "progress", &format!("{report}\n"));
+            (cluster.status()["sources"] == 1).then_some(())
+        });
+        set_clocks(cluster.dir.path(), &format!("{step_s:+}"));
+        eventually("the step is seen", || (cluster.status()["time"]["kept_us"] != 0).then_some(()));
+        // Log nodes are pinged as often as gateways, so these leave them time to have heard of the source.
+        (1..=5).for_each(|seq| _ = cluster.submit(&change("spine2", seq, &[])));
+        cluster.kill(&cluster.leader());
+        let kept_us = eventually("the next leader has seen it", || {
+            cluster.status()["time"]["kept_us"].as_i64().filter(|&it| it != 0)
+        });
+        assert!(kept_us.abs_diff(-step_s * 1_000_000) < 1_000_000, "{kept_us} µs are kept");
+        let client = Client::new(&Target::new(&cluster.server).unwrap());
+        let offset_us = client.measure_clock().await.unwrap().offset_us;
+        assert!(offset_us.abs() < 1_000_000, "the time has moved by {offset_us} µs");
+    }
 }
 
 /// Starts a node again with its clock so far ahead, and waits until `status` says so.

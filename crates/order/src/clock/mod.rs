@@ -1,14 +1,20 @@
 //! What time it is, and how far the sources have got.
 //!
-//! The **present** is the nodes' time, which the caller has measured. Delay can only make a clock
-//! look slow, so if most sources are ahead of that, the present moves up to them: the **lead**.
-//! Sources that measure have no say in the time that they are **told**, or their errors would add up. So
-//! when the nodes' clocks are set back, the told time follows at once, and the present once they have.
+//! The **present** is the nodes' time, which the caller has measured, less the steps that it
+//! [hasn't followed](nodes). Delay can only make a clock look slow, so if most sources are ahead of
+//! that, the present moves up to them: the **lead**. Sources that measure have no say in the time that
+//! they are **told**, or their errors would add up.
 //!
 //! The time that the sources have **reached** is earlier while nearly all their reports are late.
 //! The difference is lag. It may be a backlog or slow clocks, and **it is never explained away**:
 //! nothing that sources do, short of stepping back, takes the present down to them.
 
+mod doubts;
+mod handover;
+mod nodes;
+
+pub use self::handover::HandedTime;
+use self::nodes::NodesTime;
 use crate::{Progress, Settings};
 
 /// A vote is among the latest for one to two of these.
@@ -22,11 +28,7 @@ const JITTER_US: i64 = 20_000;
 const SLEW_US: i64 = 500;
 /// No backlog stays level with the nodes' clocks for this long. A source that does has been put right.
 const LEVEL_EPOCHS: u16 = 600;
-/// A source that measures its offset has done so again within this time.
-pub const REMEASURED_US: u64 = 12_000_000;
-/// After a restart, sources that were level have this long to get through their backlog. Past that,
-/// the nodes may have come back with fast clocks.
-const CATCH_UP_US: u64 = 30_000_000;
+const NEVER: u64 = u64::MAX;
 const FAR: i64 = 1 << 62;
 
 /// Votes and offsets are times less `steady_us`.
@@ -36,8 +38,7 @@ pub(crate) struct Clock {
     wall_us: u64,
     /// The wall clock with its backward steps taken out. Waits are measured on this.
     steady_us: u64,
-    /// How far the nodes' time is ahead of the wall clock.
-    nodes_ahead_us: i64,
+    nodes: NodesTime,
     /// The present, while the sources hold it above the nodes' time.
     lead_offset_us: Option<i64>,
     /// The same by those that don't measure.
@@ -46,18 +47,24 @@ pub(crate) struct Clock {
     /// The present and the told time at the last count, and the steady time at which either last jumped.
     counted_offsets_us: Option<[i64; 2]>,
     jumped_us: Option<u64>,
-    /// Until this steady time, lag is taken for the backlog of a restart.
+    /// Until this steady time, lag may be the backlog of a restart.
     catching_up_until_us: u64,
+    /// The steady time at which this leader took over.
+    inherited_us: u64,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
+    is_count_due: bool,
     /// How many sources there are, heard or not.
     pub sources: usize,
     /// Most of them were reporting at the last count, or there are none.
     pub is_confirmed: bool,
     /// Whether most of those that have been heard are in step. `None` if none has been.
-    pub are_in_step: Option<bool>,
+    are_in_step: Option<bool>,
+    /// The same of those that don't measure.
+    are_unmeasured_in_step: Option<bool>,
     does_any_measure: bool,
+    is_any_doubted: bool,
 }
 
 /// A source. Its vote is how far a progress report was ahead on arrival.
@@ -74,6 +81,8 @@ struct Voter {
     has_left: bool,
     /// Whether its clock is known not to be behind the present. `None` until it is heard.
     is_in_step: Option<bool>,
+    /// Before this time it may have measured a time that the cluster no longer has.
+    level_since_us: u64,
 }
 
 impl Voter {
@@ -111,56 +120,56 @@ impl Clock {
             settings,
             wall_us: 0,
             steady_us: 0,
-            nodes_ahead_us: 0,
+            nodes: NodesTime::default(),
             lead_offset_us: None,
             told_offset_us: None,
             reached_offset_us: None,
             counted_offsets_us: None,
             jumped_us: None,
             catching_up_until_us: 0,
+            inherited_us: 0,
             voters: Vec::new(),
             epoch_began_us: 0,
             counted_us: 0,
+            is_count_due: false,
             sources: 0,
             is_confirmed: false,
             are_in_step: None,
+            are_unmeasured_in_step: None,
             does_any_measure: false,
+            is_any_doubted: false,
         }
     }
 
     pub fn handle_wall_time(&mut self, wall_us: u64) {
         self.steady_us += wall_us.saturating_sub(self.wall_us);
         self.wall_us = wall_us;
-        if self.steady_us >= self.counted_us + COUNT_EVERY_US {
+        if self.is_count_due || self.steady_us >= self.counted_us + COUNT_EVERY_US {
             self.count_votes();
         }
     }
 
     pub fn handle_nodes_time(&mut self, ahead_us: i64) {
-        self.nodes_ahead_us = ahead_us.clamp(-FAR, FAR);
+        self.nodes.measured_us = ahead_us.clamp(-FAR, FAR);
         self.count_votes();
     }
 
-    /// These sources were abreast of the last leader's present, which is so far ahead of the nodes' time.
-    pub fn resume_lead(&mut self, switches: impl Iterator<Item = usize>, lead_us: i64) {
-        if lead_us.saturating_add_unsigned(self.settings.patience_us()) >= 0 {
-            let best = Some(self.nodes_offset_us().saturating_add(lead_us));
-            let voter = Voter { best, is_in_step: Some(true), ..Voter::default() };
-            switches.for_each(|switch| *self.voter(switch) = voter);
+    /// Notes a time that the switch has given. One that doesn't measure, and is ahead, shows that the
+    /// nodes' clocks were rightly set forward. Only a step can put its reports in order then.
+    pub fn handle_claim(&mut self, switch: usize, time_us: u64) {
+        if self.nodes.kept_us() < 0
+            && time_us > self.present_us() + self.settings.near_us()
+            && self.voters.get(switch).is_none_or(|it| !it.measures)
+        {
+            self.nodes.step();
+            self.count_votes();
         }
-        self.counted_offsets_us = None;
-        self.count_votes();
-    }
-
-    /// The sources were level with the nodes before those restarted.
-    pub fn expect_backlog(&mut self) {
-        self.catching_up_until_us = self.steady_us + CATCH_UP_US;
     }
 
     /// Notes a progress report that has just arrived, and the time in the switch's last, or 0.
     pub fn handle_report(&mut self, report: &Progress, before_us: u64) {
-        let is_in_step = report.is_measured && self.have_remeasured()
-            || report.time_us.saturating_add(self.settings.patience_us()) >= self.present_us();
+        let prompt_us = self.present_us().saturating_sub(self.settings.patience_us());
+        let have_remeasured = self.have_remeasured();
         let vote = difference(report.time_us, self.steady_us);
         let voter = self.voter(report.switch.index());
         if voter.has_left {
@@ -173,9 +182,17 @@ impl Clock {
             voter.handle_vote(vote);
         }
         let is_first = voter.is_in_step.is_none();
+        if is_first && !have_remeasured {
+            voter.level_since_us = NEVER;
+        }
+        let is_level = report.time_us >= prompt_us;
+        if is_level {
+            voter.level_since_us = voter.level_since_us.min(prompt_us);
+        }
+        let is_in_step = is_level || voter.measures && voter.level_since_us != NEVER;
         voter.is_in_step = voter.is_in_step.max(Some(is_in_step));
         // A new leader's first steps can't wait for the next count.
-        self.counted_us = if is_first { 0 } else { self.counted_us };
+        self.is_count_due |= is_first;
     }
 
     /// The switch is no longer a source. Its vote lapses once its last changes have had their turn.
@@ -205,31 +222,13 @@ impl Clock {
     }
 
     /// The same for the time that sources are told.
-    pub fn told_lead_us(&self) -> u64 {
+    fn told_lead_us(&self) -> u64 {
         self.told_offset_us.map_or(0, |it| it.saturating_sub(self.nodes_offset_us()).max(0) as u64)
     }
 
-    /// Whether the present may be ahead of most sources' clocks.
-    pub fn may_be_fast(&self) -> bool {
-        self.are_in_step == Some(false) && self.steady_us >= self.catching_up_until_us
-    }
-
-    /// Whether most sources' clocks agree with the nodes' time. `None` while that is open.
-    pub fn is_level(&self) -> Option<bool> {
-        match self.are_in_step? {
-            true => Some(self.lead_us() <= self.settings.patience_us()),
-            false => self.may_be_fast().then_some(false),
-        }
-    }
-
-    /// Whether some sources may be on the told time and others on an earlier or later one. Those that
-    /// measure follow a jump one by one, and those that don't may not follow at all.
-    pub fn may_be_split(&self) -> bool {
-        self.does_any_measure && (self.may_be_fast() || !self.have_remeasured())
-    }
-
-    fn have_remeasured(&self) -> bool {
-        self.jumped_us.is_none_or(|it| it + REMEASURED_US <= self.steady_us)
+    /// How far the time is kept ahead of the nodes' clocks, since those were set.
+    pub fn kept_us(&self) -> i64 {
+        self.nodes.kept_us()
     }
 
     /// How far all but a tenth of the sources are behind the present.
@@ -244,7 +243,7 @@ impl Clock {
     }
 
     fn nodes_offset_us(&self) -> i64 {
-        difference(self.wall_us, self.steady_us).saturating_add(self.nodes_ahead_us)
+        difference(self.wall_us, self.steady_us).saturating_add(self.nodes.followed_us)
     }
 
     fn present_offset_us(&self) -> i64 {
@@ -259,15 +258,18 @@ impl Clock {
     }
 
     fn count_votes(&mut self) {
-        self.counted_us = self.steady_us;
+        let is_source = |it: &&Voter| !it.has_left || it.is_in_step.is_some();
+        self.does_any_measure = self.voters.iter().filter(is_source).any(|it| it.measures);
+        match self.does_any_measure {
+            true => self.nodes.slew(self.counted_us..self.steady_us, &self.settings),
+            false => self.nodes.step(),
+        }
+        (self.counted_us, self.is_count_due) = (self.steady_us, false);
         self.lead_offset_us = self.count_lead(self.lead_offset_us, |_| true);
         self.told_offset_us = self.count_lead(self.told_offset_us, |it| !it.measures);
         self.count_lag();
         self.note_jump();
-        let count = |is| self.voters.iter().filter(|it| it.is_in_step == Some(is)).count();
-        let (in_step, others) = (count(true), count(false));
-        self.are_in_step = (in_step + others > 0).then_some(in_step >= others);
-        self.does_any_measure = self.voters.iter().any(|it| it.measures && it.is_in_step.is_some());
+        self.count_doubts();
         if self.steady_us >= self.epoch_began_us + EPOCH_US {
             self.epoch_began_us = self.steady_us;
             let (nodes, patience_us) = (self.nodes_offset_us(), self.settings.patience_us());
@@ -315,6 +317,9 @@ impl Clock {
             let abreast = Some(present.saturating_sub_unsigned(self.settings.patience_us()));
             for voter in self.voters.iter_mut().filter(|it| it.is_in_step.is_some()) {
                 voter.is_in_step = Some(voter.best >= abreast);
+                if voter.best < abreast {
+                    voter.level_since_us = NEVER;
+                }
             }
         }
     }

@@ -1,0 +1,76 @@
+//! Whose times can't be compared with the cluster's.
+//!
+//! A late report and a slow clock look alike. So a source's lateness is believed only if its clock is
+//! known to be on the cluster's time: it has been level with that time, or has measured it, or is
+//! borne out by most of those that don't measure. Sources that measure bear out nobody else, since
+//! they are level with any time that they are told.
+
+use super::{Clock, NEVER, Voter};
+
+/// A source that measures its offset has done so again within this time.
+const REMEASURED_US: u64 = 12_000_000;
+
+impl Clock {
+    /// Whether the present may be ahead of most sources' clocks.
+    pub fn may_be_fast(&self) -> bool {
+        self.are_in_step == Some(false)
+    }
+
+    /// Whether the lag after a restart may yet turn out to be a backlog. A source that measures can
+    /// catch up by measuring again, so waiting for that would prove nothing.
+    pub fn awaits_catch_up(&self) -> bool {
+        self.steady_us < self.catching_up_until_us
+            && !self.does_any_measure
+            && self.are_in_step != Some(true)
+    }
+
+    /// Whether most sources' clocks agree with the nodes' time. `None` while that is open.
+    pub fn is_level(&self) -> Option<bool> {
+        let is_level = self.are_in_step? && self.lead_us() <= self.settings.patience_us();
+        (!self.awaits_catch_up()).then_some(is_level)
+    }
+
+    /// Whether this report may be on another time than those of the sources that measure.
+    pub fn may_be_split(&self, switch: usize, at_us: u64) -> bool {
+        let voter = || self.voters.get(switch).copied().unwrap_or_default();
+        self.does_any_measure
+            && (self.may_be_fast() || !self.have_remeasured() || self.doubts(&voter(), at_us))
+    }
+
+    /// Whether that is so of any source that is reporting.
+    pub(super) fn has_doubts(&self) -> bool {
+        self.does_any_measure && (self.is_any_doubted || !self.have_remeasured())
+    }
+
+    pub(super) fn have_remeasured(&self) -> bool {
+        self.jumped_us.is_none_or(|it| it + REMEASURED_US <= self.steady_us)
+    }
+
+    pub(super) fn count_doubts(&mut self) {
+        let most_in_step = |has_say: fn(&&Voter) -> bool| {
+            let heard = self.voters.iter().filter(has_say).filter_map(|it| it.is_in_step);
+            let margin = heard.map(|is| if is { 1 } else { -1 }).reduce(|a: i64, b| a + b);
+            margin.map(|it| it >= 0)
+        };
+        self.are_in_step = most_in_step(|_| true);
+        self.are_unmeasured_in_step = most_in_step(|it| !it.measures);
+        let may_yet_report = self.steady_us < self.inherited_us + self.settings.rewind_us;
+        let mut reporting = self
+            .voters
+            .iter()
+            .filter(|it| it.is_in_step.is_some() || may_yet_report && it.level_since_us == NEVER);
+        self.is_any_doubted = reporting.any(|it| self.doubts(it, NEVER - 1));
+    }
+
+    fn doubts(&self, voter: &Voter, at_us: u64) -> bool {
+        if voter.measures || voter.is_in_step.is_none() && voter.level_since_us == NEVER {
+            return at_us < voter.level_since_us;
+        }
+        // The nodes' clocks were set back. If that put them right, so is a clock that doesn't pass them.
+        let kept_us = self.nodes.kept_us().saturating_sub_unsigned(self.settings.near_us());
+        if kept_us > 0 {
+            return voter.latest_vote() <= Some(self.nodes_offset_us().saturating_sub(kept_us));
+        }
+        voter.is_in_step != Some(true) && self.are_unmeasured_in_step == Some(false)
+    }
+}
