@@ -2,6 +2,7 @@
 //! those targets. It judges no header that starts there, and so never has to ask another shard.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hopcheck_model::{Change, Op, Scope, Seq, Step, SwitchId, Target, Targets};
 
@@ -54,13 +55,15 @@ impl Engine {
                 ops.entry(rule.switch).or_default().push(op);
             }
         }
+        let mut dropped = Vec::new();
         // The engine may not be told when a filter outside its scope is replaced, so none may stay,
         // not even on a removed switch.
         for switch in tables.switch_ids() {
             let filters = &tables.switch(switch).filters;
             let is_kept = |slot| tables.keeps_filter(&filters.matching(slot));
-            for (_, filter) in filters.iter(Side::After).filter(|it| !is_kept(it.0)) {
+            for (slot, filter) in filters.iter(Side::After).filter(|it| !is_kept(it.0)) {
                 ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
+                dropped.push((switch, Arc::new(tables.switch(switch).filter(slot))));
             }
         }
         let earlier = std::mem::replace(&mut self.plane.tables.mirrored, wider);
@@ -70,6 +73,9 @@ impl Engine {
         self.apply(&Step { changes: changes.collect(), ..Step::default() });
         self.end_detour(detour);
         self.plane.tables.mirrored = earlier;
+        for (switch, filter) in dropped {
+            self.plane.outdated.note_foreign(switch, &filter.id, Some(&filter));
+        }
         if self.plane.disown_outdated() {
             self.apply(&Step::default());
         }

@@ -1,6 +1,6 @@
 //! The step that takes another back.
 
-use hopcheck_model::{Change, Edit, Network, Op, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Edit, Network, Op, Seq, Step, SwitchId, Written};
 
 use super::{Dest, Plane};
 
@@ -21,6 +21,11 @@ impl Plane {
     }
 
     pub fn restoring(&self, switch: SwitchId, op: &Op) -> Vec<Op> {
+        if let Some(Written::Filter(id)) = op.written()
+            && let Some(piece) = self.outdated.foreign_piece(switch, id)
+        {
+            return vec![Op::SetFilter(piece.clone())];
+        }
         match op {
             Op::SetUnmodelled(new) => vec![self.unmodelled.restoring(switch, &new.id)],
             Op::DeleteUnmodelled { id } => vec![self.unmodelled.restoring(switch, id)],
@@ -43,7 +48,8 @@ impl Plane {
                 let foreign = self.foreign_routes(switch).map(|(Dest { vrf, prefix: dst }, it)| {
                     Op::SetRoute { vrf, dst, action: it.clone() }
                 });
-                let own = self.tables.restoring(switch, op);
+                let pieces = self.outdated.foreign_pieces(switch).cloned().map(Op::SetFilter);
+                let own = self.tables.restoring(switch, op).into_iter().chain(pieces);
                 rules.chain(premises.map(Op::SetPremise)).chain(own).chain(foreign).collect()
             }
             _ => self.tables.restoring(switch, op),

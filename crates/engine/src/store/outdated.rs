@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, DoubtedExits, Interface, Longest, Name, Op, Port, PortSet, Prefix, Premise, Premises,
-    Scope, SwitchId, Unmodelled,
+    Action, DoubtedExits, Filter, Interface, Longest, Name, Op, Port, PortSet, Prefix, Premise,
+    Premises, Scope, SwitchId, Unmodelled,
 };
+use hopcheck_tables::Tables;
 
 use super::followed::Followed;
 use super::unmodelled::Id;
@@ -21,6 +22,8 @@ pub(super) enum Part {
     Ports,
     Route(Dest),
     Filter(Name),
+    /// The filters that come of this rule of the device's.
+    Pieces(Name),
 }
 
 type Place = (SwitchId, Part);
@@ -34,8 +37,10 @@ pub(crate) struct Outdated {
     counts: BTreeMap<Place, usize>,
     /// The switches whose premises the open step changed, but for those of single filters.
     renewed: BTreeSet<SwitchId>,
-    /// The filters whose premises the open step changed.
+    /// The filters whose premises the open step changed, and the foreign pieces that it did.
     refiltered: Vec<Place>,
+    /// The filters for other shards' addresses that may be pieces of a rule.
+    foreign_pieces: BTreeMap<SwitchId, BTreeMap<Name, Arc<Filter>>>,
     interfaces: BTreeMap<SwitchId, Arc<[Interface]>>,
     /// The switches whose interfaces the open step declared.
     redeclared: Vec<SwitchId>,
@@ -59,6 +64,25 @@ impl Outdated {
         self.interfaces.get(&switch).cloned().unwrap_or_default()
     }
 
+    pub fn foreign_piece(&self, switch: SwitchId, id: &Name) -> Option<&Arc<Filter>> {
+        self.foreign_pieces.get(&switch)?.get(id)
+    }
+
+    pub fn foreign_pieces(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Filter>> {
+        self.foreign_pieces.get(&switch).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Takes note of the filter that has an id now, if that is one which the shard doesn't keep.
+    pub fn note_foreign(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Filter>>) {
+        let new = new.filter(|it| it.may_be_a_piece());
+        if self.foreign_piece(switch, id) != new {
+            let own = self.foreign_pieces.entry(switch).or_default();
+            own.remove(id);
+            own.extend(new.map(|it| (id.clone(), it.clone())));
+            self.refiltered.push((switch, Part::Filter(id.clone())));
+        }
+    }
+
     fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = Place> {
         let from = self.counts.range((switch, Part::Ports)..).map(|it| it.0);
         from.take_while(move |it| it.0 == switch).cloned()
@@ -69,10 +93,15 @@ impl Outdated {
         self.premises(switch).bear_on_routes() || self.exits.contains_key(&switch)
     }
 
-    /// Passes over operations on anything but premises, interfaces and routes.
+    /// Passes over operations on anything but premises, interfaces, filters and routes.
     #[inline]
-    pub(super) fn apply(&mut self, switch: SwitchId, op: &Op) {
+    pub(super) fn apply(&mut self, switch: SwitchId, op: &Op, tables: &Tables) {
         match *op {
+            Op::SetFilter(ref new) => {
+                let foreign = Some(new).filter(|it| !tables.keeps_filter(&it.matching));
+                self.note_foreign(switch, &new.id, foreign);
+            }
+            Op::DeleteFilter { ref id } => self.note_foreign(switch, id, None),
             Op::SetPremise(ref new) => self.write_premise(switch, &new.id, Some(new)),
             Op::DeletePremise { ref id } => self.write_premise(switch, id, None),
             Op::SetInterfaces(ref all) => {
@@ -86,6 +115,7 @@ impl Outdated {
                 self.write_followed(switch, Dest { vrf, prefix: dst }, None);
             }
             Op::Clear => {
+                self.foreign_pieces.remove(&switch);
                 self.renewed.extend(self.premises.remove(&switch).map(|_| switch));
                 for dest in Vec::from_iter(self.followed.of(switch).map(|it| it.0)) {
                     self.write_followed(switch, dest, None);
@@ -130,7 +160,7 @@ impl Plane {
         let foreign = places.filter(|it| match it.1 {
             Part::Ports => false,
             Part::Route(dest) => !self.tables.holds(dest.into()),
-            Part::Filter(_) => true,
+            Part::Filter(_) | Part::Pieces(_) => true,
         });
         self.outdated.renewed = foreign.map(|it| it.0).collect();
         !self.outdated.renewed.is_empty()
@@ -255,6 +285,11 @@ impl Plane {
                 places.extend(breaking.map(|it| (switch, Part::Route(it))));
             }
         }
+        let rules = places.iter().filter_map(|(switch, part)| match part {
+            Part::Filter(id) => Some((*switch, Part::Pieces(Filter::rule_of(id).into()))),
+            _ => None,
+        });
+        places.extend(Vec::from_iter(rules));
         places.sort_unstable();
         places.dedup();
         for own in places.chunk_by(|a, b| a.0 == b.0) {
@@ -313,6 +348,16 @@ impl Plane {
             Part::Filter(id) => {
                 let present = own.filters.find(id).map(|slot| own.filter(slot));
                 premises.broken_by_edit(id, present.as_ref(), |it| self.tables.keeps_filter(it))
+            }
+            Part::Pieces(rule) => {
+                let has = |piece: &Filter| match own.filters.find(&piece.id) {
+                    Some(slot) => own.filter(slot) == *piece,
+                    None => self
+                        .outdated
+                        .foreign_piece(switch, &piece.id)
+                        .is_some_and(|it| **it == *piece),
+                };
+                premises.broken_by_missing_piece(rule, has, |it| self.tables.keeps_filter(it))
             }
         }
     }
