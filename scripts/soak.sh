@@ -35,7 +35,7 @@ runs=(
     "5 --handovers"
     "10 --tenants"
     "10"
-    "10 --waves 0"
+    "5 --waves 0 --changes 60"
     "5 --large --verdicts-only"
 )
 

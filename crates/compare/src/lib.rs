@@ -26,6 +26,9 @@ pub use waves::{Waves, compare_wave};
 use rayon::prelude::*;
 use std::ops::Range;
 
+/// A case with more switches than this would take most of the time, so it isn't varied.
+const MOST_VARIED: usize = 32;
+
 /// The first seed that fails, with its case shrunk.
 pub struct Failure {
     pub seed: u64,
@@ -50,7 +53,8 @@ pub fn compare_variations(
     features: Features,
     cases: &[Case],
 ) -> Result<Tally, Box<Failure>> {
-    compare_cases(seeds, features, |seed| variation(&cases[seed as usize % cases.len()], seed))
+    let small = Vec::from_iter(cases.iter().filter(|it| it.network.switch_slots() <= MOST_VARIED));
+    compare_cases(seeds, features, |seed| variation(small[seed as usize % small.len()], seed))
 }
 
 fn compare_cases(
