@@ -57,12 +57,12 @@ impl Draw {
         self.one_of(&[Stage::In, Stage::In, Stage::Out])
     }
 
-    fn exits(&self) -> Vec<SwitchId> {
+    pub(super) fn exits(&self) -> Vec<SwitchId> {
         self.switches().into_iter().filter(|&it| !self.edge_ports(it).is_empty()).collect()
     }
 
     /// Filters that together do what one does: its two halves, or itself over a copy that it shadows.
-    fn respell(&mut self, filter: Filter) -> Vec<Filter> {
+    pub(super) fn respell(&mut self, filter: Filter) -> Vec<Filter> {
         let Interval { first, last } = filter.matching.dport;
         let with = |id: Name, dport| Filter {
             id,
@@ -129,6 +129,22 @@ impl Rollouts {
             }
         }
         jobs.iter().flatten().for_each(|change| _ = carry_out(draw, change));
+    }
+
+    /// Most tiers get a list that leaves no path uneven, so that a roll-out is all that can.
+    pub(super) fn lay_even_acls(&mut self, draw: &mut Draw) {
+        for switches in self.tiers.clone() {
+            let (stage, is_respelled) = (draw.stage(), false);
+            let binding = draw.one_of(&[Binding::Links, Binding::Links, Binding::Unbound]);
+            let policy = Policy { switches, stage, binding, is_respelled };
+            let dport = Interval::only(500 + draw.below(6) as u16);
+            if draw.chance(0.6) {
+                let entry = (Match { dport, ..Match::ANY }, 15, Action::Deny);
+                let job = roll_out(draw, &policy, "even".into(), entry);
+                job.iter().for_each(|change| _ = carry_out(draw, change));
+                self.policies.push(policy);
+            }
+        }
     }
 
     fn new_policy(&self, draw: &mut Draw) -> Policy {

@@ -5,12 +5,12 @@ use super::{Draw, Job, Rollouts, Theme, single};
 use hopcheck_model::{Action, Filter, Match, Name, Op, PortSet, Stage, SwitchId};
 use rand::prelude::*;
 
-fn set(switch: SwitchId, filter: Filter) -> (SwitchId, Vec<Op>) {
+pub(super) fn set(switch: SwitchId, filter: Filter) -> (SwitchId, Vec<Op>) {
     (switch, vec![Op::SetFilter(filter.into())])
 }
 
 impl Rollouts {
-    fn pattern(&mut self, draw: &mut Draw, matching: Match) -> Filter {
+    pub(super) fn pattern(&mut self, draw: &mut Draw, matching: Match) -> Filter {
         let is_tied = self.theme == Theme::Flows && draw.chance(0.6);
         let (id, priority) =
             (self.name(draw), if is_tied { 10 } else { draw.one_of(&[5, 10, 10, 10, 20]) });
@@ -18,7 +18,13 @@ impl Rollouts {
     }
 
     /// A walk that is laid from its end backward. One that is bound to its arrivals may pass a switch twice.
-    fn chain(&mut self, draw: &mut Draw, pattern: &Filter, is_bound: bool, ends: bool) -> Job {
+    pub(super) fn chain(
+        &mut self,
+        draw: &mut Draw,
+        pattern: &Filter,
+        is_bound: bool,
+        ends: bool,
+    ) -> Job {
         let (mut at, mut job, mut seen) = (draw.switch(), Job::new(), Vec::new());
         let mut ports = if draw.chance(0.5) { draw.any_ports(at) } else { None };
         let length = 1 + draw.below(5);

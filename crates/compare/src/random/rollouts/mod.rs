@@ -6,6 +6,7 @@
 
 mod acls;
 mod flows;
+mod habits;
 mod routes;
 mod shapes;
 mod variations;
@@ -28,7 +29,7 @@ type Job = VecDeque<(SwitchId, Vec<Op>)>;
 type MakeJob = fn(&mut Rollouts, &mut Draw) -> Job;
 
 /// Each kind of job, with the share of the cases that have it.
-const JOBS: [(MakeJob, f64); 14] = [
+const JOBS: [(MakeJob, f64); 19] = [
     (Rollouts::acl, 0.5),
     (Rollouts::exit_acl, 0.25),
     (Rollouts::early_deny, 0.3),
@@ -43,6 +44,11 @@ const JOBS: [(MakeJob, f64); 14] = [
     (Rollouts::ports, 0.4),
     (Rollouts::tweak, 0.5),
     (Rollouts::blind, 0.1),
+    (Rollouts::respelling, 0.25),
+    (Rollouts::pick_ports, 0.3),
+    (Rollouts::pin_to_edge_ports, 0.2),
+    (Rollouts::hand_to_a_neighbour, 0.15),
+    (Rollouts::detour, 0.2),
 ];
 
 /// What a case is about. One with a theme has that theme's jobs, and few others.
@@ -54,6 +60,13 @@ enum Theme {
     Flows,
     Ends,
     Prefixes,
+    HalfRolledAcls,
+    Aggregates,
+    Anycast,
+    SharedPermit,
+    Detours,
+    Firewalls,
+    Handovers,
 }
 
 impl Theme {
@@ -64,6 +77,13 @@ impl Theme {
             Self::Zones => vec![R::acl, R::reroute, R::specific, R::stray_route, R::stray_route],
             Self::Flows => vec![R::flow, R::flow_tree, R::repoint, R::repoint, R::tweak],
             Self::Ends => vec![R::aggregate, R::specific, R::stray_end, R::stray_end, R::exit_acl],
+            Self::HalfRolledAcls => vec![R::acl, R::acl, R::acl, R::pick_ports, R::pick_ports],
+            Self::Aggregates => vec![R::acl, R::stray_route, R::stray_end, R::pin_to_edge_ports],
+            Self::Anycast => vec![R::pin_to_edge_ports, R::exit_acl, R::reroute, R::stray_route],
+            Self::SharedPermit => vec![R::flow, R::follower, R::tweak, R::tweak, R::repoint],
+            Self::Detours => vec![R::detour, R::detour, R::tweak, R::pick_ports, R::stray_route],
+            Self::Firewalls => vec![R::tweak, R::ports, R::stray_filter, R::stray_route],
+            Self::Handovers => vec![R::hand_to_a_neighbour, R::stray_filter, R::acl, R::reroute],
             Self::Prefixes => {
                 vec![R::specific, R::follower, R::flow, R::stray_route, R::stray_route, R::ports]
             }
@@ -96,7 +116,13 @@ impl Rollouts {
     pub(super) fn new(draw: &mut Draw) -> Self {
         (draw.chaos, draw.has_few_u_turns) = (0.0, draw.has_few_u_turns || draw.chance(0.15));
         use Theme::*;
-        let theme = draw.one_of(&[Any, Any, Zones, Flows, Ends, Prefixes]);
+        let theme = match draw.chance(0.4) {
+            true => draw.one_of(&[Any, Any, Zones, Flows, Ends, Prefixes]),
+            false if draw.chance(0.25) => HalfRolledAcls,
+            false => {
+                draw.one_of(&[Aggregates, Anycast, SharedPermit, Detours, Firewalls, Handovers])
+            }
+        };
         let (mut kinds, others) = (theme.jobs(), if theme == Any { 1.0 } else { 0.25 });
         kinds.extend(JOBS.into_iter().filter(|it| draw.chance(it.1 * others)).map(|it| it.0));
         let mut own = Self {
@@ -110,8 +136,17 @@ impl Rollouts {
             ..Self::default()
         };
         own.lay_routes(draw);
-        if matches!(theme, Any | Zones) || draw.chance(0.3) {
-            own.lay_acls(draw);
+        match theme {
+            HalfRolledAcls | Aggregates => own.lay_even_acls(draw),
+            _ if matches!(theme, Any | Zones) || draw.chance(0.3) => own.lay_acls(draw),
+            _ if draw.chance(0.3) => own.lay_even_acls(draw),
+            _ => {}
+        }
+        match theme {
+            Aggregates => own.lay_aggregate(draw),
+            SharedPermit => own.lay_shared_permit(draw),
+            Firewalls => own.lay_firewalls(draw),
+            _ => {}
         }
         if draw.rewriting {
             draw.lay_overlay();

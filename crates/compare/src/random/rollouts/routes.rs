@@ -120,7 +120,7 @@ impl Rollouts {
         }
     }
 
-    fn along(&self, draw: &mut Draw, to: Destination, tree: Tree) -> Job {
+    pub(super) fn along(&self, draw: &mut Draw, to: Destination, tree: Tree) -> Job {
         let changes = tree.iter().map(|branch| {
             let (action, mut ops) = self.hop(draw, branch);
             ops.push(Op::SetRoute { vrf: to.vrf, dst: to.prefix, action });
