@@ -3,6 +3,7 @@
 //! A seed makes a [`Case`]: a network, a base and some steps. [`compare`] runs it through the
 //! checker and through the engine in several set-ups, and [`shrink`] cuts a failing case down.
 
+mod audits;
 mod case;
 mod random;
 mod run;

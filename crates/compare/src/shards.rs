@@ -1,7 +1,8 @@
 //! Engines that share out the destinations, joined as a cluster joins them.
 
+use crate::audits::AuditQuestion;
 use crate::{Case, Tally};
-use hopcheck_engine::{Blind, Depth, Engine, Settings};
+use hopcheck_engine::{Audit, Blind, Depth, Engine, Settings};
 use hopcheck_model::{
     Change, Fault, Judgement, Key, KeyRange, Scope, Seq, Step, SwitchId, Tables, Targets,
 };
@@ -9,6 +10,8 @@ use std::collections::BTreeMap;
 
 pub struct Shards {
     pub name: &'static str,
+    /// Whether an audit's counts must be the true ones. A class that shards share counts in each.
+    pub(crate) counts_exactly: bool,
     engines: Vec<Engine>,
     /// What the log would know.
     tables: BTreeMap<SwitchId, Tables>,
@@ -36,7 +39,8 @@ impl Shards {
             targets.note(&line.ops);
             line.ops.iter().for_each(|op| tables.entry(line.switch).or_default().apply(op));
         }
-        Shards { name, engines: engines.collect(), tables, targets }
+        let counts_exactly = count == 1 && settings.listing.counting_work == u64::MAX;
+        Shards { name, counts_exactly, engines: engines.collect(), tables, targets }
     }
 
     fn catch_up(&self) -> Step {
@@ -96,7 +100,26 @@ impl Shards {
 
     /// `None` if part of it was too complex.
     pub fn audit(&mut self) -> Option<Vec<Fault>> {
-        let audits: Vec<_> = self.engines.iter_mut().map(Engine::audit).collect();
+        self.merged(Engine::audit)
+    }
+
+    pub(crate) fn audit_as_asked(&mut self, question: &AuditQuestion) -> Option<Vec<Fault>> {
+        self.merged(|engine| {
+            let ranges = question.part.ranges().iter();
+            let part = ranges.flat_map(|&range| engine.scope().within(range)).collect();
+            match &question.excuses {
+                Some(excuses) => engine.audit_within_beyond(&part, excuses),
+                None => engine.audit_within(&part),
+            }
+        })
+    }
+
+    pub(crate) fn declares_a_link(&self) -> bool {
+        self.tables.values().flat_map(|it| it.local.values()).any(|it| it.is_link)
+    }
+
+    fn merged(&mut self, audit: impl FnMut(&mut Engine) -> Audit) -> Option<Vec<Fault>> {
+        let audits = Vec::from_iter(self.engines.iter_mut().map(audit));
         let whole = audits.iter().all(|audit| audit.too_complex.is_empty());
         whole.then(|| Fault::merge(audits.into_iter().flat_map(|audit| audit.faults)))
     }

@@ -6,8 +6,7 @@ use rayon::prelude::*;
 
 #[test]
 fn local_prefixes_excuse_the_same_losses_in_both_audits() {
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(150, |it| it.parse().unwrap());
-    (0..seeds).into_par_iter().for_each(|seed| {
+    (0..150).into_par_iter().for_each(|seed| {
         let mut case = random_case(seed, Features { tiers: seed % 2 == 0, ..Features::default() });
         let steps = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
         let mut narrow = None;

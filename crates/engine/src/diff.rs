@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{
-    End, Header, Match, Prefix, Reachability, Scope, Shift, Step, SwitchId, VrfId,
-};
+use hopcheck_model::{End, Match, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 use hopcheck_tables::Cube;
 
 use crate::area::changed_switches;
 use crate::moved::Moved;
-use crate::sets::{Bdd, Set};
+use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
 use crate::{Engine, Settings, suspects};
@@ -115,7 +113,8 @@ impl Diff {
             let Some((entry, header)) = example else { continue };
             sets.sort_unstable();
             sets.dedup();
-            let hull = hull(bdd, class, &sets, &header);
+            let hull = class.hull(bdd, &sets, &header);
+            let hull = class.set_of(bdd, [&Match::route(hull.vrf, hull.prefix)]);
             if bdd.exhausted() {
                 continue;
             }
@@ -145,23 +144,6 @@ impl Diff {
             name(shift, whole.addresses(bdd, hull, &header));
         }
     }
-}
-
-/// The smallest prefix that holds all the sets' headers. `header` is one of them.
-fn hull(bdd: &mut Bdd, class: &Class, sets: &[Set], header: &Header) -> Set {
-    let around = |bdd: &mut Bdd, length| {
-        let prefix = Prefix::new(header.family, header.dst, length);
-        class.set_of(bdd, [&Match::route(header.vrf, prefix)])
-    };
-    let lengths = Vec::from_iter(class.dest.prefix.length()..=header.family.width());
-    let wide_enough = lengths[1..].partition_point(|&length| {
-        let inside = around(bdd, length);
-        sets.iter().all(|&set| {
-            let outside = bdd.minus(set, inside);
-            class.pick(bdd, outside).is_none()
-        })
-    });
-    around(bdd, lengths[wide_enough])
 }
 
 fn name(shift: &mut Shift, addresses: String) {

@@ -39,8 +39,8 @@ use downstream::Downstream;
 use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Change, End, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Prefix, Row, Scope,
-    Step, SwitchId, Unmodelled, Violation, VrfId,
+    Change, End, Fault, Header, Judgement, Key, KeyRange, Kind, Match, Network, Op, Prefix, Row,
+    Scope, Step, SwitchId, Unmodelled, Violation, VrfId,
 };
 use limits::Meter;
 use parts::Effort;
@@ -316,21 +316,26 @@ impl Oracle {
             .collect()
     }
 
-    /// The `cause` of each line of the engine's audit, apart from those of intents.
-    pub fn causes(&self) -> BTreeSet<String> {
+    /// The `cause` of each line of the engine's audit, apart from those of intents. Each comes with a
+    /// destination for which it stands from every range between the `cuts` that has one.
+    pub fn causes(&self, cuts: &BTreeSet<Key>) -> BTreeMap<String, BTreeSet<Key>> {
         let blocks = self.blocks(&self.cut, [&Scope::everything(); 2], Match::ANY);
         let list = |sets: &mut Sets, exact: &mut Exact| {
             let graph = graph::Graph::new(&self.cut, sets, hop::Layer::first(&sets.block));
-            let mut all = causes::causes(&graph, sets);
-            all.retain(|it| sets.example(it.1, exact).is_some());
-            all
+            let all = causes::causes(&graph, sets).into_iter();
+            Vec::from_iter(all.map(|(cause, set)| (cause, sets.destinations(set, cuts, exact))))
         };
-        Effort::new(Limits::NONE)
-            .each_part([&self.cut; 2], blocks, || false, list)
-            .into_iter()
-            .flatten()
-            .map(|it| it.0)
-            .collect()
+        let parts = Effort::new(Limits::NONE).each_part([&self.cut; 2], blocks, || false, list);
+        let mut causes = BTreeMap::<_, BTreeSet<_>>::new();
+        for (cause, keys) in parts.into_iter().flatten().filter(|it| !it.1.is_empty()) {
+            causes.entry(cause).or_default().extend(keys);
+        }
+        causes
+    }
+
+    /// Every prefix that some switch has a route for.
+    pub fn routed_prefixes(&self) -> BTreeSet<(VrfId, Prefix)> {
+        self.cut.tables.iter().flat_map(|it| it.routes.iter()).map(|it| (it.0, it.1)).collect()
     }
 
     /// One standing fault for each switch that is on a loop or loses packets, and one each for dead

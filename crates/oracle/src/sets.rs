@@ -14,6 +14,7 @@ use crate::exact::{Exact, List};
 use crate::limits::Meter;
 use foldhash::HashMap;
 use hopcheck_model::{Header, Key, Masked, Match, Prefix};
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
@@ -190,6 +191,29 @@ impl Sets {
         let example = self.example_in_slices(set, 0, 0, exact);
         self.examples.insert(set, example);
         example
+    }
+
+    /// The set's first destination in each slice, and after each of the `cuts`.
+    pub fn destinations(&mut self, set: Bdd, cuts: &BTreeSet<Key>, exact: &mut Exact) -> Vec<Key> {
+        let (range, mut keys) = (self.block.range, Vec::new());
+        for slice in 0..self.slices.len() {
+            let mut own = set;
+            while self.node(own).var < self.slice_number.end() {
+                let Node { var, low, high } = self.node(own);
+                own = if slice >> (self.slice_number.bits - 1 - var) & 1 == 0 { low } else { high };
+            }
+            let headers = self.compile(own, exact);
+            let last = self.slices.get(slice + 1).map_or(range.last.dst, |next| next - 1);
+            let mut from = Some(Key { dst: self.slices[slice], ..range.first });
+            while !headers.is_empty()
+                && let Some(header) = from.and_then(|it| exact.example(headers, it, last))
+            {
+                let key = Key::of(&header);
+                from = cuts.range(key..=Key { dst: last, ..key }).find(|&&it| it > key).copied();
+                keys.push(key);
+            }
+        }
+        keys
     }
 
     /// Searches the slices whose numbers agree with `start` on the variables before `var`.

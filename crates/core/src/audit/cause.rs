@@ -1,17 +1,10 @@
-//! Root causes, and the list of those that have been found.
+//! Root causes.
 
-use std::collections::BTreeMap;
-
-use hopcheck_model::{End, Fault, Kind, Network, SwitchId, Violation};
-use hopcheck_tables::{Dest, Side, Tables};
+use hopcheck_model::{End, Kind, Network, SwitchId};
+use hopcheck_tables::{Dest, Side};
 
 use crate::graph::{Ends, Graph, NodeId, Rule};
 use crate::packet::PLAIN;
-
-/// A fault lists at most this many of its prefixes.
-const MOST_ADDRESSES: usize = 32;
-/// Where each takes a search, no more than these are counted.
-const MOST_COUNTED: usize = 50_000;
 
 /// Every finding has at least one of these behind it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,8 +59,16 @@ impl Cause {
         }
     }
 
+    pub fn kind(&self) -> Kind {
+        match self {
+            Cause::Cycle(_) => Kind::Loop,
+            Cause::Loss(..) | Cause::LeakedLoss(_) => Kind::BlackHole,
+            Cause::Deny(..) => Kind::Inconsistent,
+        }
+    }
+
     /// How the paths that show it end.
-    pub(super) fn end(&self) -> End {
+    pub fn end(&self) -> End {
         match *self {
             Cause::Cycle(_) => End::Loop,
             Cause::Loss(_, end, _) => end,
@@ -113,62 +114,5 @@ impl Cause {
             _ if hop.ends.contains(Ends::UNLINKED) => loss(End::UnlinkedPort),
             _ => None,
         }
-    }
-}
-
-/// The causes that have been found, each with a witness.
-#[derive(Default)]
-pub struct Causes {
-    found: BTreeMap<Cause, Found>,
-    /// How many prefixes have been noted for them all.
-    noted: usize,
-}
-
-struct Found {
-    witness: Violation,
-    /// The prefixes for which its rules have been seen to act.
-    within: Vec<Dest>,
-}
-
-impl Causes {
-    pub fn has(&self, cause: &Cause) -> bool {
-        self.found.contains_key(cause)
-    }
-
-    pub(super) fn len(&self) -> usize {
-        self.found.len()
-    }
-
-    /// Whether it lacks the cause, or has room for more of its addresses.
-    pub fn has_room_for(&self, cause: &Cause) -> bool {
-        self.found.get(cause).is_none_or(|it| it.witness.addresses.len() < MOST_ADDRESSES)
-    }
-
-    /// Whether it lacks the cause, or has noted so few prefixes that more are worth a search.
-    pub fn is_counting(&self, cause: &Cause) -> bool {
-        self.noted < MOST_COUNTED || !self.has(cause)
-    }
-
-    pub(super) fn add(&mut self, cause: Cause, around: String, show: impl FnOnce() -> Violation) {
-        let new = || Found { witness: show(), within: Vec::new() };
-        let addresses = &mut self.found.entry(cause).or_insert_with(new).witness.addresses;
-        if !addresses.contains(&around) {
-            addresses.push(around);
-        }
-    }
-
-    /// Notes a prefix for which its rules act, if it is listed.
-    pub fn extend(&mut self, cause: &Cause, dest: Dest) {
-        let Some(Found { within, .. }) = self.found.get_mut(cause) else { return };
-        self.noted += 1;
-        within.extend((within.last() != Some(&dest)).then_some(dest));
-    }
-
-    pub fn into_faults(self, tables: &Tables) -> impl Iterator<Item = Fault> {
-        self.found.into_iter().map(|(cause, Found { witness, within })| {
-            let count = super::extent::prefixes(tables, &cause, &within);
-            let prefixes = (count > witness.addresses.len() as u64).then_some(count);
-            Fault { prefixes, ..Fault::new(witness, cause.describe(tables.network(Side::After))) }
-        })
     }
 }

@@ -1,15 +1,48 @@
-//! How many prefixes a cause affects. This is for people, and takes every path to be as the witness's.
+//! Classes, and how many of them a cause affects.
 
 use hopcheck_model::{End, SwitchId};
-use hopcheck_tables::{Dest, Tables};
+use hopcheck_tables::{Dest, LayerId, Tables};
 
 use super::cause::{Cause, Denier};
 
 /// Of a longer cycle, only this many switches are looked at.
 const MOST_SWITCHES: usize = 4;
 
+/// The proof keeps some layers that no switch has a route for. Those are none.
+fn is_class(tables: &Tables, id: LayerId) -> bool {
+    tables.layers[id].dest.is_root() || tables.layers[id].members().any(|it| it.route().is_some())
+}
+
+/// The longest routed prefix that holds all of this one.
+pub(super) fn class_over(tables: &Tables, dest: Dest) -> Dest {
+    let mut outward = tables.layers.outward(tables.layers.over(dest));
+    tables.layers[outward.find(|&id| is_class(tables, id)).expect("a /0 is a class")].dest
+}
+
+pub(super) fn has_longer_routes(tables: &Tables, dest: Dest) -> bool {
+    tables.layers.inside(dest).any(|(_, id)| is_class(tables, id))
+}
+
+/// The classes in which it was `found`, and those in which it wasn't sought although its rules act.
+pub(super) fn estimate(
+    tables: &Tables,
+    cause: &Cause,
+    found: impl Iterator<Item = Dest>,
+    mut unsought: Vec<Dest>,
+) -> u64 {
+    let estimated = classes_within(tables, cause, &unsought);
+    unsought.sort_unstable();
+    unsought.dedup_by(|inner, outer| outer.contains(*inner));
+    let is_estimated = |class: &Dest| {
+        let earlier = &unsought[..unsought.partition_point(|it| it <= class)];
+        earlier.last().is_some_and(|it| it.contains(*class))
+    };
+    let (inside, outside): (Vec<_>, Vec<_>) = found.partition(is_estimated);
+    estimated.max(inside.len() as u64) + outside.len() as u64
+}
+
 /// The classes within some prefixes, less those for which the cause's switches have longer routes.
-pub(super) fn prefixes(tables: &Tables, cause: &Cause, within: &[Dest]) -> u64 {
+fn classes_within(tables: &Tables, cause: &Cause, within: &[Dest]) -> u64 {
     let layers = &tables.layers;
     let size = |dest: Dest| {
         let over = layers.over(dest);

@@ -5,11 +5,11 @@
 
 use foldhash::HashMap;
 use hopcheck_model::{End, Header, Kind, Row, SwitchId, Violation};
-use hopcheck_tables::{Cube, Dest, Does, LayerId, Side::After};
+use hopcheck_tables::{Cube, Dest, Does, Side::After};
 use smallvec::SmallVec;
 
-use super::cause::{Cause, Causes, Denier};
-use super::{Ground, Inquiry, Place};
+use super::cause::{Cause, Denier};
+use super::{Causes, Ground, Inquiry, Place, Sought};
 use crate::argument::{Argument, Claim, Endings, Role};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
@@ -40,8 +40,8 @@ pub(super) struct Survey {
     pub rests_on_the_exits: bool,
     /// Whether a header that meets more denies may have a cause that the packet lacks.
     pub denies_may_matter: bool,
-    /// The causes that the packet has if it comes to the place and is wanted, listed or not.
-    pub glimpsed: SmallVec<[Cause; 2]>,
+    /// Whether it says nothing of the longer prefixes inside the cube.
+    pub is_of_one_class: bool,
 }
 
 pub(super) struct Surveyor<'a, 'r> {
@@ -49,12 +49,13 @@ pub(super) struct Surveyor<'a, 'r> {
     pub argument: &'a mut Argument,
     pub ground: Ground<'a>,
     pub inquiry: Inquiry,
-    pub known: &'a Causes,
-    /// Whether a known cause is sought too, while it has room for more addresses.
-    pub is_greedy: bool,
+    pub known: &'a mut Causes,
+    pub sought: Sought<'a>,
     pub survey: Survey,
     /// All that the entries that deliver lead to, once that has been claimed.
     pub fellows: Option<Seen>,
+    /// Whether its prefix is local, for other losses and for a missing route, once that is known.
+    pub is_local: [Option<bool>; 2],
 }
 
 enum Back {
@@ -88,6 +89,7 @@ impl Surveyor<'_, '_> {
             self.survey.ways = ways;
         }
         self.claim(&region);
+        self.survey.is_of_one_class |= !sightings.is_empty();
         Survey { sightings, region, ..self.survey }
     }
 
@@ -150,17 +152,35 @@ impl Surveyor<'_, '_> {
         visits
     }
 
+    /// Whether no header of the cube can add to what is known of a cause.
+    fn is_settled(&self, cause: &Cause) -> bool {
+        let (tables, packet) = (self.reach.graph.tables, self.reach.graph.packet(PLAIN));
+        let is_known = |dest| self.known.has(tables, cause, dest);
+        let is_listed = match self.sought {
+            Sought::Witnesses(causes) => !causes.contains(cause),
+            _ if self.known.has_enough_of(cause) => true,
+            Sought::OwnClass => is_known(packet.dest),
+            Sought::AllClasses => {
+                let most = self.ground.fewest_broad;
+                let inner = tables.layers.count_inside(packet.dest, packet.chain[0], most);
+                inner < most
+                    && is_known(packet.dest)
+                    && (inner == 0 || tables.layers.inside(packet.dest).all(|it| is_known(it.0)))
+            }
+        };
+        is_listed
+            || self
+                .ground
+                .excuses
+                .is_some_and(|excuses| excuses.of(cause).iter().any(|it| it.covers(&packet.inner)))
+    }
+
     fn is_sought(&mut self, cause: &Cause) -> bool {
-        let cube = &self.reach.graph.packet(PLAIN).inner;
-        if self
-            .ground
-            .excuses
-            .is_some_and(|it| it.near(cause, cube).iter().any(|it| it.covers(cube)))
-        {
+        if self.is_settled(cause) {
+            self.known.passes_over(cause, self.reach.graph.packet(PLAIN).dest);
             return false;
         }
-        self.survey.glimpsed.push(cause.clone());
-        if self.is_greedy { self.known.has_room_for(cause) } else { !self.known.has(cause) }
+        !(self.ground.excuses.is_some() && self.is_a_links_own(cause.end()))
     }
 
     fn sightings(&mut self, region: &[Visit]) -> Vec<Sighting> {
@@ -241,19 +261,12 @@ impl Surveyor<'_, '_> {
             let is_dead_end = self.inquiry.kind == Kind::BlackHole
                 && self.reach.graph.hop(After, node).ends.intersects(dead_ends);
             // Only a witness says which of the two it is.
-            it.is_wanted = (self.is_greedy || !is_dead_end)
-                && !self.is_excused(it.cause.end())
+            it.is_wanted = (matches!(self.sought, Sought::Witnesses(_)) || !is_dead_end)
+                && !self.is_local(it.cause.end())
                 && *is_wanted.get_or_init(|| self.is_wanted());
             it.is_wanted || is_dead_end
         });
         !sightings.is_empty()
-    }
-
-    /// Whether a loss of the packet counts only at a dead end, since its prefix is local.
-    fn is_excused(&self, end: End) -> bool {
-        let Dest { vrf, prefix } = self.reach.graph.packet(PLAIN).dest;
-        let mut local = self.ground.local.overlapping(vrf, prefix);
-        end.is_lost() && local.any(|it| it.excuses(end) && it.dst.covers(prefix))
     }
 
     fn exit_switches(&self) -> Vec<SwitchId> {
@@ -264,11 +277,13 @@ impl Surveyor<'_, '_> {
         }
     }
 
-    /// The nodes of those switches that deliver, and the others. Every path that delivers has one of the first.
+    pub(super) fn exit_nodes(&mut self) -> Vec<NodeId> {
+        self.exit_switches().into_iter().flat_map(|it| self.reach.graph.nodes_at(it)).collect()
+    }
+
+    /// Those of them that deliver, and the others. Every path that delivers has one of the first.
     fn exits(&mut self) -> (Nodes, Nodes) {
-        let switches = self.exit_switches().into_iter();
-        let nodes = Vec::from_iter(switches.flat_map(|it| self.reach.graph.nodes_at(it)));
-        nodes.into_iter().partition(|&node| self.reach.ask(After, node, Goal::Delivered))
+        self.exit_nodes().into_iter().partition(|&it| self.reach.ask(After, it, Goal::Delivered))
     }
 
     fn claim_no_delivery(&mut self, nodes: &[NodeId]) {
@@ -289,7 +304,6 @@ impl Surveyor<'_, '_> {
 
     /// If it isn't, that is claimed.
     fn is_wanted(&mut self) -> bool {
-        let is_start = |reach: &mut Reach, node| reach.graph.start(After, node).is_some();
         if self.exit_switches().into_iter().any(|switch| {
             let origin = self.reach.graph.origin(switch);
             self.reach.ask(After, origin, Goal::Delivered) && is_start(self.reach, origin)
@@ -299,7 +313,12 @@ impl Surveyor<'_, '_> {
         let (exits, others) = self.exits();
         self.survey.rests_on_the_exits = true;
         self.claim_no_exit(&others);
-        matches!(self.back(&exits, usize::MAX, is_start), Back::Found(_))
+        self.is_reached_from_a_start(&exits)
+    }
+
+    /// If none of the nodes is, that is claimed.
+    pub(super) fn is_reached_from_a_start(&mut self, nodes: &[NodeId]) -> bool {
+        matches!(self.back(nodes, usize::MAX, is_start), Back::Found(_))
     }
 
     /// Goes back from some nodes to one that passes a test, and looks at no more than `most`.
@@ -328,7 +347,7 @@ impl Surveyor<'_, '_> {
     fn way_to(&mut self, seed: NodeId) -> Option<Way> {
         let kind = self.inquiry.kind;
         let counts = |reach: &mut Reach, node| match kind {
-            Kind::Loop => reach.graph.start(After, node).is_some(),
+            Kind::Loop => is_start(reach, node),
             _ => {
                 reach.graph.entry(After, node).is_some()
                     && (kind == Kind::BlackHole || reach.ask(After, node, Goal::Delivered))
@@ -369,7 +388,7 @@ impl Surveyor<'_, '_> {
         self.fellows.as_ref().is_some_and(|it| !it.has(seed))
     }
 
-    fn claim_no_more_arcs(&mut self, node: NodeId) {
+    pub(super) fn claim_no_more_arcs(&mut self, node: NodeId) {
         let links = self.reach.graph.switch(node).wiring(After).links.clone();
         self.argument.claim(After, node, Claim::Avoids(links));
     }
@@ -390,7 +409,7 @@ impl Surveyor<'_, '_> {
                     }
                 }
             }
-            let is_new = |cause| !self.known.has(&cause);
+            let is_new = |cause| !self.is_settled(&cause);
             let loss = |end| is_new(Cause::Loss(node.switch, end, None));
             let deny = |denier| is_new(Cause::Deny(node.switch, denier));
             let mut sought = Endings::empty();
@@ -420,19 +439,22 @@ impl Surveyor<'_, '_> {
     }
 }
 
+fn is_start(reach: &mut Reach, node: NodeId) -> bool {
+    reach.graph.start(After, node).is_some()
+}
+
 impl Survey {
-    /// Lists its sightings. It must be of this header alone, which is in the layer's class.
-    pub fn record(self, reach: &mut Reach, (header, around): (&Header, &Cube), known: &mut Causes) {
-        let layer: LayerId = reach.graph.packet(PLAIN).chain[0];
+    /// Lists its sightings. It must be of this header alone.
+    pub fn record(self, reach: &mut Reach, (header, around): (&Header, Dest), known: &mut Causes) {
+        let tables = reach.graph.tables;
         for sighting in &self.sightings {
-            let addresses = witness::addresses(reach.graph.tables, around, layer);
-            known.add(sighting.cause.clone(), addresses, || self.witness(reach, header, sighting));
-            let own = reach.graph.tables.layers[layer].dest;
-            known.extend(
-                &sighting.cause,
-                around.dest().filter(|&it| own.contains(it)).unwrap_or(own),
-            );
+            let witness = || self.witness(reach, header, sighting);
+            known.add(tables, sighting.cause.clone(), (header, around), witness);
         }
+    }
+
+    pub fn causes(&self) -> Vec<Cause> {
+        self.sightings.iter().map(|it| it.cause.clone()).collect()
     }
 
     fn witness(&self, reach: &mut Reach, header: &Header, sighting: &Sighting) -> Violation {

@@ -3,76 +3,15 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Network, Port, Row, SwitchId, Violation};
+use hopcheck_core::{Cause, Denier};
+use hopcheck_model::{End, Header, Kind, Port, Row, SwitchId, Violation};
 
 use super::local::excused;
 use crate::sets::{Bdd, Set};
-use crate::store::{Dest, Side};
+use crate::store::Side;
 use crate::walk::{
     Analysis, Class, Ending, Finding, Spot, State, Tracer, Vertex, VertexId, Walker,
 };
-
-/// Every finding has at least one of these behind it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Cause {
-    /// All the switches that a packet can go round among, sorted.
-    Cycle(Vec<SwitchId>),
-    /// With the prefix, if a null route did it.
-    Loss(SwitchId, End, Option<Dest>),
-    /// A null route in a VRF that the packet was moved to.
-    LeakedLoss(SwitchId),
-    /// Denies what another path from the same entry delivers.
-    Deny(SwitchId, Denier),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Denier {
-    InFilter,
-    Route,
-    OutFilter,
-}
-
-impl Cause {
-    /// How a loss ends its paths.
-    pub fn end(&self) -> End {
-        if let Cause::Loss(_, end, _) = self { *end } else { End::Discard }
-    }
-
-    pub fn describe(&self, network: &Network) -> String {
-        let name = |switch: &SwitchId| network.switch_name(*switch).as_str();
-        match self {
-            Cause::Cycle(switches) => {
-                let mut names: Vec<&str> = switches.iter().map(name).collect();
-                names.sort_unstable();
-                format!("packets go round {}", names.join(", "))
-            }
-            Cause::Loss(switch, _, Some(Dest { vrf, prefix })) => {
-                format!(
-                    "{} has a null route for {prefix} in {}",
-                    name(switch),
-                    network.vrf_name(*vrf)
-                )
-            }
-            Cause::Loss(switch, End::NoRoute, _) => format!("{} has no route", name(switch)),
-            Cause::Loss(switch, End::NoLivePort, _) => format!("{} has no live port", name(switch)),
-            Cause::Loss(switch, End::UnlinkedPort, _) => {
-                format!("{} sends out of an unlinked port", name(switch))
-            }
-            Cause::Loss(switch, ..) => format!("{} has a filter that discards", name(switch)),
-            Cause::LeakedLoss(switch) => {
-                format!("{} has a null route for leaked packets", name(switch))
-            }
-            Cause::Deny(switch, denier) => {
-                let rule = match denier {
-                    Denier::InFilter => "an in filter",
-                    Denier::Route => "a route",
-                    Denier::OutFilter => "an out filter",
-                };
-                format!("{} has {rule} that denies what other paths deliver", name(switch))
-            }
-        }
-    }
-}
 
 /// A class's graph from all starts, after the open step if there is one.
 pub(crate) struct Standing<'a> {

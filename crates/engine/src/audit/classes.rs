@@ -1,33 +1,34 @@
-//! Audits class by class, with sets of headers. It takes what the core gives up on, and the local
-//! prefixes that another switch may claim.
+//! Audits class by class, with sets of headers. It takes what the core gives up on.
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Match, Violation};
+use hopcheck_core::{Cause, Causes};
+use hopcheck_model::{Fault, Match};
 
-use super::{Audit, Cause, Excuses, Standing, unfinished};
+use super::{Audit, Excuses, Standing, unfinished};
 use crate::area::Area;
 use crate::sets::Set;
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Walker};
-
-/// A fault lists at most this many of its prefixes.
-const MOST_ADDRESSES: usize = 32;
 
 pub(super) struct Auditor<'a> {
     pub plane: &'a Plane,
     pub walker: &'a mut Walker,
     pub excuses: Option<&'a Excuses>,
     pub too_complex: Vec<String>,
-    witnesses: BTreeMap<Cause, Violation>,
+    known: Causes,
     /// The last part in which even one header was too complex. It isn't tried again.
     hopeless: Option<(Dest, Option<Match>)>,
 }
 
 impl<'a> Auditor<'a> {
-    pub fn new(plane: &'a Plane, walker: &'a mut Walker, excuses: Option<&'a Excuses>) -> Self {
-        let (too_complex, witnesses) = Default::default();
-        Self { plane, walker, excuses, too_complex, witnesses, hopeless: None }
+    pub fn new(
+        plane: &'a Plane,
+        walker: &'a mut Walker,
+        excuses: Option<&'a Excuses>,
+        known: Causes,
+    ) -> Self {
+        Self { plane, walker, excuses, too_complex: Vec::new(), known, hopeless: None }
     }
 
     pub fn area(&mut self, area: &Area) {
@@ -38,9 +39,8 @@ impl<'a> Auditor<'a> {
     }
 
     pub fn finish(self) -> Audit {
-        let network = self.plane.network();
-        let faults = self.witnesses.into_iter().map(|it| Fault::new(it.1, it.0.describe(network)));
-        Audit { faults: faults.collect(), too_complex: self.too_complex }
+        let faults = Fault::merge(self.known.into_faults(&self.plane.tables));
+        Audit { faults, too_complex: self.too_complex }
     }
 
     /// A cause stands in a class just if it does in one of its pieces. Sets get only half of an area's
@@ -92,8 +92,8 @@ impl<'a> Auditor<'a> {
         self.walker.bdd.allow(self.plane.settings.work_limit);
     }
 
-    /// `shown` are the addresses to name, if the class is one header that stands for more.
-    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
+    /// `shown` is the prefix to name, if the class is one header that stands for more.
+    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<Dest>) {
         let class = standing.analysis.class;
         for (cause, whole) in causes {
             self.walker.bdd.spend(1);
@@ -105,16 +105,10 @@ impl<'a> Auditor<'a> {
             let Some(header) = header.filter(|_| set == whole || !bdd.exhausted()) else {
                 continue;
             };
-            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
-                continue;
-            }
-            let witness = self
-                .witnesses
-                .entry(cause)
-                .or_insert_with_key(|cause| standing.witness(bdd, cause, header));
-            let addresses = shown.map_or_else(|| class.addresses(bdd, set, &header), str::to_owned);
-            if !witness.addresses.contains(&addresses) {
-                witness.addresses.push(addresses);
+            let around = shown.unwrap_or_else(|| class.hull(bdd, &[set], &header));
+            if !bdd.exhausted() {
+                let witness = || standing.witness(bdd, &cause, header);
+                self.known.add(&self.plane.tables, cause.clone(), (&header, around), witness);
             }
         }
     }
@@ -142,11 +136,10 @@ impl<'a> Auditor<'a> {
     fn one_header(&mut self, class: &Class) -> bool {
         self.begin();
         let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return true };
-        let (shown, only) =
-            (class.addresses(&self.walker.bdd, Set::ALL, &header), class.only(&header));
+        let only = class.only(&header);
         let standing = Standing::new(self.walker, &only);
         let causes = standing.causes(self.walker);
-        self.record(&standing, causes, Some(&shown));
+        self.record(&standing, causes, Some(class.dest));
         !self.walker.bdd.exhausted()
     }
 }

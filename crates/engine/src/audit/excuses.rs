@@ -1,12 +1,15 @@
 //! An audit that leaves some headers out, and so says exactly whether they hold all of a fault.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
+use hopcheck_core::{Cause, Excusing};
 use hopcheck_model::{Expect, Fault, Kind, Local, Match, Name, Scope, Step, Violation};
 use hopcheck_tables::Cube;
 use serde::{Deserialize, Serialize};
 
-use super::{Audit, Auditor, Cause, Standing};
+use super::{Audit, Auditor, Standing};
 use crate::Engine;
 use crate::sets::Set;
 use crate::store::Plane;
@@ -32,16 +35,25 @@ impl Excuses {
         let common = self.common.iter().filter(is_about).map(|it| it.matching);
         Some(self.own.get(cause)?.iter().copied().chain(common).collect())
     }
+
+    /// No header counts for a cause that isn't asked about.
+    fn for_cause(&self, plane: &Plane, cause: &Cause) -> Vec<Match> {
+        self.of(&cause.describe(plane.network()), cause.kind(), None).unwrap_or(vec![Match::ANY])
+    }
 }
 
 impl Engine {
     /// Those of the causes asked about that stand for other headers than their excuses hold, each
     /// with such a witness.
     pub fn audit_beyond(&mut self, excuses: &Excuses) -> Audit {
-        let mut audit =
-            self.between_steps(|plane, walker| super::audit_with(plane, walker, Some(excuses)));
-        audit.faults.retain(|it| excuses.own.contains_key(&it.cause));
-        audit
+        self.between_steps(|plane, walker| super::audit_with(plane, walker, Some(excuses)))
+    }
+
+    /// The same for a part of the scope.
+    pub fn audit_within_beyond(&mut self, part: &Scope, excuses: &Excuses) -> Audit {
+        self.across_within(&Step::default(), Some(part), |plane, walker| {
+            super::audit_with(plane, walker, Some(excuses))
+        })
     }
 
     /// The same for a part of the scope.
@@ -88,21 +100,14 @@ impl Engine {
 }
 
 impl Auditor<'_> {
-    fn excuses_of(&self, cause: &Cause) -> Option<Vec<Match>> {
-        let kind = match cause {
-            Cause::Cycle(_) => Kind::Loop,
-            Cause::Loss(..) | Cause::LeakedLoss(_) => Kind::BlackHole,
-            Cause::Deny(..) => Kind::Inconsistent,
-        };
-        self.excuses?.of(&cause.describe(self.plane.network()), kind, None)
-    }
-
     /// The part of a set of the class's headers that counts for the cause.
     pub(super) fn unexcused(&mut self, standing: &Standing, cause: &Cause, set: Set) -> Set {
-        let Some(matches) = self.excuses_of(cause) else { return set };
+        let Some(matches) = self.excuses.map(|it| it.for_cause(self.plane, cause)) else {
+            return set;
+        };
         let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
         let mut excused = class.set_of(bdd, &matches);
-        if matches!(cause, Cause::Loss(..) | Cause::LeakedLoss(_)) {
+        if cause.kind() == Kind::BlackHole {
             let local = self.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
             let links = Vec::from_iter(local.filter(|it| it.is_link).map(Local::matching));
             let links = class.set_of(bdd, &links);
@@ -113,27 +118,23 @@ impl Auditor<'_> {
     }
 }
 
-/// The same for the core. It excuses all of a link's addresses, since a disputed class is walked too.
+/// The same for the core, which asks about each cause many times.
 pub(super) struct Excuser<'a> {
-    pub plane: &'a Plane,
-    pub excuses: &'a Excuses,
+    plane: &'a Plane,
+    excuses: &'a Excuses,
+    known: RefCell<BTreeMap<Cause, Rc<[Cube]>>>,
 }
 
-impl hopcheck_core::Excusing for Excuser<'_> {
-    fn near(&self, cause: &hopcheck_core::Cause, cube: &Cube) -> Vec<Cube> {
-        let kind = match cause {
-            hopcheck_core::Cause::Cycle(_) => Kind::Loop,
-            hopcheck_core::Cause::Deny(..) => Kind::Inconsistent,
-            _ => Kind::BlackHole,
-        };
-        let Some(mut matches) = self.excuses.of(&cause.describe(self.plane.network()), kind, None)
-        else {
-            return Vec::new();
-        };
-        if let Some(dest) = cube.dest().filter(|_| kind == Kind::BlackHole) {
-            let local = self.plane.local.overlapping(dest.vrf, dest.prefix);
-            matches.extend(local.filter(|it| it.is_link).map(Local::matching));
-        }
-        matches.iter().filter_map(Cube::of).collect()
+impl<'a> Excuser<'a> {
+    pub fn new(plane: &'a Plane, excuses: &'a Excuses) -> Self {
+        Self { plane, excuses, known: RefCell::default() }
+    }
+}
+
+impl Excusing for Excuser<'_> {
+    fn of(&self, cause: &Cause) -> Rc<[Cube]> {
+        let cubes =
+            || self.excuses.for_cause(self.plane, cause).iter().filter_map(Cube::of).collect();
+        self.known.borrow_mut().entry(cause.clone()).or_insert_with(cubes).clone()
     }
 }

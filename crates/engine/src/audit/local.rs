@@ -4,12 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_core::Exits;
-use hopcheck_model::{End, Local, Match, Port, SwitchId};
+use hopcheck_model::{End, Local, Match, SwitchId};
 
 use crate::sets::{Bdd, Set};
 use crate::store::Side;
-use crate::walk::{Analysis, Class, VertexId};
+use crate::walk::{Analysis, VertexId};
 
 /// The headers that may be lost in this way, short of a dead end.
 pub(super) fn excused(bdd: &mut Bdd, analysis: &Analysis, starts: &[VertexId], end: End) -> Set {
@@ -17,9 +16,9 @@ pub(super) fn excused(bdd: &mut Bdd, analysis: &Analysis, starts: &[VertexId], e
     let (plane, place) = (class.plane, (class.dest.vrf, class.dest.prefix));
     let counts = |switch, local: &Local| {
         let is_outdated = class.route(Side::After, switch).is_some_and(|(rule, route)| {
-            let action = plane.action(rule);
-            let mut ports = analysis.view.live_ports(switch, &action, None);
-            local.is_outdated_by(route.dest.prefix) && ports.any(|it| it.1 == Some(&Port::Edge))
+            let ports = plane.tables.live_ports(Side::After, switch, rule.action);
+            local.is_outdated_by(route.dest.prefix)
+                && ports.meets(&analysis.view.wiring(switch).edges)
         });
         local.excuses(end) && !is_outdated
     };
@@ -52,43 +51,4 @@ pub(super) fn excused(bdd: &mut Bdd, analysis: &Analysis, starts: &[VertexId], e
         excused = bdd.minus(excused, claimed);
     }
     excused
-}
-
-/// False only if every switch that may claim and deliver the class declares all of it, as the others do.
-pub(super) fn may_be_disputed(class: &Class) -> bool {
-    let (plane, dest) = (class.plane, class.dest);
-    let Some(proof) = plane.proof.as_ref().filter(|_| crate::overlay::rewriters(class).is_empty())
-    else {
-        return true;
-    };
-    let declarations = || plane.local.declarations(dest.vrf, dest.prefix);
-    let has_link = declarations().any(|it| it.1.is_link);
-    let declares = |switch| {
-        declarations()
-            .any(|(own, it)| own == switch && it.dst.covers(dest.prefix) && it.is_link == has_link)
-    };
-    let claims = |switch| {
-        class.route(Side::After, switch).is_some_and(|(_, route)| {
-            let place = (dest.vrf, dest.prefix);
-            let holding =
-                plane.local.overruling(route.dest.prefix, place, plane.network(), |_| true);
-            holding.len() < declarations().count()
-        })
-    };
-    let view = plane.view(Side::After);
-    let delivers = |switch| {
-        let own = plane.tables.switch(switch);
-        let ends = |rule: crate::store::Rule| {
-            let act = own.actions.get(rule.action);
-            act.does != hopcheck_tables::Does::Forward
-                || act.ports.meets(&view.wiring(switch).edges)
-        };
-        class.may_be_steered(view, switch) || class.action(Side::After, switch).is_some_and(ends)
-    };
-    let chain = plane.tables.layers.chain(plane.tables.layers.over(dest));
-    declarations().any(|(switch, it)| it.is_link && delivers(switch))
-        || proof
-            .of(&plane.tables, &dest.into(), &chain)
-            .into_iter()
-            .any(|it| !declares(it) && delivers(it) && claims(it))
 }

@@ -16,7 +16,7 @@ use crate::area::{Area, Areas, clip, disjoint};
 use crate::budget::Job;
 use crate::store::{Dest, Plane};
 use crate::walk::Walker;
-pub(crate) use causes::{Cause, Standing};
+use causes::Standing;
 use classes::Auditor;
 use excuses::Excuser;
 pub use excuses::Excuses;
@@ -45,11 +45,12 @@ fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> 
 
 /// All but the broken intents.
 fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
-    let (faults, areas) = match excuses.is_none() || plane.settings.shortcuts {
-        true => by_the_core(plane, &mut walker.core, excuses),
-        false => (Vec::new(), clip(plane, Area::of(plane, &Match::ANY).collect())),
-    };
-    let mut auditor = Auditor::new(plane, walker, excuses);
+    let mut known = Causes::new(plane.settings.listing);
+    let mut areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+    if excuses.is_none() || plane.settings.shortcuts {
+        areas = by_the_core(plane, &mut walker.core, (&areas, excuses), &mut known);
+    }
+    let mut auditor = Auditor::new(plane, walker, excuses, known);
     let shares = plane.budget.shares(areas.len());
     for area in areas {
         let known = auditor.too_complex.len();
@@ -59,18 +60,20 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
             auditor.too_complex.push(unfinished(plane, area.dest));
         }
     }
-    let mut audit = auditor.finish();
-    audit.faults.retain(|own| faults.iter().all(|it| it.cause != own.cause));
-    Audit { faults: Fault::merge(faults.into_iter().chain(audit.faults)), ..audit }
+    auditor.finish()
 }
 
-/// With the areas that are left to be walked.
-fn by_the_core(plane: &Plane, core: &mut Core, excuses: Option<&Excuses>) -> (Vec<Fault>, Areas) {
-    let excuser = excuses.map(|excuses| Excuser { plane, excuses });
+/// Returns the areas that are left to be walked.
+fn by_the_core(
+    plane: &Plane,
+    core: &mut Core,
+    (areas, excuses): (&[Area], Option<&Excuses>),
+    known: &mut Causes,
+) -> Areas {
+    let excuser = excuses.map(|excuses| Excuser::new(plane, excuses));
     let ground = Ground { excuses: excuser.as_ref().map(|it| it as _), ..ground(plane) };
     let allowed = plane.budget.left() / 4;
-    let mut asker =
-        Asker { plane, ground, core, known: Causes::default(), allowed, left: Vec::new() };
+    let mut asker = Asker { plane, ground, areas, core, known, allowed, left: Vec::new() };
     match &plane.proof {
         Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut asker),
         None => {
@@ -79,14 +82,8 @@ fn by_the_core(plane: &Plane, core: &mut Core, excuses: Option<&Excuses>) -> (Ve
             }
         }
     }
-    // The core lets any declaration excuse a loss, also of an address that another switch claims.
-    let declared = Vec::from_iter(plane.local.iter().map(|it| it.1.matching()));
-    let declared = disjoint(plane, declared.iter().flat_map(|it| Area::of(plane, it)).collect());
-    let disputed =
-        declared.into_iter().filter(|it| it.classes(plane).any(|it| local::may_be_disputed(&it)));
     let left = asker.left.iter().flat_map(|it| Area::of(plane, it));
-    let areas = disjoint(plane, left.chain(disputed).collect());
-    (asker.known.into_faults(&plane.tables).collect(), areas)
+    disjoint(plane, left.collect())
 }
 
 /// An item of [`Audit::too_complex`].
@@ -97,8 +94,10 @@ pub(crate) fn unfinished(plane: &Plane, dest: Dest) -> String {
 struct Asker<'a> {
     plane: &'a Plane,
     ground: Ground<'a>,
+    /// They hold the scope, and are in address order. No fault names a wider prefix.
+    areas: &'a [Area],
     core: &'a mut Core,
-    known: Causes,
+    known: &'a mut Causes,
     /// The work that is left for all inquiries. Each may use half.
     allowed: u64,
     /// What the core gave up on.
@@ -113,29 +112,30 @@ impl Asker<'_> {
 
 impl Inquirer for Asker<'_> {
     fn ask(&mut self, inquiry: Inquiry) {
-        let plane = self.plane;
-        let (done, used) = plane.budget.lend(self.most(), |budget| {
-            self.core.audit(&plane.tables, (self.ground, inquiry), &mut self.known, budget)
-        });
-        self.allowed -= used;
-        self.left.extend(done.is_err().then(|| inquiry.cube.matching()));
+        let (plane, dest) = (self.plane, inquiry.cube.dest().expect("it has one VRF and family"));
+        let first = self.areas.partition_point(|it| it.dest.last() < dest.first());
+        let near = self.areas[first..].iter().take_while(|it| it.dest.first() <= dest.last());
+        for cube in near.filter_map(|it| inquiry.cube.and(&it.dest.into())) {
+            let part = (self.ground, Inquiry { cube, ..inquiry });
+            let (done, used) = plane.budget.lend(self.most(), |budget| {
+                self.core.audit(&plane.tables, part, self.known, budget)
+            });
+            self.allowed -= used;
+            self.left.extend(done.is_err().then(|| cube.matching()));
+        }
     }
 
     fn may_add(&mut self, inquiry: Inquiry) -> bool {
         let plane = self.plane;
         let (may_add, used) = plane.budget.lend(self.most(), |budget| {
-            self.core.may_add(&plane.tables, (self.ground, inquiry), &mut self.known, budget)
+            self.core.may_add(&plane.tables, (self.ground, inquiry), self.known, budget)
         });
         self.allowed -= used;
         may_add
     }
 
-    fn known(&self) -> &Causes {
-        &self.known
-    }
-
-    fn known_mut(&mut self) -> &mut Causes {
-        &mut self.known
+    fn known(&mut self) -> &mut Causes {
+        self.known
     }
 }
 

@@ -202,6 +202,20 @@ impl<'a> Class<'a> {
         bdd.and(set, focus)
     }
 
+    /// The smallest prefix that holds all of the sets' headers in the class. `header` is one of them.
+    pub fn hull(&self, bdd: &mut Bdd, sets: &[Set], header: &Header) -> Dest {
+        let around = |length| Prefix::new(header.family, header.dst, length);
+        let lengths = Vec::from_iter(self.dest.prefix.length()..=header.family.width());
+        let wide_enough = lengths[1..].partition_point(|&length| {
+            let inside = self.set_of(bdd, [&Match::route(header.vrf, around(length))]);
+            sets.iter().all(|&set| {
+                let outside = bdd.minus(set, inside);
+                self.pick(bdd, outside).is_none()
+            })
+        });
+        Dest { prefix: around(lengths[wide_enough]), ..self.dest }
+    }
+
     /// Destinations around a picked header for which the set is the same, in words for people.
     pub fn addresses(&self, bdd: &Bdd, set: Set, header: &Header) -> String {
         let length = bdd.dst_length(set, header.dst).max(self.dest.prefix.length());

@@ -55,9 +55,7 @@ pub trait Inquirer {
     /// As [`Core::may_add`](hopcheck_core::Core::may_add).
     fn may_add(&mut self, inquiry: Inquiry) -> bool;
 
-    fn known(&self) -> &Causes;
-
-    fn known_mut(&mut self) -> &mut Causes;
+    fn known(&mut self) -> &mut Causes;
 }
 
 impl Proof {
@@ -165,16 +163,14 @@ impl<'a> Audit<'a> {
 
     fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark) {
         let dest = cube.dest().expect("it has one VRF and one family");
-        // A dead switch has such a mark for each of its routes. More addresses aren't worth its filters.
+        // A dead switch has such a mark for each of its routes.
         let stuck = Cause::Loss(switch, End::NoLivePort, None);
         if flaws == Flaws::STUCK
             && length == Some(dest.prefix.length())
-            && self.inquirer.known().has(&stuck)
-            && !(self.inquirer.known().has_room_for(&stuck)
-                && self.tables.switch(switch).filters.is_empty())
             && self.has_only_dead_ports(switch, dest)
+            && self.inquirer.known().passes_over(&stuck, dest)
         {
-            return self.inquirer.known_mut().extend(&stuck, dest);
+            return;
         }
         let place = match () {
             () if flaws.contains(Flaws::REWRITE) => Place::Rewritten(switch),
