@@ -76,11 +76,19 @@ fn check(seed: u64, features: Features) -> (usize, usize) {
     counts
 }
 
-#[test]
-fn a_cause_is_listed_just_if_it_stands_beyond_its_excuses() {
+fn check_seeds(features: Features) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(300, |it| it.parse().unwrap());
-    let counts = (0..seeds)
-        .map(|seed| check(seed, Features { tiers: seed % 4 == 0, ..Features::default() }));
+    let counts = (0..seeds).map(|seed| check(seed, Features { tiers: seed % 4 == 0, ..features }));
     let (covered, left) = counts.fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
     assert!(covered > 100 && left > 100, "{covered} {left}");
+}
+
+#[test]
+fn a_cause_is_listed_just_if_it_stands_beyond_its_excuses() {
+    check_seeds(Features::default());
+}
+
+#[test]
+fn a_links_own_addresses_are_excused_unless_another_switch_claims_them() {
+    check_seeds(Features { local: true, ..Features::default() });
 }

@@ -9,6 +9,7 @@ mod dense;
 mod intents;
 mod kept;
 mod large;
+mod local;
 mod marks;
 mod rewrites;
 mod rollouts;
@@ -59,6 +60,9 @@ pub struct Features {
     /// Mark the DSCP at edge ports, and let few filters read it
     #[arg(long)]
     pub marks: bool,
+    /// Declare local prefixes, also for addresses that other switches deliver
+    #[arg(long)]
+    pub local: bool,
     /// Use 200 to 500 switches and hundreds of prefixes, and the engine's settings in service
     #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants"])]
     pub large: bool,
@@ -167,6 +171,9 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let mut case = Case { network, base, intents, turns, cuts, low_thresholds: draw.rng.random() };
     if features.marks {
         draw.add_marks(&mut case);
+    }
+    if features.local {
+        local::declare(&mut case, seed);
     }
     case
 }

@@ -56,15 +56,6 @@ impl Engine {
         })
     }
 
-    /// The same for a part of the scope.
-    pub fn audit_within_beyond(&mut self, part: &Scope, excuses: &Excuses) -> Audit {
-        let mut audit = self.across_within(&Step::default(), Some(part), |plane, walker| {
-            super::audit_with(plane, walker, Some(excuses))
-        });
-        audit.faults.retain(|it| excuses.own.contains_key(&it.cause));
-        audit
-    }
-
     /// The faults that stand in a part of the scope. `meant` gives the headers that may excuse a
     /// witness, and a fault that stands for others too has one of those.
     pub fn faults_within(
