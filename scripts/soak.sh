@@ -34,6 +34,8 @@ runs=(
     "10 --tiers"
     "5 --handovers"
     "10 --tenants"
+    "5 --local"
+    "5 --local --tenants"
     "10"
     "5 --waves 0 --changes 60"
     "5 --large --verdicts-only"

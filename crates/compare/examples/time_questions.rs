@@ -1,0 +1,129 @@
+//! Times audits and a diff of a whole generated network on one thread, in the middle of its wave.
+
+use clap::Parser;
+use hopcheck_compare::Case;
+use hopcheck_engine::{Audit, Diff, Engine, Excuses};
+use hopcheck_model::{Change, KeyRange, Match, Network, Op, Port, Prefix, Scope, Seq, Step};
+use hopcheck_workload::{Incident, Scenario, Shape, Spec, Workload};
+use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(value_enum, default_value = "larkspur")]
+    shape: Shape,
+    #[arg(value_enum)]
+    incident: Option<Incident>,
+    /// Read the network and its base from here instead
+    #[arg(long)]
+    folder: Option<PathBuf>,
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Ask what the death of some switches would do, and make no audits
+    #[arg(long)]
+    diff: bool,
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let mut engine = timed("load", || loaded(&args))?;
+    let stats = engine.stats();
+    println!(
+        "{} switches, {} rules",
+        engine.network().switch_slots(),
+        stats.routes + stats.filters
+    );
+    if args.diff {
+        time_diffs(&mut engine)
+    } else {
+        time_audits(&mut engine)
+    }
+    std::mem::forget(engine);
+    Ok(())
+}
+
+fn loaded(args: &Args) -> anyhow::Result<Engine> {
+    if let Some(folder) = &args.folder {
+        let case = Case::read(folder, "")?;
+        let mut engine = Engine::new(case.network, Scope::everything());
+        case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
+        engine.finish_load();
+        case.turns[..case.turns.len() / 2].iter().for_each(|turn| engine.apply(&turn.step));
+        return Ok(engine);
+    }
+    let workload = Workload::new(Spec { shape: args.shape, scale: args.scale, seed: args.seed });
+    let mut engine = Engine::new(workload.network().clone().into(), Scope::everything());
+    workload.base().for_each(|line| engine.load(line.switch, &line.ops));
+    engine.finish_load();
+    let scenario = Scenario { incident: args.incident, ..Scenario::wave(2.0) };
+    let events = workload.wave().run(&scenario).into_iter();
+    events
+        .take_while(|it| it.installed_us < 1_000_000)
+        .for_each(|it| engine.apply(&it.change.into()));
+    Ok(engine)
+}
+
+/// Those that a sweep makes: of everything, beyond each witness's address, and of just those addresses.
+fn time_audits(engine: &mut Engine) {
+    let audit = timed("audit", || engine.audit());
+    show(&audit);
+    let hosts = Vec::from_iter(audit.faults.iter().filter_map(|fault| {
+        let header = fault.witness.header.resolve(engine.network())?;
+        Some((&fault.cause, header.vrf, Prefix::host(header.family, header.dst)))
+    }));
+    let own = hosts.iter().map(|&(cause, vrf, dst)| (cause.clone(), vec![Match::route(vrf, dst)]));
+    let excuses = Excuses { own: own.collect(), common: Vec::new() };
+    show(&timed("beyond", || engine.audit_beyond(&excuses)));
+    let part = hosts.iter().map(|&(_, vrf, dst)| KeyRange::of(vrf, dst)).collect();
+    show(&timed("within", || engine.audit_within(&part)));
+}
+
+fn show(Audit { faults, too_complex }: &Audit) {
+    let prefixes: u64 = faults.iter().map(|it| it.prefix_count()).sum();
+    println!("{} causes, {prefixes} prefixes, {} too complex", faults.len(), too_complex.len());
+}
+
+/// For one switch of each sort, which the letters of its name tell.
+fn time_diffs(engine: &mut Engine) {
+    let network = engine.network().clone();
+    let sort = |id| network.switch_name(id).replace(|it: char| !it.is_alphabetic(), "");
+    let sorts = BTreeMap::from_iter(network.switches().map(|(id, _)| (sort(id), id)));
+    for id in sorts.into_values().take(5) {
+        let (step, mut diff) = (death(&network, id), Diff::default());
+        let inverse = engine.inverse(&step);
+        timed(network.switch_name(id), || engine.diff(&step, &Scope::everything(), &mut diff));
+        let (is_complete, shifts) = (diff.is_complete(), diff.into_shifts());
+        let prefixes: u64 = shifts.iter().map(|it| it.prefixes).sum();
+        println!("{} shifts, {prefixes} prefixes, complete: {is_complete}", shifts.len());
+        engine.apply(&inverse);
+    }
+}
+
+/// Both ends of each of its links go down.
+fn death(network: &Network, dead: hopcheck_model::SwitchId) -> Step {
+    let mut ops = BTreeMap::<_, Vec<Op>>::new();
+    for (id, switch) in network.switches() {
+        for (name, port) in &switch.ports {
+            if matches!(port, Port::Link { peer, .. } if id == dead || *peer == dead) {
+                ops.entry(id).or_default().push(Op::SetPort { port: name.clone(), up: false });
+            }
+        }
+    }
+    let changes = ops.into_iter().map(|(id, ops)| Change::new(id, Seq(0), ops));
+    Step { changes: changes.collect(), ..Step::default() }
+}
+
+/// Begins a line with the processor time that it took.
+fn timed<T>(name: &str, work: impl FnOnce() -> T) -> T {
+    let start = clock_gettime(ClockId::ThreadCPUTime);
+    let done = work();
+    let spent = clock_gettime(ClockId::ThreadCPUTime) - start;
+    print!("{:>8.2} s  {name}: ", spent.tv_sec as f64 + spent.tv_nsec as f64 / 1e9);
+    done
+}
