@@ -60,7 +60,7 @@ Two things in the judge of alerts are weaker than equality. An alert may speak f
 the engine's `addresses` leave out some prefixes that hold a link's address (seeds 271, 277 and 359). Its alert then ends, and another begins after `--after`.
 
 Of 1,000 fresh histories (seeds 400 to 649 in four mixes) six failed. In 564 the sweep left out a filter's fault whose witness was another's, which is mended. In 476, 489, 535 and 615 an alert ended up to `--after` before the next began,
-because it had stopped naming a destination that a younger cause or debt had taken over. An outage now remembers what it has named, which mends all but 535, where a debt's one fault doesn't name it. In 529 a restore forgot the debt of a link's address that another switch had delivered. 535 and 529 are open.
+because it had stopped naming a destination that a younger cause or debt had taken over. An outage now remembers what it has named, which mends all but 535, where a debt's one fault doesn't name it. In 529 a restore forgot the debt of a link's address that another switch had delivered. Both were [mended later](alerts-follow-destinations.md).
 
 ## Local prefixes
 

@@ -91,6 +91,8 @@ If 0.6.0 had dropped the step from its history, nothing has the `expect`, and th
 
 ## The backup's alerts after a restore
 
+The timer described here was [replaced later](alerts-follow-destinations.md#the-backups-alerts).
+
 A restored outbox posts nothing for `--after`, or a minute if that is less. If resyncs take longer, an outage that was mended since the backup still pages. That is open.
 A second reader looked for an invariant to replace the timer, and found none. These were weighed by reading, and none was built.
 

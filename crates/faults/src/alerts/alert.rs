@@ -1,6 +1,6 @@
 //! One alert, in Alertmanager's words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Kind, Name, NamedHeader, Position, TrackedFault, Unmodelled};
 use serde::{Deserialize, Serialize};
@@ -140,12 +140,11 @@ impl Alert {
         self
     }
 
-    /// Whether it sends its reader to another cause or rule, or to none of the destinations that it did.
+    /// Whether it sends its reader to another cause or rule, or to other destinations.
     pub fn says_more_than(&self, older: &Self) -> bool {
-        let has_moved = self.named().next().is_some()
-            && self.named().all(|own| older.named().all(|it| it != own));
         let differs = |key: &str| self.annotations.get(key) != older.annotations.get(key);
-        differs("blame") || differs("summary") || has_moved
+        let [own, others] = [self, older].map(|it| BTreeSet::from_iter(it.named()));
+        differs("blame") || differs("summary") || own != others
     }
 
     pub fn summary(&self) -> &str {

@@ -74,6 +74,7 @@ impl Outbox {
             ),
             over: None,
             is_lost: false,
+            held: None,
         });
         Self {
             alerts: entries.map(|it| (it.alert.fingerprint(), it)).collect(),

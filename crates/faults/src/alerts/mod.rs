@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
-use self::restore::Resync;
 pub use self::restore::awaits_a_resync;
+use self::restore::{Hold, Resync};
 pub use self::situation::Situation;
 use self::webhook::Webhook;
 use crate::register::Register;
@@ -67,6 +67,8 @@ struct Entry {
     /// It fired in a part of the log that is lost, and hasn't again.
     #[serde(default)]
     is_lost: bool,
+    #[serde(default)]
+    held: Option<Hold>,
 }
 
 /// A webhook that is in the settings, or `is_former` and still owed something.
@@ -89,12 +91,11 @@ impl Outbox {
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
         fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> impl PartialEq + use<'a> {
-            (key, entry.is_lost, &entry.alert.loss)
+            (key, entry.is_lost, entry.held.is_some(), &entry.alert.loss)
         }
-        let may_post = |own: &Self| own.resync.as_ref().map(|it| it.may_post);
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
         self.generation != older.generation
-            || may_post(self) != may_post(older)
+            || self.resync.is_some() != older.resync.is_some()
             || !self.alerts.iter().map(brief).eq(older.alerts.iter().map(brief))
             || self.blind.has_news_for(&older.blind)
             || !self.webhooks.keys().eq(older.webhooks.keys())
@@ -105,7 +106,7 @@ impl Outbox {
         self.webhooks.iter().map(|(url, it)| Addressee {
             url,
             is_former: it.left_ms.is_some(),
-            owed: it.owed(),
+            owed: it.owed(&self.alerts),
             must_be_listed: it.must_be_listed,
             is_proved: it.is_proved,
         })
@@ -140,7 +141,7 @@ impl Outbox {
         let first_kept = left.iter().rev().nth(MOST_FORMER - 1).copied().unwrap_or(0);
         self.webhooks.values_mut().for_each(Webhook::trim);
         self.webhooks.retain(|_, it| {
-            let is_owed = it.owed() > 0 || it.must_be_listed;
+            let is_owed = it.owed(&self.alerts) > 0 || it.must_be_listed;
             it.left_ms.is_none_or(|at| is_owed && at >= first_kept && at + FORMER_MS > now_ms)
         });
     }
@@ -182,9 +183,6 @@ impl Outbox {
 
     /// The next post to a webhook, which has one under way at most.
     pub fn poll_notification(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
-        if self.resync.as_ref().is_some_and(|it| !it.may_post) {
-            return None;
-        }
         self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), now_ms)
     }
 
@@ -256,6 +254,7 @@ impl Outbox {
                 .filter(|(url, it)| is_alertmanager(url) && it.left_ms.is_none());
             told.for_each(|(_, it)| it.owe_firing(&key));
         }
+        let held = earlier.as_ref().map_or_else(|| self.hold_for(&alert), |it| it.held.clone());
         // A receiver knows it by its labels.
         let alert = match earlier {
             Some(Entry { alert: Alert { labels, starts_ms, .. }, .. }) => {
@@ -263,7 +262,7 @@ impl Outbox {
             }
             None => alert,
         };
-        self.alerts.insert(key.clone(), Entry { alert, over: None, is_lost: false });
+        self.alerts.insert(key.clone(), Entry { alert, over: None, is_lost: false, held });
         key
     }
 }

@@ -2,6 +2,11 @@
 //!
 //! Those that fired since the backup may still stand, so they go on until the switches have sent their
 //! tables again, and a sweep has seen those.
+//!
+//! Those of the backup may be over, so each is held back until the switches that it rests on have
+//! done so. That hides no trouble, since a switch that doesn't resync pages as a blind spot.
+
+use std::collections::BTreeSet;
 
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_ledger::{Error, Ledger};
@@ -16,8 +21,6 @@ use crate::pages::Loss;
 
 /// What has come of age has fired by then.
 const LOOK_MS: u64 = 1000;
-/// Posts wait no longer than this after a restore, however long a fault must stand.
-const MOST_SILENCE_MS: u64 = 60_000;
 /// An annotation, and its text.
 const UNSURE: &str = "unsure";
 const CUT_SHORT: &str = "hopcheck's log was restored, and not all of these destinations are known \
@@ -29,10 +32,17 @@ const LOST: &str = "hopcheck's log was restored, and has no such alert now";
 pub(super) struct Resync {
     /// When the last switch had sent its tables, and where.
     pub done: Option<(u64, Position)>,
-    /// The backup's alerts may have been resolved since. So nothing is posted until they have stood
-    /// anew, by when prompt resyncs have ended those that are over.
+    /// A fault that was opened by here is the backup's. Earlier releases didn't store it.
     #[serde(default)]
-    pub may_post: bool,
+    pub kept_through: Option<Position>,
+}
+
+/// An alert that only the backup speaks for isn't posted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Hold {
+    /// By here its switches had resynced.
+    #[serde(skip)]
+    resynced: Option<Position>,
 }
 
 pub fn awaits_a_resync(spots: &[BlindSpot]) -> bool {
@@ -48,12 +58,13 @@ impl Entry {
 
 impl Outbox {
     /// After a restore or a recovery, what the webhooks were last told is unknown. Each is told all
-    /// that fires, and an Alertmanager is asked what else it has.
-    pub fn handle_generation(&mut self, generation: u64) {
+    /// that fires, and an Alertmanager is asked what else it has. The log was `kept_through` here.
+    pub fn handle_generation(&mut self, generation: u64, kept_through: Position) {
         if std::mem::replace(&mut self.generation, generation) == generation {
             return;
         }
-        self.resync = Some(Resync::default());
+        self.resync = Some(Resync { done: None, kept_through: Some(kept_through) });
+        self.alerts.values_mut().for_each(|it| it.held = Some(Hold::default()));
         for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
             webhook.must_be_listed = is_alertmanager(url);
             self.alerts.keys().for_each(|key| webhook.owe_firing(key));
@@ -64,7 +75,8 @@ impl Outbox {
     pub fn handle_lost(&mut self, lost: Self, now_ms: u64) {
         self.lost.extend(lost.lost);
         for (url, webhook) in &lost.webhooks {
-            let firing = lost.alerts.values().filter(|_| webhook.left_ms.is_none());
+            let firing =
+                lost.alerts.values().filter(|it| it.held.is_none() && webhook.left_ms.is_none());
             self.take_lost(url, firing.map(|it| it.alert.clone()).collect(), now_ms);
             self.end_lost(url, webhook.owed_ends().cloned(), now_ms);
         }
@@ -104,13 +116,38 @@ impl Outbox {
         !self.lost.is_empty()
     }
 
+    /// For an alert that begins: its fault may have been too young to page when the backup was made.
+    pub(super) fn hold_for(&self, alert: &Alert) -> Option<Hold> {
+        (alert.position? <= self.resync.as_ref()?.kept_through?.0).then(Hold::default)
+    }
+
+    fn release_held(&mut self, situation: &Situation, led_ms: u64) {
+        let Situation { paging, blind_spots, placed, .. } = *situation;
+        let stale = blind_spots.iter().filter(|it| it.cause == BlindCause::Restored);
+        let stale = BTreeSet::from_iter(stale.map(|it| it.switch.as_str()));
+        for Entry { alert, over, held, .. } in self.alerts.values_mut() {
+            let Some(Hold { resynced }) = held else { continue };
+            let on_paths =
+                alert.fault().and_then(|id| paging.switches.get(id)).into_iter().flatten();
+            let mut switches = on_paths.map(|it| it.as_str()).chain(alert.unmodelled_switch());
+            let waits = paging.swept.is_none() || switches.any(|it| stale.contains(it));
+            *resynced = (!waits).then(|| resynced.unwrap_or(placed));
+            let is_confirmed = match alert.blind_switch() {
+                // The restore has made every switch blind anew.
+                Some(_) => situation.is_lasting(led_ms),
+                None => paging.swept.zip(*resynced).is_some_and(|((_, at), seen)| at >= seen),
+            };
+            held.take_if(|_| is_confirmed && over.is_none());
+        }
+    }
+
     /// Ends the lost alerts once whatever the resyncs brought has had its time to fire. A receiver that
     /// can't be asked then gets every group whole.
     pub(super) fn follow_resync(&mut self, situation: &Situation, led_ms: u64) {
         let Situation { paging, placed, after_ms, now_ms, .. } = *situation;
         self.end_waived_losses(situation);
+        self.release_held(situation, led_ms);
         let Some(resync) = &mut self.resync else { return };
-        resync.may_post |= led_ms + after_ms.min(MOST_SILENCE_MS) <= now_ms;
         if awaits_a_resync(situation.blind_spots) {
             resync.done = None;
             return;
@@ -157,8 +194,9 @@ impl Outbox {
         self.lost.extend(alerts.iter().cloned());
         if self.resync.is_some() && self.webhooks.get(url).is_some_and(|it| it.left_ms.is_none()) {
             for alert in alerts {
-                let entry = Entry { alert, over: None, is_lost: true };
-                self.alerts.entry(entry.alert.fingerprint()).or_insert(entry);
+                let entry = Entry { alert, over: None, is_lost: true, held: None };
+                // It had outlasted the backup.
+                self.alerts.entry(entry.alert.fingerprint()).or_insert(entry).held = None;
             }
         } else {
             self.end_lost(url, alerts.into_iter(), now_ms);

@@ -1,4 +1,4 @@
-use hopcheck_cluster::message::BlindSpot;
+use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_ledger::Base;
 
 use super::*;
@@ -190,46 +190,76 @@ fn a_receiver_hears_each_group_whole_every_five_minutes_until_a_day_after_its_la
     }
 }
 
-#[test]
-fn an_alert_of_the_backup_is_posted_again_only_if_it_outlasts_the_restore() {
-    for is_mended in [true, false] {
-        let mut paging = Paging::default();
-        paging.alerts.push(Alert::of_unchecked("it stood at the backup", 0));
-        paging.swept = Some((Base::default(), Position(0)));
-        let mut outbox = Outbox::default();
-        outbox.handle_settings(&["w".into()], 0);
-        update(&mut outbox, &paging, None, &[], 0);
-        assert_eq!(post(&mut outbox), Some(true));
+/// An outbox with one fault's alert, whose witness passes s0, and its pages.
+fn before_a_backup() -> (Outbox, Paging) {
+    let (mut outbox, mut paging) = (Outbox::default(), Paging::default());
+    paging.alerts.push(fault("old", 0));
+    paging.switches.extend(["old", "young", "new"].map(|id| (id.into(), ["s0".into()].into())));
+    paging.swept = Some((Base::default(), Position(0)));
+    outbox.handle_settings(&["w".into()], 0);
+    update(&mut outbox, &paging, None, &[], 0);
+    assert_eq!(post(&mut outbox), Some(true));
+    (outbox, paging)
+}
 
-        fail_over(&mut outbox);
-        outbox.handle_generation(1);
-        outbox.repeat(50_000);
-        assert_eq!(post(&mut outbox), None);
-        update(&mut outbox, &paging, None, &[], 50_000);
-        paging.alerts.retain(|_| !is_mended);
-        update(&mut outbox, &paging, None, &[], 59_000);
-        assert_eq!(post(&mut outbox), None);
-        update(&mut outbox, &paging, None, &[], 60_000);
-        fail_over(&mut outbox);
-        assert_eq!(post(&mut outbox), Some(!is_mended));
+fn restored() -> (Outbox, Paging) {
+    let (mut outbox, paging) = before_a_backup();
+    fail_over(&mut outbox);
+    outbox.handle_generation(1, Position(0));
+    (outbox, paging)
+}
+
+fn fault(id: &str, position: u64) -> Alert {
+    let labels = serde_json::json!({"alertname": "HopcheckFault", "fault": id});
+    let own = serde_json::json!({"labels": labels, "annotations": {}, "starts_ms": 0, "position": position});
+    serde_json::from_value(own).unwrap()
+}
+
+fn unsynced(switch: &str) -> BlindSpot {
+    BlindSpot {
+        switch: switch.into(),
+        why: String::new(),
+        cause: BlindCause::Restored,
+        since_us: 0,
     }
 }
 
-/// Resyncs may take days, and an outbox is stored only when it has news.
-#[test]
-fn the_wait_after_a_restore_once_over_holds_up_no_page_of_the_next_leader() {
-    let (mut outbox, mut paging) = (Outbox::default(), Paging::default());
-    outbox.handle_settings(&["w".into()], 0);
-    outbox.handle_generation(1);
-    let mut logged = outbox.clone();
-    for now_ms in [0, 10_000] {
-        update(&mut outbox, &paging, None, &[], now_ms);
-        if outbox.has_news_for(&logged) {
-            logged = outbox.clone();
-        }
+/// Takes every post that is due, and returns the faults and the switches that they have firing.
+fn paged(outbox: &mut Outbox) -> Vec<String> {
+    let mut all = BTreeSet::new();
+    while let Some(due) = outbox.poll_notification("w", 0) {
+        let firing = due.alerts.iter().filter(|it| it.1.is_none());
+        all.extend(firing.filter_map(|it| it.0.fault().or(it.0.blind_switch())).map(String::from));
+        outbox.handle_sent("w");
     }
-    fail_over(&mut logged);
-    paging.alerts.push(Alert::of_unchecked("it began since", 20_000));
-    update(&mut logged, &paging, None, &[], 30_000);
-    assert_eq!(post(&mut logged), Some(true));
+    all.into_iter().collect()
+}
+
+#[test]
+fn a_fault_of_the_backup_pages_only_if_it_outlasts_its_own_switches_resyncs_however_late() {
+    for is_mended in [true, false] {
+        let (mut outbox, mut paging) = restored();
+        let spots = ["s0", "s1"].map(unsynced);
+        paging.alerts.push(fault("young", 0));
+        for now_ms in [50_000, 52_000, 3_600_000] {
+            update(&mut outbox, &paging, None, &spots, now_ms);
+        }
+        assert_eq!(paged(&mut outbox), ["s0", "s1"]);
+        fail_over(&mut outbox);
+        update(&mut outbox, &paging, None, &spots, 3_601_000);
+        assert_eq!(post(&mut outbox), None);
+        paging.alerts.retain(|_| !is_mended);
+        update(&mut outbox, &paging, None, &spots[1..], 3_602_000);
+        assert_eq!(paged(&mut outbox), if is_mended { &[][..] } else { &["old", "young"] });
+    }
+}
+
+#[test]
+fn a_restore_holds_up_neither_a_new_fault_nor_one_that_still_fired_when_the_log_was_lost() {
+    let (mut outbox, mut paging) = restored();
+    paging.alerts.push(fault("new", 1));
+    update(&mut outbox, &paging, None, &[unsynced("s0")], 50_000);
+    assert_eq!(paged(&mut outbox), ["new"]);
+    outbox.handle_lost(before_a_backup().0, 50_000);
+    assert_eq!(paged(&mut outbox), ["new", "old"]);
 }

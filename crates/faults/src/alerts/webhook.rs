@@ -44,6 +44,12 @@ struct News {
     is_posted: bool,
 }
 
+impl News {
+    fn is_held(&self, key: &str, firing: &Firing) -> bool {
+        self.end.is_none() && firing[key].held.is_some()
+    }
+}
+
 impl Webhook {
     pub fn former(left_ms: u64) -> Self {
         Self { left_ms: Some(left_ms), ..Self::default() }
@@ -63,8 +69,8 @@ impl Webhook {
             .insert(alert.fingerprint(), News { end: Some((alert, ended_ms)), is_posted: false });
     }
 
-    pub fn owed(&self) -> usize {
-        self.news.len()
+    pub fn owed(&self, firing: &Firing) -> usize {
+        self.news.iter().filter(|(key, it)| !it.is_held(key, firing)).count()
     }
 
     pub fn owed_ends(&self) -> impl Iterator<Item = &Alert> {
@@ -114,20 +120,23 @@ impl Webhook {
             let alert = news.end.as_ref().map_or_else(|| &firing[key].alert, |end| &end.0);
             // The last place is kept for one that fires, so that a full post of ends shows one.
             news.is_posted = alerts.len() < MOST_IN_A_POST - 1
+                && !news.is_held(key, firing)
                 && name.get_or_insert_with(|| alert.name().to_owned()) == alert.name();
             if news.is_posted {
                 alerts.push((alert.clone(), news.end.as_ref().map(|end| end.1)));
             }
         }
         let (name, is_grouped) = (name?, is_grouped && self.left_ms.is_none());
-        let mut others = firing.iter().filter(|(key, it)| {
+        let others = firing.iter().filter(|(key, it)| {
             is_grouped
                 && it.alert.name() == name
                 && self.news.get(*key).is_none_or(|it| !it.is_posted)
         });
-        let room = MOST_IN_A_POST - alerts.len();
-        alerts.extend(others.by_ref().take(room).map(|(_, it)| (it.alert.clone(), None)));
-        Some(Notification { alerts, left_out: others.count(), now_ms })
+        // Those that are held count as left out, so that the group isn't called resolved.
+        let all = alerts.len() + others.clone().count();
+        let shown = others.filter(|(_, it)| it.held.is_none()).take(MOST_IN_A_POST - alerts.len());
+        alerts.extend(shown.map(|(_, it)| (it.alert.clone(), None)));
+        Some(Notification { left_out: all - alerts.len(), alerts, now_ms })
     }
 
     /// It has taken the last poll's post. What has changed since then is still owed.

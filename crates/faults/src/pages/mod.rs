@@ -8,6 +8,7 @@
 //! An alert therefore depends on the present tables, the waivers and this one record.
 
 pub mod earlier;
+mod following;
 mod listing;
 mod losses;
 mod outage;
@@ -37,7 +38,7 @@ const MOST_KEPT: usize = 10_000;
 const MOST_WAIVED: usize = 1000;
 /// A round looks at this many samples.
 const ROUND_SAMPLES: usize = 250;
-/// A sweep audits the parts of this many outages that share a root cause.
+/// A sweep audits this many outages' parts and destinations apart.
 const MOST_WATCHES: usize = 1024;
 
 /// Store it before anyone hears of what it says.
@@ -254,7 +255,7 @@ impl Pages {
             now_ms: conditions.now_ms,
             in_force: conditions.in_force(),
             weighed: granted.map(|it| it.id.clone()).collect(),
-            watches: self.watches(),
+            watches: head.setup.iter().flat_map(|it| self.watches(&it.network)).collect(),
             inherited: self.inherited.len(),
             is_resynced,
         };
@@ -281,7 +282,7 @@ impl Pages {
         }
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
-        self.take_listing((found, watched), &asked, earlier, &network);
+        self.take_listing((found, watched), &asked, (ledger, earlier), &network);
         self.drop_spare_samples();
         self.answered = Some(asked);
         Ok(())

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Name, Position, TrackedFault};
 use serde::{Deserialize, Serialize};
 
+use super::following::Destination;
 use super::sample::{Origin, Sample};
 use super::{MOST_KEPT, Pages};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
 use crate::replay::Probe;
+use crate::sweep::union;
 
 /// A root cause has this many alerts beside its first. Further outages share the last.
 const MOST_APART: usize = 16;
@@ -27,20 +29,34 @@ pub(super) struct Outage {
     pub fired: Position,
     /// The finding by which it did.
     pub finding: Probe,
-    /// Some of the destinations that it has named at any time. A younger fault may have them by now.
+    /// What its root causes affect beyond its own destinations. It names these, but they may yet page.
     #[serde(default)]
-    pub named: BTreeSet<String>,
+    pub joined: Vec<String>,
+    /// The last sweep had room to name all its destinations.
+    #[serde(default)]
+    pub names_all: bool,
 }
 
 impl Outage {
     pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
         let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
-        Self { sample, id, apart, causes, fired, finding, named: BTreeSet::new() }
+        Self { sample, id, apart, causes, fired, finding, joined: Vec::new(), names_all: false }
     }
 
     pub fn tracked(&self) -> TrackedFault {
         let Sample { fault, opened, blast, .. } = &self.sample;
-        TrackedFault { id: self.id.clone(), blast: *blast, ..tracked(fault, opened, false) }
+        let mut own = tracked(fault, opened, false);
+        own.fault.witness.addresses = self.named().cloned().collect();
+        TrackedFault { id: self.id.clone(), blast: *blast, ..own }
+    }
+
+    pub fn named(&self) -> impl Iterator<Item = &String> {
+        self.sample.fault.witness.addresses.iter().chain(&self.joined)
+    }
+
+    /// Storing it may have cut its list short, too.
+    pub fn may_have_unnamed(&self) -> bool {
+        !self.names_all || self.sample.fault.prefixes.is_some()
     }
 
     pub fn alert(&self) -> Alert {
@@ -58,6 +74,18 @@ impl Outage {
             && self.sample.fault.witness.topic() == other.fault.witness.topic()
     }
 
+    pub fn may_go_on_as(&self, other: &Sample) -> bool {
+        self.is_as_grave_as(other) && self.sample.header().vrf == other.header().vrf
+    }
+
+    /// As routes converge, one failure gives a destination a root cause on switch after switch.
+    fn is_one_incident_with(&self, other: &Sample) -> bool {
+        other.opened.position <= self.fired && self.may_go_on_as(other) && {
+            let [own, others] = [&self.sample, other].map(|it| Destination::all_of(&it.fault));
+            own.iter().any(|own| others.iter().any(|it| own.covers(it) || it.covers(own)))
+        }
+    }
+
     /// Whether the sample would tell nobody of anything new. `is_fresh` if this has only just fired.
     fn speaks_for(&self, other: &Sample, id: &Name, is_fresh: bool) -> bool {
         let own = &self.sample;
@@ -73,6 +101,7 @@ impl Outage {
         let is_owed_alike = !own.steps.is_disjoint(&other.steps);
         self.is_as_grave_as(other)
             && (is_of_its_step || is_of_its_cause || is_lost_alike || is_owed_alike)
+            || self.is_one_incident_with(other)
     }
 
     /// Whether a later verdict has found its finding new. It was mended then, though no sweep saw that.
@@ -91,8 +120,9 @@ impl Outage {
                 known.push(address);
             }
         }
+        self.joined.retain(|it| !known.contains(it));
         if other.origin != Origin::Cause {
-            own.part = own.part.ranges().iter().chain(other.part.ranges()).copied().collect();
+            own.part = union([&own.part, &other.part]);
         }
         own.steps.extend(other.steps);
         own.seen = own.seen.max(other.seen);
@@ -137,6 +167,9 @@ impl Pages {
                 None if self.outages.len() >= MOST_KEPT => {}
                 None => {
                     sample.paged_ms.get_or_insert(now_ms);
+                    for older in self.outages.iter_mut().filter(|it| it.causes.contains(&id)) {
+                        older.joined.retain(|it| !sample.fault.witness.addresses.contains(it));
+                    }
                     self.outages.push(Outage::new(sample, id, apart));
                 }
             }

@@ -13,6 +13,8 @@ use crate::waivers::covers;
 #[derive(Clone, Default)]
 pub struct Paging {
     pub(crate) alerts: Vec<Alert>,
+    /// By the id of an alert's root cause, the switches on its witnesses' paths.
+    pub(crate) switches: BTreeMap<Name, BTreeSet<Name>>,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
     /// The base and the position of this leader's last sweep.
@@ -51,8 +53,14 @@ impl Pages {
                 None => _ = faults.insert(fault.id.clone(), fault),
             }
         }
+        let mut switches = BTreeMap::<_, BTreeSet<_>>::new();
+        for outage in &self.outages {
+            let own = outage.sample.fault.witness.hops().map(|it| it.switch.clone());
+            switches.entry(outage.id.clone()).or_default().extend(own);
+        }
         Paging {
             alerts: alerts.collect(),
+            switches,
             faults,
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
             listed: self.listed.clone(),

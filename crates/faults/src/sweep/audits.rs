@@ -10,15 +10,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_engine::{Engine, Excuses};
-use hopcheck_model::{End, Expect, Fault, Header, Key, Kind, Match, Moment, Name, Scope};
+use hopcheck_model::{End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope};
 
 use super::claims::Claims;
 use super::debts::{Accepted, Demand, Headers, Owed, step_of};
 use super::ranges::{destinations, difference, intersection, union};
 use super::{Found, LOST, Origin, stand_in};
+use crate::alerts::SHOWN_ADDRESSES;
+use crate::probes::listed_prefixes;
 
 /// A sweep tells so many second outages apart. Their root causes speak for the rest.
 const MOST_GAINS: usize = 16;
+/// In a shard with more rules, further audits cost more than the names are worth.
+const MOST_RULES_FOR_NAMES: usize = 50_000;
 /// A fault names so many of the prefixes that are owed.
 const MOST_NAMED: usize = 1024;
 
@@ -32,6 +36,8 @@ pub(super) struct Gain {
 pub(super) struct Agenda<'a> {
     /// Without removed VRFs.
     pub scope: &'a Scope,
+    /// How many the shard has.
+    pub rules: usize,
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
     pub gains: &'a [Gain],
@@ -95,7 +101,7 @@ impl Auditor<'_> {
         let undelivered = union(&Vec::from_iter(deliveries.values().map(|it| scope_of(it))));
         let rest = difference(scope, &undelivered);
 
-        let causes = self.list(&rest).unexcused;
+        let mut causes = self.list_and_name(&rest).unexcused;
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
         let fragile = Headers { matching: Match::ANY, within: claims.fragile.clone() };
@@ -106,14 +112,14 @@ impl Auditor<'_> {
             stand_in::want(self.engine, wanted);
         }
         for (debts, plain) in deliveries.values().zip(plain) {
-            let listing = self.list(&scope_of(debts));
+            let listing = self.list_and_name(&scope_of(debts));
             let is_harmful = |it: &Fault| matches!(it.witness.kind, Kind::BlackHole | Kind::Loop);
             if listing.is_complete && !listing.all.iter().any(is_harmful) {
                 self.findings.harmless.extend(debts);
             }
             self.report(debts, &plain, listing.unexcused);
         }
-        self.list_fragile(&rest, &causes);
+        self.list_fragile(&rest, &mut causes);
         let found =
             causes.into_iter().map(|fault| Found { fault, origin: Origin::Cause, is_mild: false });
         self.findings.found.extend(found);
@@ -165,6 +171,32 @@ impl Auditor<'_> {
         Listing { unexcused, all, is_complete }
     }
 
+    /// An audit names only some of a fault's destinations. In small tables, what it doesn't name is
+    /// audited again, until nothing is left or an alert has no room for more.
+    fn list_and_name(&mut self, part: &Scope) -> Listing {
+        let mut listing = self.list(part);
+        if self.agenda.rules > MOST_RULES_FOR_NAMES {
+            return listing;
+        }
+        let known = (self.findings.standing.len(), self.findings.waived.len());
+        let kinds = listing.unexcused.chunk_by_mut(|a, b| a.witness.kind == b.witness.kind);
+        for alike in kinds.filter(|it| it[0].witness.kind != Kind::Intent) {
+            for _ in 1..SHOWN_ADDRESSES {
+                let named = alike.iter().flat_map(|it| {
+                    let vrf = self.header_of(it).vrf;
+                    listed_prefixes(&it.witness).map(move |dst| KeyRange::of(vrf, dst))
+                });
+                let rest = difference(part, &named.collect());
+                if !alike.iter().any(has_room) || !add_names(alike, &self.list(&rest).unexcused) {
+                    break;
+                }
+            }
+        }
+        self.findings.standing.truncate(known.0);
+        self.findings.waived.truncate(known.1);
+        listing
+    }
+
     fn header_of(&self, fault: &Fault) -> Header {
         fault.witness.header.resolve(self.engine.network()).expect("the engine named it")
     }
@@ -180,32 +212,48 @@ impl Auditor<'_> {
             let mut fault = alike.iter().rev().max_by_key(nearness).expect("it has one").clone();
             if !is_plain(&fault) {
                 fault.cause = format!("{} {LOST}", switch.map_or("the network", Name::as_str));
-                self.name_what_is_owed(&mut fault, &owed);
+                (fault.witness.addresses, fault.prefixes) = Default::default();
             }
+            self.name_what_is_owed(&mut fault, &owed, alike);
             let origin = Origin::Owed(since.clone());
             self.findings.found.push(Found { fault, origin, is_mild: false });
         }
     }
 
-    /// The lost routes are what an operator knows, and can waive. Those that are excused are left out.
-    fn name_what_is_owed(&self, fault: &mut Fault, owed: &[&Owed]) {
+    /// Adds the lost routes, which are what an operator knows, and can waive. Those that are excused,
+    /// or have none of the faults that are `alike` it, are left out.
+    fn name_what_is_owed(&self, fault: &mut Fault, owed: &[&Owed], alike: &[Fault]) {
         let own = Key::of(&self.header_of(fault));
-        let excuses = self.agenda.waivers.iter().filter(|it| it.kind == Kind::BlackHole);
+        let excuses = self.agenda.waivers.iter().filter(|it| it.kind == fault.witness.kind);
+        let in_vrf = |dst| KeyRange::of(own.vrf, dst);
+        let broken = alike.iter().flat_map(|it| listed_prefixes(&it.witness));
+        let broken = Scope::from_iter(broken.map(in_vrf));
+        let named = fault.witness.addresses.iter().filter_map(|it| it.parse().ok());
+        let is_cut_short = alike.iter().any(|it| it.prefixes.is_some());
+        let unnamed =
+            if is_cut_short && fault.cause.ends_with(LOST) { Scope::everything() } else { broken };
+        let unnamed = difference(&unnamed, &named.map(in_vrf).collect());
         let parts = owed.iter().flat_map(|it| &it.parts).filter(|part| {
             let whole = Match::route(part.vrf, part.dst);
-            part.vrf == own.vrf && !excuses.clone().any(|it| it.matching.covers(&whole))
+            part.vrf == own.vrf
+                && unnamed.touches(part.vrf, part.dst)
+                && !excuses.clone().any(|it| it.matching.covers(&whole))
         });
-        let names = BTreeSet::from_iter(parts.map(|it| it.names.lost));
-        fault.prefixes = (names.len() > MOST_NAMED).then_some(names.len() as u64);
-        fault.witness.addresses = names.iter().take(MOST_NAMED).map(ToString::to_string).collect();
+        let mut names = BTreeSet::from_iter(parts.map(|it| it.names.lost));
+        listed_prefixes(&fault.witness).for_each(|it| _ = names.remove(&it));
+        let all = &mut fault.witness.addresses;
+        let count = fault.prefixes.max(Some((all.len() + names.len()) as u64));
+        all.extend(names.iter().take(MOST_NAMED).map(ToString::to_string));
+        fault.prefixes = count.filter(|&it| it > all.len() as u64);
     }
 
     /// What only the stand-in shows may never have worked, or a verdict would have reported it.
-    fn list_fragile(&mut self, rest: &Scope, plain: &[Fault]) {
+    fn list_fragile(&mut self, rest: &Scope, plain: &mut [Fault]) {
         let Claims { fragile, fragile_matches, .. } = self.agenda.claims;
         let relayed = fragile_matches.iter().map(|it| destinations(it, self.engine.network()));
         let part = intersection(&union(Vec::from_iter(relayed).iter().chain([fragile])), rest);
-        let mut hidden = self.list(&part).unexcused;
+        let mut hidden = self.list_and_name(&part).unexcused;
+        add_names(plain, &hidden);
         hidden.retain(|it| plain.iter().all(|own| own.cause != it.cause));
         // The fault that is furthest along says most, and switches with no route least.
         let insight =
@@ -259,6 +307,26 @@ impl Auditor<'_> {
             self.report(&[index], &[], unexcused);
         }
     }
+}
+
+/// Whether an alert would show another of its destinations.
+fn has_room(fault: &Fault) -> bool {
+    fault.witness.addresses.len() < SHOWN_ADDRESSES
+}
+
+/// Gives the faults the destinations of `others` with their root causes. Says whether any was new.
+fn add_names(faults: &mut [Fault], others: &[Fault]) -> bool {
+    let others = BTreeMap::from_iter(others.iter().map(|it| (&it.cause, it)));
+    let mut has_news = false;
+    for Fault { witness, cause, prefixes } in faults.iter_mut().filter(|it| has_room(it)) {
+        let Some(other) = others.get(cause) else { continue };
+        let (named, mut new) = (&mut witness.addresses, other.witness.addresses.clone());
+        new.retain(|it| !named.contains(it));
+        has_news |= !new.is_empty();
+        named.append(&mut new);
+        *prefixes = other.prefixes.max(*prefixes).filter(|&it| it > named.len() as u64);
+    }
+    has_news
 }
 
 pub(super) fn lacks_a_route(fault: &Fault) -> bool {

@@ -42,6 +42,7 @@ use hopcheck_model::{
 use serde::{Deserialize, Serialize};
 
 pub use self::debts::Debts;
+pub(crate) use self::ranges::union;
 pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Supplier, Unsupplied};

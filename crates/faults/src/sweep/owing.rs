@@ -124,9 +124,7 @@ impl Account {
         }
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
         let given_up = Vec::from_iter(moves.routes.iter().filter(|it| occasion.loses(it)));
-        given_up
-            .iter()
-            .for_each(|it| self.forget(it.range, |it| matches!(it, Demand::Delivery(_))));
+        given_up.iter().for_each(|it| self.give_up(occasion, &expected.whole, it));
         given_up.iter().for_each(|it| self.lose_route(occasion, &expected.whole, it));
         moves.filters.iter().for_each(|it| self.lose_filter(occasion, it));
         if let Some(witness) = occasion.witness {
@@ -141,6 +139,18 @@ impl Account {
         }
     }
 
+    /// A link's address is given up with no debt. So in a resync that says nothing of what a lost log
+    /// owes, which may have seen another switch deliver it afterwards.
+    fn give_up(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+        let is_a_delivery = |it: &Demand| matches!(it, Demand::Delivery(_));
+        self.alter(moved.range, |demand, debt| {
+            (is_a_delivery(demand) && !debt.is_adopted).then_some(None)
+        });
+        for range in occasion.beyond_links(moved).into_iter().chain(expected.within(moved.range)) {
+            self.forget(range, is_a_delivery);
+        }
+    }
+
     fn lose_route(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
         let (Some(before), after) = (moved.before, moved.after) else { return };
         if after.is_some_and(|it| it.handling == Handling::Denies) {
@@ -150,10 +160,7 @@ impl Account {
         let names = Names { claimed: before.prefix, lost: longer.unwrap_or(before.prefix) };
         let leaked_to = if let Handling::Leaks(vrf) = before.handling { Some(vrf) } else { None };
         let debt = Debt { leaked_to, ..occasion.debt(Some(moved.switch), names) };
-        let route = (moved.switch, before.prefix);
-        let counts =
-            |it: &Local| it.is_link && !(before.has_ports && it.is_outdated_by(before.prefix));
-        for range in undeclared((occasion.local, occasion.network), route, moved.range, counts) {
+        for range in occasion.beyond_links(moved) {
             outside(range, expected).into_iter().for_each(|part| self.owe(&WHOLE, part, &debt));
         }
     }
@@ -296,6 +303,14 @@ impl Occasion<'_> {
         let switch = switch.map(|it| self.network.switch_name(it).clone());
         let (since, retired_by) = (self.moment.clone(), Vec::new());
         Debt { since, switch, names, retired_by, is_adopted: false, leaked_to: None }
+    }
+
+    /// The addresses of a move that its former route didn't deliver as a link's.
+    fn beyond_links(&self, moved: &RouteMove) -> Vec<KeyRange> {
+        let Some(before) = moved.before else { return Vec::new() };
+        let counts =
+            |it: &Local| it.is_link && !(before.has_ports && it.is_outdated_by(before.prefix));
+        undeclared((self.local, self.network), (moved.switch, before.prefix), moved.range, counts)
     }
 
     fn black_holes(&self) -> impl Iterator<Item = &Match> {

@@ -15,7 +15,7 @@ pub(super) fn destinations(matching: &Match, network: &Network) -> Scope {
     Target::around(matching).flat_map(in_each_vrf).collect()
 }
 
-pub(super) fn union<'a>(scopes: impl IntoIterator<Item = &'a Scope>) -> Scope {
+pub(crate) fn union<'a>(scopes: impl IntoIterator<Item = &'a Scope>) -> Scope {
     scopes.into_iter().flat_map(Scope::ranges).copied().collect()
 }
 

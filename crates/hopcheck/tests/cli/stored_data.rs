@@ -103,6 +103,12 @@ fn assert_remembers(cluster: &Cluster, archive: &Path) {
     let written: Value =
         serde_json::from_slice(&std::fs::read(cluster.dir.path().join(MEMORIES)).unwrap()).unwrap();
     assert_eq!(memories(cluster), written, "{}", archive.display());
+    // A backup's outages wait for their switches.
+    if cluster.status()["restores"][1].is_object() {
+        for switch in ["tor1", "tor2", "spine1", "spine2"] {
+            cluster.run("switch vouch", &["--for=1h", "--reason=a test", switch], "").exits(0);
+        }
+    }
     Pager::of(cluster, "0s").until("firing", "10.1.7.0/24");
 }
 

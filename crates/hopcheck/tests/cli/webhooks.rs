@@ -346,7 +346,10 @@ fn every_alertmanager_has_what_fires_through_a_restore_until_alerts_are_off() {
     drop(other);
 
     restore(&mut cluster, &["log1", "log2", "log3"]);
-    all_have(&["10.1.1.9/32", "10.1.2.1/32", "10.1.2.2/32", "10.1.2.3/32"]);
+    // The switches take long enough to page as blind, but the backup's mended fault doesn't.
+    let listed = || get(&managers[0].address, "/api/v2/alerts");
+    eventually("a blind spot pages", || listed().filter(|it| it.contains("HopcheckBlindSpot")));
+    all_have(&["10.1.1.9/32", "10.1.2.2/32", "10.1.2.3/32"]);
     resync_all(&cluster, &null("spine1", 0, "10.1.2.2")).exits(1);
     all_have(&["10.1.1.9/32", "10.1.2.2/32"]);
     cluster.run("alerts", &["--off"], "").exits(0);

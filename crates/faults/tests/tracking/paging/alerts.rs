@@ -1,8 +1,8 @@
 //! What a webhook is told equals what the model pages: through expects, waivers, flaps, edits,
 //! rewrites, failovers, retention and any cut of shards.
 //!
-//! - Once all has stood long enough, every header that must page has an alert, and every alert
-//!   has such a header.
+//! - Once all has stood long enough, every header that must page is named by an alert. Every
+//!   alert, and every destination that one names, has such a header.
 //! - No alert begins before some finding of its kind has stood long enough.
 //! - While a header goes on having to page, its kind never stops firing, even for a round.
 //! - A restore at the end loses none of that.
@@ -10,18 +10,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_faults::Limits;
-use hopcheck_model::{
-    Change, Expect, Fault, Header, Key, Kind, Position, Prefix, Seq, Step, SwitchId,
-};
+use hopcheck_model::{Change, Expect, Header, Key, Kind, Position, Prefix, Seq, Step, SwitchId};
 use rand::prelude::*;
 use serde_json::Value;
 
 use super::cases::Scene;
 use super::leader::{AFTER_MS, Leader};
 use super::model::{Cause, Model};
-use super::world::{SWITCHES, World, forgetful, headers};
+use super::world::{LINK_SUBNETS, SWITCHES, World, forgetful, headers};
 
 const KINDS: [Kind; 2] = [Kind::Loop, Kind::BlackHole];
+/// Of an alert's destinations.
+const MOST_SHOWN: usize = 8;
 
 struct Run {
     world: World,
@@ -32,8 +32,6 @@ struct Run {
     since_ms: BTreeMap<(Header, Kind), u64>,
     /// Those that had an alert when last compared, and have had to page ever since.
     told: BTreeSet<(Header, Kind)>,
-    /// Those of them that some sweep since has listed under no name.
-    unnamed: BTreeSet<(Header, Kind)>,
     /// When each step was made, and the root causes that it gave some header.
     steps: BTreeMap<Position, (u64, BTreeSet<(Header, Cause)>)>,
     /// By labels, the root causes that each alert has named, and the others of the steps that it blamed.
@@ -112,22 +110,6 @@ impl Run {
         self.told.retain(|it| paging.contains_key(it));
     }
 
-    /// An alert is handed from one root cause to the next by the destinations that audits name, and
-    /// those aren't always all.
-    fn note_unnamed(&mut self) {
-        for ((header, kind), causes) in self.paging() {
-            let holds = |it: &String| {
-                let prefix: Prefix = it.split(' ').next().unwrap().parse().unwrap();
-                prefix.holds(header.family, header.dst)
-            };
-            let own = |it: &&Fault| causes.contains(&(it.witness.kind, it.cause.clone()));
-            let mut listed = self.leader.standing.iter().filter(own);
-            if !listed.any(|it| it.witness.addresses.iter().any(holds)) {
-                self.unnamed.insert((header, kind));
-            }
-        }
-    }
-
     /// Says whether another would do nothing.
     fn round(&mut self) -> bool {
         let (ledger, waivers) = (self.world.ledger(), self.world.waivers.clone());
@@ -138,7 +120,6 @@ impl Run {
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
         self.model.note_sweep();
-        self.note_unnamed();
         self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
         let latent = self.model.latent();
         self.followed.retain(|labels, _| self.leader.paged.contains_key(labels));
@@ -172,7 +153,7 @@ impl Run {
                 "{place}: {alert} is early"
             );
         }
-        for (header, kind) in self.told.difference(&self.unnamed) {
+        for (header, kind) in &self.told {
             let fires = self.leader.paged.values().any(|it| kind_of(it) == *kind);
             assert!(fires, "{place}: the {kind} of {} has stopped firing", dst_of(header));
         }
@@ -187,11 +168,7 @@ impl Run {
         (header, kind): (Header, Kind),
         causes: &BTreeSet<Cause>,
     ) -> bool {
-        let names = |header: &Header| {
-            let mut named =
-                text(alert, "destinations").split([',', ' ']).filter_map(|it| it.parse().ok());
-            named.any(|it: Prefix| it.holds(header.family, header.dst))
-        };
+        let names = |header: &Header| named(alert).any(|it| it.covers(dst_of(header)));
         let (spoken, owed) =
             (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
         kind_of(alert) == kind
@@ -249,6 +226,16 @@ impl Run {
                 "{place}: {alert} fires, but only {:?} stand",
                 Vec::from_iter(paging.values())
             );
+            for prefix in named(alert) {
+                // A dead end of a link's address raises no alert, but an audit lists it.
+                let is_a_links = |it: &Header| {
+                    LINK_SUBNETS.iter().any(|own| own.parse().ok() == Some(dst_of(it)))
+                };
+                let links = self.since_ms.keys().filter(|it| is_a_links(&it.0));
+                let mut own = paging.keys().chain(links).filter(|it| it.1 == kind_of(alert));
+                let stands = own.any(|it| prefix.covers(dst_of(&it.0)));
+                assert!(stands, "{place}: {prefix} is mended, but named by {alert}");
+            }
         }
         if is_all_old {
             for (&(header, kind), causes) in &paging {
@@ -258,9 +245,13 @@ impl Run {
                     "{place}: no alert is about {}, which has {causes:?}",
                     dst_of(&header)
                 );
+                let is_named = alerts.iter().filter(|it| kind_of(it) == kind).any(|alert| {
+                    named(alert).count() == MOST_SHOWN
+                        || named(alert).any(|it| it.covers(dst_of(&header)))
+                });
+                assert!(is_named, "{place}: no alert names {}: {causes:?}", dst_of(&header));
             }
-            (self.told, self.unnamed) = (paging.keys().copied().collect(), BTreeSet::new());
-            self.note_unnamed();
+            self.told = paging.keys().copied().collect();
         }
         self.told.len()
     }
@@ -268,6 +259,10 @@ impl Run {
 
 fn text<'a>(alert: &'a Value, annotation: &str) -> &'a str {
     alert["annotations"][annotation].as_str().unwrap()
+}
+
+fn named(alert: &Value) -> impl Iterator<Item = Prefix> {
+    text(alert, "destinations").split([',', ' ']).filter_map(|it| it.parse().ok())
 }
 
 fn kind_of(alert: &Value) -> Kind {
@@ -293,7 +288,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
     let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
-    let (since_ms, told, unnamed, steps, spoken, followed, history, place) = Default::default();
+    let (since_ms, told, steps, spoken, followed, history, place) = Default::default();
     let mut run = Run {
         world,
         leader,
@@ -301,7 +296,6 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
         now_ms: 1_000_000,
         since_ms,
         told,
-        unnamed,
         steps,
         spoken,
         followed,
@@ -371,7 +365,10 @@ fn so_they_do_in_histories_that_once_went_wrong() {
     for (seed, has_flaps) in seeds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         check(seed, Mix { has_flaps, is_varied: false });
     }
-    for (seed, has_flaps) in [(476, false), (489, true), (564, true), (615, true)] {
+    for (seed, has_flaps) in [(476, false), (489, true), (529, false), (564, true), (615, true)] {
         check(seed, Mix { has_flaps, is_varied: true });
+    }
+    for seed in [535, 1202] {
+        check(seed, Mix::default());
     }
 }

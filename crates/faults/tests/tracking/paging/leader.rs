@@ -6,7 +6,7 @@ use hopcheck_cluster::reads;
 use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Fault, Key, Scope, TrackedFault, Waiver};
+use hopcheck_model::{Key, Position, Scope, TrackedFault, Waiver};
 use serde_json::Value;
 
 pub const AFTER_MS: u64 = 10_000;
@@ -21,8 +21,6 @@ pub struct Leader {
     pub outbox: Outbox,
     /// The shards' answer, which the next round takes in.
     swept: Option<Swept>,
-    /// The root causes that the last sweep listed.
-    pub standing: Vec<Fault>,
     /// Where the shards are cut.
     pub cuts: Vec<Key>,
     /// What the webhook takes to be firing: each alert, by its labels.
@@ -46,7 +44,6 @@ impl Leader {
             stored_register: Register::default(),
             outbox,
             swept,
-            standing: Vec::new(),
             cuts,
             paged,
             is_unchecked: false,
@@ -92,7 +89,7 @@ impl Leader {
     fn take_over_alerts(&mut self, lost: Self, now_ms: u64) {
         let urls = Vec::from_iter((!self.is_off).then(|| URL.into()));
         self.outbox.handle_settings(&urls, now_ms);
-        self.outbox.handle_generation(1);
+        self.outbox.handle_generation(1, Position(0));
         self.outbox.handle_settings(&urls, now_ms);
         self.outbox.handle_lost(lost.outbox, now_ms);
         self.paged = lost.paged;
@@ -192,7 +189,6 @@ impl Leader {
                     &addresses[..addresses.len().min(4)]
                 );
             }
-            self.standing.clone_from(&swept.standing);
             self.swept = Some(swept);
         }
     }

@@ -6,6 +6,7 @@ mod cases;
 mod claims;
 mod excuses;
 mod flaps;
+mod grouping;
 mod leader;
 mod links;
 mod loops;

@@ -305,7 +305,14 @@ fn a_prefix_stays_retired_when_the_spines_resync_without_its_null_route() {
         scene.settle();
         // The racks still send it to the spines, and a dead end counts for any header.
         let dead_ends = ["spine1 has no route", "spine2 has no route"].into_iter();
-        assert_eq!(scene.leader.paged("summary"), dead_ends.filter(|_| !keeps_it).collect());
+        for dead_end in dead_ends {
+            assert_eq!(
+                scene.leader.paged("summary"),
+                (!keeps_it).then_some(dead_end).into_iter().collect()
+            );
+            scene.world.submit("spine1", vec![null.clone()]);
+            scene.settle();
+        }
         play(&mut scene, ["tor1", "tor2"].map(|it| (it, vec![null.clone()])));
         assert_eq!(scene.settle(), 0, "it is retired");
     }

@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 use super::{ByUrl, DRILL, OUTBOX_BLOB, settings, stored_outbox, web};
 use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
-use crate::log_node::lineage;
 use crate::log_node::office::Desk;
 use crate::log_node::requests::Stop;
+use crate::log_node::{lineage, restores};
 use crate::process::blocking;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -102,7 +102,7 @@ impl Sender {
         let (urls, source) = (settings.urls(), format!("hopcheck {:x}", lineage.founded_us));
         let (waivers, now_ms) = faults::in_force(serving).await?;
         ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
-        if crate::log_node::restores::is_drill(serving.node) {
+        if restores::is_drill(serving.node) {
             self.show_a_drill(serving, urls);
             return Ok(());
         }
@@ -112,7 +112,11 @@ impl Sender {
             (self.blind_spots, self.placed) = listed.await?;
             self.ask_at = Instant::now() + ASK_EVERY;
         }
-        self.outbox.handle_generation(lineage.generation);
+        if is_restored {
+            let last = restores::ancestry(serving.node).restores.pop();
+            let kept_through = last.map(|it| it.kept_through).unwrap_or_default();
+            self.outbox.handle_generation(lineage.generation, kept_through);
+        }
         self.outbox.handle_settings(&urls, now_ms);
 
         let Desk { tracking, pager, delivery, .. } = &*serving.office.desk;

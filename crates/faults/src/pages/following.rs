@@ -1,0 +1,343 @@
+//! Follows each alert from one sweep to the next.
+//!
+//! An alert is for some destinations. It lasts while a fault of its kind stands on any of them,
+//! whatever the root cause, and names just those and what else its root causes affect.
+//! It leaves a destination only to another alert that has that already.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_ledger::Ledger;
+use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
+
+use super::listing::Listing;
+use super::outage::Outage;
+use super::sample::{Culprit, Sample, part_of};
+use super::{MOST_WATCHES, Pages, ROUND_SAMPLES};
+use crate::probes::prefix_of;
+use crate::register::{id_of, may_stand_in};
+use crate::replay::{Probe, lives};
+use crate::sweep::union;
+
+/// An alert names so many destinations beside its own.
+const MOST_JOINED: usize = 64;
+/// The alerts that end with one sweep have earlier tables read at so many positions.
+const MOST_READINGS: usize = 8;
+
+/// One that a witness lists.
+#[derive(Clone)]
+pub(super) struct Destination {
+    words: String,
+    prefix: Option<Prefix>,
+    /// It isn't listed less its longer routes.
+    is_whole: bool,
+}
+
+/// A root cause or a debt that an alert speaks for after a sweep.
+struct Share<'a> {
+    listed: &'a Sample,
+    /// Its witness within the alert's part, if that was watched.
+    fault: &'a Fault,
+    /// Those of the alert's own on which it stands.
+    destinations: Vec<Destination>,
+}
+
+impl Destination {
+    pub fn all_of(fault: &Fault) -> Vec<Self> {
+        Self::all(&fault.witness.addresses)
+    }
+
+    fn all<'a>(listed: impl IntoIterator<Item = &'a String>) -> Vec<Self> {
+        let own = |words: &String| Self {
+            words: words.clone(),
+            prefix: prefix_of(words),
+            is_whole: !words.contains(' '),
+        };
+        listed.into_iter().map(own).collect()
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        let both = self.prefix.zip(other.prefix);
+        self.words == other.words
+            || both.is_some_and(|(own, other)| own == other || self.is_whole && own.covers(other))
+    }
+
+    fn may_meet(&self, other: &Self) -> bool {
+        self.prefix.zip(other.prefix).is_some_and(|(own, other)| own.overlaps(other))
+    }
+
+    /// The words that a sweep has for what a fault takes of it: from the fault's own list or the
+    /// watches, or else a wider one that `meets` it. An alert never uses older words than those.
+    fn renamed(
+        &self,
+        [listed, watched]: [&[Self]; 2],
+        meets: fn(&Self, &Self) -> bool,
+    ) -> Vec<Self> {
+        let inside = [listed, watched].into_iter();
+        let mut inside =
+            inside.map(|all| Vec::from_iter(all.iter().filter(|it| self.covers(it)).cloned()));
+        let wider = || listed.iter().filter(|it| meets(it, self)).cloned().collect();
+        inside.find(|it| !it.is_empty()).unwrap_or_else(wider)
+    }
+}
+
+impl Share<'_> {
+    fn is_of(&self, listed: &Sample) -> bool {
+        std::ptr::eq(self.listed, listed)
+    }
+
+    fn is_told_by(&self, all: &[Vec<Share>]) -> bool {
+        let others = all.iter().flatten().filter(|it| it.is_of(self.listed));
+        let is_told = |own: &Destination| others.clone().any(|it| it.covers(own));
+        self.fault.prefixes.is_none() && Destination::all_of(self.fault).iter().all(is_told)
+    }
+
+    fn covers(&self, destination: &Destination) -> bool {
+        self.destinations.iter().any(|it| it.covers(destination))
+    }
+}
+
+impl Outage {
+    /// Its destinations, for a sweep to audit apart: a broad root cause names only a few of its own.
+    fn watch(&self, network: &Network) -> Scope {
+        let Some(header) = self.sample.header().resolve(network) else { return Scope::default() };
+        // One that is listed less its longer routes may be most of the network.
+        let host = Prefix::host(header.family, header.dst);
+        let all = Destination::all(self.named()).into_iter().filter_map(|it| match it.is_whole {
+            true => it.prefix,
+            false => it.prefix?.covers(host).then_some(host),
+        });
+        all.map(|dst| KeyRange::of(header.vrf, dst)).collect()
+    }
+
+    /// Those of its debts and root causes that still stand.
+    fn own_shares<'a>(&self, listing: &'a Listing, shared: &BTreeSet<Name>) -> Vec<Share<'a>> {
+        let Sample { steps, probe, fault, part, .. } = &self.sample;
+        let owed = steps.iter().flat_map(|step| listing.owed_by(step, probe.kind)).map(|listed| {
+            Share { listed, fault: &listed.fault, destinations: Destination::all_of(&listed.fault) }
+        });
+        let own = Destination::all(&fault.witness.addresses);
+        let mut ids = Vec::from_iter(&self.causes);
+        ids.sort_by_key(|it| **it != self.id);
+        let standing = ids.into_iter().filter_map(|id| {
+            let listed = listing.causes.get(id)?;
+            let fault =
+                if shared.contains(id) { listing.cause_in(id, part)? } else { &listed.fault };
+            let all = [&Destination::all_of(&listed.fault), listing.watched_names(listed)];
+            let left = own.iter().flat_map(|it| it.renamed(all, Destination::covers));
+            Some(Share { listed, fault, destinations: left.collect() })
+        });
+        owed.chain(standing).collect()
+    }
+
+    /// What now stands on the destinations that its `own` shares have left. `all` are every alert's.
+    fn further_shares<'a>(
+        &self,
+        listing: &'a Listing,
+        (own, all): (&[Share], &[Vec<Share>]),
+        standing: &BTreeSet<Name>,
+    ) -> Vec<Share<'a>> {
+        let kept = own.iter().flat_map(|it| &it.fault.witness.addresses);
+        let kept = kept.chain(own.iter().flat_map(|it| &it.destinations).map(|it| &it.words));
+        let kept = BTreeSet::from_iter(kept);
+        let left = Destination::all(self.named().filter(|it| !kept.contains(it)));
+        if left.is_empty() {
+            return Vec::new();
+        }
+        let share = |listed: &'a Sample| {
+            let names = [&Destination::all_of(&listed.fault), listing.watched_names(listed)];
+            let mut destinations =
+                Vec::from_iter(left.iter().flat_map(|it| it.renamed(names, Destination::may_meet)));
+            // A debt hides the root causes under it, which would page anew once it is paid.
+            let hides_it = !listed.steps.is_empty() && !self.causes.is_disjoint(standing);
+            for other in all.iter().flatten().filter(|it| it.is_of(listed) && !hides_it) {
+                destinations.retain(|it| !other.covers(it));
+            }
+            (!destinations.is_empty()).then_some(Share {
+                listed,
+                fault: &listed.fault,
+                destinations,
+            })
+        };
+        let others = listing.samples().filter(|it| own.iter().all(|own| !own.is_of(it)));
+        others.filter(|it| self.may_go_on_as(it)).filter_map(share).collect()
+    }
+
+    /// A prefix that is lost everywhere after an alert has fired is news, and gets its own.
+    fn is_older_than(&self, debt: &Sample) -> bool {
+        debt.steps.iter().any(|it| it.position > self.fired && !self.sample.steps.contains(it))
+    }
+
+    fn take(&mut self, shares: &[Share], standing: &BTreeSet<Name>, network: &Network) {
+        let spoken = Vec::from_iter(shares.iter().filter(|it| !self.is_older_than(it.listed)));
+        let ids = BTreeSet::from_iter(spoken.iter().map(|it| id_of(it.fault)));
+        self.causes.retain(|id| standing.contains(id) || ids.contains(id));
+        for Share { listed, fault, .. } in &spoken {
+            self.causes.extend(listed.steps.is_empty().then(|| id_of(fault)));
+            self.sample.steps.extend(listed.steps.iter().cloned());
+        }
+        self.names_all = shares.iter().all(|it| it.fault.prefixes.is_none());
+        self.joined.clear();
+
+        let mut known = BTreeSet::new();
+        let named = shares.iter().flat_map(|it| &it.destinations).map(|it| &it.words);
+        let mut named = Vec::from_iter(named.filter(|&it| known.insert(it)).cloned());
+        let own = &mut self.sample;
+        if named.is_empty() {
+            (named, own.part) = (shares[0].fault.witness.addresses.clone(), Scope::default());
+        }
+        if let Some(Share { listed, fault, .. }) = spoken.first() {
+            let mut fault = Fault::clone(fault);
+            // A verdict knows best which rule to blame.
+            if fault.cause == own.fault.cause
+                && named.first() == own.fault.witness.addresses.first()
+            {
+                fault.witness.blame = own.fault.witness.blame.take().or(fault.witness.blame);
+            }
+            // Its id follows from those words, and its blame says what else is known.
+            if own.is_lost_everywhere() && (listed.is_mild || !listed.steps.is_empty()) {
+                fault.cause.clone_from(&own.fault.cause);
+            }
+            (own.probe, own.fault, own.is_listed) = (Probe::of(&fault.witness), fault, true);
+        }
+        own.fault.witness.addresses = named;
+        own.part = union([&own.part, &part_of(&own.fault.witness, network)]);
+    }
+}
+
+impl Pages {
+    /// The parts that tell apart the outages of one root cause, and then each alert's destinations.
+    pub(super) fn watches(&self, network: &Network) -> Vec<Scope> {
+        let shared = self.shared_causes();
+        let outages = self.outages.iter().filter(|it| !it.causes.is_disjoint(&shared));
+        let gained = self.samples.iter().filter(|it| it.is_gained());
+        let parts = outages.map(|it| &it.sample).chain(gained).map(|it| it.part.clone());
+        parts.chain(self.outages.iter().map(|it| it.watch(network))).take(MOST_WATCHES).collect()
+    }
+
+    fn shared_causes(&self) -> BTreeSet<Name> {
+        let mut known = BTreeSet::new();
+        let all = self.outages.iter().flat_map(|it| &it.causes);
+        all.filter(|&it| !known.insert(it)).cloned().collect()
+    }
+
+    /// Returns those that have ended. The sweep before was made at an `earlier` position.
+    pub(super) fn follow_outages(
+        &mut self,
+        listing: &Listing,
+        (ledger, earlier): (&Ledger, Position),
+        network: &Network,
+    ) -> Vec<Outage> {
+        for Outage { sample, fired, .. } in &mut self.outages {
+            let owed = sample.header().resolve(network).and_then(|it| self.debts.owed_since(&it));
+            sample.steps.extend(owed.filter(|it| it.position <= *fired).map(Culprit::of));
+        }
+        let mut shares = self.share_out(listing);
+        self.share_out_the_unnamed(&mut shares, listing, (ledger, earlier), network);
+        let mut goes_on = Vec::new();
+        for (outage, shares) in self.outages.iter_mut().zip(&shares) {
+            let Sample { seen, fault, steps, probe, .. } = &mut outage.sample;
+            let is_unswept = *seen > self.debts.swept();
+            let may_stand = self.too_complex.iter().any(|it| may_stand_in(fault, it));
+            goes_on.push(is_unswept || may_stand || !shares.is_empty());
+            steps.retain(|step| is_unswept || !listing.owed_by(step, probe.kind).is_empty());
+            if !is_unswept && !shares.is_empty() {
+                outage.take(shares, &self.listed, network);
+            }
+        }
+        self.name_the_rest(listing, &shares, network);
+        let mut goes_on = goes_on.into_iter();
+        self.outages.extract_if(.., |_| goes_on.next() == Some(false)).collect()
+    }
+
+    /// The shares of each outage.
+    fn share_out<'a>(&self, listing: &'a Listing) -> Vec<Vec<Share<'a>>> {
+        let shared = self.shared_causes();
+        let mut all = Vec::from_iter(self.outages.iter().map(|it| it.own_shares(listing, &shared)));
+        for (index, outage) in self.outages.iter().enumerate() {
+            // All that is left in its part may be another alert's.
+            let mut own = std::mem::take(&mut all[index]);
+            own.retain(|it| !it.destinations.is_empty() || !it.is_told_by(&all));
+            let further = outage.further_shares(listing, (&own, &all), &self.listed);
+            all[index] = own.into_iter().chain(further).collect();
+        }
+        all
+    }
+
+    /// Before an alert ends: a root cause that has none may stand on destinations which it had, but
+    /// couldn't name. That is so if the cause was its own, or is new and its witness was broken before.
+    fn share_out_the_unnamed<'a>(
+        &self,
+        all: &mut [Vec<Share<'a>>],
+        listing: &'a Listing,
+        (ledger, earlier): (&Ledger, Position),
+        network: &Network,
+    ) {
+        let mut untold = BTreeMap::from_iter(&listing.causes);
+        for share in all.iter().flatten().filter(|it| it.listed.steps.is_empty()) {
+            untold.remove(&id_of(share.fault));
+        }
+        let mut new = untold.clone();
+        self.samples
+            .iter()
+            .filter(|it| it.is_listed)
+            .for_each(|it| _ = new.remove(&id_of(&it.fault)));
+        new.retain(|_, own| !listing.gained.iter().any(|it| it.includes(own, network)));
+        let mut broken = BTreeMap::new();
+        for (outage, shares) in self.outages.iter().zip(all).filter(|it| it.1.is_empty()) {
+            let before = outage.sample.opened.position.clamp(earlier, self.debts.swept());
+            if outage.may_have_unnamed() && broken.len() < MOST_READINGS {
+                broken.entry(before).or_insert_with(|| broken_at(before, &new, ledger));
+            }
+            let older = broken.get(&before).filter(|_| outage.may_have_unnamed());
+            let own = untold.extract_if(.., |id, listed| {
+                outage.causes.contains(*id)
+                    || outage.may_go_on_as(listed) && older.is_some_and(|it| it.contains(id))
+            });
+            let share =
+                |it: &'a Sample| Share { listed: it, fault: &it.fault, destinations: vec![] };
+            shares.extend(own.map(|(_, listed)| share(listed)));
+        }
+    }
+
+    /// A destination that no alert has goes to one of its root cause's: the first, unless it lies in
+    /// a later one's part.
+    fn name_the_rest(&mut self, listing: &Listing, shares: &[Vec<Share>], network: &Network) {
+        let mut telling = BTreeMap::<Name, Vec<usize>>::new();
+        for (index, shares) in shares.iter().enumerate() {
+            let causes = shares.iter().filter(|it| it.listed.steps.is_empty());
+            causes.for_each(|it| telling.entry(id_of(it.fault)).or_default().push(index));
+        }
+        for (id, indices) in telling {
+            let listed = &listing.causes[&id];
+            let vrf = network.past_vrf_id(&listed.header().vrf);
+            let named = Destination::all(indices.iter().flat_map(|&it| self.outages[it].named()));
+            let mut rest = Destination::all_of(&listed.fault);
+            rest.retain(|own| !named.iter().any(|it| it.covers(own)));
+            for Destination { words, prefix, .. } in rest {
+                let has_it = |it: &&usize| {
+                    let part = &self.outages[**it].sample.part;
+                    vrf.zip(prefix).is_some_and(|(vrf, dst)| part.covers(vrf, dst))
+                };
+                let index = *indices.iter().rfind(has_it).unwrap_or(&indices[0]);
+                match &mut self.outages[index] {
+                    outage if outage.joined.len() < MOST_JOINED => outage.joined.push(words),
+                    outage => outage.names_all = false,
+                }
+            }
+        }
+    }
+}
+
+/// Those of some root causes whose witnesses already had a finding of their kind at a position.
+/// If that can't be read there are none, and they page in their own time.
+fn broken_at<'a>(
+    position: Position,
+    causes: &BTreeMap<&'a Name, &Sample>,
+    ledger: &Ledger,
+) -> BTreeSet<&'a Name> {
+    let probes = causes.values().map(|it| Probe { entry: None, ..it.probe.clone() });
+    let probes = Vec::from_iter(probes.take(ROUND_SAMPLES));
+    let probes = Vec::from_iter(probes.iter().map(|it| (position, it)));
+    let lives = lives(ledger, &probes, position, &|| false).unwrap_or_default();
+    causes.keys().copied().zip(lives).filter_map(|(id, life)| life.map(|_| id)).collect()
+}
