@@ -7,7 +7,7 @@ use hopcheck_gate::{LookedUp, Lookup};
 use hopcheck_ledger::{Error, Ledger, Query, Record};
 use hopcheck_model::{Inventory, Position, Scope, UnknownPorts, Verdict};
 
-use crate::undoings::undoings;
+use crate::undoings::{lines_ahead, undoings};
 
 /// For [`Output::ReadForGate`](crate::Output::ReadForGate).
 pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
@@ -29,6 +29,7 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
         Lookup::Retries(retried) => LookedUp::Retries {
             verdicts: verdicts(ledger, &retried.turned_down)?,
             undoings: undoings(ledger, &retried)?,
+            ahead: lines_ahead(ledger, &retried)?,
         },
     })
 }

@@ -21,8 +21,9 @@ pub fn undoing_of(
     step: Arc<Step>,
     through: Position,
 ) -> Result<Option<Undoing>, Error> {
-    let (turned_down, origin, lines) = Default::default();
-    let retried = Retried { turned_down, recorded: vec![(step, origin, true)], lines, through };
+    let (numbered, turned_down, origin, lines) = Default::default();
+    let retried =
+        Retried { numbered, turned_down, recorded: vec![(step, origin, true)], lines, through };
     Ok(undoings(ledger, &retried)?.remove(0))
 }
 
@@ -55,6 +56,23 @@ pub fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing
         }
     }
     Ok(undoings)
+}
+
+/// The numbered lines that first came before the `seq` below them, in one submission.
+pub fn lines_ahead(ledger: &Ledger, retried: &Retried) -> Result<HashSet<(SwitchId, Seq)>, Error> {
+    let mut lines = Lines { ledger, latest: &retried.lines, shelved: None };
+    let mut line_of = |switch, seq| match ledger.find(switch, seq)? {
+        Placement::Placed { position, .. } => lines.at(position),
+        _ => Ok(None),
+    };
+    let mut ahead = HashSet::default();
+    for &(switch, seq) in retried.numbered.iter().filter(|it| it.1 > Seq(1)) {
+        let pair = line_of(switch, Seq(seq.0 - 1))?.zip(line_of(switch, seq)?);
+        if pair.is_some_and(|(below, own)| below.follows(own)) {
+            ahead.insert((switch, seq));
+        }
+    }
+    Ok(ahead)
 }
 
 /// A step's position, and whether it has a verdict that passes the gate.
@@ -109,6 +127,9 @@ impl Original<'_> {
         if !is_follower && !may_be_own {
             self.undone_by = undoes(&later.ops, &self.ops).then_some(later.seq);
             return self.undone_by.is_none();
+        }
+        if self.rewritten.len() == self.places.len() {
+            return true;
         }
         // Each of a submission's lines may come here, so the work goes by `later`, not by a large resync.
         let written: HashSet<_> = later.ops.iter().map(Op::written).collect();

@@ -14,9 +14,7 @@ use crate::{KeyedLine, Sequel, Undoing};
 
 /// How long a copy waits for a line that has undone it, after its submission's last copy. Its sender may be
 /// waiting for the answer.
-const SEQUEL_US: u64 = 2_000_000;
-/// Further ones are called held, since a call with too many other unanswered lines isn't read.
-const MOST_UNTOLD: usize = 4096;
+pub(crate) const SEQUEL_US: u64 = 2_000_000;
 
 /// Copies that can be answered, each with what has undone it unless it passes.
 type Settled<T> = Vec<(Resent<T>, Option<Undoing>)>;
@@ -48,8 +46,8 @@ impl<T> Doubts<T> {
         Self { doubted, next_number, awaited, renewed, next_expiry_us }
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.doubted.len() >= MOST_UNTOLD
+    pub fn len(&self) -> usize {
+        self.doubted.len()
     }
 
     /// Takes a copy that has been looked up.

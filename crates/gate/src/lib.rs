@@ -22,6 +22,7 @@ mod agents;
 mod blind;
 mod blobs;
 mod candidate;
+mod copy_order;
 mod cycles;
 mod decide;
 mod doubts;

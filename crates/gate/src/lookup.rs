@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hopcheck_messages::Attempt;
 use hopcheck_model::{
     Inventory, Inverse, Network, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
@@ -30,6 +30,8 @@ pub enum Lookup {
 
 #[derive(Debug)]
 pub struct Retried {
+    /// The copies that are one line with a `seq`.
+    pub numbered: Vec<(SwitchId, Seq)>,
     /// Numbers in the history of turned-down steps.
     pub turned_down: Vec<u64>,
     /// Steps whose `seq`s are used up, each with whether it came with them.
@@ -57,6 +59,8 @@ pub enum LookedUp {
     Retries {
         verdicts: Vec<Option<Verdict>>,
         undoings: Vec<Option<Undoing>>,
+        /// The numbered lines that first came before the `seq` below them, in one submission.
+        ahead: HashSet<(SwitchId, Seq)>,
     },
     Shelved(Vec<Option<Bytes>>),
     /// `None` if the change isn't recorded, or is no longer retained.

@@ -11,20 +11,25 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use hopcheck_messages::{Answer, Attempt};
-use hopcheck_model::{Step, Verdict};
+use hopcheck_model::{Seq, Step, SwitchId, Verdict};
 
 use crate::candidate::Candidate;
+use crate::copy_order::CopyOrder;
 use crate::doubts::Doubts;
 use crate::{Action, Asker, Gate, Lookup, Retried, Undoing, View};
 
 const FORGOTTEN: &str = "the gate has turned this attempt down, and no longer retains its verdict; \
                          submit it under a new key";
+/// Further copies that wait are called held, since a call with too many other unanswered lines isn't read.
+const MOST_UNTOLD: usize = 4096;
 
 /// One look-up is under way at a time, and serves all that waited for it.
 pub struct Retries<T> {
     waiting: Copies<T>,
     asked: Option<Copies<T>>,
+    order: CopyOrder<T>,
     doubts: Doubts<T>,
 }
 
@@ -34,6 +39,13 @@ pub(crate) struct Resent<T> {
     pub step: Arc<Step>,
     pub origin: Attempt,
     pub is_numbered: bool,
+}
+
+impl<T> Resent<T> {
+    pub fn numbered_line(&self) -> Option<(SwitchId, Seq)> {
+        let [change] = &self.step.changes[..] else { return None };
+        self.is_numbered.then_some((change.switch, change.seq))
+    }
 }
 
 struct Copies<T> {
@@ -56,7 +68,7 @@ impl<T> Copies<T> {
 
 impl<T> Retries<T> {
     pub fn new() -> Self {
-        Self { waiting: Copies::new(), asked: None, doubts: Doubts::new() }
+        Self { waiting: Copies::new(), asked: None, order: CopyOrder::new(), doubts: Doubts::new() }
     }
 }
 
@@ -89,8 +101,11 @@ impl<T: Clone> Gate<T> {
             return;
         }
         let copies = asked.insert(std::mem::replace(waiting, Copies::new()));
-        let needs_lines = !copies.recorded.is_empty();
+        let all = copies.recorded.iter().chain(&copies.latest);
+        let numbered = Vec::from_iter(all.filter_map(Resent::numbered_line));
+        let needs_lines = !copies.recorded.is_empty() || !numbered.is_empty();
         self.out.actions.push(Action::LookUp(Lookup::Retries(Retried {
+            numbered,
             turned_down: copies.turned_down.iter().map(|(_, number)| *number).collect(),
             recorded: copies
                 .recorded
@@ -106,6 +121,7 @@ impl<T: Clone> Gate<T> {
         &mut self,
         verdicts: Vec<Option<Verdict>>,
         undoings: Vec<Option<Undoing>>,
+        ahead: &HashSet<(SwitchId, Seq)>,
         view: &View<T>,
     ) {
         let copies = self.retries.asked.take().expect("it was asked");
@@ -122,24 +138,45 @@ impl<T: Clone> Gate<T> {
         all.sort_by_key(|(copy, _)| {
             copy.step.changes.first().filter(|_| copy.is_numbered).map(|it| it.seq)
         });
-        for (copy, undoing) in all {
-            if self.retries.doubts.is_crowded()
-                && undoing.as_ref().is_some_and(|it| !it.sequels.is_empty())
-            {
-                let why = "waits for the later line that has replaced it to be sent again too";
-                let held = |tag: &T| Action::Tell(tag.clone(), Answer::Held(why.into()));
-                self.out.actions.extend(copy.asker.tags().iter().map(held));
+        for copy in all {
+            let was_ahead = copy.0.numbered_line().is_some_and(|it| ahead.contains(&it));
+            let tags = copy.0.asker.tags().to_vec();
+            let ready = self.retries.order.handle_copy(copy, was_ahead, view.now_us);
+            if ready.is_empty() {
+                self.tell_if_crowded(&tags, "waits for the lower seqs to be sent again too");
             }
-            for (copy, undoing) in self.retries.doubts.handle_copy(copy, undoing, view.now_us) {
-                self.answer_resent(copy, undoing, view);
-            }
+            ready.into_iter().for_each(|(copy, undoing)| self.take_resent(copy, undoing, view));
+        }
+    }
+
+    fn take_resent(&mut self, copy: Resent<T>, undoing: Option<Undoing>, view: &View<T>) {
+        if undoing.as_ref().is_some_and(|it| !it.sequels.is_empty()) {
+            let why = "waits for the later line that has replaced it to be sent again too";
+            self.tell_if_crowded(copy.asker.tags(), why);
+        }
+        for (copy, undoing) in self.retries.doubts.handle_copy(copy, undoing, view.now_us) {
+            self.answer_resent(copy, undoing, view);
+        }
+    }
+
+    fn tell_if_crowded(&mut self, tags: &[T], why: &str) {
+        if self.retries.order.len() + self.retries.doubts.len() >= MOST_UNTOLD {
+            let held = |tag: &T| Action::Tell(tag.clone(), Answer::Held(why.into()));
+            self.out.actions.extend(tags.iter().map(held));
         }
     }
 
     fn give_up_on_sequels(&mut self, view: &View<T>) {
-        let Retries { waiting, doubts, .. } = &mut self.retries;
-        let copies =
-            waiting.recorded.iter().chain(&waiting.latest).map(|it| (it.origin, &*it.step));
+        for (copy, undoing) in self.retries.order.handle_time(view.now_us) {
+            self.take_resent(copy, undoing, view);
+        }
+        let Retries { waiting, order, doubts, .. } = &mut self.retries;
+        let copies = waiting
+            .recorded
+            .iter()
+            .chain(&waiting.latest)
+            .chain(order.iter())
+            .map(|it| (it.origin, &*it.step));
         let come = copies.chain(self.queue.ready.iter().map(|it| (it.origin, &*it.step)));
         for (copy, undoing) in doubts.handle_time(view.now_us, come) {
             self.answer_resent(copy, undoing, view);

@@ -365,16 +365,18 @@ fn a_file_that_is_not_in_seq_order_passes_again_with_no_key() {
     assert!(again.iter().all(|it| it["undone"] != true), "it is called undone");
 }
 
-/// Copies are looked up some hundreds at a time, and a higher `seq` that has had its answer excuses no lower one.
+/// Copies are looked up some hundreds at a time, and a call with thousands of unanswered lines isn't read.
 #[test]
-#[should_panic = "it is called undone"]
-fn known_issue_and_so_does_a_long_one() {
+fn and_so_does_a_long_one() {
     let cluster = Cluster::fabric(&[]);
+    let seqs = 1..=12_000;
     let file =
-        String::from_iter((1..=600).rev().map(|it| via(it, ["up1", "up2"][it as usize % 2])));
+        String::from_iter(seqs.clone().rev().map(|it| via(it, ["up1", "up2"][it as usize % 2])));
     let submit = || cluster.run("submit", &["--if-safe", "-"], &file);
     submit().exits(0);
-    assert!(submit().json().iter().all(|it| it["undone"] != true), "it is called undone");
+    let again = submit().exits(0).json();
+    let passed = again.iter().filter(|it| it["recorded"] == true && it["undone"] != true);
+    assert!(passed.map(|it| it["seq"].as_u64().unwrap()).eq(seqs));
 }
 
 #[test]
