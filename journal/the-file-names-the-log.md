@@ -105,8 +105,19 @@ A log of a later leader that lacks a committed entry is a fork, and so are two e
 | Syncing the commit before the acknowledgement | A second sync for every change. The note shares the next write, or is written alone after 10 ms |
 | Dropping the mark | A comparison can't say which side is current. The mark can, and covers disks that 0.6.0 wrote |
 
-What is left, for an unmarked disk only. It may have run on so far that it has purged the entry at which the current disks end, which takes 64 MiB of entries by default, or 256 elections.
-Or the current disks may have no note of any commit since the copy: they stopped within moments of the first one, or 0.6.0 wrote them.
+## Remembering the leaders
+
+That comparison went blind once the old disk had purged the entry at which the current ones end (64 MiB by default), or had held 256 elections. Two tests on real sockets and files showed it joining them again.
+A log now keeps its **lineage** through purges: each leader's first and last index, and hashes of its entries 1, 2, 4, 8 and so on. The hashes matter since old disks often elect the same node in the same term again.
+Each segment begins with a copy, and a snapshot comes with the leader's. A node checks a peer's latest 32 leaders against all of its own, and declines a peer whose outline stops short of its own last commit until that peer has checked.
+
+| instead of | why not |
+|---|---|
+| Putting it in the snapshot's manifest | Backups would change their format |
+| Storing the leader's lineage after the snapshot is installed | A crash in between leaves a gap. It is stored first, and counts from the purge that installs the snapshot |
+| Sending all of it | Reports go out five times a second, and it grows by some tens of bytes with each election |
+
+What can't be known: that a current disk had committed anything since the copy, if it has no note of that (it stopped within moments of the first commit, or 0.6.0 last wrote it), and who wrote what 0.6.0 purged.
 
 ## The recorder's G11 and G12
 

@@ -2,104 +2,102 @@
 //! log went on from there.
 //!
 //! Raft would let the later terms overwrite the other disk, or take one's entries for the other's.
-//! So nodes compare [`Outline`]s before they work together. Either of these proves a fork, since it
+//! So nodes compare [`Outline`]s before they work together. Each of these proves a fork, since it
 //! can never be so within one run of Raft, however old one of the outlines is:
 //!
-//! - One id has two different entries.
+//! - Two logs have an id in common, and differ there or before it.
 //! - A log has an entry of a later leader than a committed entry's, but lacks the committed one.
 //!
 //! Neither shows which of the two disks is the current one.
 
-use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::History;
-use crate::raft::{Entry, LogId, Payload};
-use crate::store::Contents;
+use crate::raft::LogId;
+use crate::store::{Contents, Digest, Tenure};
 
-/// These keep an outline small, and quick to make.
-const MOST_LEADERS: usize = 256;
-const MOST_HASHED_BYTES: usize = 4 << 10;
+/// Keeps an outline small. A node checks it against the whole of its own log, so a fork still shows
+/// to the side that has had more leaders.
+const MOST_LEADERS: usize = 32;
 
 /// What a peer needs to know of a log to compare it with its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outline {
     history: Option<History>,
-    /// See [`Contents::committed`].
     committed: Option<LogId>,
-    /// The latest leader's comes first.
-    ends: Vec<LeadersLast>,
-}
-
-/// The last entry that a log has of one leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct LeadersLast {
-    id: LogId,
-    /// Unless it has been purged.
-    digest: Option<u64>,
+    /// The latest, oldest first.
+    tenures: Vec<Tenure>,
 }
 
 impl Outline {
     pub fn of(log: &Contents) -> Self {
-        let ids = std::iter::successors(log.last_id(), |id| end_before(log, *id));
-        let ends = ids.take(MOST_LEADERS).map(|id| LeadersLast { id, digest: digest_in(log, id) });
-        Self { history: log.history(), committed: log.committed, ends: ends.collect() }
+        let all = &log.lineage.tenures;
+        let mut tenures = all[all.len().saturating_sub(MOST_LEADERS)..].to_vec();
+        for tenure in &mut tenures {
+            tenure.digests.extend(digest_in(log, tenure.last));
+        }
+        Self { history: log.history(), committed: log.lineage.committed, tenures }
     }
 
-    /// Different entries under one id show only to the log that has more of their leader's, so both
-    /// sides must ask this.
+    /// Some forks show to one side only, so both must ask this.
     pub fn contradicts(&self, log: &Contents) -> bool {
-        let differs = |end: &LeadersLast| {
-            end.digest.zip(digest_in(log, end.id)).is_some_and(|(one, other)| one != other)
-        };
-        let other = Self::of(log);
+        let own = &log.lineage;
         self.history.is_some()
-            && self.history == other.history
-            && (self.ends.iter().any(differs)
-                || other.committed.is_some_and(|id| self.has_skipped(id))
-                || self.committed.is_some_and(|id| other.has_skipped(id)))
+            && self.history == log.history()
+            && (self.differs_up_to_a_common_id(log)
+                || own.committed.is_some_and(|id| has_skipped(&self.tenures, id))
+                || self.committed.is_some_and(|id| has_skipped(&own.tenures, id)))
     }
 
-    /// Whether the log has gone on to a later leader without this entry.
-    fn has_skipped(&self, id: LogId) -> bool {
-        let Some(at) = self.ends.iter().rposition(|end| end.id >= id) else { return false };
-        let next = self.ends[at].id;
-        let may_be_purged = at + 1 == self.ends.len() && id.index < next.index;
-        next.leader_id != id.leader_id && !may_be_purged
+    /// Whether it leaves out the part that `log` has committed. Only its sender can then see a fork.
+    pub fn is_too_short_for(&self, log: &Contents) -> bool {
+        let is_left_out = |id: LogId| id.leader_id < self.tenures[0].last.leader_id;
+        self.tenures.len() == MOST_LEADERS && log.lineage.committed.is_some_and(is_left_out)
+    }
+
+    fn differs_up_to_a_common_id(&self, log: &Contents) -> bool {
+        let own = &log.lineage.tenures;
+        let common = self.tenures.iter().rposition(|it| tenure_of(own, it.last).is_some());
+        let before_common = &self.tenures[..common.unwrap_or(0)];
+        let is_misplaced = |it: &Tenure| {
+            lacks(own, it.last) || lacks(own, LogId::new(it.last.leader_id, it.first_index))
+        };
+        let has_other_data = |it: &Tenure| {
+            it.digests.iter().any(|theirs| {
+                let id = LogId::new(it.last.leader_id, theirs.index);
+                digest_in(log, id).is_some_and(|own| own != *theirs)
+            })
+        };
+        before_common.iter().any(is_misplaced) || self.tenures.iter().any(has_other_data)
     }
 }
 
-/// The last entry of the leader before that of `id`, if the log reaches back so far.
-fn end_before(log: &Contents, id: LogId) -> Option<LogId> {
-    let id_at = |index| log.entries.get(&index).map(|entry| entry.id);
-    let (mut low, mut first) = (log.head.purged.next_index(), id.index);
-    while low < first {
-        let middle = low.midpoint(first);
-        match id_at(middle).is_some_and(|it| it.leader_id == id.leader_id) {
-            true => first = middle,
-            false => low = middle + 1,
-        }
-    }
-    let before = first.checked_sub(1)?;
-    id_at(before).or(log.head.purged.filter(|it| it.index == before))
+/// Whether the log has gone on to a later leader without this entry.
+fn has_skipped(log: &[Tenure], id: LogId) -> bool {
+    log.last().is_some_and(|it| it.last.leader_id > id.leader_id) && lacks(log, id)
 }
 
-fn digest_in(log: &Contents, id: LogId) -> Option<u64> {
-    let Entry { payload, .. } = log.entries.get(&id.index).filter(|entry| entry.id == id)?;
-    Some(match payload {
-        Payload::Blank => 0,
-        Payload::Members(members) => members.voter_ids().fold(1, u64::wrapping_add),
-        Payload::Data(data) => {
-            xxh3_64_with_seed(&data[..data.len().min(MOST_HASHED_BYTES)], data.len() as u64)
-        }
-    })
+/// Whether another leader is known to have written the entry at this index.
+fn lacks(log: &[Tenure], id: LogId) -> bool {
+    let earlier = &log[..log.partition_point(|it| it.last.leader_id < id.leader_id)];
+    let later = &log[log.partition_point(|it| it.last.leader_id <= id.leader_id)..];
+    earlier.last().is_some_and(|it| it.last.index >= id.index)
+        || later.first().is_some_and(|it| it.first_index <= id.index)
+}
+
+fn tenure_of(log: &[Tenure], id: LogId) -> Option<&Tenure> {
+    log.binary_search_by_key(&id.leader_id, |it| it.last.leader_id).ok().map(|at| &log[at])
+}
+
+fn digest_in(log: &Contents, id: LogId) -> Option<Digest> {
+    let kept = tenure_of(&log.lineage.tenures, id)?.digests.iter().find(|it| it.index == id.index);
+    kept.copied().or_else(|| log.entries.get(&id.index).filter(|it| it.id == id).map(Digest::of))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::raft::Vote;
+    use crate::raft::{Entry, Payload, Vote};
     use crate::store::Record;
 
     /// A word is an entry's term and its data. `!` follows the last that is known to be committed,
@@ -108,10 +106,11 @@ mod tests {
         let mut log = Contents::default();
         log.apply(&Record::History(History::unnamed(0)));
         for (index, word) in (0..).zip(words.split(' ')) {
-            let id = LogId::new(Vote::new(word[..1].parse().unwrap(), 1).leader_id, index);
-            let payload = Payload::Data(word[1..2].to_owned().into());
+            let (term, word) = word.split_at(word.find(char::is_alphabetic).unwrap());
+            let id = LogId::new(Vote::new(term.parse().unwrap(), 1).leader_id, index);
+            let payload = Payload::Data(word[..1].to_owned().into());
             log.apply(&Record::Entry(Entry { id, payload }));
-            for mark in word[2..].chars() {
+            for mark in word[1..].chars() {
                 log.apply(&if mark == '!' { Record::Committed(id) } else { Record::Purge(id) });
             }
         }
@@ -133,6 +132,38 @@ mod tests {
             ("1a 2b 2c 3d", "1a 2x"),
         ] {
             assert!(have_forked(&log(current), &log(old)), "{current} and {old}");
+        }
+    }
+
+    #[test]
+    fn purging_hides_no_fork() {
+        for (current, old) in [
+            ("1a 2b 2c!", "1a 5x 5y 5z 6z|"),
+            ("1a 2b 2c!", "1a 2b 2x 2y 2z|"),
+            ("1a 1b 2c 2d!", "1a 2c 2x 2y 2z|"),
+        ] {
+            assert!(have_forked(&log(current), &log(old)), "{current} and {old}");
+        }
+    }
+
+    #[test]
+    fn nor_do_many_elections() {
+        let elections: String = (3..300).map(|term| format!(" {term}x")).collect();
+        let (current, old) = (log("1a 2b!"), log(&format!("1a{elections}|")));
+        assert!(Outline::of(&current).contradicts(&old));
+        assert!(Outline::of(&old).is_too_short_for(&current));
+        assert!(!have_forked(&current, &log(&format!("1a 2b{elections}!|"))));
+    }
+
+    #[test]
+    fn entries_that_a_snapshot_replaces_are_forgotten() {
+        let leader = log("1a 3b 3c 4d!");
+        for offered in [Vec::new(), leader.lineage.up_to(leader.last_id())] {
+            let mut follower = log("1a! 2x 2y");
+            follower.apply(&Record::Offered(offered));
+            assert!(!have_forked(&follower, &leader));
+            follower.apply(&Record::Purge(leader.last_id().unwrap()));
+            assert!(!have_forked(&follower, &leader) && !have_forked(&follower, &log("1a 3b!")));
         }
     }
 

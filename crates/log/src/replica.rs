@@ -161,9 +161,13 @@ impl Replica {
         theirs.contradicts(&self.store.contents())
     }
 
-    /// Whether this peer's last report showed that its log and this node's have forked.
-    pub fn has_forked_from(&self, id: NodeId) -> bool {
-        self.reports.borrow().get(&id).is_some_and(|(_, report)| report.is_forked)
+    /// Goes by this outline, and by what the peer made of this node's when it last reported.
+    pub fn may_have_forked_from(&self, id: NodeId, theirs: &Outline) -> bool {
+        let is_unchecked = theirs.is_too_short_for(&self.store.contents());
+        self.contradicts(theirs)
+            || self.reports.borrow().get(&id).map_or(is_unchecked, |(heard_at, report)| {
+                report.is_forked || is_unchecked && !self.is_recent(*heard_at)
+            })
     }
 
     /// Its report to a peer with this log.

@@ -17,6 +17,7 @@ use crate::members::set_members;
 use crate::raft::{Raft, Types, Vote, node_id};
 use crate::replica::Replica;
 use crate::snapshot::{Manifest, Snapshot};
+use crate::store::{Record, Tenure};
 use crate::votes::{pre_vote, refusal, store_term};
 use crate::wire::{Append, Appended, Declined, RaftRequest, Reply, Report, Request};
 use crate::{History, tail, transfer};
@@ -50,8 +51,7 @@ pub(crate) async fn serve(
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherHistory));
             }
             (Request::Raft(_, theirs, _), _)
-                if replica.contradicts(&theirs.outline)
-                    || replica.has_forked_from(node_id(&link.peer)) =>
+                if replica.may_have_forked_from(node_id(&link.peer), &theirs.outline) =>
             {
                 link.sender.feed(&Reply::<()>::Err(Declined::Forked));
             }
@@ -81,9 +81,9 @@ pub(crate) async fn serve(
                 };
                 link.sender.feed(&reply);
             }
-            (Request::Raft(_, _, RaftRequest::Snapshot(vote, manifest)), Some(raft)) => {
+            (Request::Raft(_, _, RaftRequest::Snapshot(vote, manifest, tenures)), Some(raft)) => {
                 link.sender.send(&Reply::Ok(())).await?;
-                let reply = install(&replica, &raft, vote, manifest, &mut link).await;
+                let reply = install(&replica, &raft, vote, manifest, tenures, &mut link).await;
                 if let Err(error) = &reply {
                     tracing::warn!(%error, "a snapshot from the leader could not be installed");
                 }
@@ -142,6 +142,7 @@ async fn install(
     raft: &Raft,
     vote: Vote,
     manifest: Manifest,
+    tenures: Vec<Tenure>,
     link: &mut Link,
 ) -> Reply<SnapshotResponse<Types>> {
     let snapshots = replica.snapshots.clone();
@@ -159,6 +160,7 @@ async fn install(
         replica.needs_room.notify_one();
     }
     received.map_err(Declined::failed)?;
+    replica.store.write(vec![Record::Offered(tenures)]).await.map_err(Declined::failed)?;
     let meta = manifest.covers.meta();
     let snapshot = Handed::Received(Snapshot { place, manifest });
     let installing = raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot });

@@ -12,6 +12,7 @@ use crate::fork::Outline;
 use crate::history::Branch;
 use crate::raft::{Entry, LogId, Members, NodeId, Types, Vote};
 use crate::snapshot::Manifest;
+use crate::store::Tenure;
 use crate::{Condition, History};
 
 /// Each is answered with a [`Reply`] of the type named.
@@ -49,7 +50,7 @@ pub(crate) enum RaftRequest {
     /// `TransferLeaderResponse`.
     HandOver(TransferLeaderRequest<Types>),
     /// `()`, then the files go over, then `SnapshotResponse`.
-    Snapshot(Vote, Manifest),
+    Snapshot(Vote, Manifest, Vec<Tenure>),
 }
 
 /// A node that has stored this helps no leader or candidate of a lower term.

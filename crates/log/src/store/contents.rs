@@ -7,6 +7,7 @@ use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
+use super::lineage::{Lineage, Tenure};
 use crate::History;
 use crate::raft::{Entry, LogId, Members, Payload, Vote, generation};
 
@@ -51,8 +52,12 @@ pub(crate) enum Record {
     Seal,
     /// All that follows is of this history.
     History(History),
-    /// See [`Contents::committed`].
+    /// See [`Lineage::committed`].
     Committed(LogId),
+    /// Follows a segment's opening, so that older segments can be deleted.
+    Lineage(Box<Lineage>),
+    /// The tenures within a snapshot that has arrived from the leader.
+    Offered(Vec<Tenure>),
 }
 
 impl Head {
@@ -62,7 +67,7 @@ impl Head {
             Record::Purge(id) => self.purged = self.purged.max(Some(*id)),
             Record::Condition(condition) => self.condition = *condition,
             Record::History(history) => self.history = Some(*history),
-            Record::Entry(_) | Record::Truncate(_) | Record::Seal | Record::Committed(_) => {}
+            _ => {}
         }
     }
 }
@@ -73,9 +78,7 @@ pub(crate) struct Contents {
     pub head: Head,
     pub entries: BTreeMap<u64, Entry>,
     pub weight_bytes: u64,
-    /// The last entry of this history that its own leader is known to have committed. So every later
-    /// leader has it, which isn't so of an earlier leader's entry that is committed along with it.
-    pub committed: Option<LogId>,
+    pub lineage: Lineage,
     /// Every index that has held members. Some may since have been dropped or reused.
     members_at: BTreeSet<u64>,
 }
@@ -83,11 +86,7 @@ pub(crate) struct Contents {
 impl Contents {
     /// Returns the entries that the record drops, since freeing many of them takes a while.
     pub fn apply(&mut self, record: &Record) -> BTreeMap<u64, Entry> {
-        match record {
-            Record::Committed(id) => self.committed = Some(*id),
-            Record::History(new) if self.head.history != Some(*new) => self.committed = None,
-            _ => {}
-        }
+        self.lineage.apply(record, &self.head);
         self.head.apply(record);
         let dropped = match record {
             Record::Entry(entry) => {
@@ -103,11 +102,7 @@ impl Contents {
                 let kept = self.entries.split_off(&(id.index + 1));
                 std::mem::replace(&mut self.entries, kept)
             }
-            Record::Vote(_)
-            | Record::Condition(_)
-            | Record::Seal
-            | Record::History(_)
-            | Record::Committed(_) => BTreeMap::new(),
+            _ => BTreeMap::new(),
         };
         self.weight_bytes -= dropped.values().map(Entry::weight_bytes).sum::<u64>();
         dropped

@@ -2,6 +2,7 @@
 
 mod contents;
 pub(crate) mod frame;
+mod lineage;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::sync::atomic::Ordering;
 
 pub use contents::Condition;
 pub(crate) use contents::{Contents, Head, Record};
+pub(crate) use lineage::{Digest, Tenure};
 use openraft::alias::EntryOf;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{LogIdOptionExt, RaftLogReader};

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contents::{Condition, Contents, Head, Record};
 use super::frame::{self, FORMAT, Frames};
+use super::lineage::Lineage;
 use crate::History;
 use crate::folder::{Folder, Owner};
 use crate::host::{Lane, is_disk_full};
@@ -105,6 +106,7 @@ pub(crate) struct Segments {
     /// What found no room at the start. It goes ahead of the next write.
     owed: Vec<Record>,
     head: Head,
+    lineage: Lineage,
     write: Vec<u8>,
     /// The folder's epoch that began when these were opened.
     epoch: u64,
@@ -140,6 +142,9 @@ impl Scan {
                 scan.leftovers.push(path);
                 continue;
             };
+            if let Some(purged) = opening.head.purged {
+                scan.contents.lineage.apply(&Record::Purge(purged), &scan.contents.head);
+            }
             scan.contents.head = opening.head;
             let (end_index, is_sealed) = replay(&mut frames, &mut scan.contents)?;
             scan.read.push_back((number, end_index));
@@ -187,6 +192,7 @@ impl Segments {
             live: None,
             owed: Vec::new(),
             head: contents.head,
+            lineage: contents.lineage.clone(),
             write: Vec::new(),
             epoch,
         };
@@ -220,12 +226,16 @@ impl Segments {
         if live.length == 0 {
             let owner = self.folder.owner.clone();
             Opening { format: FORMAT, owner, head: self.head }.push(&mut self.write);
+            if self.lineage != Lineage::default() {
+                frame::push(&mut self.write, 0, &Record::Lineage(self.lineage.clone().into()));
+            }
         }
         for record in self.owed.iter().chain(records) {
             frame::push(&mut self.write, live.length, record);
         }
         live.append(&self.folder, &self.write)?;
         for record in std::mem::take(&mut self.owed).iter().chain(records) {
+            self.lineage.apply(record, &self.head);
             self.head.apply(record);
             live.end_index = live.end_index.max(end_index(record));
         }

@@ -122,6 +122,69 @@ async fn a_node_with_an_old_disk_waits_for_the_one_that_knows() {
     .await;
 }
 
+/// All three run on from old copies of their disks. Then `a` and `b` get their current ones back.
+async fn leave_an_old_copy_in_place(run_on: impl AsyncFnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::start().await;
+    cluster.settle().await;
+    cluster.down(ALL).await;
+    let folders: Vec<_> = ALL.iter().map(|name| cluster.data_dir(name)).collect();
+    folders.iter().for_each(|folder| copy_folder(folder, &folder.with_extension("old")));
+    cluster.up(ALL).await;
+    cluster.write(20).await;
+    cluster.settle().await;
+    cluster.down(ALL).await;
+
+    let acknowledged = std::mem::take(&mut cluster.acknowledged);
+    for folder in &folders {
+        fs::rename(folder, folder.with_extension("current")).unwrap();
+        fs::rename(folder.with_extension("old"), folder).unwrap();
+    }
+    cluster.up(ALL).await;
+    cluster.settle().await;
+    run_on(&mut cluster).await;
+    cluster.settle().await;
+    cluster.down(ALL).await;
+
+    cluster.acknowledged = acknowledged;
+    for folder in &folders[..2] {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(folder.with_extension("current"), folder).unwrap();
+    }
+    cluster.up(ALL).await;
+    let old = cluster.log("c");
+    let is_left_out = eventually("c to join or to be left out", || {
+        let status = old.status();
+        let is_left_out = status.waiting_for.is_some_and(|why| why.contains("contradicts"));
+        (is_left_out || status.caught_up).then_some(is_left_out)
+    });
+    assert!(is_left_out.await);
+    cluster.write(1).await;
+    cluster.down(&["c"]).await;
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn an_old_copy_that_has_purged_past_the_current_disks_leaves_them_alone() {
+    leave_an_old_copy_in_place(async |cluster| write_past_snapshots(cluster).await).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_caught_up_by_a_snapshot() {
+    leave_an_old_copy_in_place(async |cluster| {
+        cluster.down(&["c"]).await;
+        cluster.wipe("c");
+        write_past_snapshots(cluster).await;
+        cluster.up(&["c"]).await;
+    })
+    .await;
+}
+
+async fn write_past_snapshots(cluster: &mut Cluster) {
+    for _ in 0..40 {
+        cluster.write(200).await;
+    }
+}
+
 #[tokio::test]
 async fn damaged_files_are_mended_from_peers() {
     let mut cluster = Cluster::start().await;
