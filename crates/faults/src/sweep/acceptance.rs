@@ -1,15 +1,12 @@
 //! Works out which faults were expected.
 //!
-//! For one header that is exact: replay the steps, and follow its root causes.
-//!
-//! - A cause that begins with a step which expected it is *meant*, until it ends.
-//! - So is one that takes over from causes which were all meant, with no new finding.
-//! - A new finding that no new cause explains, and that wasn't expected, leaves none meant.
+//! For one header that is exact: replay the steps, and follow its [`Trail`].
 //!
 //! Destinations that every rule treats alike form a class, and one header speaks for its class.
 //! Filters may tell its headers apart, so a verdict's witness is followed too, and its word wins.
 //! There may be too many classes to replay. Then a cause that is meant for one header is accepted
 //! for all that the same `expect` covers and the same step moved, less the classes that said no.
+//! Either way it is accepted for no header that had it before: `older` sees to that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
@@ -17,17 +14,19 @@ use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    End, Expect, Fault, Footprint, Header, Key, KeyRange, Kind, Match, Name, Network, Op, Position,
-    Prefix, Row, Scope, Step, SwitchId, Target, Violation,
+    End, Expect, Fault, Footprint, Header, Key, KeyRange, Kind, Match, Network, Op, Position,
+    Prefix, Scope, Step, SwitchId, Target, Violation,
 };
-use hopcheck_oracle::{Finding, Oracle};
+use hopcheck_oracle::Oracle;
 
 use super::Witnessed;
-use super::audits::lacks_a_route;
-use super::debts::{Accepted, Headers, tidy};
+use super::audits::{lacks_a_route, reach_of};
+use super::debts::{Accepted, Headers, Overlap, Suspended, tidy};
+use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
 use super::stand_in;
 use super::supply::{Source, Supplier, Unsupplied, Window};
+use super::trail::{Meant, Sight, Trail, has};
 
 /// A look at one header takes time in proportion to the switches. A sweep replays as many classes,
 /// and looks at as many steps that it could skip, as come to these numbers of switches.
@@ -36,6 +35,11 @@ const SWITCHES_FOR_STEPS: usize = 200_000;
 const LEAST_CLASSES: usize = 16;
 /// A cause is accepted for about this many sets of other fields at most.
 const MOST_PARTS: usize = 256;
+
+/// How many headers a sweep can afford to follow.
+pub(super) fn most_headers(network: &Network) -> usize {
+    LEAST_CLASSES.max(SWITCHES_FOR_CLASSES / network.switch_slots().max(1))
+}
 
 /// An entry of a step's own `expect`, cut down to what the step moved.
 pub(super) struct Expectation {
@@ -52,11 +56,14 @@ pub(super) struct Acceptances<'a> {
     from: Position,
     /// As they were at `from`.
     old: Vec<(String, Arc<Headers>)>,
+    old_suspended: Vec<Suspended>,
     expectations: Vec<Expectation>,
     /// The witnesses of unsafe verdicts.
     witnesses: &'a [Witnessed],
     /// What counts as wanted, even if nothing delivers it.
     wanted: Scope,
+    /// The first keys of all classes that the steps may have brought into or out of an acceptance.
+    cuts: BTreeSet<Key>,
     /// The first keys of classes that have been replayed, with their last keys.
     decided: BTreeMap<Key, KeyRange>,
     /// What the steps may have brought into or out of an acceptance, less those classes.
@@ -65,51 +72,41 @@ pub(super) struct Acceptances<'a> {
     /// What an unsafe step sent into a cause without expecting that. No other header speaks for these.
     refused: Vec<Accepted>,
     pub current: Vec<Accepted>,
+    pub suspended: Vec<Suspended>,
 }
 
-/// One header on its way through the steps.
-struct Trail {
-    header: Header,
-    /// The causes that are meant, each with all the headers for which it may be so too.
-    meant: BTreeMap<String, Arc<Headers>>,
-    seen: Option<Sight>,
-    /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
-    harmed: Vec<(String, Match)>,
-}
-
-/// What stands for a header at one position.
-struct Sight {
-    /// As if it were wanted.
-    faults: Vec<Fault>,
-    /// Those that an audit lists.
-    listed: Vec<Fault>,
-    findings: Vec<Finding>,
-    is_delivered: bool,
+/// What a trail says of the headers that it speaks for.
+enum Ruling {
+    Accept(String),
+    Suspend(Overlap),
 }
 
 impl<'a> Acceptances<'a> {
     pub fn new(
         (window, from): (&'a Window, Position),
-        accepted: Vec<Accepted>,
+        (accepted, old_suspended): (Vec<Accepted>, Vec<Suspended>),
         expectations: Vec<Expectation>,
         witnesses: &'a [Witnessed],
         wanted: Scope,
     ) -> Self {
         let old = accepted.iter().map(|it| (it.cause.clone(), Arc::new(it.headers.clone())));
-        let (decided, undecided, replayed, refused) = Default::default();
+        let (cuts, decided, undecided, replayed, refused, suspended) = Default::default();
         let old = old.collect();
         Self {
             window,
             from,
             old,
+            old_suspended,
             expectations,
             witnesses,
             wanted,
+            cuts,
             decided,
             undecided,
             replayed,
             refused,
             current: accepted,
+            suspended,
         }
     }
 
@@ -124,8 +121,10 @@ impl<'a> Acceptances<'a> {
         let accepted = union(self.old.iter().map(|(_, it)| &it.within));
         let moved = || self.expectations.iter().flat_map(|it| &it.moved);
         let expected = union(moved().map(|it| &it.within));
-        let suspended = intersection(&accepted, rerouted);
-        let whole = union([&intersection(&accepted, touched), &expected]);
+        let rerouted = intersection(&accepted, rerouted);
+        // A suspension lasts only while every sweep follows it.
+        let suspended = union(self.old_suspended.iter().map(|it| &it.headers.within));
+        let whole = union([&intersection(&accepted, touched), &expected, &suspended]);
         if whole.ranges().is_empty() {
             return Ok(());
         }
@@ -138,7 +137,8 @@ impl<'a> Acceptances<'a> {
         let mut headers = BTreeSet::from_iter(moved().filter_map(first_of));
         let witnesses = self.witnesses.iter().rev().map(|it| it.header);
         headers.extend(witnesses.filter(|it| whole.holds(Key::of(it))).take(most));
-        let in_order = [&suspended, &expected, &whole].into_iter().flat_map(Scope::ranges);
+        let in_order =
+            [&rerouted, &expected, &suspended, &whole].into_iter().flat_map(Scope::ranges);
         let mut chosen = BTreeSet::new();
         for class in in_order.flat_map(|it| classes.range(it.first..=it.last)).map(|it| *it.1) {
             if chosen.len() == most {
@@ -154,13 +154,25 @@ impl<'a> Acceptances<'a> {
         }
         let decided = headers.iter().filter_map(|it| class_of(Key::of(it)));
         self.decided.extend(decided.map(|class| (class.first, class)));
+        for range in intersection(&suspended, &chosen).ranges() {
+            self.decided.extend(classes.range(range.first..=range.last));
+        }
         // What was rerouted is accepted again only if a replay says so.
         let decided = self.decided.values().copied().collect();
         self.undecided = difference(&whole, &decided);
-        let doubted = union([&suspended, &decided]);
+        let doubted = union([&rerouted, &decided]);
         for it in &mut self.current {
             it.headers.within = difference(&it.headers.within, &doubted);
         }
+        for Suspended { header, headers: own, .. } in &mut self.old_suspended {
+            own.within = intersection(&own.within, &decided);
+            let ranges = own.within.ranges().iter();
+            for (first, class) in ranges.flat_map(|it| classes.range(it.first..=it.last)) {
+                let dst = if class.holds(Key::of(header)) { header.dst } else { first.dst };
+                headers.insert(Header { dst, ..*header });
+            }
+        }
+        self.cuts = classes.into_keys().collect();
         self.replay(source, headers).await
     }
 
@@ -188,10 +200,10 @@ impl<'a> Acceptances<'a> {
         self.window.steps().for_each(|it| it.step.ops().for_each(|(_, op)| note(op)));
         let sets = self.expectations.iter().flat_map(|it| &it.moved);
         let sets = sets.chain(self.old.iter().map(|it| &it.1));
+        let sets = sets.map(Arc::as_ref).chain(self.old_suspended.iter().map(|it| &it.headers));
         sets.flat_map(|it| it.within.ranges()).for_each(cut);
         let classes = KeyRange::cut_at(cuts).into_iter().flat_map(|it| scope.within(it));
-        let most = LEAST_CLASSES.max(SWITCHES_FOR_CLASSES / network.switch_slots().max(1));
-        Ok((classes.map(|it| (it.first, it)).collect(), most))
+        Ok((classes.map(|it| (it.first, it)).collect(), most_headers(&network)))
     }
 
     /// Replays those of an audit's witnesses that may have been expected. Says whether it accepted any.
@@ -232,17 +244,49 @@ impl<'a> Acceptances<'a> {
             .await?;
         let mirror = |switch, op: &Op| oracle.load(switch, from_ref(op));
         source.finish_load(&mut engine, (self.from, &setup), self.window, mirror).await?;
-        let mut replay = Replay { engine, oracle };
-        let trails = self.follow(&mut replay, &headers);
+        let trails = self.follow(&mut Replay { engine, oracle }, &headers);
         self.replayed.extend(headers);
 
-        let mut generalised = BTreeSet::new();
-        for Trail { header, meant, seen, harmed } in trails {
-            let class = self.decided.range(..=Key::of(&header)).next_back().map(|it| *it.1);
-            let class = class.filter(|it| it.holds(Key::of(&header)));
-            let Some(Sight { faults, listed, .. }) = seen else {
+        let (rulings, mut candidates): (Vec<_>, Vec<_>) = self.conclude(trails).into_iter().unzip();
+        older::exclude(source, (self.window, self.from), &self.cuts, &mut candidates).await?;
+        for (ruling, Candidate { header, parts, .. }) in rulings.into_iter().zip(candidates) {
+            let mut parts = parts.into_iter();
+            match ruling {
+                Ruling::Accept(cause) => self
+                    .current
+                    .extend(parts.map(|headers| Accepted { cause: cause.clone(), headers })),
+                Ruling::Suspend(overlap) => {
+                    let own = parts.find(|it| it.hold(&header));
+                    self.suspended.extend(own.map(|headers| Suspended {
+                        overlap,
+                        header,
+                        headers,
+                    }));
+                }
+            }
+        }
+        self.take_out_what_was_refused();
+        Ok(())
+    }
+
+    fn class_of(&self, header: &Header) -> Option<KeyRange> {
+        let class = self.decided.range(..=Key::of(header)).next_back().map(|it| *it.1);
+        class.filter(|it| it.holds(Key::of(header)))
+    }
+
+    /// Lets each trail speak for its class, and the first of each `expect` for the undecided too.
+    fn conclude(&mut self, trails: Vec<Trail>) -> Vec<(Ruling, Candidate)> {
+        let waiting =
+            trails.iter().flat_map(|it| it.suspended.iter().map(|own| (it.header, own.0.kind)));
+        let waiting = waiting.chain(self.suspended.iter().map(|it| (it.header, it.overlap.kind)));
+        let waiting =
+            BTreeSet::from_iter(waiting.map(|(header, kind)| (self.class_of(&header), kind)));
+        let (mut rulings, mut generalised, mut spoiled) = (Vec::new(), BTreeSet::new(), Vec::new());
+        for Trail { header, meant, suspended, seen, harmed } in trails {
+            let class = self.class_of(&header);
+            let Some(Sight { faults, listed, network, .. }) = seen else {
                 // It is too complex to follow, so it keeps what it had.
-                self.current.extend(meant.into_iter().map(|(cause, all)| {
+                self.current.extend(meant.into_iter().map(|(cause, Meant { all, .. })| {
                     let within = class.unwrap_or(host_of(&header)).into();
                     Accepted { cause, headers: Headers { matching: all.matching, within } }
                 }));
@@ -252,27 +296,55 @@ impl<'a> Acceptances<'a> {
                 // The classes of a destination differ only by filters, and each has its own header.
                 let within = match (Match { vrf: None, dst: None, ..matching }) == Match::ANY {
                     true => class.unwrap_or(host_of(&header)).into(),
-                    false => destinations(&matching, &setup.network),
+                    false => destinations(&matching, &network),
                 };
                 if has(&faults, &cause) && !meant.contains_key(&cause) {
-                    self.refused.push(Accepted { cause, headers: Headers { matching, within } });
+                    let may_resume = suspended.iter().any(|it| it.0.cause.as_ref() == Some(&cause));
+                    let refusal = Accepted { cause, headers: Headers { matching, within } };
+                    spoiled.extend((!may_resume).then(|| refusal.clone()));
+                    self.refused.push(refusal);
                 }
             }
             let lasts = |it: &Fault| {
                 !lacks_a_route(it) || has(&listed, &it.cause) || self.wanted.holds(Key::of(&header))
             };
-            let faults = faults.into_iter().filter(lasts);
-            for (fault, all) in faults.filter_map(|it| meant.get(&it.cause).map(|all| (it, all))) {
-                let mut within =
-                    Scope::from(class.unwrap_or_else(|| listed_range(&header, &fault)));
+            let candidate = |Meant { all, onsets, .. }: &Meant, within| {
+                let parts = vec![Headers { matching: all.matching, within }];
+                Candidate { header, onsets: onsets.clone(), parts }
+            };
+            let suspend =
+                |overlap, meant| Some((Ruling::Suspend(overlap), candidate(meant, class?.into())));
+            for (overlap, meant) in &suspended {
+                if overlap.kind == Kind::Loop
+                    || faults.iter().any(|it| overlap.is_about(it) && lasts(it))
+                {
+                    rulings.extend(suspend(overlap.clone(), meant));
+                }
+            }
+            for fault in faults.iter().filter(|it| lasts(it)) {
+                let Some(meant @ Meant { all, .. }) = meant.get(&fault.cause) else { continue };
+                // A class is accepted again only when the last of its headers is.
+                if meant.was_suspended && waiting.contains(&(class, fault.witness.kind)) {
+                    rulings.extend(suspend(Overlap::over(fault), meant));
+                    continue;
+                }
+                let mut within = Scope::from(class.unwrap_or_else(|| listed_range(&header, fault)));
                 if generalised.insert((fault.cause.clone(), Arc::as_ptr(all) as usize)) {
                     let alike = intersection(&all.within, &reach_of(&header, &fault.witness));
                     within = union([&within, &intersection(&alike, &self.undecided)]);
                 }
-                let headers = Headers { matching: all.matching, within };
-                self.current.push(Accepted { cause: fault.cause, headers });
+                rulings.push((Ruling::Accept(fault.cause.clone()), candidate(meant, within)));
             }
         }
+        // A suspension would come to cover a header for which its cause was never meant.
+        rulings.retain(|(ruling, Candidate { header, .. })| {
+            let Ruling::Suspend(Overlap { cause: Some(cause), .. }) = ruling else { return true };
+            !spoiled.iter().any(|it| it.cause == *cause && it.headers.within.holds(Key::of(header)))
+        });
+        rulings
+    }
+
+    fn take_out_what_was_refused(&mut self) {
         self.current = tidy(self.current.drain(..));
         for Accepted { cause, headers } in &self.refused {
             let own = Vec::from_iter(self.current.extract_if(.., |it| it.cause == *cause));
@@ -283,16 +355,25 @@ impl<'a> Acceptances<'a> {
             self.current.extend(left.map(|headers| Accepted { cause: cause.clone(), headers }));
         }
         self.current = tidy(self.current.drain(..));
-        Ok(())
     }
 
     fn follow(&self, replay: &mut Replay, headers: &BTreeSet<Header>) -> Vec<Trail> {
         let start = |&header: &Header| {
             let own = self.old.iter().filter(|(_, it)| it.hold(&header));
-            let meant = BTreeMap::from_iter(own.cloned());
-            let seen = if meant.is_empty() { None } else { replay.look(&header) };
-            let mut trail = Trail { header, meant, seen: None, harmed: Vec::new() };
-            trail.advance(seen, &[]);
+            let meant = own.map(|(cause, all)| (cause.clone(), Meant::new(all.clone()))).collect();
+            // It takes those of one header only, its own if it has any, or each sweep would multiply them.
+            let around = self.old_suspended.iter().filter(|it| it.headers.hold(&header));
+            let nearest = around
+                .clone()
+                .map(|it| it.header)
+                .max_by_key(|it| Header { dst: header.dst, ..*it } == header);
+            let own = around.filter(|it| Some(it.header) == nearest);
+            let suspended =
+                own.map(|it| (it.overlap.clone(), Meant::new(it.headers.clone().into()))).collect();
+            let mut trail = Trail { header, meant, suspended, seen: None, harmed: Vec::new() };
+            if trail.is_followed() {
+                trail.catch_up(replay.look(&header));
+            }
             trail
         };
         let mut trails = Vec::from_iter(headers.iter().map(start));
@@ -306,11 +387,10 @@ impl<'a> Acceptances<'a> {
             let mut looked_at = Vec::new();
             for index in touched_by(step, &trails) {
                 let trail = &mut trails[index];
-                let is_followed = !(trail.meant.is_empty() && trail.harmed.is_empty());
                 if is_shown(trail) || own.iter().any(|it| it.may_move(&trail.header)) {
                     // What skipped steps did isn't this one's doing.
-                    trail.advance(replay.look(&trail.header), &[]);
-                } else if !is_followed || spare_looks == 0 {
+                    trail.catch_up(replay.look(&trail.header));
+                } else if !trail.is_followed() || spare_looks == 0 {
                     continue;
                 }
                 spare_looks = spare_looks.saturating_sub(1);
@@ -322,15 +402,15 @@ impl<'a> Acceptances<'a> {
             for index in looked_at {
                 let trail = &mut trails[index];
                 let old = trail.unmeant();
-                trail.advance(replay.look(&trail.header), own);
+                trail.advance(replay.look(&trail.header), Some(position), own);
                 if is_shown(trail) {
                     trail.note_harm(&old, &filters);
                 }
             }
         }
-        trails.retain(|it| !(it.meant.is_empty() && it.harmed.is_empty()));
+        trails.retain(Trail::is_followed);
         if spare_looks == 0 {
-            trails.iter_mut().for_each(|it| it.advance(replay.look(&it.header), &[]));
+            trails.iter_mut().for_each(|it| it.catch_up(replay.look(&it.header)));
         }
         trails
     }
@@ -375,100 +455,10 @@ impl Expectation {
     }
 
     /// The headers that go with this one, if the entry is about its fault.
-    fn around(&self, header: &Header, witness: &Violation) -> Option<Arc<Headers>> {
+    pub fn around(&self, header: &Header, witness: &Violation) -> Option<Arc<Headers>> {
         let Expect { kind, intent, .. } = &self.expect;
         let is_about = *kind == witness.kind && (intent.is_none() || *intent == witness.intent);
         self.moved.iter().find(|it| is_about && it.hold(header)).cloned()
-    }
-}
-
-impl Trail {
-    fn unmeant(&self) -> BTreeSet<String> {
-        let causes = self.seen.iter().flat_map(|it| &it.faults).map(|it| it.cause.clone());
-        causes.filter(|it| !self.meant.contains_key(it)).collect()
-    }
-
-    /// Its step has altered filters with these matches. If it is theirs, they tell who else is harmed.
-    fn note_harm(&mut self, old: &BTreeSet<String>, filters: &[Match]) {
-        let is_theirs = filters.iter().any(|it| it.holds(&self.header));
-        let alike = if is_theirs { filters } else { &[Match::ANY] };
-        for cause in &self.unmeant() - old {
-            self.harmed.extend(alike.iter().map(|it| (cause.clone(), *it)));
-        }
-    }
-
-    /// Takes in what stands after a step, or after several that expected nothing.
-    fn advance(&mut self, after: Option<Sight>, expectations: &[Expectation]) {
-        // A header that is too complex to follow keeps what it has.
-        let Some(after) = after else { return };
-        if let Some(before) = self.seen.take() {
-            for faults in after.faults.chunk_by(|a, b| a.witness.topic() == b.witness.topic()) {
-                self.advance_topic(faults, [&before, &after], expectations);
-            }
-        }
-        self.meant.retain(|cause, _| has(&after.faults, cause));
-        self.seen = Some(after);
-    }
-
-    /// A loop's cause names its switches, so one that grows or shrinks has a new cause, yet still stands.
-    fn reshapes_an_unmeant_loop(&self, [before, after]: [&Sight; 2]) -> bool {
-        let mut loops = before.faults.iter().filter(|it| it.witness.kind == Kind::Loop);
-        let mut steps = before.findings.iter().filter(|it| it.row == Row::On);
-        loops.any(|it| !self.meant.contains_key(&it.cause) && !has(&after.faults, &it.cause))
-            && steps.any(|it| after.findings.binary_search(it).is_ok())
-    }
-
-    /// `faults` are all those of one topic that stand after the step.
-    fn advance_topic(
-        &mut self,
-        faults: &[Fault],
-        [before, after]: [&Sight; 2],
-        expectations: &[Expectation],
-    ) {
-        let witness = &faults[0].witness;
-        if witness.kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
-            return;
-        }
-        let new = Vec::from_iter(faults.iter().filter(|it| !has(&before.faults, &it.cause)));
-        // A blanket `expect` isn't about a fault that its step only gives another cause.
-        let is_worse = after.new_findings(before, witness.topic()).next().is_some();
-        let is_about_it = |it: &&Expectation| is_worse || !Expect::is_blanket(from_ref(&it.expect));
-        let mut expectations = expectations.iter().filter(is_about_it);
-        if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
-            self.meant.extend(new.iter().map(|it| (it.cause.clone(), all.clone())));
-        } else if !after.has_news_for(before, witness.topic()) {
-            let old = before.listed.iter().filter(|it| it.witness.topic() == witness.topic());
-            let old: Option<Vec<_>> = old.map(|it| self.meant.get(&it.cause).cloned()).collect();
-            let Some(all) = old.and_then(|mut it| it.pop()) else { return };
-            let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
-            self.meant.extend(heirs.map(|it| (it.cause.clone(), all.clone())));
-        } else if new.is_empty() {
-            self.meant.retain(|cause, _| !has(faults, cause));
-        }
-    }
-}
-
-fn has(faults: &[Fault], cause: &str) -> bool {
-    faults.iter().any(|it| it.cause == cause)
-}
-
-impl Sight {
-    /// Whether a verdict would call one of its findings new.
-    fn has_news_for(&self, before: &Sight, topic: (Kind, Option<&Name>)) -> bool {
-        let is_wanted = self.is_delivered || before.is_delivered;
-        let counts =
-            |it: &Finding| it.kind != Kind::BlackHole || it.row == Row::DeadEnd || is_wanted;
-        self.new_findings(before, topic).any(counts)
-    }
-
-    /// Even if nothing delivers the header.
-    fn new_findings(
-        &self,
-        before: &Sight,
-        topic: (Kind, Option<&Name>),
-    ) -> impl Iterator<Item = &Finding> {
-        let own = self.findings.iter().filter(move |it| (it.kind, it.intent.as_ref()) == topic);
-        own.filter(|it| before.findings.binary_search(it).is_err())
     }
 }
 
@@ -497,10 +487,7 @@ impl Replay {
     }
 
     fn apply(&mut self, step: &Step) {
-        if !step.edits.is_empty() {
-            stand_in::remove(&mut self.engine);
-        }
-        self.engine.apply(step);
+        stand_in::apply(&mut self.engine, step);
         let (scope, mirrored) = (self.engine.scope(), self.engine.mirrored());
         let is_held = |op: &Op| {
             op.route().is_none_or(|(vrf, dst)| {
@@ -524,7 +511,8 @@ impl Replay {
         findings.sort_unstable();
         let is_delivered =
             self.oracle.ends_from(header, &switches).iter().any(|it| it.1 == End::Delivered);
-        Some(Sight { faults, listed, findings, is_delivered })
+        let network = self.oracle.network().clone();
+        Some(Sight { faults, listed, findings, is_delivered, network })
     }
 }
 
@@ -547,12 +535,4 @@ fn header_in(set: &Headers, range: KeyRange) -> Option<Header> {
 fn listed_range(header: &Header, fault: &Fault) -> KeyRange {
     let plain = fault.witness.addresses.first().and_then(|it| it.parse::<Prefix>().ok());
     plain.map_or(host_of(header), |prefix| KeyRange::of(header.vrf, prefix))
-}
-
-/// The destinations that a cause can have: a null route's are its own.
-fn reach_of(header: &Header, witness: &Violation) -> Scope {
-    let path = witness.paths.last().filter(|it| it.end == End::Discard);
-    let route = path.and_then(|it| it.hops.last()?.route());
-    let own = route.filter(|it| it.holds(header.family, header.dst));
-    own.map_or(Scope::everything(), |prefix| KeyRange::of(header.vrf, prefix).into())
 }

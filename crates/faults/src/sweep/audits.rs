@@ -10,11 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_engine::{Engine, Excuses};
-use hopcheck_model::{End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope};
+use hopcheck_model::{
+    End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope, Violation,
+};
 
 use super::claims::Claims;
-use super::debts::{Accepted, Demand, Headers, Owed, step_of};
-use super::ranges::{destinations, difference, intersection, union};
+use super::debts::{Accepted, Demand, Headers, Owed, Part, step_of};
+use super::ranges::{destinations, difference, intersection, outside, prefixes, union};
 use super::{Found, LOST, Origin, stand_in};
 use crate::alerts::SHOWN_ADDRESSES;
 use crate::probes::listed_prefixes;
@@ -334,7 +336,15 @@ pub(super) fn lacks_a_route(fault: &Fault) -> bool {
         && fault.witness.paths.iter().all(|it| it.end == End::NoRoute)
 }
 
-fn last_switch(fault: &Fault) -> Option<&Name> {
+/// The destinations that a cause can have: a null route's are its own.
+pub(super) fn reach_of(header: &Header, witness: &Violation) -> Scope {
+    let path = witness.paths.last().filter(|it| it.end == End::Discard);
+    let route = path.and_then(|it| it.hops.last()?.route());
+    let own = route.filter(|it| it.holds(header.family, header.dst));
+    own.map_or(Scope::everything(), |prefix| KeyRange::of(header.vrf, prefix).into())
+}
+
+pub(super) fn last_switch(fault: &Fault) -> Option<&Name> {
     Some(&fault.witness.paths.last()?.hops.last()?.switch)
 }
 
@@ -342,6 +352,22 @@ fn last_switch(fault: &Fault) -> Option<&Name> {
 fn matches_of(owed: &Owed) -> impl Iterator<Item = Match> {
     let fields = if let Demand::Delivery(fields) = owed.demand { fields } else { Match::ANY };
     owed.parts.iter().filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
+}
+
+/// What is left of a debt none of whose packets is lost. A deny only hides a loss, so a prefix is
+/// paid only if it is delivered.
+pub(super) fn unpaid(engine: &mut Engine, mut owed: Owed, claims: &Claims) -> Option<Owed> {
+    let Demand::Delivery(_) = owed.demand else { return None };
+    // A translation or a tunnel may have brought back only some of a prefix.
+    let cut = |part: &Part| {
+        let (range, names) = (part.range(), part.names);
+        let ranges = claims.rewritten.within(range).chain(outside(range, &claims.rewritten));
+        ranges.flat_map(prefixes).map(move |(vrf, dst)| Part { vrf, dst, names })
+    };
+    owed.parts = owed.parts.iter().flat_map(cut).collect();
+    let delivered = stand_in::delivered(engine, &owed.scope(), matches_of(&owed).collect());
+    owed.parts.retain(|it| !delivered.holds(it.range().first));
+    (!owed.parts.is_empty()).then_some(owed)
 }
 
 /// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is
@@ -356,10 +382,7 @@ pub(super) fn lasting(
     if accepted.iter().all(|it| counted.contains(&it.cause)) {
         return accepted;
     }
-    stand_in::want(
-        engine,
-        Headers { matching: Match::ANY, within: within.clone() }.matches_in(&within),
-    );
+    stand_in::want_all(engine, &within);
     let audit = engine.audit_within(&within);
     let rules = BTreeSet::from_iter(
         audit.faults.iter().filter(|it| !lacks_a_route(it)).map(|it| &it.cause),

@@ -1,12 +1,12 @@
 //! What sweeps remember, since the present tables don't say it: which destinations are owed, and
 //! which faults were expected. It is stored in the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Entry, Ledger};
 use hopcheck_model::{
-    Fault, Header, Interval, Key, KeyRange, Masked, Match, Moment, Name, Network, Position, Prefix,
-    Scope, VrfId,
+    Fault, Header, Interval, Key, KeyRange, Kind, Masked, Match, Moment, Name, Network, Position,
+    Prefix, Scope, VrfId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ pub struct Debts {
     pub(super) vrfs: Vec<Name>,
     pub(super) owed: Vec<Owed>,
     pub(super) accepted: Vec<Accepted>,
+    pub(super) suspended: Vec<Suspended>,
+    /// Verdicts' witnesses that are still lost on the way to a switch that claims them.
+    pub(super) reported: Vec<Header>,
     /// When the newest record that it has adopted was swept.
     pub(super) adopted_ms: u64,
     /// What it had accepted before that. This holds for the restored tables, until the resyncs.
@@ -86,6 +89,26 @@ pub(super) struct Accepted {
     pub headers: Headers,
 }
 
+/// An acceptance that waits for an unexpected fault to leave the expected one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Suspended {
+    pub overlap: Overlap,
+    /// The one that has those findings. It speaks for the others.
+    pub header: Header,
+    pub headers: Headers,
+}
+
+/// Unexpected findings that share a root cause with expected ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Overlap {
+    pub kind: Kind,
+    pub intent: Option<Name>,
+    /// The expected one. A loop that has never stood by itself has none yet.
+    pub cause: Option<String>,
+    /// Their digests.
+    pub unexpected: BTreeSet<u64>,
+}
+
 /// The headers of a match whose destinations lie in a scope.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Headers {
@@ -109,6 +132,23 @@ impl Part {
 impl Owed {
     pub fn scope(&self) -> Scope {
         self.parts.iter().map(Part::range).collect()
+    }
+}
+
+impl Overlap {
+    /// One that has nothing left to wait for.
+    pub fn over(Fault { witness, cause, .. }: &Fault) -> Self {
+        let (intent, cause) = (witness.intent.clone(), Some(cause.clone()));
+        Self { kind: witness.kind, intent, cause, unexpected: BTreeSet::new() }
+    }
+
+    pub fn topic(&self) -> (Kind, Option<&Name>) {
+        (self.kind, self.intent.as_ref())
+    }
+
+    pub fn is_about(&self, fault: &Fault) -> bool {
+        self.topic() == fault.witness.topic()
+            && self.cause.as_ref().is_none_or(|it| *it == fault.cause)
     }
 }
 
@@ -204,13 +244,25 @@ impl Debts {
             let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
             own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
-        let newest = lost.accepted.into_iter().filter(|_| lost.swept_ms == self.adopted_ms);
-        for Accepted { cause, headers: Headers { matching, within } } in newest {
+        let own_header = |it: Header| Some(Header { vrf: own_id(it.vrf)?, ..it });
+        let own_headers = |Headers { matching, within }| {
             let routes = within.ranges().iter().copied().flat_map(prefixes);
             let within = routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst)));
-            let matching = Match { vrf: None, ..matching };
-            let headers = Headers { matching, within: within.collect() };
-            self.accepted.push(Accepted { cause, headers });
+            Headers { matching: Match { vrf: None, ..matching }, within: within.collect() }
+        };
+        if lost.swept_ms == self.adopted_ms {
+            let accepted = lost.accepted.into_iter();
+            self.accepted
+                .extend(accepted.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
+            let renumbered = |it: Suspended| {
+                Some(Suspended {
+                    header: own_header(it.header)?,
+                    headers: own_headers(it.headers),
+                    ..it
+                })
+            };
+            self.suspended = lost.suspended.into_iter().filter_map(renumbered).collect();
+            self.reported = lost.reported.into_iter().filter_map(own_header).collect();
         }
         self.owed.extend(newer);
         self.accepted = tidy(self.accepted.drain(..));
@@ -246,12 +298,14 @@ impl Debts {
         }
         self.owed = owed.into_values().collect();
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
+        self.suspended.extend(other.suspended);
+        self.reported.extend(other.reported);
     }
 }
 
 /// Disjoint parts of a match, which hold those of its headers that differ from `hole` in their
 /// source or in a number. The two must overlap.
-fn other_fields(mut whole: Match, hole: &Match) -> Vec<Match> {
+pub(super) fn other_fields(mut whole: Match, hole: &Match) -> Vec<Match> {
     let mut parts = Vec::new();
     let numbers: [fn(&mut Match) -> &mut Interval; 4] =
         [|it| &mut it.proto, |it| &mut it.sport, |it| &mut it.dport, |it| &mut it.dscp];

@@ -14,7 +14,7 @@
 //! | `claims` | which destinations a switch has as its own |
 //! | `moves` | what each step did on its own switches |
 //! | `owing` | what that leaves owed, and what retires it |
-//! | `acceptance` | which faults were expected |
+//! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `supply`, `ranges` | reading the log; sets of destinations |
 
@@ -23,11 +23,13 @@ mod audits;
 mod claims;
 mod debts;
 mod moves;
+mod older;
 mod owing;
 mod ranges;
 mod shard;
 mod stand_in;
 mod supply;
+mod trail;
 
 use std::collections::{BTreeMap, VecDeque};
 

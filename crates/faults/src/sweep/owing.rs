@@ -375,7 +375,7 @@ fn is_within(demand: &Demand, matching: &Match) -> bool {
     Match { vrf: None, dst: None, ..*matching }.covers(own)
 }
 
-fn only(header: &Header) -> Match {
+pub(super) fn only(header: &Header) -> Match {
     let host = |address| Some(Prefix::host(header.family, address).into());
     Match {
         vrf: Some(header.vrf),

@@ -1,27 +1,30 @@
 //! Sweeps one shard: goes through the steps since the last sweep, and then audits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, Targets, VrfId,
+    Expect, Footprint, Header, Key, KeyRange, Kind, Match, Moment, Network, Position, Scope,
+    SwitchId, Targets, VrfId,
 };
 
 use super::acceptance::{Acceptances, Expectation};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Accepted, Debts, Headers, Owed, tidy};
+use super::debts::{Debts, Headers, Owed, tidy};
 use super::moves::{Moves, Survey, Switches};
-use super::owing::{Account, Occasion};
-use super::ranges::{RangeMap, destinations, intersection, outside, union};
+use super::owing::{Account, Occasion, only};
+use super::ranges::{RangeMap, destinations, host_of, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
-use super::{Sweep, Swept};
+use super::{Sweep, Swept, faults_if_wanted};
 use crate::moments::moment_of;
 
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
 /// another. Whatever is left after so many counts as unexpected.
 const MOST_AUDITS: usize = 6;
+/// A shard follows so many witnesses of losses. A deny ends the others' alerts until it goes.
+const MOST_REPORTED: usize = 32;
 
 /// What the steps since the last sweep have done.
 #[derive(Default)]
@@ -63,25 +66,34 @@ pub(super) async fn sweep(
         })
         .await?;
     source.finish_load(&mut engine, (sweep.at, &setup), &Window::default(), |_, _| {}).await?;
-    let claims = claims.finish();
+    let mut claims = claims.finish();
 
     let claimed = union(claims.by_switch.values());
     let leak_claims = claimed_in(source, past.account.leak_targets(), sweep.at).await?;
     past.account.settle(&claimed, &leak_claims, &scope);
     let gains = past.gains(&claims, &claimed, network);
-    let mut owed = past.account.close();
-
-    let clipped = |Accepted { cause, headers: Headers { matching, within } }: Accepted| Accepted {
-        cause,
-        headers: Headers { matching, within: intersection(&within, &scope) },
+    let owed = past.account.close();
+    let reported = still_lost(sweep, &mut engine, &claims, &claimed);
+    let is_hidden = |it: &&Header| {
+        let [listed, all] = [engine.faults_of(it), faults_if_wanted(&mut engine, it)];
+        listed.map(|it| it.len()) < all.map(|it| it.len())
     };
-    let accepted = tidy(sweep.debts.accepted.iter().cloned().map(clipped));
+    claims.fragile_matches.extend(reported.iter().filter(is_hidden).map(only));
+
+    let (mut accepted, mut suspended) =
+        (sweep.debts.accepted.clone(), sweep.debts.suspended.clone());
+    let sets = accepted.iter_mut().map(|it| &mut it.headers);
+    for Headers { within, .. } in sets.chain(suspended.iter_mut().map(|it| &mut it.headers)) {
+        *within = intersection(within, &scope);
+    }
+    let old = (tidy(accepted), suspended);
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
-    let wanted = union(unpaid.iter().chain([&claims.fragile]));
+    let wanted =
+        union(unpaid.iter().chain([&claims.fragile, &reported.iter().map(host_of).collect()]));
     let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
     let mut acceptances =
-        Acceptances::new((&window, from), accepted, past.expectations, &witnesses, wanted);
+        Acceptances::new((&window, from), old, past.expectations, &witnesses, wanted);
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
@@ -107,8 +119,13 @@ pub(super) async fn sweep(
         }
     };
 
-    let mut indices = 0..;
-    owed.retain(|_| indices.next().is_some_and(|it| !findings.harmless.contains(&it)));
+    let owed = owed.into_iter().enumerate().filter_map(|(index, it)| {
+        match findings.harmless.contains(&index) {
+            true => audits::unpaid(&mut engine, it, &claims),
+            false => Some(it),
+        }
+    });
+    let owed = owed.collect();
     let accepted = audits::lasting(&mut engine, acceptances.current, &findings.counted);
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     Ok(Swept {
@@ -119,6 +136,8 @@ pub(super) async fn sweep(
             vrfs: vrfs.collect(),
             owed,
             accepted,
+            suspended: acceptances.suspended,
+            reported,
             adopted_ms: sweep.debts.adopted_ms,
             outdated: sweep.debts.outdated.clone(),
             unread: None,
@@ -129,6 +148,22 @@ pub(super) async fn sweep(
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
     })
+}
+
+/// The witnesses of verdicts that are still lost on the way to a switch that claims them. They go on
+/// counting if that switch comes to deny them, since that mends nothing.
+fn still_lost(sweep: &Sweep, engine: &mut Engine, claims: &Claims, claimed: &Scope) -> Vec<Header> {
+    let new = sweep.verdicts.witnesses.iter().rev().filter(|it| it.lost.is_some());
+    let (all, mut known) =
+        (sweep.debts.reported.iter().chain(new.map(|it| &it.header)), BTreeSet::new());
+    let own = all.copied().filter(|it| {
+        claimed.holds(Key::of(it)) && claims.local.holding(it).next().is_none() && known.insert(*it)
+    });
+    let is_lost = |header: &Header| {
+        let mut faults = faults_if_wanted(engine, header).into_iter().flatten();
+        faults.any(|it| it.witness.kind == Kind::BlackHole)
+    };
+    own.take(MOST_REPORTED).filter(is_lost).collect()
 }
 
 /// What any switch claims in a scope, which may lie outside the shard.

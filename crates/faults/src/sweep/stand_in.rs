@@ -6,24 +6,68 @@
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Edit, Fault, Filter, Header, Match, Op, Prefix, Seq, Stage, Step, SwitchId,
+    Action, Change, Edit, Fault, Filter, Header, Kind, Match, Op, Prefix, Scope, Seq, Stage, Step,
+    SwitchId,
 };
+
+use super::audits::{last_switch, reach_of};
+use super::ranges::{prefixes, union};
 
 /// No network can have a switch of this name.
 const NAME: &str = "";
 
 /// From now on the stand-in delivers just these.
 pub(super) fn want(engine: &mut Engine, matches: impl IntoIterator<Item = Match>) {
+    install(engine, true, matches, &Action::Deliver);
+}
+
+/// The same for whole destinations.
+pub(super) fn want_all(engine: &mut Engine, scope: &Scope) {
+    let network = engine.network().clone();
+    let all = scope.ranges().iter().copied().flat_map(prefixes).filter(|it| network.has_vrf(it.0));
+    want(engine, all.map(|(vrf, dst)| Match::route(vrf, dst)));
+}
+
+/// The destinations of those matches that have a header which some real switch delivers. For this the
+/// stand-in is an entry that discards them, which an audit lists just if they are wanted.
+pub(super) fn delivered(engine: &mut Engine, scope: &Scope, matches: Vec<Match>) -> Scope {
+    remove(engine);
+    install(engine, false, matches, &Action::Discard);
+    let faults = engine.audit_within(scope).faults;
+    let own = faults.iter().filter(|it| {
+        it.witness.kind == Kind::BlackHole && last_switch(it).is_some_and(|it| it == NAME)
+    });
+    let reach =
+        |it: &Fault| Some(reach_of(&it.witness.header.resolve(engine.network())?, &it.witness));
+    let delivered = union(&Vec::from_iter(own.filter_map(reach)));
+    remove(engine);
+    delivered
+}
+
+fn install(
+    engine: &mut Engine,
+    transit: bool,
+    matches: impl IntoIterator<Item = Match>,
+    action: &Action,
+) {
     let known = engine.network().switch_id(NAME);
     let id = known.unwrap_or(SwitchId(engine.network().switch_slots() as u32));
-    let added = Edit::AddSwitch { id, name: NAME.into(), transit: true, u_turns: true };
-    let rules = matches.into_iter().enumerate().map(|(number, it)| delivering(number, it));
+    let added = Edit::AddSwitch { id, name: NAME.into(), transit, u_turns: true };
+    let rules =
+        matches.into_iter().enumerate().map(|(number, it)| rule(number, it, action.clone()));
     let ops = [Op::Clear].into_iter().chain(rules).collect();
     let edits = Vec::from_iter(known.is_none().then_some(added));
     engine.apply(&Step { edits, entangled: true, ..Change::new(id, Seq(0), ops).into() });
 }
 
-/// Makes way for an edit, which may give the stand-in's id to a real switch.
+/// Applies a step of the log. An edit may give the stand-in's id to a real switch, so it makes way.
+pub(super) fn apply(engine: &mut Engine, step: &Step) {
+    if !step.edits.is_empty() {
+        remove(engine);
+    }
+    engine.apply(step);
+}
+
 pub(super) fn remove(engine: &mut Engine) {
     if let Some(id) = engine.network().switch_id(NAME) {
         want(engine, []);
@@ -31,12 +75,12 @@ pub(super) fn remove(engine: &mut Engine) {
     }
 }
 
-fn delivering(number: usize, matching: Match) -> Op {
+fn rule(number: usize, matching: Match, action: Action) -> Op {
     let route = matching.vrf.zip(matching.dst.and_then(|it| it.as_prefix()));
     if let Some((vrf, dst)) = route.filter(|&(vrf, dst)| matching == Match::route(vrf, dst)) {
-        return Op::SetRoute { vrf, dst, action: Action::Deliver };
+        return Op::SetRoute { vrf, dst, action };
     }
-    let (id, action) = (number.to_string().into(), Action::Deliver);
+    let id = number.to_string().into();
     Op::SetFilter(
         Filter { id, stage: Stage::In, priority: 0, ports: None, matching, action }.into(),
     )

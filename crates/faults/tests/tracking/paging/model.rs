@@ -28,6 +28,15 @@ struct Facts {
     /// It was delivered, and no longer is, and nobody meant that.
     debt: Option<Debt>,
     meant: BTreeSet<Cause>,
+    shared: Vec<Shared>,
+}
+
+/// An expected fault that has a root cause in common with mistakes.
+struct Shared {
+    kind: Kind,
+    /// `None` for whatever loop the mistakes leave behind.
+    cause: Option<Cause>,
+    mistakes: BTreeSet<Finding>,
 }
 
 struct Debt {
@@ -96,7 +105,11 @@ impl Model {
     pub fn note_sweep(&mut self) {
         for (header, facts) in &mut self.facts {
             let counted = self.now.causes(header, facts.is_due(header, &self.now));
-            facts.meant.retain(|it| !it.1.ends_with("has no route") || counted.contains(it));
+            let lasts = |it: &Cause| !it.1.ends_with("has no route") || counted.contains(it);
+            facts.meant.retain(lasts);
+            let latent = self.now.causes(header, true);
+            let stands = |it: &Cause| it.0 == Kind::Loop || latent.contains(it) && lasts(it);
+            facts.shared.retain(|it| it.cause.as_ref().is_none_or(stands));
         }
     }
 
@@ -197,16 +210,35 @@ impl Facts {
             cuts[0].oracle.new_findings_of(step, header).iter().any(|it| it.kind == kind);
         let begun = &new - &old;
         let [had, has] = cuts.map(|cut| cut.oracle.all_findings_of(header));
-        let adds_one = has.iter().any(|it| it.kind == kind && !had.contains(it));
-        if expecting(step, kind, header).any(|it| adds_one || it.dst.is_some()) {
-            let keeps_a_mistake = kind == Kind::Loop
-                && !(&old - &new).is_subset(&self.meant)
-                && had.iter().any(|it| it.row == Row::On && has.contains(it));
-            self.meant.extend(begun.into_iter().filter(|_| !keeps_a_mistake));
-        } else if is_worse && begun.is_empty() {
-            self.meant.retain(|it| it.0 != kind);
+        let added = BTreeSet::from_iter(
+            has.iter().filter(|it| it.kind == kind && !had.contains(it)).cloned(),
+        );
+        let is_expected =
+            expecting(step, kind, header).any(|it| !added.is_empty() || it.dst.is_some());
+        for it in self.shared.iter_mut().filter(|it| it.kind == kind) {
+            it.mistakes.retain(|it| has.contains(it));
+            it.mistakes.extend(added.iter().filter(|_| !is_expected).cloned());
+        }
+        if is_expected {
+            let steps = BTreeSet::from_iter(
+                had.iter().filter(|it| it.row == Row::On && has.contains(it)).cloned(),
+            );
+            if kind != Kind::Loop || steps.is_empty() || (&old - &new).is_subset(&self.meant) {
+                self.meant.extend(begun);
+            } else if !added.is_empty() {
+                self.shared.push(Shared { kind, cause: None, mistakes: steps });
+            }
+        } else if is_worse {
+            let is_joined =
+                |it: &Cause| if new.contains(it) { begun.is_empty() } else { kind == Kind::Loop };
+            for cause in self.meant.extract_if(.., |it| it.0 == kind && is_joined(it)) {
+                self.shared.push(Shared { kind, cause: Some(cause), mistakes: added.clone() });
+            }
         } else if !is_worse && !was_listed.is_empty() && was_listed.is_subset(&self.meant) {
             self.meant.extend(&begun & &is_listed);
+        }
+        for it in self.shared.extract_if(.., |it| it.mistakes.is_empty()) {
+            self.meant.extend(it.cause.map_or(new.clone(), |cause| [cause].into()));
         }
         self.meant.retain(|it| it.0 != kind || new.contains(it));
     }

@@ -5,11 +5,14 @@ use std::collections::BTreeSet;
 use hopcheck_compare::{Features, random_case};
 use hopcheck_faults::Limits;
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{End, Header, Kind, Position, Row, Step};
+use hopcheck_model::{Header, Kind, Position, Row, Step};
 use hopcheck_oracle::Oracle;
 
 use super::leader::{AFTER_MS, Leader};
 use crate::{play, store};
+
+/// Seeds that have missed a page, or stalled a sweep.
+const ONCE_WRONG: [u64; 3] = [473, 1045, 3194];
 
 /// The kinds that page once there is nothing more to do. With `fails_over`, a new leader takes over midway.
 fn paged_kinds(ledger: &Ledger, fails_over: bool) -> BTreeSet<String> {
@@ -31,7 +34,8 @@ fn paged_kinds(ledger: &Ledger, fails_over: bool) -> BTreeSet<String> {
 fn a_finding_that_stood_throughout_pages_and_a_network_that_was_put_back_does_not() {
     let (mut paged, mut put_back) = (0, 0);
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    for seed in number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 200) {
+    let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 200);
+    for seed in seeds.chain(ONCE_WRONG) {
         let features = Features { no_edits: true, probing: seed % 2 == 0, ..Features::default() };
         let mut case = random_case(seed, features);
         let (_dir, machine) = store(play(&case).0);
@@ -63,13 +67,7 @@ fn a_finding_that_stood_throughout_pages_and_a_network_that_was_put_back_does_no
                             .iter()
                             .all(|cut| cut.all_findings_of(&header).contains(&finding))
                 });
-                // Whoever delivered it may deny it now, and nothing is owed to a denied address.
-                let switches = Vec::from_iter(case.network.switches().map(|it| it.0));
-                let ends = cuts[cuts.len() - 1].ends_from(&header, &switches);
-                let has = |end| ends.iter().any(|it| it.1 == end);
-                let is_denied =
-                    witness.kind == Kind::BlackHole && has(End::Denied) && !has(End::Delivered);
-                due.extend((lasts && !is_meant && !is_denied).then_some(witness.kind));
+                due.extend((lasts && !is_meant).then_some(witness.kind));
             }
         }
         let (kinds, due) = (

@@ -1,0 +1,231 @@
+//! Follows one header's root causes from step to step, and says which of them were expected.
+//!
+//! - A cause that begins with a step which expected it is *meant*, until it ends.
+//! - So is one that takes over from causes which were all meant, with no new finding.
+//! - An unexpected finding that joins a meant cause *suspends* it, until no such finding is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice::from_ref;
+use std::sync::Arc;
+
+use hopcheck_model::{Expect, Fault, Header, Kind, Match, Name, Network, Position, Row};
+use hopcheck_oracle::{Finding, Site};
+
+use super::acceptance::Expectation;
+use super::debts::{Headers, Overlap};
+
+/// One header on its way through the steps.
+pub(super) struct Trail {
+    pub header: Header,
+    /// By cause.
+    pub meant: BTreeMap<String, Meant>,
+    pub suspended: Vec<(Overlap, Meant)>,
+    pub seen: Option<Sight>,
+    /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
+    pub harmed: Vec<(String, Match)>,
+}
+
+/// How a cause came to be meant.
+#[derive(Clone)]
+pub(super) struct Meant {
+    /// All the headers for which it may be so too.
+    pub all: Arc<Headers>,
+    /// Its own since the last sweep, and those of the causes that it took over from.
+    pub onsets: Vec<Onset>,
+    pub was_suspended: bool,
+}
+
+/// The step with which a header came to have a cause.
+#[derive(Clone)]
+pub(super) struct Onset {
+    pub position: Position,
+    pub cause: String,
+}
+
+/// What stands for a header at one position.
+pub(super) struct Sight {
+    /// As if it were wanted.
+    pub faults: Vec<Fault>,
+    /// Those that an audit lists.
+    pub listed: Vec<Fault>,
+    pub findings: Vec<Finding>,
+    pub is_delivered: bool,
+    pub network: Arc<Network>,
+}
+
+impl Meant {
+    pub fn new(all: Arc<Headers>) -> Self {
+        Self { all, onsets: Vec::new(), was_suspended: false }
+    }
+
+    /// The entry for a fault that a step has begun.
+    fn passed_to(&self, fault: &Fault, step: Option<Position>) -> (String, Self) {
+        let mut own = self.clone();
+        own.onsets.extend(step.map(|position| Onset { position, cause: fault.cause.clone() }));
+        (fault.cause.clone(), own)
+    }
+}
+
+impl Trail {
+    /// Whether it has anything to say.
+    pub fn is_followed(&self) -> bool {
+        !(self.meant.is_empty() && self.suspended.is_empty() && self.harmed.is_empty())
+    }
+
+    pub fn unmeant(&self) -> BTreeSet<String> {
+        let causes = self.seen.iter().flat_map(|it| &it.faults).map(|it| it.cause.clone());
+        causes.filter(|it| !self.meant.contains_key(it)).collect()
+    }
+
+    /// Its step has altered filters with these matches. If it is theirs, they tell who else is harmed.
+    pub fn note_harm(&mut self, old: &BTreeSet<String>, filters: &[Match]) {
+        let is_theirs = filters.iter().any(|it| it.holds(&self.header));
+        let alike = if is_theirs { filters } else { &[Match::ANY] };
+        for cause in &self.unmeant() - old {
+            self.harmed.extend(alike.iter().map(|it| (cause.clone(), *it)));
+        }
+    }
+
+    /// Takes in what stands now, after steps that expected nothing of it.
+    pub fn catch_up(&mut self, now: Option<Sight>) {
+        self.advance(now, None, &[]);
+    }
+
+    /// Takes in what stands after a step.
+    pub fn advance(
+        &mut self,
+        after: Option<Sight>,
+        step: Option<Position>,
+        expectations: &[Expectation],
+    ) {
+        // A header that is too complex to follow keeps what it has.
+        let Some(after) = after else { return };
+        let before = self.seen.take();
+        if let Some(before) = &before {
+            for faults in after.faults.chunk_by(|a, b| a.witness.topic() == b.witness.topic()) {
+                self.advance_topic(faults, [before, &after], step, expectations);
+            }
+        }
+        self.meant.retain(|cause, _| has(&after.faults, cause));
+        self.resume(before.as_ref(), &after, step);
+        self.seen = Some(after);
+    }
+
+    /// Ends the suspensions whose unexpected findings are all gone.
+    fn resume(&mut self, before: Option<&Sight>, after: &Sight, step: Option<Position>) {
+        for (overlap, _) in &mut self.suspended {
+            let standing = after.digests(after.findings_of(overlap.topic()));
+            overlap.unexpected.retain(|it| standing.contains(it));
+        }
+        for (overlap, meant) in self.suspended.extract_if(.., |it| it.0.unexpected.is_empty()) {
+            let meant = Meant { was_suspended: true, ..meant };
+            for fault in after.faults.iter().filter(|it| overlap.is_about(it)) {
+                let is_new = before.is_some_and(|it| !has(&it.faults, &fault.cause));
+                let (cause, own) = meant.passed_to(fault, step.filter(|_| is_new));
+                self.meant.entry(cause).or_insert(own);
+            }
+        }
+    }
+
+    /// A loop's cause names its switches, so one that grows or shrinks has a new cause, yet still stands.
+    fn reshapes_an_unmeant_loop(&self, [before, after]: [&Sight; 2]) -> bool {
+        let mut loops = before.faults.iter().filter(|it| it.witness.kind == Kind::Loop);
+        let mut steps = before.findings.iter().filter(|it| it.row == Row::On);
+        loops.any(|it| !self.meant.contains_key(&it.cause) && !has(&after.faults, &it.cause))
+            && steps.any(|it| after.findings.binary_search(it).is_ok())
+    }
+
+    /// `faults` are all those of one topic that stand after the step.
+    fn advance_topic(
+        &mut self,
+        faults: &[Fault],
+        [before, after]: [&Sight; 2],
+        step: Option<Position>,
+        expectations: &[Expectation],
+    ) {
+        let witness = &faults[0].witness;
+        let topic @ (kind, intent) = witness.topic();
+        let overlap =
+            |cause, unexpected| Overlap { kind, intent: intent.cloned(), cause, unexpected };
+        let new = Vec::from_iter(faults.iter().filter(|it| !has(&before.faults, &it.cause)));
+        // A blanket `expect` isn't about a fault that its step only gives another cause.
+        let is_worse = after.new_findings(before, topic).next().is_some();
+        let is_about_it = |it: &&Expectation| is_worse || !Expect::is_blanket(from_ref(&it.expect));
+        let mut expectations = expectations.iter().filter(is_about_it);
+        if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
+            let meant = Meant::new(all);
+            if kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
+                let steps = before.findings_of(topic).filter(|it| it.row == Row::On);
+                self.suspended
+                    .extend(is_worse.then(|| (overlap(None, before.digests(steps)), meant)));
+            } else {
+                self.meant.extend(new.iter().map(|it| meant.passed_to(it, step)));
+            }
+            return;
+        }
+        let unexpected = || after.digests(after.new_findings(before, topic));
+        for (overlap, _) in self.suspended.iter_mut().filter(|it| it.0.topic() == topic) {
+            overlap.unexpected.extend(unexpected());
+        }
+        if after.has_news_for(before, topic) {
+            // Findings that no new cause explains have joined the old ones. A loop that grows is renamed.
+            let is_joined = |it: &&Fault| match has(faults, &it.cause) {
+                true => new.is_empty(),
+                false => kind == Kind::Loop && it.witness.kind == kind,
+            };
+            let joined = before.faults.iter().filter(is_joined);
+            for (cause, meant) in joined.filter_map(|it| self.meant.remove_entry(&it.cause)) {
+                self.suspended.push((overlap(Some(cause), unexpected()), meant));
+            }
+        } else {
+            let old = before.listed.iter().filter(|it| it.witness.topic() == topic);
+            let old: Option<Vec<_>> = old.map(|it| self.meant.get(&it.cause)).collect();
+            let Some(meant) = old.and_then(|mut it| it.pop()).cloned() else { return };
+            let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
+            self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
+        }
+    }
+}
+
+pub(super) fn has(faults: &[Fault], cause: &str) -> bool {
+    faults.iter().any(|it| it.cause == cause)
+}
+
+impl Sight {
+    /// Whether a verdict would call one of its findings new.
+    fn has_news_for(&self, before: &Sight, topic: (Kind, Option<&Name>)) -> bool {
+        let is_wanted = self.is_delivered || before.is_delivered;
+        let counts =
+            |it: &Finding| it.kind != Kind::BlackHole || it.row == Row::DeadEnd || is_wanted;
+        self.new_findings(before, topic).any(counts)
+    }
+
+    /// Even if nothing delivers the header.
+    fn new_findings(
+        &self,
+        before: &Sight,
+        topic: (Kind, Option<&Name>),
+    ) -> impl Iterator<Item = &Finding> {
+        self.findings_of(topic).filter(|it| before.findings.binary_search(it).is_err())
+    }
+
+    fn findings_of(&self, topic: (Kind, Option<&Name>)) -> impl Iterator<Item = &Finding> {
+        self.findings.iter().filter(move |it| (it.kind, it.intent.as_ref()) == topic)
+    }
+
+    fn digests<'a>(&self, findings: impl Iterator<Item = &'a Finding>) -> BTreeSet<u64> {
+        findings.map(|it| digest(it, &self.network)).collect()
+    }
+}
+
+/// It is made of names, since a restored log may number the switches otherwise.
+fn digest(Finding { row, site, .. }: &Finding, network: &Network) -> u64 {
+    let (switch, port, ways) = match site {
+        Site::Anywhere => (None, None, None),
+        Site::Switch(switch) => (Some(switch), None, None),
+        Site::Entry(switch, port) | Site::Step(switch, port) => (Some(switch), port.as_ref(), None),
+        Site::Spread(switch, ways) => (Some(switch), None, Some(ways)),
+    };
+    let named = (row, switch.map(|&it| network.switch_name(it)), port, ways);
+    xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&named).expect("it is plain data"))
+}
