@@ -23,8 +23,6 @@ use crate::probes::listed_prefixes;
 
 /// A sweep tells so many second outages apart. Their root causes speak for the rest.
 const MOST_GAINS: usize = 16;
-/// In a shard with more rules, further audits cost more than the names are worth.
-const MOST_RULES_FOR_NAMES: usize = 50_000;
 /// A fault names so many of the prefixes that are owed.
 const MOST_NAMED: usize = 1024;
 
@@ -38,8 +36,6 @@ pub(super) struct Gain {
 pub(super) struct Agenda<'a> {
     /// Without removed VRFs.
     pub scope: &'a Scope,
-    /// How many the shard has.
-    pub rules: usize,
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
     pub gains: &'a [Gain],
@@ -103,7 +99,7 @@ impl Auditor<'_> {
         let undelivered = union(&Vec::from_iter(deliveries.values().map(|it| scope_of(it))));
         let rest = difference(scope, &undelivered);
 
-        let mut causes = self.list_and_name(&rest).unexcused;
+        let mut causes = self.list(&rest).unexcused;
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
         let fragile = Headers { matching: Match::ANY, within: claims.fragile.clone() };
@@ -114,7 +110,7 @@ impl Auditor<'_> {
             stand_in::want(self.engine, wanted);
         }
         for (debts, plain) in deliveries.values().zip(plain) {
-            let listing = self.list_and_name(&scope_of(debts));
+            let listing = self.list(&scope_of(debts));
             let is_harmful = |it: &Fault| matches!(it.witness.kind, Kind::BlackHole | Kind::Loop);
             if listing.is_complete && !listing.all.iter().any(is_harmful) {
                 self.findings.harmless.extend(debts);
@@ -173,32 +169,6 @@ impl Auditor<'_> {
         Listing { unexcused, all, is_complete }
     }
 
-    /// An audit names only some of a fault's destinations. In small tables, what it doesn't name is
-    /// audited again, until nothing is left or an alert has no room for more.
-    fn list_and_name(&mut self, part: &Scope) -> Listing {
-        let mut listing = self.list(part);
-        if self.agenda.rules > MOST_RULES_FOR_NAMES {
-            return listing;
-        }
-        let known = (self.findings.standing.len(), self.findings.waived.len());
-        let kinds = listing.unexcused.chunk_by_mut(|a, b| a.witness.kind == b.witness.kind);
-        for alike in kinds.filter(|it| it[0].witness.kind != Kind::Intent) {
-            for _ in 1..SHOWN_ADDRESSES {
-                let named = alike.iter().flat_map(|it| {
-                    let vrf = self.header_of(it).vrf;
-                    listed_prefixes(&it.witness).map(move |dst| KeyRange::of(vrf, dst))
-                });
-                let rest = difference(part, &named.collect());
-                if !alike.iter().any(has_room) || !add_names(alike, &self.list(&rest).unexcused) {
-                    break;
-                }
-            }
-        }
-        self.findings.standing.truncate(known.0);
-        self.findings.waived.truncate(known.1);
-        listing
-    }
-
     fn header_of(&self, fault: &Fault) -> Header {
         fault.witness.header.resolve(self.engine.network()).expect("the engine named it")
     }
@@ -254,7 +224,7 @@ impl Auditor<'_> {
         let Claims { fragile, fragile_matches, .. } = self.agenda.claims;
         let relayed = fragile_matches.iter().map(|it| destinations(it, self.engine.network()));
         let part = intersection(&union(Vec::from_iter(relayed).iter().chain([fragile])), rest);
-        let mut hidden = self.list_and_name(&part).unexcused;
+        let mut hidden = self.list(&part).unexcused;
         add_names(plain, &hidden);
         hidden.retain(|it| plain.iter().all(|own| own.cause != it.cause));
         // The fault that is furthest along says most, and switches with no route least.
@@ -316,19 +286,16 @@ fn has_room(fault: &Fault) -> bool {
     fault.witness.addresses.len() < SHOWN_ADDRESSES
 }
 
-/// Gives the faults the destinations of `others` with their root causes. Says whether any was new.
-fn add_names(faults: &mut [Fault], others: &[Fault]) -> bool {
+/// Gives the faults the destinations of `others` with their root causes.
+fn add_names(faults: &mut [Fault], others: &[Fault]) {
     let others = BTreeMap::from_iter(others.iter().map(|it| (&it.cause, it)));
-    let mut has_news = false;
     for Fault { witness, cause, prefixes } in faults.iter_mut().filter(|it| has_room(it)) {
         let Some(other) = others.get(cause) else { continue };
         let (named, mut new) = (&mut witness.addresses, other.witness.addresses.clone());
         new.retain(|it| !named.contains(it));
-        has_news |= !new.is_empty();
         named.append(&mut new);
         *prefixes = other.prefixes.max(*prefixes).filter(|&it| it > named.len() as u64);
     }
-    has_news
 }
 
 pub(super) fn lacks_a_route(fault: &Fault) -> bool {

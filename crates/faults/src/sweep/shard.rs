@@ -57,12 +57,10 @@ pub(super) async fn sweep(
     let scope = intersection(&own, &union(&Vec::from_iter(network.vrfs().map(in_vrf))));
     let mut engine = Engine::new(network.clone(), own);
     let mut claims = ClaimsReader::new(network.clone(), scope.clone());
-    let mut rules = 0;
     source
         .rules(|switch, op| {
             engine.load(switch, std::slice::from_ref(op));
             claims.push(switch, op);
-            rules += 1;
         })
         .await?;
     source.finish_load(&mut engine, (sweep.at, &setup), &Window::default(), |_, _| {}).await?;
@@ -102,7 +100,6 @@ pub(super) async fn sweep(
     let findings = loop {
         let agenda = Agenda {
             scope: &scope,
-            rules,
             claims: &claims,
             owed: &owed,
             gains: &gains,
