@@ -5,6 +5,7 @@
 
 mod audits;
 mod case;
+mod deferring;
 mod random;
 mod run;
 mod shards;

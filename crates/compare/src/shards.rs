@@ -1,6 +1,7 @@
 //! Engines that share out the destinations, joined as a cluster joins them.
 
 use crate::audits::AuditQuestion;
+use crate::deferring::Deferring;
 use crate::{Case, Tally};
 use hopcheck_engine::{Audit, Blind, Depth, Engine, Settings};
 use hopcheck_model::{
@@ -13,6 +14,7 @@ pub struct Shards {
     /// Whether an audit's counts must be the true ones. A class that shards share counts in each.
     pub(crate) counts_exactly: bool,
     engines: Vec<Engine>,
+    deferring: Option<Deferring>,
     /// What the log would know.
     tables: BTreeMap<SwitchId, Tables>,
     targets: Targets,
@@ -40,7 +42,19 @@ impl Shards {
             line.ops.iter().for_each(|op| tables.entry(line.switch).or_default().apply(op));
         }
         let counts_exactly = count == 1 && settings.listing.counting_work == u64::MAX;
-        Shards { name, counts_exactly, engines: engines.collect(), tables, targets }
+        Shards {
+            name,
+            counts_exactly,
+            engines: engines.collect(),
+            deferring: None,
+            tables,
+            targets,
+        }
+    }
+
+    /// Has them judge on snapshots.
+    pub fn off_the_line(self, seed: u64) -> Shards {
+        Shards { deferring: Some(Deferring::new(seed)), ..self }
     }
 
     fn catch_up(&self) -> Step {
@@ -54,6 +68,10 @@ impl Shards {
     }
 
     pub fn judge(&mut self, step: &Step, take_back: bool) -> Judgement {
+        if let Some(mut deferring) = self.deferring.take() {
+            self.send(step, take_back, |engine| deferring.begin(engine, step));
+            return self.deferring.insert(deferring).finish();
+        }
         let mut judgement = Judgement::default();
         let hurries = self.engines.len() > 1 && step.edits.is_empty() && step.intents.is_none();
         let judge = if hurries { judge_in_a_hurry } else { Engine::judge };

@@ -3,7 +3,7 @@
 //! in one shard as in several.
 
 use hopcheck_compare::{Case, Features, Shards, Turn, Way, random_case};
-use hopcheck_engine::{Engine, Settings};
+use hopcheck_engine::{Ask, Engine, Settings};
 use hopcheck_model::{Action, Change, Filter, Judgement, Kind, Match, Name, Op, Outcome, Scope};
 use hopcheck_model::{Hook, PortSet, Prefix, Seq, Stage, Step, SwitchId, Unmodelled};
 use rand::prelude::*;
@@ -42,7 +42,15 @@ fn by_engine(case: &Case) -> Vec<Judgement> {
     case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
     engine.finish_load();
     case.intents_step().inspect(|step| engine.apply(step));
-    case.turns.iter().map(|turn| engine.judge(&turn.step)).collect()
+    let mut deferring = engine.snapshot();
+    let both_ways = |Turn { step, .. }: &Turn| {
+        let (in_order, deferred) =
+            (engine.judge(step), deferring.begin(step, Ask::default()).finish());
+        let gist = |it: &Judgement| (topics(it), it.unexpected, it.doubt);
+        assert_eq!(gist(&in_order), gist(&deferred.judgement), "it differs off the line");
+        in_order
+    };
+    case.turns.iter().map(both_ways).collect()
 }
 
 /// What the rule really is.

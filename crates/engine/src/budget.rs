@@ -34,7 +34,7 @@ pub(crate) enum Job {
     Audit,
 }
 
-/// Its clones share the count. Only the engine's one thread uses them.
+/// Its clones share the count. Only one thread uses them at a time, and a snapshot has its own.
 #[derive(Clone, Default)]
 pub(crate) struct Budget(Arc<Count>);
 
@@ -122,6 +122,19 @@ impl Shares<'_> {
 }
 
 impl Job {
+    /// Returns the limit.
+    pub fn renew_budget(self, plane: &Plane) -> u64 {
+        let [first, others] = match self {
+            Job::Step => [1, 1],
+            Job::Audit => AUDIT_FACTORS,
+        };
+        let own = plane.settings.step_work;
+        let more = own.saturating_mul(plane.size() as u64) / RULES_PER_ALLOWANCE;
+        let limit = own.saturating_mul(first).saturating_add(more * others).max(1);
+        plane.budget.renew(limit);
+        limit
+    }
+
     /// Does the job on a budget of its own, which replaces that of any job around it.
     pub fn run<T>(
         self,
@@ -129,16 +142,9 @@ impl Job {
         walker: &mut Walker,
         work: impl FnOnce(&Plane, &mut Walker) -> T,
     ) -> T {
-        let [first, others] = match self {
-            Job::Step => [1, 1],
-            Job::Audit => AUDIT_FACTORS,
-        };
-        let own = plane.settings.step_work;
-        let more = own.saturating_mul(plane.size() as u64) / RULES_PER_ALLOWANCE;
         walker.bdd.settle_up();
-        let limit = own.saturating_mul(first).saturating_add(more * others).max(1);
-        plane.budget.renew(limit);
-        let most_nodes = plane.graph_limit() / NODE_SIZE;
+        let limit = self.renew_budget(plane);
+        let most_nodes = plane.most_nodes();
         walker.core.limit_graphs(most_nodes);
         let done = work(plane, walker);
         let is_close = is_near(plane.budget.0.used.load(Relaxed), limit)
@@ -153,7 +159,7 @@ impl Job {
 
 impl Plane {
     /// Its rules, and the routes that the open step wrote.
-    fn size(&self) -> usize {
+    pub(crate) fn size(&self) -> usize {
         self.tables.route_count() + self.tables.filter_count() + self.tables.delta.routes.len()
     }
 
@@ -161,6 +167,11 @@ impl Plane {
     pub(crate) fn graph_limit(&self) -> usize {
         let allowances = 1 + self.network().switch_slots() / SWITCHES_PER_ALLOWANCE;
         self.settings.graph_limit.saturating_mul(allowances)
+    }
+
+    /// The same for a graph of the core, in nodes.
+    pub(crate) fn most_nodes(&self) -> usize {
+        self.graph_limit() / NODE_SIZE
     }
 
     /// Stacks last until the step ends, so they are bounded for all graphs together.

@@ -1,9 +1,9 @@
 //! How a step was decided, in the few words and sizes that an operator is shown.
 
-use hopcheck_model::{Judgement, Reason};
+use hopcheck_model::{Judgement, Kinds, Reason, SwitchId};
 
-use crate::Engine;
 use crate::walk::Walker;
+use crate::{Engine, Hits};
 
 /// The costliest way of deciding that a step needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,17 +38,58 @@ pub struct Decision {
     pub classes: u64,
 }
 
+/// All that the judging of a step says.
+#[derive(Clone, Debug)]
+pub struct Decided {
+    pub judgement: Judgement,
+    pub decision: Decision,
+    /// As from [`Engine::judge_and_meet`].
+    pub met: Option<SwitchId>,
+    /// True only if the step is [idle](Engine::stirs), whatever intents it bears on.
+    pub is_idle: bool,
+    /// The judgement is whole only once it is merged with those of the shards that have
+    /// [shown](crate::Witnesses) these kinds.
+    pub spared: Kinds,
+}
+
 /// The few counters that a [`Decision`] is made from, as they stood before a step.
 #[derive(Clone, Copy)]
 pub struct Odometer {
     exact_classes: u64,
     intent_classes: u64,
     close_calls: u64,
+    stirred: u64,
 }
 
 impl Odometer {
-    fn of(&Walker { ref hits, close_calls, .. }: &Walker) -> Self {
-        Self { close_calls, exact_classes: hits.exact_classes, intent_classes: hits.intent_classes }
+    pub(crate) fn of(&Walker { ref hits, close_calls, stirred, .. }: &Walker) -> Self {
+        let &Hits { exact_classes, intent_classes, .. } = hits;
+        Self { exact_classes, intent_classes, close_calls, stirred }
+    }
+
+    /// For the one step that the walker has judged since.
+    pub(crate) fn decided(self, walker: &Walker, mut judgement: Judgement) -> Decided {
+        let now = Self::of(walker);
+        judgement.was_near_a_limit = now.close_calls > self.close_calls;
+        Decided {
+            decision: self.decision(now, &judgement),
+            judgement,
+            met: None,
+            is_idle: now.stirred == self.stirred,
+            spared: Kinds::empty(),
+        }
+    }
+
+    fn decision(self, now: Self, judgement: &Judgement) -> Decision {
+        let exact = now.exact_classes - self.exact_classes;
+        let intents = now.intent_classes - self.intent_classes;
+        let method = match () {
+            () if judgement.doubt == Some(Reason::TooComplex) => Method::TooComplex,
+            () if intents > exact => Method::Intents,
+            () if exact > 0 => Method::Exact,
+            () => Method::Proof,
+        };
+        Decision { method, classes: exact + intents }
     }
 }
 
@@ -65,15 +106,6 @@ impl Engine {
 
     /// How the one step that was judged since `before` came to its judgement.
     pub fn decision(&self, before: Odometer, judgement: &Judgement) -> Decision {
-        let now = self.odometer();
-        let exact = now.exact_classes - before.exact_classes;
-        let intents = now.intent_classes - before.intent_classes;
-        let method = match () {
-            () if judgement.doubt == Some(Reason::TooComplex) => Method::TooComplex,
-            () if intents > exact => Method::Intents,
-            () if exact > 0 => Method::Exact,
-            () => Method::Proof,
-        };
-        Decision { method, classes: exact + intents }
+        before.decision(self.odometer(), judgement)
     }
 }

@@ -25,7 +25,7 @@ pub(super) struct Opening {
     pub towards: Option<Vec<SwitchId>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Range {
     /// A bit for each switch whose rules may act.
     switches: Vec<u64>,

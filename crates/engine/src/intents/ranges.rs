@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hopcheck_model::{Action, Must, Prefix, SwitchId};
-use hopcheck_tables::Does;
+use hopcheck_tables::{Does, Shared, SharedVec};
 
 use super::range::{Opening, Range};
 use super::set::Watched;
@@ -15,18 +15,19 @@ use crate::walk::Fans;
 const MOST_EDITS: usize = 64;
 
 /// By the intent's number. There are none while rules rewrite, which a range can't follow.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Ranges {
-    ranges: Vec<Range>,
+    ranges: SharedVec<Shared<Range>>,
     /// Those that may have grown past what is true now, which are made afresh in turn.
-    doubted: VecDeque<usize>,
+    doubted: Shared<VecDeque<usize>>,
     steps: usize,
 }
 
 impl Ranges {
     /// `None` for `spread`, too.
     pub fn of(&self, watched: &Watched) -> Option<&Range> {
-        self.ranges.get(watched.number).filter(|_| watched.intent.must != Must::Spread)
+        let range = self.ranges.get(watched.number).map(|it| &**it);
+        range.filter(|_| watched.intent.must != Must::Spread)
     }
 
     /// Call it once a step is open.
@@ -57,8 +58,8 @@ impl Ranges {
     pub fn renew(&mut self, plane: &Plane, fans: &mut Fans) {
         let watched = &plane.intents.watched;
         let mut make = |watched: &Watched| match watched.intent.must {
-            Must::Spread => Range::default(),
-            _ => Range::new(plane, fans, watched),
+            Must::Spread => Shared::default(),
+            _ => Range::new(plane, fans, watched).into(),
         };
         if self.ranges.len() != watched.len()
             && plane.rewrites.is_empty()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_model::{Family, Intent, Masked, Match, Place, Prefix};
+use hopcheck_tables::Shared;
 
 use super::places::Picked;
 use super::ranges::Ranges;
@@ -13,6 +14,7 @@ use crate::store::{Dest, Plane};
 use crate::walk::Class;
 
 /// An intent with its places looked up.
+#[derive(Clone)]
 pub(super) struct Watched {
     /// Its place among those in the scope.
     pub number: usize,
@@ -38,16 +40,16 @@ impl Watched {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Intents {
     /// All of them, in the scope or not.
     pub declared: Arc<[Intent]>,
-    pub(super) watched: Vec<Watched>,
+    pub(super) watched: Shared<Vec<Watched>>,
     pub(super) ranges: Ranges,
     /// The open step added or removed a VRF, and these are the intents of both sides.
     pub(super) vrfs_differ: bool,
     /// The prefix around each one's `dst`, sorted, so that a prefix comes right before those inside it.
-    prefixes: Vec<(Prefix, u32)>,
+    prefixes: Shared<Vec<(Prefix, u32)>>,
     /// The distinct families and lengths of those prefixes.
     lengths: Vec<(Family, u8)>,
 }
@@ -64,13 +66,14 @@ impl Intents {
             let matching = &intent.matching;
             let Some(Area { focus, .. }) = Area::of(plane, matching).next() else { continue };
             let families = matching.family().map_or(Family::ALL.to_vec(), |family| vec![family]);
+            let number = intents.watched.len();
             for family in families {
                 let prefix = matching.dst.map_or(Prefix::all(family), Masked::enclosing);
-                intents.prefixes.push((prefix, intents.watched.len() as u32));
+                intents.prefixes.push((prefix, number as u32));
                 intents.lengths.push((family, prefix.length()));
             }
             intents.watched.push(Watched {
-                number: intents.watched.len(),
+                number,
                 intent: intent.clone(),
                 from: pick(intent.from.as_ref()),
                 to: pick(intent.to.as_ref()),

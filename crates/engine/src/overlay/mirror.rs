@@ -43,10 +43,10 @@ impl Engine {
 
     /// Goes back to mirroring only what it did earlier, once the rewrites that needed more are gone.
     pub fn mirror_only(&mut self, earlier: Targets) {
-        if earlier == self.plane.tables.mirrored {
+        if earlier == *self.plane.tables.mirrored {
             return;
         }
-        let wider = std::mem::replace(&mut self.plane.tables.mirrored, earlier);
+        let wider = std::mem::replace(&mut self.plane.tables.mirrored, earlier.into());
         let mut ops = BTreeMap::<SwitchId, Vec<Op>>::new();
         let tables = &self.plane.tables;
         for (dest, id) in tables.layers.iter().filter(|it| !tables.holds(it.0.into())) {

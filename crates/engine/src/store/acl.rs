@@ -12,7 +12,7 @@ pub(super) const STEERING: [Shelf; 2] = [Shelf::Steer, Shelf::Closed];
 /// Some lists of one switch. It lasts until that switch's filters change.
 #[derive(Clone, Debug)]
 pub(crate) struct Acl {
-    /// No other one of this engine ever has it, so caches can use it as a key.
+    /// No other one of this engine or its snapshots ever has it, so caches can use it as a key.
     pub serial: u64,
     pub switch: SwitchId,
     pub(super) lists: SmallVec<[ListId; 2]>,

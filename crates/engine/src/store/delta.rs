@@ -1,6 +1,6 @@
 //! What the open step did, in the form that walks use.
 
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 use hopcheck_model::{Filter, SwitchId};
 use hopcheck_tables::{GroupEdit, Tables, User};
@@ -38,7 +38,7 @@ pub(crate) struct Delta {
     /// Whether ports or groups changed for more than the routes and filters that were written.
     pub everywhere: bool,
     /// Whether it may alter what happens to a packet after a rewrite, once that has been asked.
-    pub entangled: OnceCell<bool>,
+    pub entangled: OnceLock<bool>,
 }
 
 impl Delta {
@@ -69,7 +69,7 @@ impl Delta {
             everywhere: own.edited
                 || !own.rewired.is_empty()
                 || own.groups.iter().any(reaches_further),
-            entangled: OnceCell::new(),
+            entangled: OnceLock::new(),
         }
     }
 

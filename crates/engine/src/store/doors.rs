@@ -1,8 +1,8 @@
 //! Ports that the same filters apply to share a *door*. All states behind one arrival door take the
 //! same steps, so walks go from door to door instead of from port to port.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use hopcheck_model::{Hook, Name, Stage, Switch, SwitchId};
@@ -51,7 +51,7 @@ enum Binding {
 }
 
 impl Doors {
-    pub(super) fn new(view: View, switch: SwitchId, stage: Stage, serials: &Cell<u64>) -> Self {
+    pub(super) fn new(view: View, switch: SwitchId, stage: Stage, serials: &AtomicU64) -> Self {
         let (own, filters) = (view.plane.tables.switch(switch), view.filters(switch));
         let first_of = |list: &List, shelves: &[Shelf]| {
             let slots = shelves.iter().flat_map(|&shelf| list.slots(shelf));
@@ -87,7 +87,7 @@ impl Doors {
             let lists = SmallVec::from_iter(bound.chain(unbound));
             let only_denies =
                 lists.iter().all(|&id| first_of(filters.list(id), &STEERING).is_none());
-            let serial = serials.replace(serials.get() + 1);
+            let serial = serials.fetch_add(1, Relaxed);
             let acl = (!lists.is_empty()).then_some(Acl { serial, switch, lists, only_denies });
             Doorway { acl, barred: None }
         };

@@ -3,11 +3,11 @@
 //! No packet is walked over them. They only say where such a switch's premises are broken, so they
 //! are kept apart from the shard's own routes, which they repeat.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::HashSet;
 use hopcheck_model::{Action, Family, Prefix, SwitchId, VrfId};
+use hopcheck_tables::SharedMap;
+use imbl::OrdMap;
 
 use super::Dest;
 
@@ -18,10 +18,11 @@ fn packed(Dest { vrf, prefix }: Dest) -> Packed {
     (vrf, prefix.family(), prefix.bits().to_be_bytes(), prefix.length())
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Followed {
-    routes: BTreeMap<SwitchId, BTreeMap<Packed, Arc<Action>>>,
-    actions: HashSet<Arc<Action>>,
+    routes: OrdMap<SwitchId, OrdMap<Packed, Arc<Action>>>,
+    /// With how many routes have each.
+    actions: SharedMap<Arc<Action>, usize>,
 }
 
 impl Followed {
@@ -31,8 +32,8 @@ impl Followed {
 
     /// It has no routes, until they are put.
     pub fn begin(&mut self, switch: SwitchId) {
-        self.routes.insert(switch, BTreeMap::new());
-        self.actions.retain(|it| Arc::strong_count(it) > 1);
+        let old = self.routes.insert(switch, OrdMap::new());
+        old.iter().flat_map(OrdMap::values).for_each(|it| self.release(it));
     }
 
     /// Says whether the switch is followed, and this made a difference.
@@ -43,17 +44,23 @@ impl Followed {
         }
         let old = match action {
             Some(action) => {
-                let shared = self.actions.get(action).cloned();
+                let shared = self.actions.get_key_value(action).map(|it| it.0.clone());
                 let shared = shared.unwrap_or_else(|| Arc::new(action.clone()));
-                self.actions.insert(shared.clone());
+                *self.actions.entry(shared.clone()).or_default() += 1;
                 routes.insert(packed(dest), shared)
             }
             None => routes.remove(&packed(dest)),
         };
-        if let Some(unused) = old.filter(|it| Arc::strong_count(it) == 2) {
-            self.actions.remove(&unused);
-        }
+        old.inspect(|it| self.release(it));
         true
+    }
+
+    fn release(&mut self, action: &Action) {
+        let routes = self.actions.get_mut(action).expect("each route's action is counted");
+        *routes -= 1;
+        if *routes == 0 {
+            self.actions.remove(action);
+        }
     }
 
     pub fn get(&self, switch: SwitchId, dest: Dest) -> Option<&Action> {

@@ -9,7 +9,8 @@ use hopcheck_model::{
     Action, DoubtedExits, Filter, Interface, Longest, Name, Op, Port, PortSet, Prefix, Premise,
     Premises, Scope, SwitchId, Unmodelled,
 };
-use hopcheck_tables::Tables;
+use hopcheck_tables::{Shared, Tables};
+use imbl::OrdMap;
 
 use super::followed::Followed;
 use super::unmodelled::Id;
@@ -29,23 +30,23 @@ pub(super) enum Part {
 type Place = (SwitchId, Part);
 type Groups = BTreeMap<Name, PortSet>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Outdated {
-    premises: BTreeMap<SwitchId, Premises>,
+    premises: OrdMap<SwitchId, Shared<Premises>>,
     no_premises: Premises,
     /// How many unmodelled rules each place has, if any.
-    counts: BTreeMap<Place, usize>,
+    counts: OrdMap<Place, usize>,
     /// The switches whose premises the open step changed, but for those of single filters.
     renewed: BTreeSet<SwitchId>,
     /// The filters whose premises the open step changed, and the foreign pieces that it did.
     refiltered: Vec<Place>,
     /// The filters for other shards' addresses that may be pieces of a rule.
-    foreign_pieces: BTreeMap<SwitchId, BTreeMap<Name, Arc<Filter>>>,
-    interfaces: BTreeMap<SwitchId, Arc<[Interface]>>,
+    foreign_pieces: OrdMap<SwitchId, Shared<BTreeMap<Name, Arc<Filter>>>>,
+    interfaces: OrdMap<SwitchId, Arc<[Interface]>>,
     /// The switches whose interfaces the open step declared.
     redeclared: Vec<SwitchId>,
     /// Only for the switches that have any.
-    exits: BTreeMap<SwitchId, DoubtedExits>,
+    exits: OrdMap<SwitchId, DoubtedExits>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -57,7 +58,7 @@ pub(crate) struct Outdated {
 
 impl Outdated {
     pub fn premises(&self, switch: SwitchId) -> &Premises {
-        self.premises.get(&switch).unwrap_or(&self.no_premises)
+        self.premises.get(&switch).map_or(&self.no_premises, |it| it)
     }
 
     pub fn interfaces(&self, switch: SwitchId) -> Arc<[Interface]> {
@@ -69,7 +70,7 @@ impl Outdated {
     }
 
     pub fn foreign_pieces(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Filter>> {
-        self.foreign_pieces.get(&switch).into_iter().flat_map(BTreeMap::values)
+        self.foreign_pieces.get(&switch).into_iter().flat_map(|it| it.values())
     }
 
     /// Takes note of the filter that has an id now, if that is one which the shard doesn't keep.

@@ -3,22 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Prefix, Target};
+use hopcheck_tables::Shared;
+use imbl::OrdMap;
 
 use super::Dest;
 
+#[derive(Clone)]
 pub(crate) struct ByPrefix<T> {
-    map: BTreeMap<Target, T>,
+    map: OrdMap<Target, Shared<T>>,
     /// Includes the length of every key.
     lengths: BTreeSet<u8>,
 }
 
 impl<T> Default for ByPrefix<T> {
     fn default() -> Self {
-        Self { map: BTreeMap::new(), lengths: BTreeSet::new() }
+        Self { map: OrdMap::new(), lengths: BTreeSet::new() }
     }
 }
 
-impl<T: Default + PartialEq> ByPrefix<T> {
+impl<T: Clone + Default + PartialEq> ByPrefix<T> {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.map.is_empty()
@@ -29,13 +32,13 @@ impl<T: Default + PartialEq> ByPrefix<T> {
     }
 
     pub fn get(&self, key: Target) -> Option<&T> {
-        self.map.get(&key)
+        self.map.get(&key).map(|it| &**it)
     }
 
     /// A key goes once its value is the default again.
     pub fn edit(&mut self, key: Target, edit: impl FnOnce(&mut T)) {
         self.lengths.insert(key.dst.length());
-        let value = self.map.entry(key).or_default();
+        let value = &mut **self.map.entry(key).or_default();
         edit(value);
         if *value == T::default() {
             self.map.remove(&key);
@@ -44,7 +47,7 @@ impl<T: Default + PartialEq> ByPrefix<T> {
 
     /// Those that hold the destinations or lie inside them.
     pub fn meeting(&self, Dest { vrf, prefix }: Dest) -> impl Iterator<Item = (Prefix, &T)> {
-        let has_any_vrf = self.map.first_key_value().is_some_and(|(key, _)| key.vrf.is_none());
+        let has_any_vrf = self.map.get_min().is_some_and(|(key, _)| key.vrf.is_none());
         let vrfs = has_any_vrf.then_some(None).into_iter().chain([Some(vrf)]);
         let found = vrfs.flat_map(move |vrf| {
             let around = self.lengths.range(..prefix.length()).filter_map(move |&length| {
@@ -54,7 +57,7 @@ impl<T: Default + PartialEq> ByPrefix<T> {
             let later = self.map.range(Target { vrf, dst: prefix }..);
             around.chain(later.take_while(move |(it, _)| it.vrf == vrf && prefix.covers(it.dst)))
         });
-        found.map(|(key, value)| (key.dst, value))
+        found.map(|(key, value)| (key.dst, &**value))
     }
 }
 

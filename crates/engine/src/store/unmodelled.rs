@@ -1,11 +1,11 @@
 //! The rules that the model can't express, on both sides of the open step.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hopcheck_model::{Name, Op, SwitchId, Unmodelled};
-use hopcheck_tables::Cube;
+use hopcheck_tables::{Cube, Shared};
+use imbl::OrdMap;
 
 use super::Side;
 use super::outdated::Part;
@@ -17,17 +17,19 @@ pub(super) enum Id {
     Broken(Part, usize),
 }
 
-type ById = BTreeMap<Id, Arc<Unmodelled>>;
+type ById = Shared<BTreeMap<Id, Arc<Unmodelled>>>;
+type ByCube = Vec<(Cube, Vec<SwitchId>)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct UnmodelledRules {
     /// Only the switches that have any.
-    after: BTreeMap<SwitchId, ById>,
+    after: OrdMap<SwitchId, ById>,
     /// Only the switches whose rules the open step changed.
     before: BTreeMap<SwitchId, ById>,
     /// The rules that went or changed, as they were.
     gone: Vec<(SwitchId, Arc<Unmodelled>)>,
-    by_cube: OnceCell<Vec<(Cube, Vec<SwitchId>)>>,
+    /// Whichever snapshot first needs it makes it for all that have the same rules.
+    by_cube: Arc<OnceLock<ByCube>>,
 }
 
 impl UnmodelledRules {
@@ -56,7 +58,7 @@ impl UnmodelledRules {
 
     pub fn on(&self, side: Side, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
         let before = self.before.get(&switch).filter(|_| side == Side::Before);
-        before.or_else(|| self.after.get(&switch)).into_iter().flat_map(ById::values)
+        before.or_else(|| self.after.get(&switch)).into_iter().flat_map(|it| it.values())
     }
 
     /// Those of either side.
@@ -109,7 +111,7 @@ impl UnmodelledRules {
     }
 
     pub(super) fn declared(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
-        let own = self.after.get(&switch).into_iter().flatten();
+        let own = self.after.get(&switch).into_iter().flat_map(|it| it.iter());
         own.take_while(|it| matches!(it.0, Id::Declared(_))).map(|it| it.1)
     }
 
@@ -117,7 +119,7 @@ impl UnmodelledRules {
         if self.get(switch, id) == new {
             return;
         }
-        self.by_cube.take();
+        self.by_cube = Arc::default();
         let own = self.after.entry(switch).or_default();
         self.before.entry(switch).or_insert_with(|| own.clone());
         let old = match new {
