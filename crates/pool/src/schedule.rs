@@ -13,7 +13,7 @@ use std::time::Duration;
 const SHORT: Duration = Duration::from_millis(1);
 /// What a slice is taken to cost until it ends.
 const GUESS: Duration = Duration::from_micros(500);
-const CLASSES: usize = 4;
+const CLASSES: usize = 5;
 
 /// What a job is for, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub enum Class {
     Gate,
     Rewind,
     Question,
+    /// It may take minutes, so it runs at a lower priority.
+    Audit,
 }
 
 impl Class {
@@ -34,6 +36,7 @@ impl Class {
             Self::Gate => 1,
             Self::Rewind => 2,
             Self::Question => 3,
+            Self::Audit => 4,
         }
     }
 
@@ -46,8 +49,13 @@ impl Class {
         match self {
             Self::Verdict { .. } => cores,
             Self::Gate => (cores * 3).div_ceil(4),
-            Self::Rewind | Self::Question => cores.div_ceil(2),
+            Self::Rewind | Self::Question | Self::Audit => cores.div_ceil(2),
         }
+    }
+
+    /// Likewise, together with those that may be short.
+    fn most_turns(self, cores: usize) -> usize {
+        self.share(cores) * if matches!(self, Self::Rewind | Self::Audit) { 1 } else { 2 }
     }
 }
 
@@ -74,7 +82,7 @@ impl Account {
 #[must_use]
 pub(crate) struct Turn {
     pub job: JobId,
-    class: Class,
+    pub class: Class,
 }
 
 pub(crate) struct Schedule {
@@ -94,8 +102,14 @@ impl Schedule {
 
     /// No more slices than this ever run at once.
     pub fn most_turns(&self) -> usize {
-        let classes = [Class::Verdict { weight: 1 }, Class::Gate, Class::Rewind, Class::Question];
-        classes.map(|it| 2 * it.share(self.cores)).into_iter().sum()
+        let classes = [
+            Class::Verdict { weight: 1 },
+            Class::Gate,
+            Class::Rewind,
+            Class::Question,
+            Class::Audit,
+        ];
+        classes.map(|it| it.most_turns(self.cores)).into_iter().sum()
     }
 
     pub fn add(&mut self, class: Class) -> JobId {
@@ -119,7 +133,8 @@ impl Schedule {
     }
 
     pub fn next(&self) -> Option<JobId> {
-        let has_an_idle_core = self.running.iter().sum::<usize>() < self.cores;
+        let has_an_idle_core =
+            self.running[..Class::Audit.rank()].iter().sum::<usize>() < self.cores;
         self.ready.iter().filter_map(|it| Some(it.first()?.1)).find(|id| {
             let account = &self.accounts[id];
             let (rank, share) = (account.class.rank(), account.class.share(self.cores));
@@ -127,7 +142,7 @@ impl Schedule {
             // Later classes' slices may be long, so verdicts don't wait for them.
             running == 0
                 || running < share && (has_an_idle_core || rank == 0)
-                || running < 2 * share && account.had() < SHORT
+                || running < account.class.most_turns(self.cores) && account.had() < SHORT
         })
     }
 
