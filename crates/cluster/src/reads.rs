@@ -15,7 +15,7 @@ use crate::leader::{
     memory_in, weight,
 };
 pub use crate::lookups::for_gate;
-use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
+use crate::message::{Answer, Assignment, Feed, FeedMode, Need, Supply};
 use crate::old_repeats;
 pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
@@ -35,6 +35,7 @@ pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
         unstored: (ledger.steps(head.stored))
             .take_while(|placed| placed.as_ref().map_or(true, |it| it.position <= head.position))
             .collect::<Result<_, _>>()?,
+        stored_ahead: ledger.exceptions(head.stored.next()..=head.position)?,
         seqs,
         turned_down: ledger.turned_down(),
         shelf_filters: ledger.shelf_filters().clone(),
@@ -252,7 +253,7 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
         through,
         stored,
         floor: Position(0),
-        share: Share::Nothing,
+        mode: FeedMode::StandBy,
         steps: steps.into(),
     })
 }

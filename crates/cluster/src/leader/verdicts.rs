@@ -1,7 +1,8 @@
 //! Joins the shards' answers into verdicts, gives them out, and stores them.
 //!
 //! A verdict is given out before it is stored. That is sound because it follows from the log: if
-//! this leader dies first, the next one gets the same result from the verifiers.
+//! this leader dies first, the next one gets the same result from the verifiers. The few that might
+//! come out otherwise are stored first, at once, even if an earlier step is still being judged.
 
 use std::sync::Arc;
 
@@ -21,15 +22,16 @@ const STORE_ALONE_US: u64 = 8_000;
 const EXCEPTIONS_PER_ENTRY: usize = 2048;
 
 pub struct Storing {
-    proposed: Position,
+    /// While an entry is under way, the steps past its mark that it has verdicts of.
+    ahead: Option<Vec<Position>>,
     proposed_us: u64,
     /// Earlier leaders may have given out the verdicts through here.
     inherited: Position,
 }
 
 impl Storing {
-    pub fn new(stored: Position, inherited: Position) -> Self {
-        Self { proposed: stored, proposed_us: 0, inherited }
+    pub fn new(inherited: Position) -> Self {
+        Self { ahead: None, proposed_us: 0, inherited }
     }
 }
 
@@ -51,6 +53,7 @@ pub fn note_answer(
     }
     if slot.is_stamped
         && !slot.weighed
+        && !slot.is_stored
         && slot.judgement.as_deref().is_some_and(Reviewer::must_weigh)
     {
         return window.accuse(position);
@@ -61,7 +64,9 @@ pub fn note_answer(
         window.slot_mut(position).judgement = Some(judgement);
     }
     let slot = window.slot_mut(position);
-    if !slot.must_be_stored_first() {
+    if slot.must_be_stored_first() {
+        window.to_store.push_back(position);
+    } else {
         answer_waiters(slot, outbox);
     }
 }
@@ -103,24 +108,32 @@ impl Leader {
     }
 
     pub(super) fn next_store_us(&mut self) -> Option<u64> {
-        self.has_verdicts_to_store().then_some(self.storing.proposed_us + STORE_ALONE_US)
+        self.has_verdicts_to_store().then(|| self.store_due_us(false))
     }
 
     pub(super) fn store_verdicts(&mut self, with_a_batch: bool) {
-        let pause_us = if with_a_batch { STORE_US } else { STORE_ALONE_US };
-        if self.now_us < self.storing.proposed_us + pause_us || !self.has_verdicts_to_store() {
+        if self.now_us < self.store_due_us(with_a_batch) || !self.has_verdicts_to_store() {
             return;
         }
-        let (mut through, mut exceptions) = (self.storing.proposed, Vec::new());
+        let (mut through, mut exceptions) = (self.window.stored(), Vec::new());
         let answered = self.window.answered();
         for slot in self.window.span(through, answered) {
             through = slot.position;
-            exceptions.extend(slot.judgement.as_deref().map(|it| (through, it.clone())));
+            let unstored = slot.judgement.as_deref().filter(|_| !slot.is_stored);
+            exceptions.extend(unstored.map(|it| (through, it.clone())));
             if exceptions.len() == EXCEPTIONS_PER_ENTRY {
                 break;
             }
         }
-        (self.storing.proposed, self.storing.proposed_us) = (through, self.now_us);
+        self.window.to_store.retain(|&position| position > through);
+        let count = self.window.to_store.len().min(EXCEPTIONS_PER_ENTRY - exceptions.len());
+        let mut ahead = Vec::from_iter(self.window.to_store.drain(..count));
+        ahead.sort_unstable();
+        for &position in &ahead {
+            let judgement = self.window.slot_mut(position).judgement.as_deref().cloned();
+            exceptions.push((position, judgement.unwrap_or_default()));
+        }
+        (self.storing.ahead, self.storing.proposed_us) = (Some(ahead), self.now_us);
         self.propose(
             Entry::Verdicts { through, exceptions }.encode(),
             Proposed::Verdicts { through },
@@ -130,10 +143,20 @@ impl Leader {
     pub(super) fn note_stored(&mut self, through: Position) {
         self.fleet.marks.stored = through;
         self.window.remove_through(through, |slot| answer_waiters(slot, &mut self.outbox));
+        for position in self.storing.ahead.take().expect("the entry was under way") {
+            let slot = self.window.slot_mut(position);
+            slot.is_stored = true;
+            answer_waiters(slot, &mut self.outbox);
+        }
+    }
+
+    fn store_due_us(&self, with_a_batch: bool) -> u64 {
+        let pause_us = if with_a_batch { STORE_US } else { STORE_ALONE_US };
+        self.storing.proposed_us + if self.window.to_store.is_empty() { pause_us } else { 0 }
     }
 
     fn has_verdicts_to_store(&mut self) -> bool {
-        self.storing.proposed == self.window.stored()
-            && self.window.answered() > self.window.stored()
+        self.storing.ahead.is_none()
+            && (self.window.answered() > self.window.stored() || !self.window.to_store.is_empty())
     }
 }

@@ -32,6 +32,8 @@ pub struct Slot {
     /// The shards found it unsafe, and the reviewer has the last word.
     pub weighed: bool,
     was_near_a_limit: bool,
+    /// Its verdict is in the log already, ahead of an earlier step's.
+    pub is_stored: bool,
     pub waiters: Waiters,
     /// Where the step's encoding ends, counted over all that the window has ever held.
     end: u64,
@@ -50,9 +52,9 @@ impl Slot {
     /// limit might give up. A weighing depends on what was known at the time. So those answers are
     /// given only once they are stored. Every other one comes out the same whoever decides it again.
     pub fn must_be_stored_first(&self) -> bool {
-        self.weighed
-            || self.was_near_a_limit
-            || self.judgement.as_ref().is_some_and(|it| it.doubt == Some(Reason::TooComplex))
+        let gave_up =
+            self.judgement.as_ref().is_some_and(|it| it.doubt == Some(Reason::TooComplex));
+        !self.is_stored && (self.weighed || self.was_near_a_limit || gave_up)
     }
 }
 
@@ -89,6 +91,8 @@ pub struct Window {
     seqs: Vec<Seqs>,
     /// Slots that have yet to be handed to the reviewer.
     accused: Vec<Position>,
+    /// Slots whose verdicts wait only to be stored, and have yet to be handed to the log.
+    pub to_store: VecDeque<Position>,
     /// The steps after `shed`, back to back.
     encoded: VecDeque<u8>,
     shed: Position,
@@ -106,6 +110,7 @@ impl Window {
             answered: 0,
             seqs,
             accused: Vec::new(),
+            to_store: VecDeque::new(),
             encoded: VecDeque::new(),
             encoded_start: 0,
             shed: stored,
@@ -171,6 +176,7 @@ impl Window {
             judgement: None,
             weighed: false,
             was_near_a_limit: false,
+            is_stored: false,
             waiters,
             end: self.encoded_start + self.encoded.len() as u64,
         });

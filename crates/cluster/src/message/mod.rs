@@ -10,6 +10,6 @@ pub use hopcheck_gate::{Packed, Role, Trial, Tried};
 pub use hopcheck_messages::*;
 pub use supply::{Need, SUPPLY_SERVICE, Supply};
 pub use verifier::{
-    Assignment, Feed, FromReplica, FromVerifier, Judged, Question, Report, Response, Share,
-    ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,
+    Assignment, Feed, FeedMode, FromReplica, FromVerifier, Judged, News, OpenStep, Question,
+    Report, Response, ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,
 };

@@ -6,13 +6,11 @@ use std::time::Duration;
 use hopcheck_engine::{Decision, Engine, Method};
 use hopcheck_model::{Judgement, Network, Position, Seq, Step, SwitchId};
 
+use super::host::Clock;
 use crate::message::{Decided, SlowStep};
 
 /// The slowest steps are those of this span of time and the one before it.
 const SPAN: Duration = Duration::from_secs(300);
-
-/// The time since any fixed moment.
-pub type Clock = fn() -> Duration;
 
 /// How many steps each method decided, and in how much time.
 #[derive(Clone, Copy, Default)]
@@ -69,10 +67,24 @@ impl Decisions {
         let (began, before) = ((self.clock)(), engine.odometer());
         let mut judgement = judge(engine)?;
         judgement.was_near_a_limit = engine.came_near_a_limit(before);
-        let (ended, decision) = ((self.clock)(), engine.decision(before, &judgement));
-        let first_change = step.changes.first().map(|change| (change.switch, change.seq));
-        self.note(Slow { first_change, position, ended, took: ended - began, decision });
+        let decision = engine.decision(before, &judgement);
+        self.count((position, first_change(step)), began, decision);
         Some(judgement)
+    }
+
+    pub fn now(&self) -> Duration {
+        (self.clock)()
+    }
+
+    /// Notes a step that has just been decided.
+    pub fn count(
+        &mut self,
+        (position, first_change): (Option<Position>, Option<(SwitchId, Seq)>),
+        began: Duration,
+        decision: Decision,
+    ) {
+        let ended = self.now();
+        self.note(Slow { first_change, position, ended, took: ended - began, decision });
     }
 
     fn note(&mut self, step: Slow) {
@@ -123,6 +135,10 @@ impl Decisions {
         };
         recent.into_iter().take(SlowStep::KEPT).map(describe).collect()
     }
+}
+
+pub fn first_change(step: &Step) -> Option<(SwitchId, Seq)> {
+    step.changes.first().map(|change| (change.switch, change.seq))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use hopcheck_model::{Action, Change, Filter, KeyRange, Match, Op, Stage, Target,
 use rand::Rng;
 
 use crate::ring::{Ring, set_route};
-use crate::world::World;
+use crate::world::{REPLICAS, World};
 use crate::{THREE, start};
 
 const SHARDS: usize = 4;
@@ -53,7 +53,7 @@ fn filters_that_move_between_shards_get_the_whole_engines_verdicts_from_fewer_sh
             }
         }
         ring.check(&mut world);
-        let judged: usize = world.verifiers.values().map(|verifier| verifier.judged).sum();
+        let judged = world.verifiers.values().map(|it| it.applied).sum::<usize>() / REPLICAS;
         // Nine in ten have a filter, which would otherwise be judged in every shard.
         assert!(judged < world.sent.len() * SHARDS * 2 / 3, "{judged} for {}", world.sent.len());
     }

@@ -188,7 +188,7 @@ fn whatever_gets_in_their_way_gated_changes_have_the_verdicts_of_their_cuts() {
     for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(30, |it| it.parse().unwrap()) {
         let mut ring = Ring::new(seed);
         let mut world = World::new(seed, ring.network.clone(), Some(3));
-        world.quick_visits = [32, 16_000][seed as usize % 2];
+        world.engine.quick_visits = [32, 16_000][seed as usize % 2];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&ring.base);
         let mut reported = BTreeSet::new();

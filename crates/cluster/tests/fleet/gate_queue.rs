@@ -16,7 +16,7 @@ pub fn ring_world() -> World {
 pub fn ring_world_retaining(retention: hopcheck_ledger::Settings) -> World {
     let ring = Ring::new(0);
     let mut world = World::retaining(retention, 0, ring.network.clone(), Some(3));
-    world.quick_visits = 1_000;
+    world.engine.quick_visits = 1_000;
     THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
     world.load(&ring.base);
     world.run_until("every replica is up", |it| {

@@ -129,7 +129,7 @@ fn a_random_file_fares_as_if_each_line_waited_for_the_answer_before() {
     for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(40, |it| it.parse().unwrap()) {
         let mut ring = Ring::new(seed);
         let mut world = World::new(seed, ring.network.clone(), Some(3));
-        world.quick_visits = 16_000;
+        world.engine.quick_visits = 16_000;
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&ring.base);
         let unnumbered = |_| Change { seq: Seq(0), ..ring.change_among(3) };

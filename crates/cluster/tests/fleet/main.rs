@@ -22,6 +22,7 @@ mod restores;
 mod retries;
 mod ring;
 mod sign_offs;
+mod slow_steps;
 mod steps;
 mod strain;
 mod undo;
@@ -81,46 +82,6 @@ fn a_paused_verifier_holds_up_no_verdict() {
     (0..50).for_each(|_| world.tick());
     assert!(world.is_answered());
     ring.check(&mut world);
-}
-
-#[test]
-fn steps_left_to_a_replica_are_judged_whatever_becomes_of_it() {
-    let upsets: [fn(&mut World, &str); 4] = [
-        |_, _| {},
-        |world, name| world.kill_verifier(name),
-        |world, name| world.start_verifier(name, name),
-        |world, _| world.replace_leader(),
-    ];
-    for (seed, upset) in (10..).zip(upsets) {
-        // The leader deals alike whichever replica is paused, so one of the two is the burst's judge.
-        let overtaken = [0, 1].map(|paused| burst_with_a_paused_replica(seed, paused, upset));
-        assert!(
-            overtaken.iter().any(|&it| it > 10),
-            "only {overtaken:?} slow steps were overtaken"
-        );
-    }
-}
-
-/// Returns how many steps were still unanswered at the upset, though later ones had their answers.
-fn burst_with_a_paused_replica(seed: u64, paused: usize, upset: fn(&mut World, &str)) -> usize {
-    let (mut world, mut ring) = start(seed, &THREE[..2], Some(1));
-    stream_until(&mut world, &mut ring, "settled", |it| it.redundant && it.position.0 > 100);
-    let partner = world.leader.status().shards[0].replicas[paused].verifier.to_string();
-    world.verifiers.get_mut(&*partner).unwrap().paused = true;
-    let first = world.sent.len();
-    (0..300).for_each(|_| world.submit(ring.change()));
-    let answered = |world: &World| -> Vec<bool> {
-        world.sent[first..].iter().map(|(_, answers)| !answers.is_empty()).collect()
-    };
-    world.run_until("some are answered", |world| answered(world).contains(&true));
-    let from_last_answered = answered(&world).into_iter().rev().skip_while(|&it| !it);
-    let overtaken = from_last_answered.filter(|&it| !it).count();
-    upset(&mut world, &partner);
-    // Well under the time in which a replica is rebuilt or given up on.
-    (0..30).for_each(|_| world.tick());
-    assert!(world.is_answered());
-    ring.check(&mut world);
-    overtaken
 }
 
 #[test]
@@ -190,46 +151,16 @@ fn a_hot_prefix_gets_a_shard_of_its_own_until_it_cools() {
 }
 
 #[test]
-fn a_hot_prefix_gets_more_replicas_until_it_cools() {
-    let (mut world, mut ring) = start(11, &THREE, Some(1));
-    let most_replicas = |status: &Status| {
-        let serving = status.shards.iter().filter(|shard| shard.state == "serving");
-        serving.map(|shard| shard.replicas.iter().filter(|it| it.caught_up).count()).max()
-    };
-    let settled_on_three = |world: &mut World, ring: &mut Ring| {
-        (0..500).all(|_| {
-            (0..5).for_each(|_| world.submit(ring.change_of(40)));
-            world.tick();
-            most_replicas(&world.leader.status()) == Some(3)
-        })
-    };
-    world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.008);
-    let is_widened = (0..3000).any(|_| settled_on_three(&mut world, &mut ring));
-    assert!(is_widened, "{:#?}", world.leader.status());
-    world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.0);
-    let is_back = |status: &Status| status.shards.iter().all(|shard| shard.replicas.len() == 2);
-    stream_until(&mut world, &mut ring, "back to two", is_back);
-}
-
-#[test]
-fn replicas_share_a_burst_and_a_slow_one_gets_little_of_a_stream() {
+fn a_slow_replica_gets_few_steps_to_judge() {
     let (mut world, mut ring) = start(12, &THREE[..2], Some(1));
-    let take_judged = |world: &mut World| {
-        ["a", "b"].map(|name| std::mem::take(&mut world.verifiers.get_mut(name).unwrap().judged))
-    };
-    (0..2000).for_each(|_| world.submit(ring.change()));
-    ring.check(&mut world);
-    let [a, b] = take_judged(&mut world);
-    assert!(a + b == 2000 && a.min(b) > 800, "{a} and {b}");
-
     world.verifiers.get_mut("a").unwrap().is_slow = true;
     for _ in 0..200 {
         (0..20).for_each(|_| world.submit(ring.change()));
         world.tick();
     }
     ring.check(&mut world);
-    let [a, b] = take_judged(&mut world);
-    assert!(b > 3600, "{a} and {b}");
+    let [a, b] = ["a", "b"].map(|name| world.verifiers[name].started);
+    assert!(b > 9 * a && b > 400, "{a} and {b}");
 }
 
 #[test]

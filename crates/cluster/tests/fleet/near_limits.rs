@@ -13,7 +13,7 @@ const EXPECTED: &str = r#""seq": 1,
         {"kind": "black_hole", "match": {"src": "10.9.0.0/16", "dport": [1400, 2001]}}],"#;
 
 fn start_verifiers(world: &mut World, work_limit: u64) {
-    world.work_limit = work_limit;
+    (world.engine.work_limit, world.engine.search_limit) = (work_limit, work_limit);
     THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
 }
 

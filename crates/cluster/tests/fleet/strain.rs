@@ -11,7 +11,7 @@ use crate::world::{TICK_US, World};
 use crate::{THREE, start};
 
 #[test]
-fn replicas_that_are_short_of_cores_seldom_go_back() {
+fn replicas_that_are_short_of_cores_seldom_judge_a_step_twice() {
     let (mut world, mut ring) = start(20, &THREE[..2], Some(1));
     for tick in 0..600 {
         (0..100).for_each(|_| world.submit(ring.change()));
@@ -22,9 +22,9 @@ fn replicas_that_are_short_of_cores_seldom_go_back() {
     }
     world.verifiers.values_mut().for_each(|verifier| verifier.paused = false);
     ring.check(&mut world);
-    let gone_back: u64 = world.verifiers.values().map(|verifier| verifier.gone_back).sum();
-    // An eighth of the steps, 2,000 a second, and what can be saved and owed. Unrationed, 45,000.
-    assert!((1000..25_000).contains(&gone_back), "{gone_back}");
+    let judged = Vec::from_iter(world.verifiers.values().flat_map(|it| &it.judged));
+    let distinct = std::collections::BTreeSet::from_iter(&judged).len();
+    assert!(distinct > 1000 && judged.len() < distinct * 9 / 8, "{} of {distinct}", judged.len());
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn loads_after(world: &mut World, ring: &mut Ring, prefixes: Range<usize>) -> Ve
 #[test]
 fn shards_follow_a_load_that_shifts_and_keep_their_number() {
     let (mut world, mut ring) = start(22, &THREE, Some(4));
-    world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.005);
+    world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.0025);
     for prefixes in [1..15, 45..59] {
         let loads = loads_after(&mut world, &mut ring, prefixes);
         // One shard had all of 1.5 cores.
@@ -121,7 +121,7 @@ fn slower_verifiers_get_fewer_of_the_steps() {
     let slow: Vec<_> = world.leader.status().shards[0].replicas.clone();
     for (name, verifier) in &mut world.verifiers {
         let is_slow = slow.iter().any(|replica| replica.verifier == *name);
-        verifier.load_per_step = if is_slow { 0.009 } else { 0.003 };
+        verifier.load_per_step = if is_slow { 0.0045 } else { 0.0015 };
     }
     // Verifiers that share no shard are told apart only by how each cut turns out.
     (0..5).for_each(|_| _ = loads_after(&mut world, &mut ring, 1..60));

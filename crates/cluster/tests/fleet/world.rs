@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_cluster::message::*;
-use hopcheck_cluster::{Leader, LinkId, Output, Replica, Settings, ShardId, reads};
+use hopcheck_cluster::{Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
-use hopcheck_model::{Change, Name, Network};
+use hopcheck_model::{Change, Judgement, Name, Network, Position};
+use hopcheck_pool::Pool;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const TICK_US: u64 = 10_000;
+pub const REPLICAS: usize = 2;
 pub const HELD_CHANGES: usize = 50_000;
 pub const GATEWAY: LinkId = LinkId(0);
 
@@ -21,13 +23,17 @@ pub struct Verifier {
     pub paused: bool,
     /// The load that each of its replicas claims.
     pub load: f32,
-    /// What it adds to that for each step that the replica has judged since it last said.
+    /// What it adds to that for each step that the replica has applied since it last said.
     pub load_per_step: f32,
-    /// How many steps its replicas have been told to judge in full.
-    pub judged: usize,
-    judged_lately: BTreeMap<ShardId, usize>,
-    /// How many positions its replicas have been told to go back over.
-    pub gone_back: u64,
+    applied_lately: BTreeMap<ShardId, usize>,
+    /// How many steps its replicas have been fed.
+    pub applied: usize,
+    pub pool: Pool,
+    pub slices_a_tick: usize,
+    /// How many steps the pool has been given, those that it has judged, and what it found.
+    pub started: usize,
+    pub judged: Vec<Position>,
+    pub found: Vec<Judgement>,
     /// How busy it says that its machine is.
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
@@ -40,6 +46,8 @@ pub struct Verifier {
     link: LinkId,
     machine: Name,
     inbox: VecDeque<ToVerifier>,
+    /// What waits for the next tick, because its replica has no room.
+    stopped: Vec<ToVerifier>,
     outbox: VecDeque<FromVerifier>,
     replicas: BTreeMap<ShardId, (Assignment, Option<Replica>)>,
 }
@@ -59,10 +67,8 @@ pub struct World {
     pub is_crowded: bool,
     /// Those of them that go through the gate.
     pub gated: BTreeSet<Ticket>,
-    /// For the engines of verifiers that start from now on. With 0, every step that needs a look is
-    /// slow, however quick the engine is on a small network.
-    pub quick_visits: usize,
-    pub work_limit: u64,
+    /// For verifiers that start from now on.
+    pub engine: hopcheck_engine::Settings,
     /// How often a shard was asked about a slow gated step that others had overtaken there.
     pub overtaken: usize,
     /// How often a shard's backlog was read from the ledger.
@@ -104,7 +110,7 @@ impl World {
         let settings = Settings {
             term: 1,
             generation: 0,
-            replicas: 2,
+            replicas: REPLICAS,
             shards,
             held_changes: HELD_CHANGES,
             verifiers: Vec::new(),
@@ -122,8 +128,12 @@ impl World {
             barriers: Vec::new(),
             is_crowded: false,
             gated: BTreeSet::new(),
-            quick_visits: 0,
-            work_limit: hopcheck_engine::Settings::default().work_limit,
+            // Every step that needs a look is slow, however quick the engine is on a small network.
+            engine: hopcheck_engine::Settings {
+                quick_visits: 0,
+                search_limit: hopcheck_engine::Settings::default().work_limit,
+                ..Default::default()
+            },
             overtaken: 0,
             feeds_read: 0,
             stuck: None,
@@ -164,23 +174,23 @@ impl World {
             paused: false,
             load: 0.0,
             load_per_step: 0.0,
-            judged: 0,
-            judged_lately: BTreeMap::new(),
-            gone_back: 0,
+            applied_lately: BTreeMap::new(),
+            pool: Pool::inline(),
+            slices_a_tick: usize::MAX,
+            started: 0,
+            applied: 0,
+            judged: Vec::new(),
+            found: Vec::new(),
             busy: 0.0,
             is_slow: false,
             question_ticks: 0,
             ticks_at_question: 0,
-            settings: hopcheck_engine::Settings {
-                quick_visits: self.quick_visits,
-                work_limit: self.work_limit,
-                search_limit: self.work_limit,
-                ..Default::default()
-            },
+            settings: self.engine,
             started_us: self.now_us,
             link: GATEWAY,
             machine: machine.into(),
             inbox: VecDeque::new(),
+            stopped: Vec::new(),
             outbox: VecDeque::new(),
             replicas: BTreeMap::new(),
         };
@@ -431,19 +441,36 @@ impl Verifier {
             && let Some(message) = self.inbox.pop_front()
         {
             room -= usize::from(matches!(message, ToVerifier::Replica(..)));
+            let jobs = self.pool.jobs();
             self.handle(message, ledger);
+            self.started += self.pool.jobs().saturating_sub(jobs);
+        }
+        self.inbox =
+            std::mem::take(&mut self.stopped).into_iter().chain(self.inbox.drain(..)).collect();
+        match self.slices_a_tick {
+            usize::MAX => self.pool.drain(),
+            slices => _ = (0..slices).all(|_| self.pool.run_slice()),
         }
         let report = self.report(now_us);
         self.outbox.push_back(FromVerifier::Report(report));
         for (&shard, (assignment, replica)) in &mut self.replicas {
             let mut send = |message| self.outbox.push_back(FromVerifier::Replica(shard, message));
+            if let Some(replica) = replica {
+                replica.poll_pool(|message| {
+                    if let FromReplica::Judged(Judged { through, exceptions, .. }) = &message {
+                        self.judged.push(*through);
+                        self.found.extend(exceptions.iter().map(|it| it.1.clone()));
+                    }
+                    send(message);
+                });
+            }
             match replica {
                 Some(replica) if now_us.is_multiple_of(500_000) => {
-                    let judged = self.judged_lately.remove(&shard).unwrap_or(0);
-                    send(replica.usage(self.load + self.load_per_step * judged as f32, 0.5));
+                    let applied = self.applied_lately.remove(&shard).unwrap_or(0);
+                    send(replica.usage(self.load + self.load_per_step * applied as f32, 0.5));
                 }
                 None if rng.random_bool(0.05) => {
-                    *replica = build(ledger, *assignment, self.settings);
+                    *replica = build(ledger, *assignment, self.settings, &self.pool);
                     replica.iter_mut().for_each(|replica| send(replica.follow()));
                 }
                 _ => {}
@@ -472,23 +499,26 @@ impl Verifier {
         };
         let Some((assignment, Some(replica))) = self.replicas.get_mut(&shard) else { return };
         let mut send = |message| self.outbox.push_back(FromVerifier::Replica(shard, message));
+        let is_own = |it: &ToVerifier| matches!(it, ToVerifier::Replica(own, _) if *own == shard);
         match message {
+            ToReplica::News(news) => replica.handle_news(news),
+            _ if self.stopped.iter().any(is_own) => {
+                self.stopped.push(ToVerifier::Replica(shard, message));
+            }
             ToReplica::Feed(feed) => {
-                let judged = if feed.share == Share::All { steps_in(&feed.steps) } else { 0 };
-                self.judged += judged;
-                *self.judged_lately.entry(shard).or_default() += judged;
-                replica.handle_feed(&feed, send);
+                *self.applied_lately.entry(shard).or_default() += steps_in(&feed.steps);
+                self.applied += steps_in(&feed.steps);
+                replica.handle_feed(&feed).into_iter().for_each(send);
+                if replica.is_within(&feed) {
+                    self.stopped.push(ToVerifier::Replica(shard, ToReplica::Feed(feed)));
+                }
             }
             ToReplica::Ask { id, at, question } => send(replica.handle_question(id, at, &question)),
-            ToReplica::GoBack(positions) => {
-                self.gone_back += replica.through().0.saturating_sub(positions[0].0);
-                replica.go_back(&positions, send);
-            }
             ToReplica::Behind(_) => {
                 let need = Need::Steps(*assignment, replica.through(), Default::default());
                 let take = |supply| {
                     if let Supply::Feed(feed) = supply {
-                        replica.handle_feed(&feed, drop);
+                        replica.handle_feed(&feed);
                     }
                     true
                 };
@@ -507,6 +537,7 @@ fn build(
     ledger: &Ledger,
     assignment: Assignment,
     settings: hopcheck_engine::Settings,
+    pool: &Pool,
 ) -> Option<Replica> {
     let mut started = None;
     let take = |supply| {
@@ -525,5 +556,6 @@ fn build(
     reads::supply(ledger, Need::Tables(assignment), take).ok()?;
     let (mut engine, position) = started?;
     engine.finish_load();
-    Some(Replica::new(engine, position, Default::default))
+    let host = Host { pool: pool.clone(), clock: Default::default, wake: Arc::new(|| ()) };
+    Some(Replica::new(engine, position, host))
 }

@@ -8,15 +8,17 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_cluster::message::{Assignment, Need, Response, SUPPLY_SERVICE, Supply};
-use hopcheck_cluster::{Lack, Replica};
+use hopcheck_cluster::{Host, Lack, Replica};
 use hopcheck_engine::Engine;
 use hopcheck_faults::sweep::{Supplier, Sweep, Unsupplied};
 use hopcheck_ledger::{Rules, Setup};
 use hopcheck_model::{Network, Step};
 use hopcheck_model::{Position, Targets};
 use hopcheck_net::{Link, Node, Transport};
+use hopcheck_pool::Pool;
 use hopcheck_uplink::Directory;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 /// A log node that is working says so several times in this long.
@@ -40,16 +42,25 @@ pub struct Fetcher {
     /// The network of the last replica built, while any replica still has it.
     network: Arc<Mutex<Weak<Network>>>,
     dropped: Arc<AtomicBool>,
+    pool: Pool,
+    /// Rung when the pool has something for a replica that this one has built.
+    bell: Arc<Notify>,
 }
 
 impl Fetcher {
-    pub fn new(transport: Transport, directory: Directory) -> Self {
-        Self { transport, directory, network: Arc::default(), dropped: Arc::default() }
+    pub fn new(transport: Transport, directory: Directory, pool: Pool) -> Self {
+        let (network, dropped, bell) = Default::default();
+        Self { transport, directory, network, dropped, pool, bell }
     }
 
     /// One whose calls return `None` once the flag is set.
     pub fn until(self, dropped: Arc<AtomicBool>) -> Self {
-        Self { dropped, ..self }
+        Self { dropped, bell: Arc::default(), ..self }
+    }
+
+    /// Returns once the pool has something for the replica.
+    pub async fn await_pool(&self) {
+        self.bell.notified().await;
     }
 
     pub async fn build(&self, assignment: Assignment) -> Option<Replica> {
@@ -233,7 +244,14 @@ impl Fetcher {
             // Verdicts wait for this, and another node can go on from where it stops.
             let next = self.directory.while_heard(node, self.next(&mut link)).await;
             match next.context(CUT_OFF)?? {
-                Supply::Feed(feed) => replica.handle_feed(&feed, drop),
+                Supply::Feed(feed) => {
+                    replica.handle_feed(&feed);
+                    while replica.is_within(&feed) && replica.lack().is_none() {
+                        self.await_pool().await;
+                        replica.poll_pool(drop);
+                        replica.handle_feed(&feed);
+                    }
+                }
                 Supply::Gone => return Ok(CaughtUp::TooFarBehind),
                 Supply::Done => break,
                 _ => bail!("tables came in place of steps"),
@@ -293,7 +311,9 @@ impl Fetcher {
         if !intents.is_empty() {
             engine.apply(&Step { intents: Some(intents), ..Step::default() });
         }
-        Ok(Replica::new(engine, position, super::metrics::uptime))
+        let (pool, bell) = (self.pool.clone(), self.bell.clone());
+        let wake = Arc::new(move || bell.notify_one());
+        Ok(Replica::new(engine, position, Host { pool, clock: super::metrics::uptime, wake }))
     }
 
     /// Lets this verifier's replicas hold one copy of a network between them.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopcheck_cluster::message::{Feed, FromReplica, Share, ToReplica};
+use hopcheck_cluster::message::{Feed, FeedMode, FromReplica, News, ToReplica};
 use hopcheck_cluster::{Replica, Slice};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
@@ -36,8 +36,8 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn note_feed(&mut self, feed: &Feed) {
-        match feed.share {
-            Share::All => self.judged = Some(Instant::now()),
+        match feed.mode {
+            FeedMode::Judge => self.judged = Some(Instant::now()),
             _ if feed.steps.is_empty() => {}
             _ => self.shared = Some(Instant::now()),
         }
@@ -119,8 +119,9 @@ impl Stint {
 /// A question can wait for a replica that has a partner, since the leader then asks that one.
 fn is_urgent(order: &Order, is_alone: bool) -> bool {
     match order {
-        Order::Message(ToReplica::Feed(feed)) => feed.share == Share::All,
+        Order::Message(ToReplica::Feed(feed)) => feed.mode == FeedMode::Judge,
         Order::Message(ToReplica::Ask { .. }) => is_alone,
+        Order::Message(ToReplica::News(news)) => matches!(news, News::Start(_)),
         _ => true,
     }
 }

@@ -1,8 +1,8 @@
 //! A replica's way to the leader.
 //!
 //! Nothing is dropped while the link lasts. After a lost answer the replica would have to follow
-//! afresh, be sent the feeds that it already has, and go back for each of them in turn. The link's
-//! queue is full only under overload, which that would make far worse.
+//! afresh, and be sent feeds that it already has. The link's queue is full only under overload, which that
+//! would make worse.
 
 use std::collections::VecDeque;
 

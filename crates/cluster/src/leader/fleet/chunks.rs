@@ -1,17 +1,15 @@
-//! A shard's recent steps, encoded, in the pieces that are dealt to its replicas.
+//! A shard's recent steps, encoded, in the pieces that are sent to its replicas.
 //!
 //! A shard that falls behind keeps only the bounds of its older chunks. Their steps are read from
 //! the ledger again as its replicas come to them.
 
 use std::collections::VecDeque;
-use std::ops::{Index, IndexMut};
+use std::ops::Index;
 
 use bytes::Bytes;
 use hopcheck_model::Position;
 
-use super::cursor::CursorId;
-
-/// Small, so that a burst on one shard is shared out evenly.
+/// Small, since a replica answers a chunk as a whole.
 const MOST_STEPS: usize = 64;
 /// How much is kept in memory, whether it is owed or only for replicas that lag.
 const KEPT_BYTES: usize = 8 << 20;
@@ -27,13 +25,6 @@ pub struct Chunk {
     pub through: Position,
     steps: Bytes,
     bytes: usize,
-    pub count: usize,
-    /// How many steps the shard's earlier chunks had.
-    earlier: usize,
-    /// The replica that has been told, or will be, to judge all of it.
-    pub judge: Option<CursorId>,
-    /// Whether another has been told to judge what is quick.
-    pub is_hedged: bool,
 }
 
 #[derive(Default)]
@@ -81,11 +72,8 @@ impl Chunks {
             through,
             steps: Bytes::copy_from_slice(&self.open),
             bytes: self.open.len(),
-            earlier: self.sealed.back().map_or(0, |last| last.earlier + last.count),
-            count: std::mem::take(&mut self.open_count),
-            judge: None,
-            is_hedged: false,
         });
+        self.open_count = 0;
         self.open.clear();
         self.open.shrink_to(KEPT_BYTES / 8);
     }
@@ -154,12 +142,6 @@ impl Chunks {
         }
     }
 
-    /// How many steps a replica that has been sent those through `sent` has had since a chunk began.
-    pub fn steps_since(&self, index: usize, sent: Position) -> usize {
-        let last = self.first_after(sent).checked_sub(1).filter(|&last| last >= index);
-        last.map_or(0, |last| self[last].earlier + self[last].count - self[index].earlier)
-    }
-
     pub fn get(&self, index: usize) -> Option<&Chunk> {
         self.sealed.get(index)
     }
@@ -170,11 +152,5 @@ impl Index<usize> for Chunks {
 
     fn index(&self, index: usize) -> &Chunk {
         &self.sealed[index]
-    }
-}
-
-impl IndexMut<usize> for Chunks {
-    fn index_mut(&mut self, index: usize) -> &mut Chunk {
-        &mut self.sealed[index]
     }
 }

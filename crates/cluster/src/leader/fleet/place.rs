@@ -83,7 +83,7 @@ impl Fleet {
     /// Whether the shard has all the replicas that it can have, at work, and no others.
     pub(super) fn is_settled(&self, shard: &Shard) -> bool {
         let mut present = shard.replicas.iter().filter(|it| !self.is_lost(&it.verifier));
-        self.can_do_with(shard, self.copies(shard).min(self.usable().count()))
+        self.can_do_with(shard, self.replicas.min(self.usable().count()))
             && present.all(|replica| self.is_keeper(replica))
     }
 
@@ -97,11 +97,6 @@ impl Fleet {
         self.replicas > 1
             && (self.usable().count() > 1 || self.awaits_a_verifier())
             && !self.shards.iter().filter(|shard| shard.duty == Duty::Serving).all(has_two)
-    }
-
-    /// How many replicas the shard is to have.
-    fn copies(&self, shard: &Shard) -> usize {
-        (self.replicas + shard.extra).min(self.usable().count()).max(self.replicas)
     }
 
     /// Whether the shard has this many replicas to keep, one of them caught up.
@@ -166,7 +161,7 @@ impl Fleet {
 
     fn drop_spares(&mut self, index: usize) {
         let shard = &self.shards[index];
-        let copies = self.copies(shard);
+        let copies = self.replicas;
         if shard.replicas.len() <= copies || !self.can_do_with(shard, copies) {
             return;
         }
@@ -181,8 +176,8 @@ impl Fleet {
     }
 
     fn replenish(&mut self, index: usize) {
-        let copies = self.copies(&self.shards[index]);
-        while self.shards[index].replicas.iter().filter(|it| self.stays(it)).count() < copies {
+        while self.shards[index].replicas.iter().filter(|it| self.stays(it)).count() < self.replicas
+        {
             let burdens = self.burdens();
             let shard = &self.shards[index];
             let taken = self.machines(shard, None);

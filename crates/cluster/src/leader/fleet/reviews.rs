@@ -148,12 +148,12 @@ impl Fleet {
         // Long reviews keep to one replica. If they took turns, each would be catching up on one
         // while the other did the next.
         let is_reviewer = |place: usize| place == index % replicas.len();
-        let debt_us = |place: usize| {
+        let delay_us = |place: usize| {
             let cursor = replicas[place].cursor.as_ref().filter(|_| is_brief);
-            cursor.map(|it| it.debt_us(self.now_us))
+            cursor.map(|it| it.delay_us(self.now_us))
         };
         let is_well = |place: usize| replicas[place].cursor.as_ref().is_some_and(|it| it.is_well);
-        chosen.sort_by_key(|&place| (debt_us(place), !is_well(place), !is_reviewer(place)));
+        chosen.sort_by_key(|&place| (delay_us(place), !is_well(place), !is_reviewer(place)));
         chosen.truncate(wanted);
         let shard = &mut self.shards[index];
         for &place in &chosen {

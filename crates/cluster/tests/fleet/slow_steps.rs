@@ -1,0 +1,196 @@
+//! A step that the proof doesn't clear is judged off the line, once, and holds up no other.
+
+use hopcheck_cluster::message::Status;
+use hopcheck_engine::Settings;
+use hopcheck_model::{Change, Kind, Op, Position, Reason, Seq, SwitchId};
+use rand::Rng;
+
+use crate::gate_queue::route;
+use crate::ring::Ring;
+use crate::upset;
+use crate::world::{TICK_US, World};
+
+fn start(seed: u64, verifiers: usize, shards: usize, engine: Settings) -> (World, Ring) {
+    let ring = Ring::new(seed);
+    let mut world = World::new(seed, ring.network.clone(), Some(shards));
+    world.engine = engine;
+    ["a", "b", "c", "d"][..verifiers].iter().for_each(|name| world.start_verifier(name, name));
+    world.load(&ring.base);
+    world.run_until("it is redundant", |it| it.leader.status().redundant);
+    (world, ring)
+}
+
+fn set_pools(world: &mut World, slices: usize) {
+    world.verifiers.values_mut().for_each(|it| it.slices_a_tick = slices);
+}
+
+/// s2 turns the packets for one of s3's prefixes back.
+fn looping(seq: u64) -> Change {
+    route(2, seq, &format!("10.0.{}.0/24", 4 * seq - 1), "left")
+}
+
+fn started(world: &World) -> usize {
+    world.verifiers.values().map(|it| it.started).sum()
+}
+
+fn judge(world: &World) -> String {
+    world.verifiers.iter().find(|it| it.1.pool.jobs() > 0).unwrap().0.to_string()
+}
+
+#[test]
+fn later_steps_are_answered_while_one_is_open() {
+    let (mut world, mut ring) = start(1, 2, 1, Settings::default());
+    set_pools(&mut world, 0);
+    world.submit(looping(1));
+    (1..=500).for_each(|seq| world.submit(route(1, seq, "10.0.8.0/24", "right")));
+    world.run_until("the others are answered", |it| it.sent[1..].iter().all(|it| it.1.len() == 1));
+    assert!(world.sent[0].1.is_empty());
+    set_pools(&mut world, usize::MAX);
+    ring.check(&mut world);
+}
+
+#[test]
+fn replicas_share_the_slow_steps_and_judge_each_once() {
+    let (mut world, mut ring) =
+        start(2, 2, 1, Settings { work_in_order: 0, ..Settings::default() });
+    set_pools(&mut world, 4);
+    for _ in 0..100 {
+        (0..5).for_each(|_| world.submit(ring.change()));
+        world.tick();
+    }
+    ring.check(&mut world);
+    let [a, b] = ["a", "b"].map(|name| world.verifiers[name].started);
+    // Now and then a message is a tick late, which is more than a standby waits.
+    assert!((500..525).contains(&(a + b)) && a.min(b) > 150, "{a} and {b}");
+}
+
+#[test]
+fn a_standby_takes_over_within_100_ms_whatever_becomes_of_the_judge() {
+    let upsets: [fn(&mut World, &str); 4] = [
+        |_, _| {},
+        |world, name| world.kill_verifier(name),
+        |world, name| world.start_verifier(name, name),
+        |world, _| world.replace_leader(),
+    ];
+    for (seed, upset) in (10..).zip(upsets) {
+        let (mut world, mut ring) = start(seed, 2, 1, Settings::default());
+        set_pools(&mut world, 0);
+        (1..=12).for_each(|seq| world.submit(looping(seq)));
+        world.run_until("all are started", |it| started(it) >= 12);
+        let judge = judge(&world);
+        set_pools(&mut world, usize::MAX);
+        world.verifiers.get_mut(&*judge).unwrap().paused = true;
+        upset(&mut world, &judge);
+        world.ticks((100_000 / TICK_US) as _);
+        assert!(world.is_answered(), "seed {seed}");
+        ring.check(&mut world);
+    }
+}
+
+#[test]
+fn an_idle_standby_starts_an_overdue_step_and_its_answer_cancels_the_judge() {
+    let (mut world, mut ring) = start(3, 2, 1, Settings::default());
+    set_pools(&mut world, 0);
+    world.submit(looping(1));
+    world.ticks(40);
+    assert_eq!(started(&world), 1);
+    let judge = judge(&world);
+    set_pools(&mut world, usize::MAX);
+    world.verifiers.get_mut(&*judge).unwrap().slices_a_tick = 0;
+    world.log_is_stalled = true;
+    world.run_until("it is cancelled", |it| it.verifiers[&*judge].pool.jobs() == 0);
+    // The judge has the answer now, though it never worked it out.
+    world.kill_verifier(if judge == "a" { "b" } else { "a" });
+    world.replace_leader_after(0);
+    world.log_is_stalled = false;
+    ring.check(&mut world);
+}
+
+/// Each half of the prefixes has its own two verifiers. Returns those of the upper half.
+fn two_apart(status: &Status) -> Vec<String> {
+    let hosts = |shard: usize| status.shards[shard].replicas.iter().map(|it| it.verifier.clone());
+    assert!(hosts(0).all(|lower| hosts(1).all(|upper| upper != lower)));
+    hosts(1).collect()
+}
+
+#[test]
+fn a_kind_that_one_shard_has_shown_is_sought_in_no_other() {
+    let (mut world, mut ring) = start(4, 4, 2, Settings::default());
+    let upper = two_apart(&world.leader.status());
+    upper.iter().for_each(|it| world.verifiers.get_mut(&**it).unwrap().slices_a_tick = 0);
+    let down = Op::SetPort { port: "left".into(), up: false };
+    world.submit(Change::new(SwitchId(2), Seq(1), vec![down]));
+    world.ticks(20);
+    set_pools(&mut world, usize::MAX);
+    let verdict = world.verdict(0);
+    assert_eq!(verdict.kinds(), [Kind::BlackHole]);
+    let answers = Vec::from_iter(upper.iter().flat_map(|it| &world.verifiers[&**it].found));
+    let [answer] = answers[..] else { panic!("{answers:?}") };
+    let lower = world.verifiers.iter().filter(|it| !upper.contains(&it.0.to_string()));
+    let shown = lower.flat_map(|it| &it.1.found).next().unwrap();
+    assert!(answer.violations == shown.violations && answer.was_near_a_limit);
+    ring.check(&mut world);
+}
+
+#[test]
+fn a_verdict_that_is_stored_first_waits_for_no_earlier_one_and_outlasts_its_leader() {
+    let scant = Settings { step_work: 1, ..Settings::default() };
+    let (mut world, _) = start(5, 4, 2, scant);
+    let upper = two_apart(&world.leader.status());
+    upper.iter().for_each(|it| world.verifiers.get_mut(&**it).unwrap().slices_a_tick = 0);
+    world.submit(route(1, 1, "10.0.62.0/24", "left"));
+    world.submit(looping(1));
+    assert_eq!(world.verdict(1).unknown_reason(), Some(Reason::TooComplex));
+    assert!(world.sent[0].1.is_empty() && world.ledger.head().stored == Position(0));
+    assert!(world.ledger.verdict(Position(2)).unwrap().is_some());
+
+    world.engine = Settings::default();
+    world.replace_leader_after(0);
+    ["a", "b", "c", "d"].iter().for_each(|name| world.start_verifier(name, name));
+    world.submit(looping(1));
+    assert_eq!(world.verdict(2), world.verdict(1));
+    assert!(world.verdict(0).kinds().contains(&Kind::Loop));
+    world.run_until("all is stored", |it| it.ledger.head().stored == Position(2));
+    let doubts = world.ledger.verdicts(Position(0)).map(|it| it.unwrap().1.doubt);
+    assert_eq!(Vec::from_iter(doubts), [None, Some(Reason::TooComplex)]);
+}
+
+#[test]
+fn the_feed_slows_once_snapshots_hold_all_that_they_may() {
+    let tight = Settings { work_in_order: 0, snapshot_bytes: 1 << 20, ..Settings::default() };
+    let (mut world, mut ring) = start(6, 2, 1, tight);
+    set_pools(&mut world, 0);
+    (0..2000).for_each(|_| world.submit(ring.change()));
+    world.ticks(200);
+    let status = world.leader.status();
+    assert!(status.shards[0].replicas.iter().all(|it| it.lag > Some(1500)), "{status:#?}");
+    set_pools(&mut world, usize::MAX);
+    ring.check(&mut world);
+}
+
+#[test]
+fn deaths_among_open_steps_change_no_verdict() {
+    let (mut died_at_work, mut spared) = (0, 0);
+    for seed in 0..16 {
+        let snapshot_bytes = [1 << 20, 1 << 30][seed as usize % 2];
+        let (mut world, mut ring) =
+            start(seed, 3, 3, Settings { snapshot_bytes, ..Settings::tiny() });
+        for tick in 0..600 {
+            (0..world.rng.random_range(0..4)).for_each(|_| world.submit(ring.change_among(64)));
+            for verifier in world.verifiers.values_mut().filter(|_| tick % 10 == 0) {
+                verifier.slices_a_tick = [0, 20, 2000][world.rng.random_range(0..3)];
+                spared += verifier.found.drain(..).filter(|it| it.was_near_a_limit).count();
+            }
+            if world.rng.random_bool(0.02) {
+                died_at_work += usize::from(world.verifiers.values().any(|it| it.pool.jobs() > 0));
+                upset(&mut world);
+            }
+            world.tick();
+        }
+        set_pools(&mut world, usize::MAX);
+        world.start_verifier("a", "a");
+        println!("seed {seed}");
+        ring.check(&mut world);
+    }
+    assert!(died_at_work >= 50 && spared >= 50, "{died_at_work} {spared}");
+}
