@@ -100,7 +100,7 @@ impl Inquest {
 
     /// Likewise for one of its own, which takes the place of an expected one.
     #[must_use]
-    pub(crate) fn record(&self, witness: Violation, is_unexpected: bool) -> Option<Part> {
+    pub fn record(&self, witness: Violation, is_unexpected: bool) -> Option<Part> {
         let (findings, kind) = (&mut *self.findings(), witness.kind);
         let own = &mut findings.witnesses[kind as usize];
         if own.is_none() || is_unexpected && !findings.is_unexpected {

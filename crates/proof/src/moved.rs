@@ -61,7 +61,7 @@ impl Moved<'_> {
         };
         let counts = |met: &Cube, mark @ Mark { switch, flaws, length }: Mark| {
             (is_near(switch) || flaws.contains(Flaws::UNBOUNDED))
-                && mark.is_within_reach(tables)
+                && marks.loud.is_within_reach(tables, &mark)
                 && (flaws != Flaws::LEAK || acls.fence.overlaps(met))
                 && (!flaws.contains(Flaws::QUIET) || flows.may_deliver(met))
                 && (tables.switch(switch).is_touched || !is_hidden(switch, length))

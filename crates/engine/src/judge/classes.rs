@@ -17,11 +17,18 @@ use crate::walk::{Class, Comparison, Finding, HALVING_FACTOR, Tracer, Walker};
 /// Classes in one step whose pieces together take more than the work limit.
 const MOST_OVERSIZED: usize = 4;
 
-/// How many classes are suspected, counted no further than about `most`.
-pub(super) fn count(plane: &Plane, most: usize) -> usize {
-    let layers = &plane.tables.layers;
-    let inside = |it: &Area| layers.count_inside(it.dest, layers.over(it.dest), most);
-    areas(plane).map(|area| 1 + inside(&area)).sum()
+/// A walk takes up to 10 µs for each. With 6,000 switches, that allows 40 classes.
+const MOST_VISITS: usize = 250_000;
+
+/// The suspected classes times the switches, unless they are too many to walk.
+pub(super) fn visits(plane: &Plane) -> Option<u64> {
+    let (layers, switches) = (&plane.tables.layers, plane.network().switch_slots().max(1));
+    let most = MOST_VISITS / switches;
+    let add = |count: usize, area: Area| {
+        let inside = layers.count_inside(area.dest, layers.over(area.dest), most);
+        Some(count + 1 + inside).filter(|&it| it <= most)
+    };
+    areas(plane).try_fold(0, add).map(|classes| (classes * switches) as u64)
 }
 
 fn areas(plane: &Plane) -> impl Iterator<Item = Area> {

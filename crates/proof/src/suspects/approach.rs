@@ -7,6 +7,9 @@ use hopcheck_tables::{Cube, PortId, Probe, Shelf, Side, Switch};
 use super::Sifter;
 use super::rewritten::outermost;
 
+/// So many longer routes count as one link towards the limit.
+const ROUTES_PER_LINK: usize = 8;
+
 /// A path is the same on both sides up to the first switch that has changed.
 #[derive(Default)]
 pub(super) struct Approach {
@@ -43,7 +46,11 @@ impl Sifter<'_> {
                     open.push(peer);
                 } else if has_inner {
                     let actions = switch.actions.iter().filter(|it| it.1.ports.has(port));
-                    let routes = actions.flat_map(|it| tables.layers_with(peer, it.0));
+                    let actions = Vec::from_iter(actions);
+                    links +=
+                        actions.iter().map(|it| it.1.user_bound()).sum::<usize>() / ROUTES_PER_LINK;
+                    (links <= self.proof.limits.approach).then_some(())?;
+                    let routes = actions.iter().flat_map(|it| tables.layers_with(peer, it.0));
                     let dests =
                         routes.map(|it| tables.layers[it].dest).filter(|&it| dest.contains(it));
                     parts.extend(dests.filter_map(|it| cube.and(&it.into())));

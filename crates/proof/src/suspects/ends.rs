@@ -85,10 +85,11 @@ impl Sifter<'_> {
         let strands = |action| live(action).iter().any(|it| it.len() == 1);
         let edits = tables.delta.routes.iter().filter(|it| it.switch == id);
         let mut written = edits.flat_map(|it| Side::BOTH.map(|side| is_routed(side, it.layer)));
-        let is_replugged = switch.is_rewired() || !tables.delta.groups_of(id).is_empty();
-        let mut actions = switch.actions.iter().map(|it| it.0);
+        let is_altered = |it| strands(it) && (is_refiltered || live(it)[0] != live(it)[1]);
         written.any(|it| it.is_some_and(strands))
-            || (is_refiltered || is_replugged)
-                && actions.any(|it| strands(it) && (is_refiltered || live(it)[0] != live(it)[1]))
+            || match is_refiltered || switch.is_rewired() {
+                true => switch.actions.iter().any(|it| is_altered(it.0)),
+                false => tables.delta.groups_of(id).iter().any(|it| is_altered(it.action)),
+            }
     }
 }

@@ -1,0 +1,54 @@
+//! Spares a step the suspects of a large outage, which has a mark for each route that it breaks.
+//!
+//! One witness settles black holes, and a few marks are enough to find one. A header with a loop or an
+//! inconsistency meets a mark that is no plain loss, so only the headers of those are sifted after that.
+
+use hopcheck_core::{Kinds, Suspect};
+use hopcheck_tables::Cube;
+
+use super::rewritten::{Among, outermost};
+use super::{Effect, Sifter, Suspects};
+use crate::index::Effort;
+use crate::marks::NEWEST_LOSSES;
+
+/// What may be spent on finding older losses under one touch, and on sifting one sample.
+const SAMPLING_WORK: usize = 400;
+
+impl Sifter<'_> {
+    /// A few suspects that are likely to have a black hole, with those of the step's own marks first.
+    pub fn sample_of_losses(mut self) -> Vec<Suspect> {
+        let (marks, touches) = (&self.proof.marks, &self.proof.touches);
+        let mut cubes = marks.newest_losses.to_vec();
+        for part in touches.cubes().flat_map(|&it| self.parts(it)).take(NEWEST_LOSSES) {
+            let mut older = Vec::new();
+            marks.loud.near(&part, true, &Effort::new(SAMPLING_WORK), |_, cube, mark| {
+                let counts =
+                    mark.is_a_plain_loss() && marks.loud.is_within_reach(self.tables, mark);
+                older.extend(cube.and(&part).filter(|_| counts));
+            });
+            cubes.extend(older.first().into_iter().chain(older.last()));
+        }
+        cubes.dedup();
+        for cube in cubes {
+            self.effort = Effort::new(SAMPLING_WORK);
+            self.sift(&cube, Effect::Any, Among::All);
+        }
+        self.suspects.retain(|it| it.kinds.contains(Kinds::BLACK_HOLE));
+        self.suspects
+    }
+
+    /// The step's suspects, less some that can only have black holes.
+    pub fn of_step_past_losses(mut self, most: usize) -> Option<Suspects> {
+        // A rewritten packet may bring a loss's flaw back to other headers, among others.
+        self.minds_losses = !self.proof.marks.rewrites.is_empty();
+        Some(Suspects { is_idle: false, ..self.of_step(most)? })
+    }
+
+    /// The parts of a touch that meet a mark which is no plain loss.
+    pub(super) fn beyond_losses(&self, touch: &Cube) -> Vec<Cube> {
+        let mut met = Vec::new();
+        self.marks_of_sorts(touch, self.minds_quiet_marks(touch), false, &mut met);
+        let others = met.iter().filter(|it| !it.mark.is_a_plain_loss());
+        outermost(others.map(|it| it.cube).collect())
+    }
+}
