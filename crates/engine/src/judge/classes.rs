@@ -24,6 +24,8 @@ const MOST_VISITS: usize = 250_000;
 pub(super) fn visits(plane: &Plane) -> Option<u64> {
     let (layers, switches) = (&plane.tables.layers, plane.network().switch_slots().max(1));
     let most = MOST_VISITS / switches;
+    let (mut dests, mut suspects) = (foldhash::HashSet::default(), plane.suspects().all.iter());
+    suspects.all(|it| !dests.insert(it.cube.dest()) || dests.len() <= most).then_some(())?;
     let add = |count: usize, area: Area| {
         let inside = layers.count_inside(area.dest, layers.over(area.dest), most);
         Some(count + 1 + inside).filter(|&it| it <= most)

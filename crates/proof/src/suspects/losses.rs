@@ -44,11 +44,15 @@ impl Sifter<'_> {
         Some(Suspects { is_idle: false, ..self.of_step(most)? })
     }
 
-    /// The parts of a touch that meet a mark which is no plain loss.
+    /// The parts of a touch that meet a mark which is no plain loss. A step that only takes paths away
+    /// makes no inconsistency.
     pub(super) fn beyond_losses(&self, touch: &Cube) -> Vec<Cube> {
         let mut met = Vec::new();
         self.marks_of_sorts(touch, self.minds_quiet_marks(touch), false, &mut met);
-        let others = met.iter().filter(|it| !it.mark.is_a_plain_loss());
+        let others = met.iter().filter(|it| match self.proof.touches.only_narrows {
+            true => it.mark.flaws.kinds().contains(Kinds::LOOP),
+            false => !it.mark.is_a_plain_loss(),
+        });
         outermost(others.map(|it| it.cube).collect())
     }
 }
