@@ -1,12 +1,45 @@
 //! Tunes the allocator for processes whose queues swell and shrink with the load.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_long;
 
+use hopcheck_monitor::count_allocation;
 use libmimalloc_sys::{mi_option_set_default, mi_option_t, mi_option_use_numa_nodes};
+use mimalloc::MiMalloc;
 
 /// The bindings have no name for `mi_option_purge_delay`, which comes just before this one.
 const PURGE_DELAY: mi_option_t = mi_option_use_numa_nodes - 1;
 const KEPT_MS: c_long = 300_000;
+
+/// mimalloc, with a count for the node's metrics.
+pub struct CountingAllocator;
+
+#[expect(unsafe_code, reason = "an allocator can't be written without")]
+// SAFETY: each call is passed on as it is, and counting allocates nothing.
+unsafe impl GlobalAlloc for CountingAllocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_allocation();
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count_allocation();
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count_allocation();
+        unsafe { MiMalloc.realloc(block, layout, new_size) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}
 
 /// Keeps freed memory for minutes, where the default is a second. A virtual machine passes what it
 /// is given back on to its host, and a fresh huge page can then stop a thread for several

@@ -13,6 +13,7 @@ mod allocator;
 pub mod commands;
 pub mod output;
 
+pub use allocator::CountingAllocator;
 pub use output::Exit;
 
 use clap::error::ErrorKind;

@@ -1,11 +1,11 @@
 //! The `hopcheck` command.
 
-use hopcheck::{Cli, Exit};
+use hopcheck::{Cli, CountingAllocator, Exit};
 use std::io::Write;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 fn main() -> ExitCode {
     let exit = Cli::from_args().run().unwrap_or_else(|error| {

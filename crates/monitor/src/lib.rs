@@ -23,7 +23,9 @@ use tokio::task::JoinSet;
 
 pub use door::{Door, authenticate};
 pub use host::{HostNames, NEEDS_LOCAL_NAME};
-pub use process::{cpu_seconds, machine_memory_bytes, machine_ticks, memory_bytes};
+pub use process::{
+    count_allocation, cpu_seconds, machine_memory_bytes, machine_ticks, memory_bytes,
+};
 pub use readings::Readings;
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -76,6 +78,8 @@ async fn metrics<M: Monitored>(
     readings.gauge("ready", "Whether the node can do its job", node.obstacle().is_none());
     readings.gauge("memory_bytes", "The node's resident memory", memory_bytes());
     readings.counter("cpu_seconds", "The processor time that the node has used", cpu_seconds());
+    readings.counter("allocations", "Blocks of memory taken", process::allocations());
+    readings.counter("link_sent_bytes", "Bytes sent to other nodes", hopcheck_net::sent_bytes());
     node.measure(&mut readings).await;
     ([(header::CONTENT_TYPE, METRICS_TYPE)], readings.encode()).into_response()
 }

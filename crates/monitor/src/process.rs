@@ -1,5 +1,7 @@
 //! What this process uses of the machine.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -32,4 +34,21 @@ pub fn machine_memory_bytes() -> Option<u64> {
     let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
     let limits = limits.into_iter().filter_map(|path| read(path)?.trim().parse().ok());
     limits.chain([kib * 1024]).min()
+}
+
+static ALLOCATIONS: AtomicU64 = AtomicU64::new(0);
+
+/// For the process's allocator to call. Threads report in lots, so that they seldom share a write.
+#[inline]
+pub fn count_allocation() {
+    thread_local!(static UNREPORTED: Cell<u8> = const { Cell::new(0) });
+    let (unreported, is_whole_lot) = UNREPORTED.get().overflowing_add(1);
+    UNREPORTED.set(unreported);
+    if is_whole_lot {
+        ALLOCATIONS.fetch_add(1 << u8::BITS, Relaxed);
+    }
+}
+
+pub fn allocations() -> u64 {
+    ALLOCATIONS.load(Relaxed)
 }

@@ -24,7 +24,7 @@ pub use config::{
     Config, ConfigError, LogSettings, Node, Retention, Role, TimeSettings, check_name,
 };
 pub use identity::{Access, Identity};
-pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES};
+pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES, sent_bytes};
 pub use named_log::{HistoryId, NamedLog};
 pub use replace::replace_durably;
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
@@ -128,6 +129,13 @@ impl From<Bytes> for Frame {
     }
 }
 
+static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// What this process has written to all its links.
+pub fn sent_bytes() -> u64 {
+    SENT_BYTES.load(Relaxed)
+}
+
 /// The sending half of a link. `feed` gathers messages and `flush` writes them in one go.
 pub struct LinkSender {
     writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
@@ -164,6 +172,7 @@ impl LinkSender {
     /// Writes what has been fed. Drop the link if this is cancelled, as by a timeout.
     pub async fn flush(&mut self) -> Result<(), LinkError> {
         self.writer.write_all(&self.buffer).await?;
+        SENT_BYTES.fetch_add(self.buffer.len() as u64, Relaxed);
         self.buffer.clear();
         self.buffer.shrink_to(KEEP_BYTES);
         Ok(self.writer.flush().await?)

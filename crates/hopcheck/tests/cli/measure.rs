@@ -64,6 +64,22 @@ fn bench_checks_every_answer_through_the_loss_of_the_leader() {
 }
 
 #[test]
+fn bench_gives_each_roles_costs_and_the_waits_of_gated_changes_and_watchers_apart() {
+    let extras = "--roofline --watchers 3 --if-safe --gate-one-in 2 --recheck 0";
+    let lines = with_cluster(&format!("bench {SMALL} {extras}")).exits(0).json();
+    let count = |row: &str| part(&lines, "wave")[row]["count"].as_u64().unwrap();
+    assert!(count("gated") > 0 && count("not_gated") > 0);
+    assert_eq!(count("gated") + count("not_gated"), count("all"));
+    assert_eq!(count("watched"), 3 * count("all"));
+    assert!(part(&lines, "wave")["watched"]["max_ms"].is_number());
+    let roles = part(&lines, "roofline")["roles"].as_array().unwrap();
+    assert_eq!(roles.len(), 5);
+    for figure in ["floor_us", "cpu_us", "allocations", "link_bytes"] {
+        assert!(roles.iter().all(|role| role[figure].as_f64() > Some(0.0)), "{roles:?}");
+    }
+}
+
+#[test]
 fn the_demo_shows_each_kind_of_fault_and_cleans_up() {
     let lines = with_cluster("demo").exits(0).json();
     for kind in ["loop", "black_hole", "inconsistent"] {

@@ -59,6 +59,7 @@ pub struct Answer {
     pub answered_us: Option<u64>,
     /// Whether its report was too old for the past to be judged again.
     pub unchecked: bool,
+    pub is_gated: bool,
     /// Left out of plain safe ones, which are nearly all.
     pub verdict: Option<Box<Verdict>>,
     /// What the gate said before the change was sent again. Its position is the cut that it was
@@ -104,8 +105,18 @@ pub fn labels(events: &[Event], answers: &[Answer]) -> Vec<Label> {
 impl From<Verdict> for Answer {
     fn from(verdict: Verdict) -> Answer {
         let Verdict { result, position, acked_us, answered_us, unchecked, .. } = verdict;
+        let is_gated = verdict.recorded.is_some();
         let verdict = (result != Outcome::Safe).then(|| Box::new(verdict));
-        Answer { result, position, acked_us, answered_us, unchecked, verdict, turned_down: None }
+        Answer {
+            result,
+            position,
+            acked_us,
+            answered_us,
+            unchecked,
+            is_gated,
+            verdict,
+            turned_down: None,
+        }
     }
 }
 

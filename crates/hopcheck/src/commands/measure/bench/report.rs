@@ -51,6 +51,11 @@ pub struct WaveReport {
     pub broad: Waits,
     /// Until a change was durable, which is before it has a verdict.
     pub acknowledged: Waits,
+    /// The two parts of `all`, if some switches are gated.
+    pub gated: Waits,
+    pub not_gated: Waits,
+    /// Until a watcher had the verdict, for a sample of the changes.
+    pub watched: Waits,
     pub stalled: Waits,
     pub storms: BTreeMap<String, Waits>,
     pub incident: Waits,
@@ -83,6 +88,13 @@ impl WaveReport {
         }
         let of_storm =
             |storm| pairs().filter(|pair| pair.0.storm == Some(storm)).map(wait).collect();
+        let gated = pairs().filter(|(_, answer)| answer.is_gated);
+        let gated: foldhash::HashSet<_> = gated.map(|(event, _)| event.change.switch).collect();
+        let by_gating = |is_gated| {
+            let part =
+                usual().filter(|(event, _)| gated.contains(&event.change.switch) == is_gated);
+            part.take_while(|_| !gated.is_empty()).map(wait).collect()
+        };
         let answered = || answers.iter().filter_map(|answer| answer.answered_us);
         WaveReport {
             rate: scenario.rate,
@@ -93,6 +105,9 @@ impl WaveReport {
             acknowledged: usual()
                 .map(|(event, answer)| Wait::since(event, answer.acked_us))
                 .collect(),
+            gated: by_gating(true),
+            not_gated: by_gating(false),
+            watched: Waits::default(),
             stalled: pairs().filter(|pair| pair.0.stalled).map(wait).collect(),
             storms: scenario
                 .storms
@@ -130,8 +145,12 @@ impl Display for WaveReport {
         writeln!(f, "  {:<16}{}", "waits", Waits::HEADING)?;
         let rows =
             [("all", &self.all), ("broad", &self.broad), ("acknowledged", &self.acknowledged)];
-        let rows =
-            rows.into_iter().chain([("in a stall", &self.stalled), ("incident", &self.incident)]);
+        let parts =
+            [("gated", &self.gated), ("not gated", &self.not_gated), ("watched", &self.watched)];
+        let rows = rows
+            .into_iter()
+            .chain(parts)
+            .chain([("in a stall", &self.stalled), ("incident", &self.incident)]);
         let rows = rows.chain(self.storms.iter().map(|(name, waits)| (name.as_str(), waits)));
         let rows = rows.chain([("audits and diffs", &self.questions)]);
         for (name, waits) in rows.chain(self.dry_runs.iter().map(|waits| ("dry runs", waits))) {

@@ -21,6 +21,7 @@ const START_S: f64 = 3.0;
 const TURN: Duration = Duration::from_millis(100);
 /// Waits are back once the changes due in each such window have this p99.
 const WINDOW_US: u64 = 250_000;
+const WINDOWS_A_ROW: u64 = 8;
 const RECOVERED: Wait = Wait::from_us(100_000);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -160,6 +161,8 @@ pub struct Recovery {
     /// From its end until waits were back for good. `None` if they weren't by the end of the wave.
     pub recovered_after_s: Option<f64>,
     pub allowed_s: f64,
+    /// Of the changes due in each 250 ms from its end on.
+    pub p99_by_window_ms: Vec<Wait>,
 }
 
 impl Recovery {
@@ -170,14 +173,16 @@ impl Recovery {
         for (due_us, wait) in waits.filter(|it| it.0 >= end_us) {
             windows.entry((due_us - end_us) / WINDOW_US).or_default().push(wait);
         }
-        let is_back =
-            |waits: &Vec<Wait>| waits.iter().copied().collect::<Waits>().p99_ms <= RECOVERED;
+        let p99 = |waits: &Vec<Wait>| waits.iter().copied().collect::<Waits>().p99_ms;
+        let is_back = |waits| p99(waits) <= RECOVERED;
+        let all = 0..windows.keys().next_back().map_or(0, |last| last + 1);
         let back = windows.iter().rev().take_while(|it| is_back(it.1)).map(|it| *it.0).last();
         Recovery {
             from_s: span_s.start,
             until_s: span_s.end,
             recovered_after_s: back.map(|window| (window * WINDOW_US) as f64 / 1e6),
             allowed_s: allowance_s(span_s.end - span_s.start),
+            p99_by_window_ms: all.map(|it| windows.get(&it).map(p99).unwrap_or_default()).collect(),
         }
     }
 }
@@ -191,7 +196,13 @@ impl Display for Recovery {
                 write!(f, "back within 100 ms in {after_s:.2} s, of {allowed_s:.1} allowed")
             }
             None => write!(f, "never back within 100 ms"),
+        }?;
+        for (row, windows) in (0..).zip(self.p99_by_window_ms.chunks(WINDOWS_A_ROW as usize)) {
+            let after_s = row * WINDOWS_A_ROW * WINDOW_US / 1_000_000;
+            write!(f, "\n  {:<15}", format!("p99 from +{after_s} s"))?;
+            windows.iter().try_for_each(|p99| write!(f, " {p99:>9}"))?;
         }
+        Ok(())
     }
 }
 

@@ -28,7 +28,7 @@ impl Meter {
             name: "(the switches)".into(),
             role: "load".into(),
             pid: std::process::id(),
-            gid: None,
+            ..Process::default()
         };
         let all = nodes.iter().cloned().chain([own]);
         let processes = all.filter_map(|it| sample(it.pid).map(|(cpu_ms, _)| (it, cpu_ms)));
