@@ -6,6 +6,7 @@ mod codec;
 mod datagram;
 mod entries;
 mod heading;
+mod install;
 mod key;
 mod numbered;
 mod pieces;

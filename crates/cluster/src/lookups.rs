@@ -1,11 +1,11 @@
 //! Answers the gate's [`Lookup`]s from the ledger.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use hopcheck_gate::{LookedUp, Lookup};
 use hopcheck_ledger::{Error, Ledger, Query, Record};
-use hopcheck_model::{Inventory, Position, Scope, UnknownPorts, Verdict};
+use hopcheck_model::{Inventory, Position, Scope, Step, UnknownPorts, Verdict};
 
 use crate::undoings::{lines_ahead, undoings};
 
@@ -25,6 +25,9 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
         Lookup::Inverse { id, change, through } => {
             LookedUp::Inverse(id, crate::inverses::inverse(ledger, change, through)?)
         }
+        Lookup::Installs(inherited) => LookedUp::Installs(
+            inherited.rebuild(|positions, visit| visit_steps(ledger, positions, visit))?.into(),
+        ),
         Lookup::Shelved(keys) => LookedUp::Shelved(ledger.shelved(&keys)?),
         Lookup::Retries(retried) => LookedUp::Retries {
             verdicts: verdicts(ledger, &retried.turned_down)?,
@@ -32,6 +35,25 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
             ahead: lines_ahead(ledger, &retried)?,
         },
     })
+}
+
+/// Says whether they are all retained.
+fn visit_steps(
+    ledger: &Ledger,
+    positions: RangeInclusive<Position>,
+    visit: &mut dyn FnMut(Position, &Step),
+) -> Result<bool, Error> {
+    let _held = ledger.hold_history();
+    let (after, oldest) = (Position(positions.start().0 - 1), ledger.oldest());
+    for placed in ledger.steps(after.max(oldest)) {
+        match placed {
+            Ok(placed) if placed.position > *positions.end() => break,
+            Ok(placed) => visit(placed.position, &placed.step),
+            Err(Error::NotRetained { .. }) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(oldest <= after)
 }
 
 fn inventory(ledger: &Ledger) -> Result<Inventory, Error> {

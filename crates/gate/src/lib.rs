@@ -16,6 +16,8 @@
 //!
 //! `retries`, `typos` and `undo` need what only the ledger has, and wait for a `lookup`. On a switch
 //! that has an agent, a candidate also waits for the changes that are `pending` there.
+//!
+//! Once a change is recorded, `installs` tells its sender when to install it.
 
 mod admit;
 mod agents;
@@ -33,6 +35,7 @@ mod footprints;
 mod gate;
 mod given_up;
 mod held_lines;
+mod installs;
 mod interface;
 mod line;
 mod lookup;
@@ -62,6 +65,7 @@ mod walks;
 pub use blind::{BlindSpots, Repeat};
 pub use blobs::{Blob, Blobs};
 pub use gate::{Gate, attempt_of_step};
+pub use installs::{InheritedInstalls, InstallOutput, InstallTable, Installs};
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
 pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Sequel, Undoing};
 pub use memory::Memory;

@@ -10,7 +10,7 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::EditId;
+use crate::{EditId, InheritedInstalls, InstallTable};
 
 #[derive(Debug)]
 pub enum Lookup {
@@ -20,6 +20,7 @@ pub enum Lookup {
     },
     Retries(Retried),
     Shelved(Vec<ShelfKey>),
+    Installs(InheritedInstalls),
     /// What takes a change back, as of a position.
     Inverse {
         id: EditId,
@@ -63,6 +64,7 @@ pub enum LookedUp {
         ahead: HashSet<(SwitchId, Seq)>,
     },
     Shelved(Vec<Option<Bytes>>),
+    Installs(Box<InstallTable>),
     /// `None` if the change isn't recorded, or is no longer retained.
     Inverse(EditId, Option<Inverse>),
 }

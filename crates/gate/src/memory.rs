@@ -7,7 +7,7 @@
 //! The latest attempts are in rings, and the rest on the ledger's shelves. So before anything is asked
 //! about a line or an attempt that has just come, [`Memory::recall`] must have said yes to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::HashMap;
@@ -193,6 +193,14 @@ impl Memory {
         }
         let weight = recorded.1.len().max(1);
         self.recorded.insert(attempt, recorded, weight);
+    }
+
+    /// The positions of the gated changes after this one, and whether none of them can have been shelved.
+    pub(crate) fn gated_after(&self, position: Position) -> (BTreeSet<Position>, bool) {
+        let all = self.lines.index.keys().map(|&it| Position(it));
+        let later = BTreeSet::from_iter(all.filter(|&it| it > position));
+        let are_all = !self.lines.has_overflowed() || later.len() < self.lines.index.len();
+        (later, are_all)
     }
 
     pub(crate) fn record_line(&mut self, position: Position, line: KeyedLine) {

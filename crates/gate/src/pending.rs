@@ -22,14 +22,13 @@ use hopcheck_order::{Progress, Sequencer};
 
 use crate::agents::Agents;
 use crate::candidate::Candidate;
+use crate::installs::INSTALL_WITHIN_US;
 use crate::queue::Awaited;
 use crate::shuts::{End, LinkChange, Shuts};
 use crate::{Gate, View};
 
 /// How long a candidate waits for an agent.
 const PATIENCE_US: u64 = 1_000_000;
-/// With no agent to confirm it, a change is pending for as long as an agent's default would have it.
-const UNCONFIRMED_US: u64 = 30_000_000;
 /// With more pending than this, a switch's overdue changes are dropped, as its agent may be gone.
 const MOST_CHANGES: usize = 100_000;
 
@@ -118,7 +117,7 @@ impl Key {
 
 impl PendingChange {
     fn is_overdue(&self, now_us: u64) -> bool {
-        self.since_us + UNCONFIRMED_US <= now_us
+        self.since_us + INSTALL_WITHIN_US <= now_us
     }
 }
 
@@ -192,14 +191,12 @@ impl Pending {
         self.routers.contains_key(&switch)
     }
 
-    /// Takes a report that is no older than its switch's latest claim.
-    pub fn handle_progress<T>(&mut self, report: &Progress, sequencer: &Sequencer<T>) {
-        let Some(router) = self.routers.get_mut(&report.switch).filter(|_| !report.sign_off) else {
-            return;
-        };
+    /// Returns the `seq` up to which the report confirms the switch's changes.
+    pub(crate) fn handle_progress<T>(&mut self, report: &Progress, sequencer: &Sequencer<T>) -> Option<Seq> {
+        let router = self.routers.get_mut(&report.switch).filter(|_| !report.sign_off)?;
         let Some(installed) = report.installed else {
             router.agent = router.agent.max(Agent::Old);
-            return;
+            return None;
         };
         router.agent = Agent::Confirming;
         match report.is_quiet {
@@ -207,9 +204,11 @@ impl Pending {
             false => router.busy_at = router.busy_at.max(report.last_seq),
         }
         // It may have overtaken the report that says what the router has in place of a pending value.
-        if report.last_seq <= sequencer.placed_seq(report.switch) {
-            router.end_while(|it| it.seq <= installed);
+        if report.last_seq > sequencer.placed_seq(report.switch) {
+            return None;
         }
+        router.end_while(|it| it.seq <= installed);
+        Some(installed)
     }
 
     /// Call this for every step that gets a position. An undo and an untimed report don't wait here,
@@ -287,7 +286,7 @@ impl Pending {
         let opened = |LinkChange { near, far, .. }| {
             self.router(far.0, view).filter(|_| view.sequencer.reports_progress(far.0))?;
             let since_us = self.shuts.unfollowed_since_us(&near)?;
-            let is_awaited = view.now_us < since_us + UNCONFIRMED_US;
+            let is_awaited = view.now_us < since_us + INSTALL_WITHIN_US;
             is_awaited.then_some(Delay { switch: far.0, cause: Cause::Reopens(far.1) })
         };
         let (changes, network) = (candidate.changes().iter(), candidate.network(view));

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use hopcheck_api::{Change, REORDER_HEADER, SubmitRequest, SubmitResponse};
+use hopcheck_messages::InstallStage;
 use tonic::Status;
 
 use crate::core::{CallId, Failure, Forbidden, Line, Response, Settings};
@@ -117,6 +118,8 @@ impl Call {
             Status::permission_denied(format!("this credential may not report for `{switch}`"))
         })?;
         wish.into_iter().for_each(|report| core.handle_beacon_wish(self.id, &report));
+        core.handle_installs(self.id, request.installed, InstallStage::Installed);
+        core.handle_installs(self.id, request.waits, InstallStage::Waiting);
         if request.sync {
             core.handle_sync(self.id);
         }

@@ -109,6 +109,10 @@ impl Peer {
         is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(problem))
     }
 
+    pub fn must_change(&self, switch: &str) -> Result<(), Status> {
+        self.caller.may_record(switch, &Default::default()).map_err(Status::permission_denied)
+    }
+
     pub fn must_be_admin(&self, deed: &str) -> Result<(), Status> {
         let problem = || format!("only an administrator's credential may {deed}");
         self.caller
@@ -233,8 +237,7 @@ impl Hopcheck for Service {
 
     async fn undo(&self, request: Request<UndoRequest>) -> Answer<JsonLines> {
         let (peer, request) = (peer(&request), request.into_inner());
-        let allowed = peer.caller.may_record(&request.switch, &Default::default());
-        allowed.map_err(Status::permission_denied)?;
+        peer.must_change(&request.switch)?;
         lines(self.0.questions.of(&peer).undo(request).await)
     }
 

@@ -43,6 +43,8 @@ pub enum ToLeader {
     ConfirmNetwork(Ticket),
     /// Records these changes at one position, or refuses them all.
     SubmitStep(#[serde(with = "super::sent")] Vec<((Ticket, Sending), Change)>),
+    /// Each is answered once, in a [`ToGateway::Installs`].
+    Installs(Vec<(Ticket, crate::InstallRequest)>),
 }
 
 /// A line that a gateway has found bad.
@@ -101,6 +103,7 @@ pub enum ToGateway {
     HasBase(bool),
     /// Whether so much is held that those who send more of it should be slowed. At first it isn't.
     Crowded(bool),
+    Installs(Vec<(Ticket, crate::InstallAnswer)>),
 }
 
 /// A ticket gets exactly one final answer, perhaps after `Held` and `Acked`.

@@ -4,6 +4,7 @@ mod changes;
 mod console;
 mod guard;
 mod inquiries;
+mod installs;
 mod oversize;
 mod reads;
 
@@ -33,6 +34,9 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
     let small = || DefaultBodyLimit::max(REQUEST_BYTES);
     let api = Router::new()
         .route("/v1/changes", post(changes::submit))
+        .route("/v1/wait", post(installs::wait))
+        .route("/v1/confirm", post(installs::confirm))
+        .route("/v1/undo", post(installs::undo))
         .route("/v1/edits", post(changes::edit))
         .route("/v1/progress", post(changes::progress))
         .route("/v1/history", get(inquiries::history))

@@ -4,6 +4,7 @@
 mod agent;
 mod amend;
 mod decisions;
+mod installs;
 mod load;
 mod read;
 mod replay;
@@ -27,6 +28,8 @@ const QUIET_OUTAGE: Duration = Duration::from_secs(2);
 pub enum Command {
     Load(load::Args),
     Submit(submit::Args),
+    Wait(installs::WaitArgs),
+    Confirm(installs::ConfirmArgs),
     Edit(amend::EditArgs),
     Undo(amend::UndoArgs),
     Replay(replay::Args),
@@ -42,6 +45,8 @@ impl Command {
         match self {
             Command::Load(args) => block_on(args.run(printer)),
             Command::Submit(args) => block_on(args.run(printer)),
+            Command::Wait(args) => block_on(args.run(printer)),
+            Command::Confirm(args) => block_on(args.run(printer)),
             Command::Edit(args) => block_on(args.run(printer)),
             Command::Undo(args) => block_on(args.run(printer)),
             #[cfg(target_os = "linux")]
