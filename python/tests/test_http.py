@@ -63,6 +63,10 @@ def test_every_described_call_answers_as_described(cluster: Cluster) -> None:
     check("get", "/v1/waivers")
     check("post", "/v1/trust", {"switches": ["tor2"], "reason": "x", "seconds": 999})
     check("delete", f"/v1/waivers?id={waiver['id']}")
+    check("post", "/v1/wait", {"switch": "tor1", "seq": 1}, {"switch": "tor9", "seq": 1})
+    check("post", "/v1/confirm", {"switch": "tor1", "seq": 1})
+    check("post", "/v1/confirm", {"switch": "tor1", "seq": 1, "recorded": False}, status=400)
+    check("post", "/v1/undo?switch=tor1&seq=1")
     for method, path in sorted(untried):
         check(method, path)
 

@@ -192,7 +192,11 @@ impl Pending {
     }
 
     /// Returns the `seq` up to which the report confirms the switch's changes.
-    pub(crate) fn handle_progress<T>(&mut self, report: &Progress, sequencer: &Sequencer<T>) -> Option<Seq> {
+    pub(crate) fn handle_progress<T>(
+        &mut self,
+        report: &Progress,
+        sequencer: &Sequencer<T>,
+    ) -> Option<Seq> {
         let router = self.routers.get_mut(&report.switch).filter(|_| !report.sign_off)?;
         let Some(installed) = report.installed else {
             router.agent = router.agent.max(Agent::Old);

@@ -96,7 +96,10 @@ pub enum ToGateway {
     /// Different tickets' answers come in any order, even those of one switch.
     Answers(#[serde(with = "super::shared")] Vec<(Ticket, Answer)>),
     /// For [`ToLeader::WhichAreHeld`], `held` has those that wait for a `seq` or an `after`.
-    Barrier { ticket: Ticket, held: Vec<Ticket> },
+    Barrier {
+        ticket: Ticket,
+        held: Vec<Ticket>,
+    },
     /// The leader is busy, so gather changes for this many microseconds, unless they fill a message.
     Spacing(u64),
     /// Whether a base is loaded. It follows the first network, and comes again when that changes.

@@ -3,11 +3,12 @@
 from hopcheck._changes import Action, Change, Expect, Match, Op
 from hopcheck._client import Client
 from hopcheck._errors import Error, Incomplete, NoPlan, Rejected, Unreachable
-from hopcheck._verdicts import Cut, Found, Hop, Notice, Path, Trace, Verdict, Violation
+from hopcheck._verdicts import Clearance, Cut, Found, Hop, Notice, Path, Trace, Verdict, Violation
 
 __all__ = [
     "Action",
     "Change",
+    "Clearance",
     "Client",
     "Cut",
     "Error",

@@ -1,10 +1,13 @@
+import contextlib
 import json
 import math
 import os
+import random
 import secrets
+import threading
 import time
 import warnings
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -13,15 +16,19 @@ from urllib.parse import parse_qs, urlencode
 
 from hopcheck._changes import Change, Expect, Op
 from hopcheck._clock import Clock
-from hopcheck._errors import Error, Incomplete, NoPlan, Unreachable
+from hopcheck._errors import Error, Incomplete, NoPlan, Rejected, Unreachable
 from hopcheck._gateways import Gateways, Interrupted, lines_of
-from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violation
+from hopcheck._verdicts import Clearance, Cut, Found, Json, Notice, Trace, Verdict, Violation
 
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
 _DEADLINE_GRACE_S = 0.25
 _PAGE = 500
 # A request is sent again whole, so it is kept short.
 _GATED_LINES = 10_000
+# An install has 30 s from each wait.
+_RENEW_S = 5
+_DEPLOY_TRIES = 8
+_RETRY_S = 0.02
 
 At = int | datetime | str
 """A position or a time. A naive `datetime` is local time, and text is as the command takes it."""
@@ -167,6 +174,75 @@ class Client:
         if len(verdicts) != len(changes):
             raise Error(f"the gateway gave {len(verdicts)} verdicts for {len(changes)} changes")
         return verdicts
+
+    def deploy(self, change: Change, install: Callable[[Verdict], object]) -> Verdict:
+        """Gates a change that has no `seq`, calls `install` once it is clear, and confirms it.
+
+        It is installed if the verdict has `passed`. If a change that the verdict counts on fails
+        first, it is gated again. If `install` raises, the switch must be as it was, and the change
+        is undone.
+        """
+        if change.get("seq"):
+            raise ValueError("leave out `seq`, since the change may have to be gated again")
+        for tries in range(_DEPLOY_TRIES):
+            [verdict] = self.submit([change], if_safe=True)
+            if not verdict.recorded or verdict.seq is None:
+                return verdict
+            switch, seq = change["switch"], verdict.seq
+            try:
+                if clearance := self.wait(switch, seq):
+                    with self._kept_pending(switch, seq):
+                        install(verdict)
+            except BaseException:
+                self._take_back(switch, seq)
+                raise
+            if clearance.state in ("clear", "confirmed"):
+                self.confirm(switch, seq)
+                return verdict
+            self._take_back(switch, seq)
+            # Others that were told the same may have yet to undo theirs.
+            time.sleep(random.uniform(1, 2) * _RETRY_S * 2**tries)
+        raise Error(f"the change was never clear to install: {clearance.detail or clearance.state}")
+
+    def wait(self, switch: str, seq: int) -> Clearance:
+        """Waits until every earlier change that could alter a gated one's verdict is installed.
+
+        Then confirm or undo it within 30 s. Each further wait gives another 30 s.
+        """
+        return self._tell("wait", switch, seq, math.inf)
+
+    def confirm(self, switch: str, seq: int) -> None:
+        """Says that a gated change is installed."""
+        self._tell("confirm", switch, seq, math.inf)
+
+    def undo(self, switch: str, seq: int) -> Verdict:
+        """Records the inverse of a change that wasn't installed, under the switch's next `seq`."""
+        path = _path("undo", switch=switch, seq=seq, attempt=_attempt())
+        return Verdict.from_json(self._lines("POST", path, b"", math.inf)[0])
+
+    def _take_back(self, switch: str, seq: int) -> None:
+        if (inverse := self.undo(switch, seq)).result == "refused":
+            raise Error(f"{switch} seq {seq} isn't installed, nor undone: {inverse.reason}")
+
+    def _tell(self, name: str, switch: str, seq: int, wait_s: float) -> Clearance:
+        [raw] = self._lines("POST", _path(name), _body([{"switch": switch, "seq": seq}]), wait_s)
+        if raw["install"] == "refused":
+            raise Rejected(raw["detail"])
+        return Clearance(raw["install"], raw.get("detail"))
+
+    @contextlib.contextmanager
+    def _kept_pending(self, switch: str, seq: int) -> Iterator[None]:
+        def renew() -> None:
+            while not done.wait(_RENEW_S):
+                with contextlib.suppress(Error):
+                    self._tell("wait", switch, seq, _RENEW_S)
+
+        done = threading.Event()
+        threading.Thread(target=renew, daemon=True).start()
+        try:
+            yield
+        finally:
+            done.set()
 
     def edit(
         self, edits: Iterable[Mapping[str, Any]], *, if_safe: bool = False, dry_run: bool = False

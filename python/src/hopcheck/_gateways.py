@@ -32,7 +32,7 @@ _GRACE_A_BYTE_S = 1e-7
 # macOS has the first option under the name of the second.
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 # These calls stay with the log of their first try, which they name in this header.
-_ALTERING = ("/v1/edits", "/v1/intents", "/v1/trust", "/v1/waivers")
+_ALTERING = ("/v1/undo", "/v1/edits", "/v1/intents", "/v1/trust", "/v1/waivers")
 _LINEAGE = "hopcheck-lineage"
 
 _T = TypeVar("_T")

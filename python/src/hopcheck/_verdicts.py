@@ -116,6 +116,17 @@ class Verdict:
 
 
 @dataclass(frozen=True, slots=True)
+class Clearance:
+    """How a wait has ended. It is true only if the change is to be installed now."""
+
+    state: Literal["clear", "confirmed", "gate_again", "not_pending"]
+    detail: str | None
+
+    def __bool__(self) -> bool:
+        return self.state == "clear"
+
+
+@dataclass(frozen=True, slots=True)
 class Found:
     """A change in the history. Those stored by 0.4.0 or before have no time and no sender."""
 

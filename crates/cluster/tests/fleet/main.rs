@@ -10,6 +10,7 @@ mod gate_edits;
 mod gate_queue;
 mod gate_turns;
 mod holding;
+mod installs;
 mod lines;
 mod lone_leader;
 mod near_limits;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_cluster::message::{GateMode, ToLeader};
+use hopcheck_cluster::message::{GateMode, InstallAnswer, ToLeader};
 use hopcheck_model::{Change, Outcome, Position, Reason, Seq, SwitchId};
 use hopcheck_order::Progress;
 use rand::Rng;
 
 use crate::gate_queue::ring_world;
+use crate::installs::gate_again;
 use crate::lines::{forked, out_of, via};
 use crate::world::{GATEWAY, TICK_US, World};
 
@@ -285,6 +286,50 @@ fn a_link_that_was_shut_at_both_ends_is_opened_in_either_order() {
         for (switch, name) in unshuts {
             assert!(lab.gates(switch, &port(name, true)), "{shuts:?}, {unshuts:?}");
         }
+    }
+}
+
+#[test]
+fn an_agent_confirms_what_its_router_installs_and_not_what_it_gives_up() {
+    for is_installed in [true, false] {
+        let mut lab = Lab::new();
+        assert!(
+            lab.gates("s1", &out_of("10.0.9.9", "host"))
+                && lab.gates("s2", &out_of("10.0.9.9", "host"))
+        );
+        let ticket = lab.world.wait("s2", 1);
+        lab.ticks(SECOND);
+        assert_eq!(lab.world.installs[ticket].1, None);
+        let (last, answer) = if is_installed {
+            (2, InstallAnswer::Clear)
+        } else {
+            lab.report_route(3);
+            (3, gate_again("s1 seq 2, which a report has since overwritten"))
+        };
+        lab.confirm(last);
+        lab.ticks(SECOND);
+        assert_eq!(lab.world.installs[ticket].1, Some(answer));
+    }
+}
+
+/// A new leader doesn't know that the far end has yet to follow the shut, and lets the unshut pass.
+#[test]
+fn a_link_that_goes_down_while_its_unshut_is_pending_is_only_suspected_of_a_black_hole() {
+    for (pause, result) in [(SECOND, Outcome::Unknown), (31 * SECOND, Outcome::Unsafe)] {
+        let mut lab = Lab::new();
+        assert!(shut_whatever_it_breaks(&mut lab, "s2", "left"));
+        lab.world.replace_leader();
+        lab.ticks(5 * SECOND);
+        assert!(lab.gates("s2", &port("left", true)));
+        lab.world.replace_leader();
+        lab.ticks(pause);
+        let report = lab.report(lab.world.change("s1", r#""seq": 2,"#, &[&port("right", false)]));
+        lab.confirm(2);
+        lab.wait_for(report);
+        let verdict = lab.world.verdict(report);
+        assert_eq!((verdict.result, verdict.suspected.is_empty()), (result, pause > SECOND));
+        lab.ticks(3 * SECOND);
+        assert_eq!(lab.world.ledger.head().notices, 0, "no late finding raises it after all");
     }
 }
 

@@ -9,7 +9,7 @@ use hopcheck_cluster::{Leader, LinkId, Output, Replica, Settings, ShardId, reads
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
-use hopcheck_model::{Change, Name, Network};
+use hopcheck_model::{Change, Name, Network, Seq};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -51,6 +51,8 @@ pub struct World {
     pub rng: ChaCha8Rng,
     /// Every change submitted, by ticket, with every final answer that it has had.
     pub sent: Vec<(Change, Vec<Answer>)>,
+    /// Every wait and confirmation, by ticket, with its answer.
+    pub installs: Vec<(InstallRequest, Option<InstallAnswer>)>,
     /// What each was last told that it waits for.
     pub holds: BTreeMap<Ticket, String>,
     /// Those that have been answered.
@@ -118,6 +120,7 @@ impl World {
             verifiers: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             sent: Vec::new(),
+            installs: Vec::new(),
             holds: BTreeMap::new(),
             barriers: Vec::new(),
             is_crowded: false,
@@ -222,6 +225,18 @@ impl World {
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));
         let unanswered = (0..).zip(&self.sent).filter(|(_, (_, answers))| answers.is_empty());
         self.waiting = unanswered.map(|(ticket, _)| ticket).collect();
+        let open = (0..).zip(&self.installs).filter(|(_, (_, answer))| answer.is_none());
+        let open = open.map(|(ticket, (request, _))| (ticket, request.clone())).collect();
+        self.leader.handle_gateway(GATEWAY, ToLeader::Installs(open));
+    }
+
+    /// Returns the ticket.
+    pub fn ask_about_install(&mut self, switch: &str, seq: Seq, stage: InstallStage) -> usize {
+        let (ticket, request) =
+            (self.installs.len(), InstallRequest { switch: switch.into(), seq, stage });
+        self.installs.push((request.clone(), None));
+        self.leader.handle_gateway(GATEWAY, ToLeader::Installs(vec![(ticket as Ticket, request)]));
+        ticket
     }
 
     /// The whole cluster is stopped for so long.
@@ -359,6 +374,11 @@ impl World {
                         _ => self.sent[ticket as usize].1.push(answer),
                     }
                 }
+            }
+            Output::Gateway(_, ToGateway::Installs(answers)) => {
+                answers
+                    .into_iter()
+                    .for_each(|(ticket, it)| self.installs[ticket as usize].1 = Some(it));
             }
             Output::Gateway(_, ToGateway::Barrier { ticket, .. }) => self.barriers.push(ticket),
             Output::Gateway(_, ToGateway::Crowded(is_crowded)) => self.is_crowded = is_crowded,

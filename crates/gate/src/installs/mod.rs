@@ -27,6 +27,7 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
+use crate::shuts::LinkChange;
 use crate::{Blob, Blobs, Lookup, Memory};
 
 /// How often a checkpoint is taken while a sender waits for one, and otherwise.
@@ -84,6 +85,15 @@ impl<T> Installs<T> {
     /// Whether [`Self::handle_placed`] needs this switch's reports.
     pub fn concerns(&self, switch: SwitchId) -> bool {
         self.backlog.is_some() || self.table.has_any_of(switch)
+    }
+
+    /// Whether the step reports a link down whose other end is yet to be opened. That may only be the
+    /// shut before it taking effect, in a network that has yet to send traffic that way again.
+    pub fn may_report_a_shut(&self, position: Position, step: &Step, network: &Network) -> bool {
+        let mut links = step.changes.iter().flat_map(|it| LinkChange::all_of(it, network));
+        links.any(|LinkChange { far: (switch, port), up, .. }| {
+            !up && (self.backlog.is_some() || self.table.opens(switch, &port, position))
+        })
     }
 
     /// Call this for every step that gets a position, once it is known whether it is entangled.

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hopcheck_model::{Change, Footprint, Network, Position, Seq, Step, SwitchId, UndoNote};
+use hopcheck_model::{
+    Change, Footprint, Name, Network, Op, Position, Seq, Step, SwitchId, UndoNote,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -26,7 +28,7 @@ pub struct InstallTable {
     now_us: u64,
     pub(super) changes: OverlapMap<PendingInstall>,
     ids: BTreeMap<(SwitchId, Seq), ChangeId>,
-    /// By the hash of each rule that they write.
+    /// By the hash of each rule that they write, and of each port that they open.
     writers: BTreeSet<(u64, ChangeId)>,
     ops: usize,
     /// One for each change, which is no later than its own, and those of changes that have ended.
@@ -60,10 +62,19 @@ pub enum Clearance {
 /// Why a change's verdict can't be relied on. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setback {
-    Undone { switch: SwitchId, seq: Seq },
+    Undone {
+        switch: SwitchId,
+        seq: Seq,
+    },
     /// By a report, which is how an agent gives up on an install.
-    Overwritten { switch: SwitchId, seq: Seq },
-    OutOfTime { switch: SwitchId, seq: Seq },
+    Overwritten {
+        switch: SwitchId,
+        seq: Seq,
+    },
+    OutOfTime {
+        switch: SwitchId,
+        seq: Seq,
+    },
     Untracked,
 }
 
@@ -74,6 +85,15 @@ impl InstallTable {
 
     pub(super) fn has_any_of(&self, switch: SwitchId) -> bool {
         self.of_switch(switch, Seq(u64::MAX)).next().is_some()
+    }
+
+    /// Whether a change before this position that opens the port is pending.
+    pub(super) fn opens(&self, switch: SwitchId, port: &Name, before: Position) -> bool {
+        let rule = opening(switch, port);
+        self.writers
+            .range((rule, ChangeId::MIN)..(rule, ChangeId::first_at(before)))
+            .next()
+            .is_some()
     }
 
     pub(super) fn is_incomplete(&self) -> bool {
@@ -173,7 +193,9 @@ impl InstallTable {
     }
 
     pub(super) fn confirm_through(&mut self, switch: SwitchId, seq: Seq) {
-        Vec::from_iter(self.of_switch(switch, seq).rev()).into_iter().for_each(|it| self.confirm(it));
+        Vec::from_iter(self.of_switch(switch, seq).rev())
+            .into_iter()
+            .for_each(|it| self.confirm(it));
     }
 
     fn of_switch(&self, switch: SwitchId, last: Seq) -> impl DoubleEndedIterator<Item = ChangeId> {
@@ -185,10 +207,14 @@ impl InstallTable {
         if self.ops + change.ops.len().max(1) > MOST_OPS {
             return self.note_untracked();
         }
+        let opened = change.ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: true } => Some(opening(change.switch, port)),
+            _ => None,
+        });
         let install = PendingInstall {
             switch: change.switch,
             seq: change.seq,
-            rules: rules_of(change).collect(),
+            rules: rules_of(change).chain(opened).collect(),
             deadline_us: self.now_us + INSTALL_WITHIN_US,
             setback: self.is_incomplete().then(|| Setback::Untracked.into()),
         };
@@ -288,6 +314,10 @@ impl InstallTable {
 /// Two rules that have the same hash only get a change gated again.
 fn rules_of(change: &Change) -> impl Iterator<Item = u64> {
     change.ops.iter().map(|op| FixedState::default().hash_one((change.switch, op.written())))
+}
+
+fn opening(switch: SwitchId, port: &Name) -> u64 {
+    FixedState::default().hash_one((switch, "up", port))
 }
 
 impl Setback {

@@ -63,7 +63,9 @@ impl Core {
             } else {
                 let request = InstallRequest { switch: switch.into(), seq: Seq(seq), stage };
                 self.installs.last += 1;
-                self.installs.by_ticket.insert(self.installs.last, OpenInstall { call, id, request });
+                self.installs
+                    .by_ticket
+                    .insert(self.installs.last, OpenInstall { call, id, request });
                 continue;
             };
             self.tell_of_install(call, id, InstallAnswer::Refused(problem));

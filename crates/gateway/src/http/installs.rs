@@ -47,7 +47,9 @@ async fn read(body: Result<Bytes, BytesRejection>, peer: &Peer) -> Result<Vec<In
         let bad = |problem: String| Status::invalid_argument(format!("line {line}: {problem}"));
         match serde_json::from_slice(&json).map_err(|it| bad(it.to_string()))? {
             // Its `seq` may be another change's by now.
-            NamedChange { recorded: Some(false), .. } => Err(bad("it wasn't recorded".into()).into()),
+            NamedChange { recorded: Some(false), .. } => {
+                Err(bad("it wasn't recorded".into()).into())
+            }
             NamedChange { switch, seq, .. } => Ok(Install { id, switch, seq }),
         }
     };

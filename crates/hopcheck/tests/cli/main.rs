@@ -19,6 +19,7 @@ mod harness;
 mod held_lines;
 mod import;
 mod import_steps;
+mod installs;
 mod intents;
 mod late_copies;
 mod loads;

@@ -1,0 +1,224 @@
+//! Senders that wait until their gated changes are clear, and confirm their installs.
+
+use hopcheck_cluster::message::{InstallAnswer, InstallStage, Undo};
+use hopcheck_cluster::{EditOutcome, PendingEdit};
+use hopcheck_model::{Change, Outcome, Position, Seq, Step, Tables};
+use hopcheck_oracle::Oracle;
+use rand::Rng;
+
+use crate::gate_queue::ring_world;
+use crate::lines::out_of;
+use crate::ring::Ring;
+use crate::world::{TICK_US, World};
+
+const SECOND: usize = (1_000_000 / TICK_US) as usize;
+
+impl World {
+    fn pass(&mut self, switch: &str, dst: &str) {
+        let ticket = self.gate(switch, "", &[&out_of(dst, "host")]);
+        self.fate(ticket).unwrap();
+    }
+
+    pub fn wait(&mut self, switch: &str, seq: u64) -> usize {
+        self.ask_about_install(switch, Seq(seq), InstallStage::Waiting)
+    }
+
+    fn confirm(&mut self, switch: &str, seq: u64) {
+        let ticket = self.ask_about_install(switch, Seq(seq), InstallStage::Installed);
+        assert_eq!(self.told(ticket), InstallAnswer::Confirmed);
+    }
+
+    fn told(&mut self, ticket: usize) -> InstallAnswer {
+        self.run_until("the sender is told", |it| it.installs[ticket].1.is_some());
+        self.installs[ticket].1.clone().unwrap()
+    }
+
+    fn still_waits(&mut self, ticket: usize) -> bool {
+        self.ticks(5 * SECOND);
+        self.installs[ticket].1.is_none()
+    }
+
+    fn undo(&mut self, switch: &str, seq: Seq, attempt: u64) -> PendingEdit {
+        self.leader.undo(Undo { switch: switch.into(), seq, attempt, sender: None }).unwrap()
+    }
+}
+
+pub fn gate_again(why: &str) -> InstallAnswer {
+    InstallAnswer::GateAgain(format!("its verdict counts on {why}"))
+}
+
+#[test]
+fn a_change_waits_for_the_earlier_ones_that_overlap_it_and_no_others_under_any_leader() {
+    for fails_over in [false, true] {
+        let mut world = ring_world();
+        let changes = ["10.0.8.1", "10.0.8.0/25", "10.0.8.0/30", "10.0.8.128"];
+        (0..).zip(changes).for_each(|(switch, dst)| world.pass(&format!("s{switch}"), dst));
+        let [between, apart] = ["s2", "s3"].map(|it| world.wait(it, 1));
+        for earlier in ["s1", "s0"] {
+            if fails_over {
+                world.replace_leader_after(0);
+            }
+            assert_eq!(world.told(apart), InstallAnswer::Clear);
+            assert!(world.still_waits(between));
+            world.confirm(earlier, 1);
+        }
+        assert_eq!(world.told(between), InstallAnswer::Clear);
+    }
+}
+
+#[test]
+fn an_undo_is_told_to_those_who_counted_on_the_change_however_late_they_ask() {
+    for pause in [0, SECOND] {
+        let mut world = ring_world();
+        ["s0", "s1"].into_iter().for_each(|it| world.pass(it, "10.0.8.1"));
+        let undo = world.undo("s0", Seq(1), 1);
+        crate::undo::finish(&mut world, undo).unwrap();
+        world.ticks(pause);
+        world.replace_leader_after(0);
+        let [undone, behind] = ["s0", "s1"].map(|it| world.wait(it, 1));
+        assert_eq!(world.told(undone), InstallAnswer::NotPending);
+        assert_eq!(world.told(behind), gate_again("s0 seq 1, which has been undone"));
+    }
+}
+
+#[test]
+fn time_runs_only_once_a_sender_has_been_told_and_starts_anew_when_it_asks_again() {
+    let mut world = ring_world();
+    ["s0", "s1"].into_iter().for_each(|it| world.pass(it, "10.0.8.1"));
+    let second = world.wait("s1", 1);
+    for _ in 0..3 {
+        let first = world.wait("s0", 1);
+        assert_eq!(world.told(first), InstallAnswer::Clear);
+        world.ticks(15 * SECOND);
+        assert!(world.still_waits(second));
+    }
+    assert_eq!(world.told(second), gate_again("s0 seq 1, which wasn't confirmed in time"));
+    world.pass("s2", "10.0.8.1");
+    let third = world.wait("s2", 1);
+    assert!(world.still_waits(third), "the second has yet to be undone");
+}
+
+/// What a controller is at, with its change.
+enum Deploy {
+    Idle,
+    Gating { ticket: usize },
+    Waiting { change: Change, ticket: usize },
+    Installing { change: Change, ticks_left: usize },
+    Undoing { change: Change, undo: PendingEdit },
+}
+
+/// Controllers, and the switches as they really are.
+struct Race {
+    world: World,
+    ring: Ring,
+    oracle: Oracle,
+    tables: Vec<Tables>,
+    installed: usize,
+    gated_again: usize,
+    faults: usize,
+}
+
+impl Race {
+    fn run(seed: u64, waits: bool) -> Self {
+        let (mut world, ring) = (ring_world(), Ring::new(seed));
+        world.rng = rand::SeedableRng::seed_from_u64(seed);
+        let mut oracle = Oracle::new(ring.network.clone());
+        oracle.load_all(ring.base.clone());
+        let tables = ring.base.iter().map(|it| Tables::from_iter(&it.ops)).collect();
+        let mut race =
+            Self { world, ring, oracle, tables, installed: 0, gated_again: 0, faults: 0 };
+        let mut deploys = [const { Deploy::Idle }; 5];
+        for tick in 0..60 * SECOND {
+            if race.world.rng.random_ratio(1, 400) {
+                race.world.replace_leader();
+                deploys = deploys.map(|it| match it {
+                    Deploy::Undoing { change, .. } => race.undo(change),
+                    other => other,
+                });
+            }
+            deploys = deploys.map(|it| match it {
+                Deploy::Idle if tick > 30 * SECOND => Deploy::Idle,
+                deploy => race.advance(deploy, waits),
+            });
+            race.world.tick();
+        }
+        assert!(deploys.iter().all(|it| matches!(it, Deploy::Idle)), "seed {seed} is stuck");
+        race
+    }
+
+    fn advance(&mut self, deploy: Deploy, waits: bool) -> Deploy {
+        let world = &mut self.world;
+        let name = |change: &Change| format!("s{}", change.switch.0);
+        match deploy {
+            Deploy::Idle => {
+                world.submit_if_safe(Change { seq: Seq(0), ..self.ring.change_among(2) });
+                Deploy::Gating { ticket: world.sent.len() - 1 }
+            }
+            Deploy::Gating { ticket } if world.sent[ticket].1.is_empty() => deploy,
+            Deploy::Gating { ticket } => world.fate(ticket).map_or(Deploy::Idle, |at| {
+                let placed = world.ledger.steps(Position(at - 1)).next().unwrap().unwrap();
+                let change = placed.step.changes[0].clone();
+                Deploy::Waiting { ticket: world.wait(&name(&change), change.seq.0), change }
+            }),
+            Deploy::Waiting { change, ticket } => match &world.installs[ticket].1 {
+                None if waits => Deploy::Waiting { change, ticket },
+                Some(InstallAnswer::GateAgain(_)) if waits => {
+                    self.gated_again += 1;
+                    self.undo(change)
+                }
+                answer => {
+                    assert!(!waits || *answer == Some(InstallAnswer::Clear), "{answer:?}");
+                    Deploy::Installing { change, ticks_left: 1 << world.rng.random_range(0..7) }
+                }
+            },
+            Deploy::Installing { change, ticks_left: left @ 1.. } => {
+                Deploy::Installing { change, ticks_left: left - 1 }
+            }
+            Deploy::Installing { change, .. } if world.rng.random_ratio(1, 12) => self.undo(change),
+            Deploy::Installing { change, .. } => {
+                world.ask_about_install(&name(&change), change.seq, InstallStage::Installed);
+                change.ops.iter().for_each(|op| self.tables[change.switch.index()].apply(op));
+                let outcome = self.oracle.judge(&Step::from(change)).outcome();
+                self.faults += usize::from(outcome != Outcome::Safe);
+                self.installed += 1;
+                Deploy::Idle
+            }
+            Deploy::Undoing { ref undo, .. } => match undo.outcome() {
+                Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => Deploy::Idle,
+                _ => deploy,
+            },
+        }
+    }
+
+    fn undo(&mut self, change: Change) -> Deploy {
+        let attempt = 1 << 50 | u64::from(change.switch.0) << 32 | change.seq.0;
+        let undo = self.world.undo(&format!("s{}", change.switch.0), change.seq, attempt);
+        Deploy::Undoing { change, undo }
+    }
+
+    fn recorded_tables(&self) -> Vec<Tables> {
+        let mut tables = Vec::from_iter(self.ring.base.iter().map(|it| Tables::from_iter(&it.ops)));
+        for placed in self.world.ledger.steps(Position(0)) {
+            placed.unwrap().step.ops().for_each(|(switch, op)| tables[switch.index()].apply(op));
+        }
+        tables
+    }
+}
+
+/// The from-scratch checker judges each install where it really happened.
+#[test]
+fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
+    let (mut installed, mut gated_again, mut faults_unless_waiting) = (0, 0, 0);
+    for seed in 0..seeds {
+        let race = Race::run(seed, true);
+        assert_eq!(race.faults, 0, "seed {seed}");
+        assert_eq!(race.recorded_tables(), race.tables, "seed {seed}");
+        installed += race.installed;
+        gated_again += race.gated_again;
+        faults_unless_waiting += Race::run(seed, false).faults;
+    }
+    println!("{installed} installed, {gated_again} gated again, {faults_unless_waiting} avoided");
+    assert!(installed > 50 * seeds as usize && (1..installed).contains(&gated_again));
+    assert!(faults_unless_waiting > 0, "these races are harmless anyway");
+}
