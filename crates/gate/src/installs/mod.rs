@@ -135,12 +135,17 @@ impl<T> Installs<T> {
         self.backlog.take().into_iter().flatten().for_each(|event| self.handle(event));
     }
 
+    /// What to log ahead of a gated step. In a log with no checkpoint, a new leader takes nothing to be pending.
+    pub(crate) fn first_checkpoint(&mut self, last: Position) -> Option<Vec<Blob>> {
+        self.checkpoint.is_none().then(|| self.take_checkpoint(last))
+    }
+
     /// When a sender that confirms can next be answered.
     pub fn next_wake_us(&self) -> Option<u64> {
         (!self.confirming.is_empty()).then_some(self.checkpoint_us + AWAITED_CHECKPOINT_US)
     }
 
-    /// `last` is the last position given out. Call this once before any step is placed.
+    /// `last` is the last position given out.
     pub fn advance(&mut self, last: Position, network: &Network, now_us: u64) -> InstallOutput<T> {
         let elapsed_us = now_us - std::mem::replace(&mut self.now_us, now_us);
         self.table.handle_elapsed(elapsed_us.min(LONGEST_TICK_US));
@@ -185,8 +190,7 @@ impl<T> Installs<T> {
     }
 
     fn is_checkpoint_due(&self) -> bool {
-        // With none, a new leader would take the log to be of a release that had no pending changes.
-        let Some(last) = self.checkpoint else { return true };
+        let Some(last) = self.checkpoint else { return false };
         let is_altered = !self.table.altered_pages.is_empty()
             || last.is_incomplete != self.table.is_incomplete();
         let due_us =
