@@ -70,7 +70,11 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
 fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(96, |it| it.parse().unwrap());
     let mut overtaken = 0;
-    for seed in 0..seeds {
+    for seed in 0..2 * seeds {
+        // Any new entry in the log redraws every seed, so more are played if these have shown too few.
+        if seed >= seeds && overtaken > 50 {
+            break;
+        }
         println!("seed {seed}");
         let mut ring = Ring::new(seed);
         let mut world = World::new(seed, ring.network.clone(), Some(3));
