@@ -22,9 +22,7 @@ pub(crate) const REQUEST_BYTES: usize = 4 << 20;
 
 impl Questions {
     pub async fn inquire(&self, inquiry: Inquiry) -> Lines {
-        let lines = |reply| if let Reply::Lines(lines) = reply { lines } else { Vec::new() };
-        self.ask(Request::Inquire(inquiry), move |_, all| all.into_iter().flat_map(lines).collect())
-            .await
+        self.lines(Request::Inquire(inquiry)).await
     }
 
     pub async fn intents(&self, request: api::IntentsRequest) -> Lines {

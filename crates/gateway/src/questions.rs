@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, pending};
 use futures::stream::{BoxStream, StreamExt};
-use hopcheck_messages::{self as message, REQUEST_SERVICE, Reply, Request};
+use hopcheck_messages::{self as message, Inquiry, REQUEST_SERVICE, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
 use hopcheck_net::{Caller, LinkError, Retention, unix_s};
@@ -19,7 +19,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::bound_log::{BoundLog, name_of};
+use crate::equal_questions::EqualQuestions;
 use crate::server::Peer;
+use crate::watch::Feed;
 
 const REPLACED: &str =
     "the cluster's log has been restored or replaced; make the call again if it still holds";
@@ -75,6 +77,8 @@ pub(crate) struct Questions {
     meant_log: Option<HeaderValue>,
     /// For how long an attempt's outcome is promised, and so its client may send it again.
     retry_window_s: u64,
+    pub feed: Arc<Feed>,
+    equal: Arc<EqualQuestions>,
 }
 
 pub(crate) fn json(value: &impl Serialize) -> String {
@@ -89,6 +93,8 @@ impl Questions {
             caller: None,
             log: None,
             meant_log: None,
+            feed: Arc::default(),
+            equal: Arc::default(),
             retry_window_s: retention.hours.max(1).saturating_mul(3600),
         }
     }
@@ -219,15 +225,29 @@ impl Questions {
     }
 
     pub async fn audit(&self) -> Lines {
-        self.ask(Request::Audit, |_, replies| {
-            let lines = |reply| match reply {
-                Reply::Faults { faults, .. } => faults.iter().map(json).collect(),
-                Reply::Lines(lines) => lines,
-                _ => Vec::new(),
-            };
-            replies.into_iter().flat_map(lines).collect()
-        })
-        .await
+        self.lines(Request::Audit).await
+    }
+
+    pub async fn lines(&self, request: Request) -> Lines {
+        let may_share = match &request {
+            Request::Inquire(Inquiry::Diff { proposed, .. }) => proposed.is_empty(),
+            Request::Audit | Request::Inquire(Inquiry::Trace { .. } | Inquiry::History(_)) => true,
+            _ => false,
+        };
+        let question = may_share.then(|| postcard::to_stdvec(&request).expect("it is plain data"));
+        let lines = |reply| match reply {
+            Reply::Faults { faults, .. } => faults.iter().map(json).collect(),
+            Reply::Lines(lines) => lines,
+            _ => Vec::new(),
+        };
+        let questions = self.clone();
+        let ask = async move {
+            questions.ask(request, move |_, all| all.into_iter().flat_map(lines).collect()).await
+        };
+        match question {
+            Some(question) => self.equal.share(question, Box::pin(ask)).await,
+            None => ask.await,
+        }
     }
 }
 

@@ -157,7 +157,7 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
     let mut responses = gateway.questions.watch(WatchRequest { from, until, skip, log, after });
     // The first says where the watch starts, and has no verdicts.
     let first = gateway.patiently(responses.try_next()).await?;
-    let start = first.and_then(|it| it.resume).unwrap_or_default();
+    let start = first.map(|it| it.resume().clone()).unwrap_or_default();
     let mut next_safe = Instant::now();
     let mut is_shown = move |verdict: &Verdict| match safe_per_second {
         Some(rate) if verdict.is_safe_and_checked() => {
@@ -169,8 +169,12 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
         }
         _ => true,
     };
-    let text = responses.map_ok(move |response| {
-        text_of(response.verdicts.into_iter().filter(&mut is_shown).map(Verdict::into_json))
+    let text = responses.map_ok(move |page| {
+        if safe_per_second.is_none() {
+            return page.text();
+        }
+        let shown = page.response.verdicts.iter().filter(|it| is_shown(it));
+        text_of(shown.cloned().map(Verdict::into_json)).into()
     });
     let (position, skip) = (start.from.unwrap_or_default(), start.skip);
     let headers = [

@@ -20,7 +20,7 @@ enum Ended {
 }
 
 impl Questions {
-    pub fn watch(
+    pub(super) fn watch_on_own_link(
         &self,
         mut cursor: WatchRequest,
     ) -> BoxStream<'static, Result<WatchResponse, Status>> {
