@@ -13,7 +13,7 @@ use hopcheck_messages::InstallStage;
 use tonic::Status;
 
 use crate::core::{CallId, Failure, Forbidden, Line, Response, Settings};
-use crate::worker::Worker;
+use crate::worker::{State, Worker};
 
 /// A request past this size is parsed on another thread, so that it delays no other client.
 pub(crate) const INLINE_BYTES: usize = 512 << 10;
@@ -111,7 +111,8 @@ impl Call {
 
     async fn take(&self, request: SubmitRequest) -> Result<(), Status> {
         let lines = self.lines(request.changes).await;
-        let core = &mut self.worker.state.lock().core;
+        let State { core, messages, .. } = &mut *self.worker.state.lock();
+        *messages += 1;
         core.handle_lines(self.id, lines, request.time_offset_us, self.worker.now_us());
         let wish = request.progress.last().filter(|_| request.wants_beacon).cloned();
         core.handle_progress(self.id, request.progress).map_err(|Forbidden(switch)| {

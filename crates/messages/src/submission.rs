@@ -46,16 +46,34 @@ impl Submission {
     }
 }
 
+/// Encodes each change as it comes, while its memory is still in the cache.
+#[derive(Default)]
+pub struct SubmissionWriter {
+    tickets: Vec<((Ticket, Sending), usize)>,
+    senders: Senders,
+    steps: Vec<u8>,
+}
+
+impl SubmissionWriter {
+    pub fn push(&mut self, line: (Ticket, Sending), change: Change) {
+        let start = self.steps.len();
+        self.senders.push(change.sender.as_ref());
+        postcard::to_io(&Step::from(change), &mut self.steps).expect("a step is plain data");
+        self.tickets.push((line, self.steps.len() - start));
+    }
+
+    /// Begins the next one.
+    pub fn take(&mut self) -> Submission {
+        let Self { tickets, senders, steps } = std::mem::take(self);
+        Submission { tickets, senders, steps: steps.into() }
+    }
+}
+
 impl FromIterator<((Ticket, Sending), Change)> for Submission {
     fn from_iter<I: IntoIterator<Item = ((Ticket, Sending), Change)>>(changes: I) -> Self {
-        let (mut all, mut steps) = (Self::default(), Vec::new());
-        for (line, change) in changes {
-            let start = steps.len();
-            all.senders.push(change.sender.as_ref());
-            postcard::to_io(&Step::from(change), &mut steps).expect("a step is plain data");
-            all.tickets.push((line, steps.len() - start));
-        }
-        Self { steps: steps.into(), ..all }
+        let mut writer = SubmissionWriter::default();
+        changes.into_iter().for_each(|(line, change)| writer.push(line, change));
+        writer.take()
     }
 }
 

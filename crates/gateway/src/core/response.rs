@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hopcheck_api::{self as api, SubmitResponse};
 use hopcheck_messages::bulk;
-use hopcheck_model::Verdict;
+use hopcheck_model::{Name, Position, Seq, Verdict};
 
 pub struct Response {
     pub verdicts: Vec<LineVerdict>,
@@ -20,6 +20,13 @@ impl Response {
 }
 
 pub enum LineVerdict {
+    /// The usual one, which allocates nothing while it waits.
+    Safe {
+        id: u64,
+        switch: Name,
+        seq: Seq,
+        position: Position,
+    },
     Encoded(api::Verdict),
     /// It is to get the witnesses of `step`.
     Witnessed {
@@ -51,12 +58,13 @@ impl LineVerdict {
     pub fn id(&self) -> u64 {
         match self {
             Self::Encoded(it) => it.id,
-            Self::Witnessed { id, .. } => *id,
+            Self::Safe { id, .. } | Self::Witnessed { id, .. } => *id,
         }
     }
 
     pub fn outcome(&self) -> api::Outcome {
         match self {
+            Self::Safe { .. } => api::Outcome::Safe,
             Self::Encoded(it) => it.result(),
             Self::Witnessed { own, .. } => own.result.into(),
         }
@@ -66,6 +74,7 @@ impl LineVerdict {
     pub fn bytes(&self) -> usize {
         const FIELDS: usize = 64;
         match self {
+            Self::Safe { switch, .. } => FIELDS + switch.len(),
             Self::Encoded(it) => FIELDS + it.switch.len() + it.json.len(),
             Self::Witnessed { own, step, .. } => {
                 let meta = own.meta.as_ref().map_or(0, |it| it.json().len());
@@ -76,6 +85,9 @@ impl LineVerdict {
 
     pub fn encode(self) -> api::Verdict {
         match self {
+            Self::Safe { id, switch, seq, position } => {
+                api::Verdict::safe(id, &switch, seq, position)
+            }
             Self::Encoded(it) => it,
             Self::Witnessed { id, own, step } => {
                 let Verdict { violations, suspected, .. } = Arc::unwrap_or_clone(step);
