@@ -65,7 +65,8 @@ fn bench_checks_every_answer_through_the_loss_of_the_leader() {
 
 #[test]
 fn bench_gives_each_roles_costs_and_the_waits_of_gated_changes_and_watchers_apart() {
-    let extras = "--roofline --watchers 3 --if-safe --gate-one-in 2 --recheck 0";
+    // A planted fault ties switches together, and an ungated one would install ahead of a gated one.
+    let extras = "--faults 0 --roofline --watchers 3 --if-safe --gate-one-in 2 --recheck 0";
     let lines = with_cluster(&format!("bench {SMALL} {extras}")).exits(0).json();
     let count = |row: &str| part(&lines, "wave")[row]["count"].as_u64().unwrap();
     assert!(count("gated") > 0 && count("not_gated") > 0);
