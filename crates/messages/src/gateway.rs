@@ -43,6 +43,8 @@ pub enum ToLeader {
     ConfirmNetwork(Ticket),
     /// Records these changes at one position, or refuses them all.
     SubmitStep(#[serde(with = "super::sent")] Vec<((Ticket, Sending), Change)>),
+    /// Each is answered once, in a [`ToGateway::Installs`].
+    Installs(Vec<(Ticket, crate::InstallRequest)>),
 }
 
 /// A line that a gateway has found bad.
@@ -94,13 +96,17 @@ pub enum ToGateway {
     /// Different tickets' answers come in any order, even those of one switch.
     Answers(#[serde(with = "super::shared")] Vec<(Ticket, Answer)>),
     /// For [`ToLeader::WhichAreHeld`], `held` has those that wait for a `seq` or an `after`.
-    Barrier { ticket: Ticket, held: Vec<Ticket> },
+    Barrier {
+        ticket: Ticket,
+        held: Vec<Ticket>,
+    },
     /// The leader is busy, so gather changes for this many microseconds, unless they fill a message.
     Spacing(u64),
     /// Whether a base is loaded. It follows the first network, and comes again when that changes.
     HasBase(bool),
     /// Whether so much is held that those who send more of it should be slowed. At first it isn't.
     Crowded(bool),
+    Installs(Vec<(Ticket, crate::InstallAnswer)>),
 }
 
 /// A ticket gets exactly one final answer, perhaps after `Held` and `Acked`.
