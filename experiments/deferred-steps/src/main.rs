@@ -22,6 +22,14 @@ fn cpu_ms() -> f64 {
     now.tv_sec as f64 * 1e3 + now.tv_nsec as f64 / 1e6
 }
 
+/// For picking out the samples of `perf record -k mono` that fell in slow work.
+fn log_if_slow(stage: &str, ms: f64) {
+    if ms > 15.0 {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        eprintln!("slow {stage} {ms:.0} {}.{:09}", now.tv_sec, now.tv_nsec);
+    }
+}
+
 fn resident_mib() -> u64 {
     let text = std::fs::read_to_string("/proc/self/statm").unwrap();
     text.split(' ').nth(1).unwrap().parse::<u64>().unwrap() / 256
@@ -49,6 +57,7 @@ fn judge(judging: Judging, scratch: &mut Scratch, cost: &mut Cost) -> Option<Dec
             let began = cpu_ms();
             let (progress, took) = (slice.run(scratch), cpu_ms() - began);
             let longest = if cost.slices == 0 { &mut cost.first } else { &mut cost.longest_other };
+            log_if_slow(if cost.slices == 0 { "first" } else { "other" }, took);
             *longest = longest.max(took);
             (cost.off_line, cost.slices) = (cost.off_line + took, cost.slices + 1);
             let end = cost.on_many_cores + took;
@@ -104,6 +113,7 @@ fn play(args: Vec<String>) {
         let (step, began) = (Step::from(event.change.clone()), cpu_ms());
         let begun = engine.begin(&step, Ask::default());
         costs.push(Cost { in_order: cpu_ms() - began, ..Cost::default() });
+        log_if_slow("order", costs[index].in_order);
         match begun {
             Begun::Decided(decided) => check(index, Some(decided)),
             Begun::Deferred(judging) => held.push_back((index, judging)),
