@@ -3,7 +3,8 @@
 //! Either all the operations on one key are picked, or none, or doing them again would leave the
 //! key as it once was. A route's key says which headers it is for. A filter can move into the
 //! scope or out of it, a group serves whichever rules name it, and a `clear` writes every key of
-//! its switch, so those pull in others.
+//! its switch, so those pull in others. An edit of an imported rule's piece casts doubt on its
+//! other pieces, so that is picked whatever it matches.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use hopcheck_engine::Spread;
-use hopcheck_model::{Action, Change, KeyRange, Name, Op, Scope, Step, SwitchId};
+use hopcheck_model::{Action, Change, KeyRange, Match, Name, Op, Scope, Step, SwitchId};
 
 use crate::history::{Body, Past, Record};
 use crate::reach;
@@ -78,9 +79,11 @@ fn touching<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scope) -> Vec
     let (mut keys, mut cleared) = (HashSet::default(), HashSet::default());
     let tying = records.iter().filter(|&&(_, ties, in_scope)| in_scope && ties != Ties::Route);
     for past in tying.map(|it| it.0.unpack()).filter(|past| reach::touches(&past.reach, scope)) {
+        let is_wide = past.reach.contains(&Match::ANY);
         for (switch, op) in past.step.ops().chain(past.undo.ops()) {
             let is_group = matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
-            if is_group || touches(op) {
+            let is_a_piece = matches!(op, Op::SetFilter(it) if is_wide && it.may_be_a_piece());
+            if is_group || is_a_piece || touches(op) {
                 keys.extend(
                     id_of(op).into_iter().chain(group_used_by(op)).map(|id| key(switch, id)),
                 );

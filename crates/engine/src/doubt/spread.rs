@@ -36,7 +36,7 @@ impl Engine {
         if !step.edits.is_empty() || step.intents.is_some() {
             return Spread::Everything;
         }
-        // An edit of one piece by hand puts the rule's others in doubt.
+        // An edit of one piece by hand puts the rule's others in doubt, until it is written again.
         let is_by_hand =
             !step.ops().any(|(_, op)| matches!(op.written(), Some(Written::Premise(_))));
         let is_wide = |(switch, op): (_, &Op)| match op {
@@ -65,8 +65,17 @@ impl Engine {
                 ManagementPorts::of(new)
                     != ManagementPorts::of(&self.plane.outdated.interfaces(switch))
             }
-            _ => matches!(op.written(), Some(Written::Filter(id))
-                if is_by_hand && self.plane.outdated.premises(switch).lowered_filter(id).is_some()),
+            _ => {
+                let Some(Written::Filter(id) | Written::Premise(id)) = op.written() else {
+                    return false;
+                };
+                self.plane.outdated.premises(switch).lowered_filter(id).is_some_and(|piece| {
+                    let lowered = Op::SetFilter(piece.clone());
+                    is_by_hand
+                        || piece.may_be_a_piece()
+                            && self.plane.restoring(switch, &lowered) != [lowered]
+                })
+            }
         };
         let is_small = step.ops().nth(MOST_OPS).is_none();
         let names_group =
