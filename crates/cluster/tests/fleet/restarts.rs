@@ -40,10 +40,13 @@ fn timing_of_an_overtaken_report(world: &mut World, last_lag_us: u64) -> Timing 
     let timed = format!(r#""seq": 1, "time_us": {},"#, world.leader.now_us() - LAG_US + 1);
     world.submit(world.change("s0", &timed, &[&route]));
     report_for(world, 1, LAG_US);
-    report_for(world, 30, last_lag_us);
+    report_for(world, 2, last_lag_us);
+    let is_prompt = world.is_answered();
+    report_for(world, 28, last_lag_us);
     world.run_until("both are answered", World::is_answered);
     let last = world.ledger.steps(Position(0)).last().unwrap().unwrap();
     assert!(last.step.changes[0].time_us.is_some());
+    assert!(is_prompt || last_lag_us > 0, "it waits although the backlog has ended");
     last.stamp.unwrap().timing
 }
 
@@ -67,7 +70,10 @@ fn even_if_the_leader_changes_before_they_have_caught_up() {
 
 #[test]
 fn sources_that_never_were_level_are_still_doubted() {
-    assert_eq!(timing_of_an_overtaken_report(&mut restarted(LAG_US), 0), Timing::Lagging);
+    for last_lag_us in [0, LAG_US] {
+        let timing = timing_of_an_overtaken_report(&mut restarted(LAG_US), last_lag_us);
+        assert_eq!(timing, Timing::Lagging);
+    }
 }
 
 #[test]

@@ -239,6 +239,8 @@ fn paged(outbox: &mut Outbox) -> Vec<String> {
 fn a_fault_of_the_backup_pages_only_if_it_outlasts_its_own_switches_resyncs_however_late() {
     for is_mended in [true, false] {
         let (mut outbox, mut paging) = restored();
+        outbox.repeat(50_000);
+        assert_eq!(post(&mut outbox), None);
         let spots = ["s0", "s1"].map(unsynced);
         paging.alerts.push(fault("young", 0));
         for now_ms in [50_000, 52_000, 3_600_000] {
@@ -262,4 +264,18 @@ fn a_restore_holds_up_neither_a_new_fault_nor_one_that_still_fired_when_the_log_
     assert_eq!(paged(&mut outbox), ["new"]);
     outbox.handle_lost(before_a_backup().0, 50_000);
     assert_eq!(paged(&mut outbox), ["new", "old"]);
+}
+
+/// An outbox is stored only when it has news.
+#[test]
+fn a_wait_for_a_resync_once_over_holds_up_no_page_of_the_next_leader() {
+    let (mut outbox, paging) = restored();
+    let spots = ["s0", "s1"].map(unsynced);
+    [50_000, 60_000].into_iter().for_each(|it| _ = update(&mut outbox, &paging, None, &spots, it));
+    let logged = outbox.clone();
+    update(&mut outbox, &paging, None, &spots[1..], 61_000);
+    assert!(outbox.has_news_for(&logged));
+    fail_over(&mut outbox);
+    update(&mut outbox, &paging, None, &spots[1..], 62_000);
+    assert!(paged(&mut outbox).contains(&"old".into()));
 }

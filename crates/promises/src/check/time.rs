@@ -117,7 +117,8 @@ fn walk_audit(
     let own = own.ok_or("its step isn't in the history")?;
     let is_ground = |it: &Notice| {
         let is_own = (&it.switch, it.seq, it.edit) == (&audit.switch, audit.seq, audit.edit);
-        is_own && (it.unchecked || it.expired) || it.others > 0
+        is_own && (it.unchecked || it.expired)
+            || it.others > 0 && it.position >= history.entries[own].position
     };
     if !history.notices.iter().any(|it| is_ground(it.1)) {
         return Err("no line says that its step is unchecked".into());

@@ -141,13 +141,14 @@ fn some_sources(rng: &mut ChaCha8Rng) -> Vec<SwitchId> {
 
 #[test]
 fn sources_that_measure_lose_nothing_when_the_nodes_clocks_are_set() {
-    check(|seed, rng| {
+    let stories = check(|seed, rng| {
         let set_us = rng.random_range(100_000..1_500_000);
         let remeasures_us = remeasures_us(set_us, rng);
         let right = Trace { measures: true, remeasures_us, ..migration(seed, rng) };
         let nodes_skews_us = vec![(set_us, *SKEWS_US.choose(rng).unwrap())];
         same_story(&right, &Trace { nodes_skews_us, ..right.clone() })
     });
+    assert_proved(&stories, 100);
 }
 
 #[test]
