@@ -7,21 +7,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
+use hopcheck_model::{Fault, Header, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
 use super::outage::Outage;
-use super::sample::{Culprit, Sample, part_of};
-use super::{MOST_WATCHES, Pages, ROUND_SAMPLES};
-use crate::probes::prefix_of;
+use super::sample::{Culprit, Origin, Sample, part_of};
+use super::{MOST_WATCHES, Pages};
+use crate::probes::{listed_headers, prefix_of};
 use crate::register::{id_of, may_stand_in};
 use crate::replay::{Probe, lives};
 use crate::sweep::union;
 
 /// An alert names so many destinations beside its own.
 const MOST_JOINED: usize = 64;
-/// The alerts that end with one sweep have earlier tables read at so many positions.
-const MOST_READINGS: usize = 8;
+/// A sweep has earlier tables read so many times. Past that, an alert that may have to go on does.
+const MOST_READINGS: usize = 64;
 
 /// One that a witness lists.
 #[derive(Clone)]
@@ -264,7 +264,7 @@ impl Pages {
     }
 
     /// Before an alert ends: a root cause that has none may stand on destinations which it had, but
-    /// couldn't name. That is so if the cause was its own, or is new and its witness was broken before.
+    /// couldn't name. That is so if the cause was its own, or has a destination that was broken before it.
     fn share_out_the_unnamed<'a>(
         &self,
         all: &mut [Vec<Share<'a>>],
@@ -276,22 +276,28 @@ impl Pages {
         for share in all.iter().flatten().filter(|it| it.listed.steps.is_empty()) {
             untold.remove(&id_of(share.fault));
         }
-        let mut new = untold.clone();
-        self.samples
-            .iter()
-            .filter(|it| it.is_listed)
-            .for_each(|it| _ = new.remove(&id_of(&it.fault)));
-        new.retain(|_, own| !listing.gained.iter().any(|it| it.includes(own, network)));
+        let listed = self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause);
+        let mut unlisted_at = BTreeMap::new();
+        for sample in listed {
+            let known = unlisted_at.entry(id_of(&sample.fault)).or_insert(earlier);
+            *known = sample.unlisted_at.min(*known);
+        }
         let mut broken = BTreeMap::new();
         for (outage, shares) in self.outages.iter().zip(all).filter(|it| it.1.is_empty()) {
-            let before = outage.sample.opened.position.clamp(earlier, self.debts.swept());
-            if outage.may_have_unnamed() && broken.len() < MOST_READINGS {
-                broken.entry(before).or_insert_with(|| broken_at(before, &new, ledger));
-            }
-            let older = broken.get(&before).filter(|_| outage.may_have_unnamed());
+            let mut takes_over = |id: &Name, listed: &Sample| {
+                let before = *unlisted_at.get(id).unwrap_or(&earlier);
+                let before = outage.sample.opened.position.clamp(before, self.debts.swept());
+                let is_past_reading = broken.len() >= MOST_READINGS;
+                let read =
+                    || is_past_reading || may_have_been_broken(listed, before, ledger, network);
+                *broken.entry((id.clone(), before)).or_insert_with(read)
+            };
             let own = untold.extract_if(.., |id, listed| {
                 outage.causes.contains(*id)
-                    || outage.may_go_on_as(listed) && older.is_some_and(|it| it.contains(id))
+                    || outage.may_have_unnamed()
+                        && outage.may_go_on_as(listed)
+                        && !listing.gained.iter().any(|it| it.includes(listed, network))
+                        && takes_over(id, listed)
             });
             let share =
                 |it: &'a Sample| Share { listed: it, fault: &it.fault, destinations: vec![] };
@@ -328,16 +334,13 @@ impl Pages {
     }
 }
 
-/// Those of some root causes whose witnesses already had a finding of their kind at a position.
-/// If that can't be read there are none, and they page in their own time.
-fn broken_at<'a>(
-    position: Position,
-    causes: &BTreeMap<&'a Name, &Sample>,
-    ledger: &Ledger,
-) -> BTreeSet<&'a Name> {
-    let probes = causes.values().map(|it| Probe { entry: None, ..it.probe.clone() });
-    let probes = Vec::from_iter(probes.take(ROUND_SAMPLES));
-    let probes = Vec::from_iter(probes.iter().map(|it| (position, it)));
-    let lives = lives(ledger, &probes, position, &|| false).unwrap_or_default();
-    causes.keys().copied().zip(lives).filter_map(|(id, life)| life.map(|_| id)).collect()
+/// Whether one of a root cause's destinations already had a finding of its kind at a position. It may
+/// have, if some aren't listed or that can't be read.
+fn may_have_been_broken(cause: &Sample, at: Position, ledger: &Ledger, network: &Network) -> bool {
+    let probe =
+        |it: Header| Probe { header: it.named(network), entry: None, ..cause.probe.clone() };
+    let probes = Vec::from_iter(listed_headers(&cause.fault.witness, network).map(probe));
+    let probes = Vec::from_iter(probes.iter().map(|it| (at, it)));
+    cause.fault.prefixes.is_some()
+        || !lives(ledger, &probes, at, &|| false).is_ok_and(|all| all.iter().all(Option::is_none))
 }

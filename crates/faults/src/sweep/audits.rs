@@ -15,8 +15,8 @@ use hopcheck_model::{
 };
 
 use super::claims::Claims;
-use super::debts::{Accepted, Demand, Headers, Owed, Part, step_of};
-use super::ranges::{destinations, difference, intersection, outside, prefixes, union};
+use super::debts::{Accepted, Demand, Headers, Owed, step_of};
+use super::ranges::{destinations, difference, intersection, union};
 use super::{Found, LOST, Origin, stand_in};
 use crate::alerts::SHOWN_ADDRESSES;
 use crate::probes::listed_prefixes;
@@ -319,22 +319,6 @@ pub(super) fn last_switch(fault: &Fault) -> Option<&Name> {
 fn matches_of(owed: &Owed) -> impl Iterator<Item = Match> {
     let fields = if let Demand::Delivery(fields) = owed.demand { fields } else { Match::ANY };
     owed.parts.iter().filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
-}
-
-/// What is left of a debt none of whose packets is lost. A deny only hides a loss, so a prefix is
-/// paid only if it is delivered.
-pub(super) fn unpaid(engine: &mut Engine, mut owed: Owed, claims: &Claims) -> Option<Owed> {
-    let Demand::Delivery(_) = owed.demand else { return None };
-    // A translation or a tunnel may have brought back only some of a prefix.
-    let cut = |part: &Part| {
-        let (range, names) = (part.range(), part.names);
-        let ranges = claims.rewritten.within(range).chain(outside(range, &claims.rewritten));
-        ranges.flat_map(prefixes).map(move |(vrf, dst)| Part { vrf, dst, names })
-    };
-    owed.parts = owed.parts.iter().flat_map(cut).collect();
-    let delivered = stand_in::delivered(engine, &owed.scope(), matches_of(&owed).collect());
-    owed.parts.retain(|it| !delivered.holds(it.range().first));
-    (!owed.parts.is_empty()).then_some(owed)
 }
 
 /// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_model::{
-    Action, Filter, Hook, KeyRange, Local, LocalPrefixes, Match, Network, Op, Port, PortSet,
+    Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Network, Op, Port, PortSet,
     Prefix, Scope, Stage, SwitchId, Tables, VrfId,
 };
 
@@ -130,6 +130,10 @@ pub(super) struct Claims {
     pub fragile_matches: Vec<Match>,
     /// The destinations of all rules that rewrite.
     pub rewritten: Scope,
+    /// The matches of all filters that divert.
+    pub diverting: BTreeSet<Match>,
+    /// Where the destinations of any of these rules begin, and the keys after their ends.
+    pub cuts: BTreeSet<Key>,
     pub local: LocalPrefixes,
 }
 
@@ -186,6 +190,7 @@ impl ClaimsReader {
             longest.finish(|part, it| keep(&mut own, part, it));
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
+            claims.diverting.extend(filters.clone().map(|it| it.matching));
             let relaying = filters.clone().filter(|it| view.filter(it) == Some(Handling::Relays));
             claims.fragile_matches.extend(relaying.map(|it| it.matching));
             // The switch's own packets meet no filter that is limited to ports.
@@ -205,6 +210,9 @@ impl ClaimsReader {
         }
         claims.fragile_matches.sort_unstable();
         claims.fragile_matches.dedup();
+        let diverted = claims.diverting.iter().map(|it| destinations(it, &network));
+        let ranges = diverted.flat_map(|it| it.ranges().to_vec()).chain(rewritten.iter().copied());
+        claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
         let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
         Claims { fragile, rewritten, local, ..claims }

@@ -25,8 +25,11 @@ pub struct Debts {
     pub(super) owed: Vec<Owed>,
     pub(super) accepted: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
-    /// Verdicts' witnesses that are still lost on the way to a switch that claims them.
-    pub(super) reported: Vec<Header>,
+    /// Holds every destination that has a loss which counts, and isn't accepted.
+    #[serde(with = "as_prefixes")]
+    pub(super) losing: Scope,
+    /// What its own switch may have come to deny after it was lost on the way.
+    pub(super) denied: Vec<Headers>,
     /// When the newest record that it has adopted was swept.
     pub(super) adopted_ms: u64,
     /// What it had accepted before that. This holds for the restored tables, until the resyncs.
@@ -160,7 +163,7 @@ impl Headers {
     /// The same headers less some. It may leave out more, if a mask of `other` has gaps.
     pub fn without(self, other: &Headers) -> Vec<Headers> {
         let shared = intersection(&self.within, &other.within);
-        let fields = Match { vrf: None, dst: None, ..other.matching };
+        let fields = fields_of(&other.matching);
         if shared.ranges().is_empty() || !self.matching.overlaps(&fields) {
             return vec![self];
         }
@@ -245,10 +248,13 @@ impl Debts {
             own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
         let own_header = |it: Header| Some(Header { vrf: own_id(it.vrf)?, ..it });
-        let own_headers = |Headers { matching, within }| {
-            let routes = within.ranges().iter().copied().flat_map(prefixes);
-            let within = routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst)));
-            Headers { matching: Match { vrf: None, ..matching }, within: within.collect() }
+        let own_scope = |scope: Scope| {
+            let routes = scope.ranges().iter().copied().flat_map(prefixes);
+            routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst))).collect()
+        };
+        let own_headers = |Headers { matching, within }| Headers {
+            matching: Match { vrf: None, ..matching },
+            within: own_scope(within),
         };
         if lost.swept_ms == self.adopted_ms {
             let accepted = lost.accepted.into_iter();
@@ -262,7 +268,8 @@ impl Debts {
                 })
             };
             self.suspended = lost.suspended.into_iter().filter_map(renumbered).collect();
-            self.reported = lost.reported.into_iter().filter_map(own_header).collect();
+            self.losing = union([&self.losing, &own_scope(lost.losing)]);
+            self.denied.extend(lost.denied.into_iter().map(own_headers));
         }
         self.owed.extend(newer);
         self.accepted = tidy(self.accepted.drain(..));
@@ -299,8 +306,14 @@ impl Debts {
         self.owed = owed.into_values().collect();
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
         self.suspended.extend(other.suspended);
-        self.reported.extend(other.reported);
+        self.losing = union([&self.losing, &other.losing]);
+        self.denied.extend(other.denied);
     }
+}
+
+/// The same for any destination.
+pub(super) fn fields_of(matching: &Match) -> Match {
+    Match { vrf: None, dst: None, ..*matching }
 }
 
 /// Disjoint parts of a match, which hold those of its headers that differ from `hole` in their

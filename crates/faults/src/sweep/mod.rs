@@ -13,7 +13,8 @@
 //! | `shard` | the order of work for one shard |
 //! | `claims` | which destinations a switch has as its own |
 //! | `moves` | what each step did on its own switches |
-//! | `owing` | what that leaves owed, and what retires it |
+//! | `owing`, `payment` | what that leaves owed, and what retires or pays it |
+//! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `supply`, `ranges` | reading the log; sets of destinations |
@@ -22,9 +23,11 @@ mod acceptance;
 mod audits;
 mod claims;
 mod debts;
+mod denials;
 mod moves;
 mod older;
 mod owing;
+mod payment;
 mod ranges;
 mod shard;
 mod stand_in;

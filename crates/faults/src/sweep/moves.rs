@@ -94,8 +94,8 @@ impl Survey {
                     own.group_ports.extend(ports.iter().map(Name::from));
                 }
                 Op::DeleteGroup { id } => _ = own.groups.insert(id.clone()),
-                Op::SetFilter(filter) if is_expecting => _ = own.filters.insert(filter.id.clone()),
-                Op::DeleteFilter { id } if is_expecting => _ = own.filters.insert(id.clone()),
+                Op::SetFilter(filter) => _ = own.filters.insert(filter.id.clone()),
+                Op::DeleteFilter { id } => _ = own.filters.insert(id.clone()),
                 Op::Clear => own.is_whole = true,
                 _ => own.routes.extend(op.route().map(|(vrf, dst)| KeyRange::of(vrf, dst))),
             }
@@ -178,7 +178,7 @@ impl Switches {
                 interest.is_whole || written.touches(*vrf, *dst) || self.has_broad_steps(switch)
             }
             (Op::SetFilter(filter), Some((interest, _))) => {
-                diverts(filter) || interest.filters.contains(&filter.id)
+                diverts(filter) || interest.is_whole || interest.filters.contains(&filter.id)
             }
             _ => true,
         };

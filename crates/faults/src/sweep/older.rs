@@ -15,9 +15,11 @@ use super::stand_in;
 use super::supply::{Source, Supplier, Unsupplied, Window};
 use super::trail::{Onset, has};
 
-/// Each cause of a candidate gets one audit, and all share so many more to find older faults with.
-/// What those haven't cleared isn't accepted.
-const SPARE_AUDITS: usize = 1024;
+/// Each cause of a candidate gets one audit, and all share so many more to find the classes with older
+/// faults, which takes a few for each. What those haven't cleared isn't accepted.
+const AUDITS_FOR_CLASSES: usize = 1 << 16;
+/// Likewise for the parts that filters cut those into, which may multiply. Each class adds one.
+const AUDITS_FOR_PARTS: usize = 1024;
 /// Filters cut a class into about this many parts at a time.
 const MOST_PARTS: usize = 64;
 
@@ -35,7 +37,8 @@ struct Earlier<'a> {
     filters: BTreeSet<Match>,
     /// The first keys of the classes.
     cuts: &'a BTreeSet<Key>,
-    spare_audits: usize,
+    audits_for_classes: usize,
+    audits_for_parts: usize,
 }
 
 /// Takes out of each candidate the headers that had one of its causes before its own header did.
@@ -57,8 +60,13 @@ pub(super) async fn exclude(
     let scope = scope_of(onsets.values().flatten().map(|(index, _)| &candidates[*index]));
     let setup = source.open(scope.clone(), from).await?;
     let engine = Engine::new(setup.network.clone(), scope);
-    let mut earlier =
-        Earlier { engine, filters: BTreeSet::new(), cuts, spare_audits: SPARE_AUDITS };
+    let mut earlier = Earlier {
+        engine,
+        filters: BTreeSet::new(),
+        cuts,
+        audits_for_classes: AUDITS_FOR_CLASSES,
+        audits_for_parts: AUDITS_FOR_PARTS,
+    };
     source
         .rules(|switch, op| {
             earlier.engine.load(switch, from_ref(op));
@@ -105,16 +113,26 @@ impl Earlier<'_> {
     /// Halves the parts that have the cause, down to single classes, and then cuts those by filters.
     /// The header `clear` is known not to have it.
     fn free_of(&mut self, cause: &str, clear: &Header, mut open: Vec<Headers>) -> Vec<Headers> {
-        let mut free = Vec::new();
-        self.spare_audits += 1;
-        while let Some(part) = open.pop_if(|_| self.spare_audits > 0) {
-            self.spare_audits -= 1;
+        let (mut free, mut cut) = (Vec::new(), Vec::new());
+        self.audits_for_classes += 1;
+        while let Some(part) = open.pop_if(|_| self.audits_for_classes > 0) {
+            self.audits_for_classes -= 1;
+            let Some(witness) = self.witness(cause, &part) else {
+                free.push(part);
+                continue;
+            };
+            if let Some(halves) = self.halves(&part) {
+                open.extend(halves);
+            } else {
+                self.audits_for_parts += 1;
+                cut.extend(self.apart_from(&witness, clear, part));
+            }
+        }
+        while let Some(part) = cut.pop_if(|_| self.audits_for_parts > 0) {
+            self.audits_for_parts -= 1;
             match self.witness(cause, &part) {
                 None => free.push(part),
-                Some(witness) => match self.halves(&part) {
-                    Some(halves) => open.extend(halves),
-                    None => open.extend(self.apart_from(&witness, clear, part)),
-                },
+                Some(witness) => cut.extend(self.apart_from(&witness, clear, part)),
             }
         }
         free

@@ -14,7 +14,7 @@ use hopcheck_model::{
 
 use super::Witnessed;
 use super::claims::{Handling, undeclared};
-use super::debts::{Demand, Names, Owed, Part, Retirement, step_of};
+use super::debts::{Demand, Names, Owed, Part, Retirement, fields_of, step_of};
 use super::moves::{FilterMove, Moves, Route, RouteMove};
 use super::ranges::{RangeMap, destinations, difference, host_of, intersection, outside, prefixes};
 
@@ -366,16 +366,16 @@ fn leads_on(route: Option<Route>, length: u8) -> bool {
 }
 
 fn demand_of(matching: &Match) -> Demand {
-    Demand::Delivery(Match { vrf: None, dst: None, ..*matching })
+    Demand::Delivery(fields_of(matching))
 }
 
 /// Whether a match holds all the headers of a demand, for the destinations that they share.
 fn is_within(demand: &Demand, matching: &Match) -> bool {
     let own = if let Demand::Delivery(own) = demand { own } else { &Match::ANY };
-    Match { vrf: None, dst: None, ..*matching }.covers(own)
+    fields_of(matching).covers(own)
 }
 
-pub(super) fn only(header: &Header) -> Match {
+fn only(header: &Header) -> Match {
     let host = |address| Some(Prefix::host(header.family, address).into());
     Match {
         vrf: Some(header.vrf),

@@ -1,35 +1,34 @@
 //! Sweeps one shard: goes through the steps since the last sweep, and then audits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Expect, Footprint, Header, Key, KeyRange, Kind, Match, Moment, Network, Position, Scope,
-    SwitchId, Targets, VrfId,
+    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, Targets, VrfId,
 };
 
 use super::acceptance::{Acceptances, Expectation};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::debts::{Debts, Headers, Owed, tidy};
+use super::denials::{self, Denials};
 use super::moves::{Moves, Survey, Switches};
-use super::owing::{Account, Occasion, only};
-use super::ranges::{RangeMap, destinations, host_of, intersection, outside, union};
+use super::owing::{Account, Occasion};
+use super::ranges::{RangeMap, destinations, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
-use super::{Sweep, Swept, faults_if_wanted};
+use super::{Sweep, Swept, payment};
 use crate::moments::moment_of;
 
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
 /// another. Whatever is left after so many counts as unexpected.
 const MOST_AUDITS: usize = 6;
-/// A shard follows so many witnesses of losses. A deny ends the others' alerts until it goes.
-const MOST_REPORTED: usize = 32;
 
 /// What the steps since the last sweep have done.
 #[derive(Default)]
 struct Past {
     account: Account,
+    denials: Denials,
     expectations: Vec<Expectation>,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
@@ -71,12 +70,8 @@ pub(super) async fn sweep(
     past.account.settle(&claimed, &leak_claims, &scope);
     let gains = past.gains(&claims, &claimed, network);
     let owed = past.account.close();
-    let reported = still_lost(sweep, &mut engine, &claims, &claimed);
-    let is_hidden = |it: &&Header| {
-        let [listed, all] = [engine.faults_of(it), faults_if_wanted(&mut engine, it)];
-        listed.map(|it| it.len()) < all.map(|it| it.len())
-    };
-    claims.fragile_matches.extend(reported.iter().filter(is_hidden).map(only));
+    let denied = past.denials.close(&sweep.debts.denied, (&claims, &claimed), &past.gained);
+    claims.fragile_matches.extend(denied.iter().flat_map(|it| it.matches_in(&scope)));
 
     let (mut accepted, mut suspended) =
         (sweep.debts.accepted.clone(), sweep.debts.suspended.clone());
@@ -88,7 +83,7 @@ pub(super) async fn sweep(
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
-        union(unpaid.iter().chain([&claims.fragile, &reported.iter().map(host_of).collect()]));
+        union(unpaid.iter().chain([&claims.fragile]).chain(denied.iter().map(|it| &it.within)));
     let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
     let mut acceptances =
         Acceptances::new((&window, from), old, past.expectations, &witnesses, wanted);
@@ -116,14 +111,16 @@ pub(super) async fn sweep(
         }
     };
 
-    let owed = owed.into_iter().enumerate().filter_map(|(index, it)| {
+    let owed = owed.into_iter().enumerate().flat_map(|(index, it)| {
         match findings.harmless.contains(&index) {
-            true => audits::unpaid(&mut engine, it, &claims),
-            false => Some(it),
+            true => payment::unpaid(&mut engine, it, &claims),
+            false => vec![it],
         }
     });
     let owed = owed.collect();
     let accepted = audits::lasting(&mut engine, acceptances.current, &findings.counted);
+    let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
+    let losing = intersection(&losing, &scope);
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     Ok(Swept {
         debts: Debts {
@@ -134,7 +131,8 @@ pub(super) async fn sweep(
             owed,
             accepted,
             suspended: acceptances.suspended,
-            reported,
+            denied: denials::within(denied, &losing),
+            losing,
             adopted_ms: sweep.debts.adopted_ms,
             outdated: sweep.debts.outdated.clone(),
             unread: None,
@@ -145,22 +143,6 @@ pub(super) async fn sweep(
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
     })
-}
-
-/// The witnesses of verdicts that are still lost on the way to a switch that claims them. They go on
-/// counting if that switch comes to deny them, since that mends nothing.
-fn still_lost(sweep: &Sweep, engine: &mut Engine, claims: &Claims, claimed: &Scope) -> Vec<Header> {
-    let new = sweep.verdicts.witnesses.iter().rev().filter(|it| it.lost.is_some());
-    let (all, mut known) =
-        (sweep.debts.reported.iter().chain(new.map(|it| &it.header)), BTreeSet::new());
-    let own = all.copied().filter(|it| {
-        claimed.holds(Key::of(it)) && claims.local.holding(it).next().is_none() && known.insert(*it)
-    });
-    let is_lost = |header: &Header| {
-        let mut faults = faults_if_wanted(engine, header).into_iter().flatten();
-        faults.any(|it| it.witness.kind == Kind::BlackHole)
-    };
-    own.take(MOST_REPORTED).filter(is_lost).collect()
 }
 
 /// What any switch claims in a scope, which may lie outside the shard.
@@ -185,6 +167,7 @@ impl Past {
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
         let mut past = Past { account: Account::open(&debts.owed, &scope), ..Past::default() };
+        past.denials = Denials::after(debts);
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
         let mut switches = switches(sweep, source, window).await?;
@@ -208,6 +191,10 @@ impl Past {
                 local: &switches.local,
             };
             past.account.handle_step(&occasion, &moves);
+            if occasion.may_have_lost {
+                past.denials.note_loss(step.footprint());
+            }
+            past.denials.note_moves(position, &moves, occasion.network);
             past.note_moves(&occasion.moment, &moves);
             let is_broad = past.note_footprint(step.footprint());
             past.note_expects(position, &occasion, (&moves, is_broad), &scope);

@@ -11,6 +11,7 @@ use hopcheck_model::{
 };
 
 use super::audits::{last_switch, reach_of};
+use super::debts::Part;
 use super::ranges::{prefixes, union};
 
 /// No network can have a switch of this name.
@@ -18,7 +19,8 @@ const NAME: &str = "";
 
 /// From now on the stand-in delivers just these.
 pub(super) fn want(engine: &mut Engine, matches: impl IntoIterator<Item = Match>) {
-    install(engine, true, matches, &Action::Deliver);
+    let rules = matches.into_iter().enumerate();
+    install(engine, true, rules.map(|(number, it)| delivery(number, it)));
 }
 
 /// The same for whole destinations.
@@ -28,11 +30,16 @@ pub(super) fn want_all(engine: &mut Engine, scope: &Scope) {
     want(engine, all.map(|(vrf, dst)| Match::route(vrf, dst)));
 }
 
-/// The destinations of those matches that have a header which some real switch delivers. For this the
+/// Those of some prefixes for which a real switch delivers a header with these fields. For this the
 /// stand-in is an entry that discards them, which an audit lists just if they are wanted.
-pub(super) fn delivered(engine: &mut Engine, scope: &Scope, matches: Vec<Match>) -> Scope {
+pub(super) fn delivered(engine: &mut Engine, parts: &[Part], fields: Match) -> Scope {
     remove(engine);
-    install(engine, false, matches, &Action::Discard);
+    let acl =
+        [filter("these", 1, fields, Action::Permit), filter("others", 0, Match::ANY, Action::Deny)];
+    let discard =
+        |&Part { vrf, dst, .. }: &Part| Op::SetRoute { vrf, dst, action: Action::Discard };
+    install(engine, false, acl.into_iter().chain(parts.iter().map(discard)));
+    let scope = &parts.iter().map(Part::range).collect();
     let faults = engine.audit_within(scope).faults;
     let own = faults.iter().filter(|it| {
         it.witness.kind == Kind::BlackHole && last_switch(it).is_some_and(|it| it == NAME)
@@ -44,17 +51,10 @@ pub(super) fn delivered(engine: &mut Engine, scope: &Scope, matches: Vec<Match>)
     delivered
 }
 
-fn install(
-    engine: &mut Engine,
-    transit: bool,
-    matches: impl IntoIterator<Item = Match>,
-    action: &Action,
-) {
+fn install(engine: &mut Engine, transit: bool, rules: impl Iterator<Item = Op>) {
     let known = engine.network().switch_id(NAME);
     let id = known.unwrap_or(SwitchId(engine.network().switch_slots() as u32));
     let added = Edit::AddSwitch { id, name: NAME.into(), transit, u_turns: true };
-    let rules =
-        matches.into_iter().enumerate().map(|(number, it)| rule(number, it, action.clone()));
     let ops = [Op::Clear].into_iter().chain(rules).collect();
     let edits = Vec::from_iter(known.is_none().then_some(added));
     engine.apply(&Step { edits, entangled: true, ..Change::new(id, Seq(0), ops).into() });
@@ -75,15 +75,17 @@ pub(super) fn remove(engine: &mut Engine) {
     }
 }
 
-fn rule(number: usize, matching: Match, action: Action) -> Op {
+fn delivery(number: usize, matching: Match) -> Op {
     let route = matching.vrf.zip(matching.dst.and_then(|it| it.as_prefix()));
     if let Some((vrf, dst)) = route.filter(|&(vrf, dst)| matching == Match::route(vrf, dst)) {
-        return Op::SetRoute { vrf, dst, action };
+        return Op::SetRoute { vrf, dst, action: Action::Deliver };
     }
-    let id = number.to_string().into();
-    Op::SetFilter(
-        Filter { id, stage: Stage::In, priority: 0, ports: None, matching, action }.into(),
-    )
+    filter(&number.to_string(), 0, matching, Action::Deliver)
+}
+
+fn filter(id: &str, priority: i64, matching: Match, action: Action) -> Op {
+    let id = id.into();
+    Op::SetFilter(Filter { id, stage: Stage::In, priority, ports: None, matching, action }.into())
 }
 
 /// The faults that a header would have if something delivered it, and if it were no local prefix.

@@ -38,6 +38,8 @@ struct Run {
     spoken: BTreeMap<String, BTreeSet<String>>,
     /// Likewise, the headers that have had one of those, and some finding of its kind ever since.
     followed: BTreeMap<String, BTreeSet<Header>>,
+    /// The headers that an alert for a black hole has ever named.
+    named_as_lost: BTreeSet<Header>,
     history: Vec<Step>,
     place: String,
 }
@@ -75,7 +77,8 @@ impl Run {
                 if own.iter().any(has_paged) {
                     self.model.note_retiring(new);
                 } else {
-                    self.model.note_perhaps_retiring(new);
+                    let has_named = self.named_as_lost.iter().any(|it| new.matching.holds(it));
+                    self.model.note_perhaps_retiring(new, has_named);
                 }
             }
             _ => {
@@ -126,6 +129,9 @@ impl Run {
         self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
         for (labels, alert) in &self.leader.paged {
             let kind = kind_of(alert);
+            let is_named = |it: &Header| named(alert).any(|own| own.covers(dst_of(it)));
+            self.named_as_lost
+                .extend(headers().filter(|it| kind == Kind::BlackHole && is_named(it)));
             let blamed = text(alert, "opened").split("position ").nth(1);
             let blamed = blamed.and_then(|it| it.split(' ').next()?.parse().ok()).map(Position);
             let begun = blamed.iter().flat_map(|it| &self.steps[it].1);
@@ -299,6 +305,7 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
         steps,
         spoken,
         followed,
+        named_as_lost: BTreeSet::new(),
         history,
         place,
     };
@@ -365,7 +372,9 @@ fn so_they_do_in_histories_that_once_went_wrong() {
     for (seed, has_flaps) in seeds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         check(seed, Mix { has_flaps, is_varied: false });
     }
-    for (seed, has_flaps) in [(476, false), (489, true), (529, false), (564, true), (615, true)] {
+    for (seed, has_flaps) in
+        [(476, false), (489, true), (529, false), (564, true), (615, true), (1003, false)]
+    {
         check(seed, Mix { has_flaps, is_varied: true });
     }
     for seed in [535, 1202] {

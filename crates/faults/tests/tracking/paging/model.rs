@@ -80,14 +80,17 @@ impl Model {
         self.just(waiver).for_each(|it| it.debt = None);
     }
 
-    /// It was granted when some of that may have paged, or may not.
-    pub fn note_perhaps_retiring(&mut self, waiver: &Expect) {
-        self.just(waiver).flat_map(|it| &mut it.debt).for_each(|it| it.is_in_doubt = true);
+    /// It was granted when some of that may have paged, or may not. What an `expect` has retired is
+    /// silent, so that can be so only if an alert `has_named` some of it.
+    pub fn note_perhaps_retiring(&mut self, waiver: &Expect, has_named: bool) {
+        for debt in self.just(waiver).flat_map(|it| &mut it.debt) {
+            debt.is_in_doubt |= has_named || debt.retired.is_empty();
+        }
     }
 
-    /// Settles such doubts.
+    /// Settles such doubts, for the debts that would otherwise be due.
     pub fn learn_what_was_retired(&mut self, is_retired: impl Fn(&Header) -> bool) {
-        for (header, facts) in &mut self.facts {
+        for (header, facts) in self.facts.iter_mut().filter(|it| it.1.owed().is_some()) {
             facts.debt.take_if(|it| std::mem::take(&mut it.is_in_doubt) && is_retired(header));
         }
     }

@@ -4,15 +4,52 @@ use std::collections::BTreeSet;
 
 use hopcheck_compare::{Features, random_case};
 use hopcheck_faults::Limits;
-use hopcheck_ledger::Ledger;
-use hopcheck_model::{Header, Kind, Position, Row, Step};
+use hopcheck_ledger::{Ledger, Placed};
+use hopcheck_model::{
+    Action, End, Header, Kind, Network, Port, Position, Row, Step, Switch, Tables,
+};
 use hopcheck_oracle::Oracle;
 
 use super::leader::{AFTER_MS, Leader};
 use crate::{play, store};
 
-/// Seeds that have missed a page, or stalled a sweep.
-const ONCE_WRONG: [u64; 3] = [473, 1045, 3194];
+/// Seeds that have missed a page or stalled a sweep, and two in which an address is retired.
+const ONCE_WRONG: [u64; 5] = [473, 1045, 3194, 1574, 1784];
+
+/// The action of a switch's longest route for a header, and whether that delivers it.
+fn route_at(tables: &Tables, switch: &Switch, header: &Header) -> Option<(Action, bool)> {
+    let routes = tables
+        .routes
+        .iter()
+        .filter(|((vrf, dst), _)| *vrf == header.vrf && dst.holds(header.family, header.dst));
+    let (_, action) = routes.max_by_key(|((_, dst), _)| dst.length())?;
+    let ports = match action.forwarding() {
+        Action::Ports(ports) => Some(ports),
+        Action::Group(id) => tables.groups.get(id),
+        _ => None,
+    };
+    let mut up = ports.into_iter().flat_map(|it| it.iter()).filter(|it| !tables.down.contains(*it));
+    let leaves = up.any(|it| switch.ports.get(it) == Some(&Port::Edge));
+    Some((action.clone(), leaves || *action == Action::Deliver))
+}
+
+/// Whether a header's last switch gave its address up for good in one of these steps, with an
+/// `expect` or by a route that denies.
+fn is_retired(ledger: &Ledger, network: &Network, steps: &[&Placed], header: &Header) -> bool {
+    let route =
+        |id, at| route_at(&ledger.switch_tables(id, at).unwrap(), network.switch(id), header);
+    let claimers = |at| {
+        let all = network.switches().map(|(id, _)| id);
+        Vec::from_iter(all.filter(|&id| route(id, at).is_some_and(|(_, delivers)| delivers)))
+    };
+    let before = |placed: &Placed| claimers(Position(placed.position.0 - 1));
+    let Some(last) = steps.iter().rfind(|it| !before(it).is_empty()) else { return false };
+    let denies = |id| route(id, last.position).is_some_and(|(action, _)| action == Action::Deny);
+    let mut expects = last.step.expectations();
+    claimers(ledger.head().stored).is_empty()
+        && (expects.any(|it| it.kind == Kind::BlackHole && it.matching.holds(header))
+            || before(last).into_iter().all(denies))
+}
 
 /// The kinds that page once there is nothing more to do. With `fails_over`, a new leader takes over midway.
 fn paged_kinds(ledger: &Ledger, fails_over: bool) -> BTreeSet<String> {
@@ -67,7 +104,15 @@ fn a_finding_that_stood_throughout_pages_and_a_network_that_was_put_back_does_no
                             .iter()
                             .all(|cut| cut.all_findings_of(&header).contains(&finding))
                 });
-                due.extend((lasts && !is_meant).then_some(witness.kind));
+                let is_given_up = || {
+                    let starts = Vec::from_iter(case.network.switches().map(|(id, _)| id));
+                    let ends = cuts[cuts.len() - 1].ends_from(&header, &starts);
+                    let later = Vec::from_iter(verdicts[at + 1..].iter().map(|(placed, _)| placed));
+                    witness.kind == Kind::BlackHole
+                        && ends.iter().all(|(_, end)| *end != End::Delivered)
+                        && is_retired(&ledger, &case.network, &later, &header)
+                };
+                due.extend((lasts && !is_meant && !is_given_up()).then_some(witness.kind));
             }
         }
         let (kinds, due) = (

@@ -79,11 +79,11 @@ fn a_lost_prefix_pages_again_once_a_deny_that_hid_it_is_taken_away() {
     }
 }
 
-fn filter(id: &str, matching: Value, action: Value) -> Value {
+pub fn filter(id: &str, matching: Value, action: Value) -> Value {
     json!({"op": "set_filter", "id": id, "priority": 1, "match": matching, "action": action})
 }
 
-fn unfilter(id: &str) -> Value {
+pub fn unfilter(id: &str) -> Value {
     json!({"op": "delete_filter", "id": id})
 }
 
