@@ -168,7 +168,12 @@ impl Outage {
     }
 
     fn take(&mut self, shares: &[Share], standing: &BTreeSet<Name>, network: &Network) {
-        let spoken = Vec::from_iter(shares.iter().filter(|it| !self.is_older_than(it.listed)));
+        let is_spoken = |Share { listed, fault, .. }: &&Share| {
+            let is_its_own = self.causes.contains(&id_of(fault))
+                || !self.sample.steps.is_disjoint(&listed.steps);
+            !self.is_older_than(listed) && (is_its_own || self.is_as_grave_as(listed))
+        };
+        let spoken = Vec::from_iter(shares.iter().filter(is_spoken));
         let ids = BTreeSet::from_iter(spoken.iter().map(|it| id_of(it.fault)));
         self.causes.retain(|id| standing.contains(id) || ids.contains(id));
         for Share { listed, fault, .. } in &spoken {

@@ -74,16 +74,21 @@ impl Outage {
             && self.sample.fault.witness.topic() == other.fault.witness.topic()
     }
 
+    /// Even a warning may, until a graver fault has its own alert.
     pub fn may_go_on_as(&self, other: &Sample) -> bool {
-        self.is_as_grave_as(other) && self.sample.header().vrf == other.header().vrf
+        self.sample.fault.witness.topic() == other.fault.witness.topic()
+            && self.sample.header().vrf == other.header().vrf
     }
 
     /// As routes converge, one failure gives a destination a root cause on switch after switch.
     fn is_one_incident_with(&self, other: &Sample) -> bool {
-        other.opened.position <= self.fired && self.may_go_on_as(other) && {
-            let [own, others] = [&self.sample, other].map(|it| Destination::all_of(&it.fault));
-            own.iter().any(|own| others.iter().any(|it| own.covers(it) || it.covers(own)))
-        }
+        other.opened.position <= self.fired
+            && self.is_as_grave_as(other)
+            && self.may_go_on_as(other)
+            && {
+                let [own, others] = [&self.sample, other].map(|it| Destination::all_of(&it.fault));
+                own.iter().any(|own| others.iter().any(|it| own.covers(it) || it.covers(own)))
+            }
     }
 
     /// Whether the sample would tell nobody of anything new. `is_fresh` if this has only just fired.

@@ -234,7 +234,10 @@ impl Debts {
     pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         self.owed.retain(|it| it.is_adopted || it.since.unix_ms > lost.swept_ms);
-        let newer = std::mem::take(&mut self.owed);
+        // The backup's last steps may have been dated only now, so what they retired gives way.
+        let newer = Vec::from_iter(
+            self.owed.extract_if(.., |it| it.is_adopted || it.retired_by.is_empty()),
+        );
         for mut owed in lost.owed {
             let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
             owed.parts = owed.parts.iter().filter_map(renumbered).collect();

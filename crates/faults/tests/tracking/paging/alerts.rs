@@ -372,12 +372,21 @@ fn so_they_do_in_histories_that_once_went_wrong() {
     for (seed, has_flaps) in seeds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         check(seed, Mix { has_flaps, is_varied: false });
     }
-    for (seed, has_flaps) in
-        [(476, false), (489, true), (529, false), (564, true), (615, true), (1003, false)]
-    {
+    for (seed, has_flaps) in [
+        (476, false),
+        (489, true),
+        (529, false),
+        (564, true),
+        (606, false),
+        (615, true),
+        (1003, false),
+    ] {
         check(seed, Mix { has_flaps, is_varied: true });
     }
-    for seed in [535, 1202] {
+    for seed in [535, 963, 1202] {
         check(seed, Mix::default());
+    }
+    for seed in [721, 892, 985] {
+        check(seed, Mix { has_flaps: true, is_varied: false });
     }
 }
