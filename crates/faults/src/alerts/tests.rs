@@ -271,7 +271,7 @@ fn a_restore_holds_up_neither_a_new_fault_nor_one_that_still_fired_when_the_log_
 fn a_wait_for_a_resync_once_over_holds_up_no_page_of_the_next_leader() {
     let (mut outbox, paging) = restored();
     let spots = ["s0", "s1"].map(unsynced);
-    [50_000, 60_000].into_iter().for_each(|it| _ = update(&mut outbox, &paging, None, &spots, it));
+    [50_000, 60_000].into_iter().for_each(|it| update(&mut outbox, &paging, None, &spots, it));
     let logged = outbox.clone();
     update(&mut outbox, &paging, None, &spots[1..], 61_000);
     assert!(outbox.has_news_for(&logged));
