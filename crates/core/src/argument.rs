@@ -72,6 +72,8 @@ pub(crate) enum Role {
     Root,
     /// It counts only as a way to the change, or as an entry. A header that it denies on both sides needs none.
     Way,
+    /// It counts only as an entry on the way to another switch. A header that it sends over no link needs none.
+    Departure,
     Any,
 }
 

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{End, Match, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 use hopcheck_tables::Cube;
 
-use crate::area::changed_switches;
+use crate::area::{Area, changed_switches};
 use crate::moved::Moved;
 use crate::sets::Set;
-use crate::store::{Plane, Side, Sided};
+use crate::store::{Dest, Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
 use crate::{Engine, Settings, suspects};
 
@@ -159,14 +159,40 @@ impl Engine {
         self.across_within(step, Some(scope), |plane, walker| {
             let moved = Moved::new(plane);
             for area in suspects::meets(plane) {
-                let headers = Cube::of(&area.focus.unwrap_or_default());
-                let mut classes =
-                    headers.into_iter().flat_map(|it| moved.classes(area, it, |_| true));
-                classes.find(|it| !diff.look_at(walker, it));
+                let Some(headers) = Cube::of(&area.focus.unwrap_or_default()) else { continue };
+                match swept_classes(plane, walker, area, headers) {
+                    Some(mut classes) => classes.find(|it| !diff.look_at(walker, it)),
+                    None => {
+                        moved.classes(area, headers, |_| true).find(|it| !diff.look_at(walker, it))
+                    }
+                };
             }
             diff.incomplete |= plane.budget.is_spent();
         });
     }
+}
+
+/// Those of an area's classes that a sweep leaves. `None` if it can't be swept.
+fn swept_classes<'a>(
+    plane: &'a Plane,
+    walker: &mut Walker,
+    area: Area,
+    headers: Cube,
+) -> Option<impl Iterator<Item = Class<'a>> + use<'a>> {
+    let is_plain =
+        plane.settings.shortcuts && !plane.is_edited() && !plane.rewrites.meets(area.dest);
+    let sweeping = plane.settings.sweeping.filter(|_| is_plain)?;
+    let part = (headers.and(&area.dest.into())?, plane.scope());
+    let (layers, _) = plane.budget.lend(plane.budget.left() / 2, |budget| {
+        walker.core.shifting_classes(&plane.tables, part, sweeping, budget)
+    });
+    let mut dests = Vec::from_iter(
+        layers.ok()?.iter().map(|&it| plane.dest_of(plane.class_over(plane.dest_of(it)))),
+    );
+    dests.sort_unstable();
+    dests.dedup();
+    let own = move |dest: Dest| if dest.contains(area.dest) { area } else { Area { dest, ..area } };
+    Some(dests.into_iter().map(move |it| own(it).first_class(plane)))
 }
 
 fn begin(walker: &mut Walker, class: &Class) {

@@ -360,7 +360,10 @@ impl Surveyor<'_, '_> {
             match self.back(&[seed], most, counts) {
                 Back::Found(way) => return Some(way),
                 Back::Entries(entries) => {
-                    self.claim_no_delivery(&entries);
+                    for entry in entries {
+                        let role = if entry == seed { Role::Any } else { Role::Departure };
+                        self.argument.rely(self.reach, After, entry, Goal::Delivered, role);
+                    }
                     return None;
                 }
                 Back::TooFar if self.is_apart_from_deliveries(seed, most * 4) => return None,

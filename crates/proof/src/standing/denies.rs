@@ -2,12 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_core::{Exits, Inquiry};
+use hopcheck_core::{Exits, Inquiry, Place};
 use hopcheck_model::{Kind, Stage, SwitchId};
 use hopcheck_tables::{ActionId, Cube, LayerId, Probe, Shelf, Side};
 
-use super::{Audit, at};
+use super::Audit;
+use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
+
+impl Proof {
+    /// The switches whose links' ACLs differ from their zones' for some of a cube.
+    pub fn unlike_their_zones(&self, cube: &Cube) -> Vec<SwitchId> {
+        let mut switches = Vec::new();
+        self.marks.loud.overlapping(cube, |owner, _, mark| {
+            switches.extend(matches!(owner, Owner::Acl(..)).then_some(mark.switch));
+        });
+        switches
+    }
+}
 
 impl Audit<'_> {
     pub(super) fn of_filters_that_deny(&mut self) {
@@ -50,7 +62,10 @@ impl Audit<'_> {
                         .into_iter()
                         .any(|edges| self.denies(it, &[Shelf::Deny], Some(&probe), edges))
                 });
-                self.ask_of_denies(switches, cube, false);
+                self.ask_of_denies(
+                    switches,
+                    Inquiry { is_inside: false, ..Inquiry::whole(cube, Kind::Inconsistent) },
+                );
             }
         }
     }
@@ -74,16 +89,15 @@ impl Audit<'_> {
             switches.extend(
                 on_links.iter().filter(|&&it| self.denies(it, shelves, Some(&probe), false)),
             );
-            self.ask_of_denies(switches, cube, is_inside);
+            let whole = Inquiry { trusts_zones: true, ..Inquiry::whole(cube, Kind::Inconsistent) };
+            self.ask_of_denies(switches, Inquiry { is_outside: !is_inside, is_inside, ..whole });
         }
     }
 
-    fn ask_of_denies(&mut self, mut switches: Vec<SwitchId>, cube: Cube, is_inside: bool) {
+    fn ask_of_denies(&mut self, mut switches: Vec<SwitchId>, inquiry: Inquiry) {
         switches.sort_unstable();
         switches.dedup();
-        for whole in switches.into_iter().map(|it| at(it, cube, Kind::Inconsistent)) {
-            self.ask(Inquiry { is_outside: !is_inside, is_inside, ..whole });
-        }
+        switches.into_iter().for_each(|it| self.ask(Inquiry { place: Place::At(it), ..inquiry }));
     }
 
     /// Whether a switch has denies on the way for some of a cube, or any at all: on its edge ports, or else
