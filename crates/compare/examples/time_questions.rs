@@ -1,5 +1,6 @@
 //! Times audits and a diff of a whole generated network on one thread, in the middle of its wave.
 
+use anyhow::Context;
 use clap::Parser;
 use hopcheck_compare::Case;
 use hopcheck_engine::{Audit, Diff, Engine, Excuses};
@@ -25,9 +26,9 @@ struct Args {
     scale: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Ask what the death of some switches would do, and make no audits
-    #[arg(long)]
-    diff: bool,
+    /// Ask what the death of each of these switches would do, and make no audits
+    #[arg(long, value_delimiter = ',')]
+    dead: Vec<String>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -39,11 +40,10 @@ fn main() -> anyhow::Result<()> {
         engine.network().switch_slots(),
         stats.routes + stats.filters
     );
-    if args.diff {
-        time_diffs(&mut engine)
-    } else {
-        time_audits(&mut engine)
+    if args.dead.is_empty() {
+        time_audits(&mut engine);
     }
+    args.dead.iter().try_for_each(|name| time_diff(&mut engine, name))?;
     std::mem::forget(engine);
     Ok(())
 }
@@ -89,20 +89,16 @@ fn show(Audit { faults, too_complex }: &Audit) {
     println!("{} causes, {prefixes} prefixes, {} too complex", faults.len(), too_complex.len());
 }
 
-/// For one switch of each sort, which the letters of its name tell.
-fn time_diffs(engine: &mut Engine) {
-    let network = engine.network().clone();
-    let sort = |id| network.switch_name(id).replace(|it: char| !it.is_alphabetic(), "");
-    let sorts = BTreeMap::from_iter(network.switches().map(|(id, _)| (sort(id), id)));
-    for id in sorts.into_values().take(5) {
-        let (step, mut diff) = (death(&network, id), Diff::default());
-        let inverse = engine.inverse(&step);
-        timed(network.switch_name(id), || engine.diff(&step, &Scope::everything(), &mut diff));
-        let (is_complete, shifts) = (diff.is_complete(), diff.into_shifts());
-        let prefixes: u64 = shifts.iter().map(|it| it.prefixes).sum();
-        println!("{} shifts, {prefixes} prefixes, complete: {is_complete}", shifts.len());
-        engine.apply(&inverse);
-    }
+fn time_diff(engine: &mut Engine, dead: &str) -> anyhow::Result<()> {
+    let id = engine.network().switch_id(dead).context("there is no such switch")?;
+    let (step, mut diff) = (death(engine.network(), id), Diff::default());
+    let inverse = engine.inverse(&step);
+    timed(dead, || engine.diff(&step, &Scope::everything(), &mut diff));
+    let (is_complete, shifts) = (diff.is_complete(), diff.into_shifts());
+    let prefixes: u64 = shifts.iter().map(|it| it.prefixes).sum();
+    println!("{} shifts, {prefixes} prefixes, complete: {is_complete}", shifts.len());
+    engine.apply(&inverse);
+    Ok(())
 }
 
 /// Both ends of each of its links go down.

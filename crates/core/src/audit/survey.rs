@@ -3,7 +3,8 @@
 //! A path that shows one comes from a start to a *seed*, a node at the place, before any rewrite. Its
 //! end or its cycle lies in the seed's *region*: the seed itself, or what it leads to.
 
-use foldhash::HashMap;
+use std::collections::BTreeMap;
+
 use hopcheck_model::{End, Header, Kind, Row, SwitchId, Violation};
 use hopcheck_tables::{Cube, Dest, Does, Side::After};
 use smallvec::SmallVec;
@@ -17,7 +18,7 @@ use crate::graph::{Ends, Node, NodeId};
 use crate::packet::PLAIN;
 use crate::reach::{Goal, Reach, Seen, Visit, Way};
 use crate::upstream::{Turn, upstream};
-use crate::witness;
+use crate::{Site, witness};
 
 /// A cause of the packet.
 pub(super) struct Sighting {
@@ -31,6 +32,8 @@ pub(super) struct Sighting {
 #[derive(Default)]
 pub(super) struct Survey {
     pub sightings: Vec<Sighting>,
+    /// The switches of the region's cycles, sought or not.
+    pub on_cycles: Vec<SwitchId>,
     /// The way from a start to each seed of the region.
     ways: Vec<Way>,
     region: Vec<Visit>,
@@ -50,6 +53,8 @@ pub(super) struct Surveyor<'a, 'r> {
     pub ground: Ground<'a>,
     pub inquiry: Inquiry,
     pub known: &'a mut Causes,
+    pub sites: &'a [Site],
+    pub listed: &'a [Cause],
     pub sought: Sought<'a>,
     pub survey: Survey,
     /// All that the entries that deliver lead to, once that has been claimed.
@@ -112,11 +117,11 @@ impl Surveyor<'_, '_> {
 
     fn seeds(&mut self) -> Nodes {
         let graph = &mut self.reach.graph;
-        let Some(switch) = self.inquiry.place.switch() else {
+        if self.inquiry.place == Place::Anywhere {
             let all: Nodes = graph.tables.switch_ids().flat_map(|it| graph.nodes_at(it)).collect();
             return all.into_iter().filter(|&node| !graph.node(node).crossed).collect();
-        };
-        let mut seeds = graph.nodes_at(switch);
+        }
+        let mut seeds: Nodes = self.sites.iter().flat_map(|it| graph.nodes_at(it.switch)).collect();
         if self.inquiry.kind != Kind::Loop {
             seeds.retain(|&mut it| graph.node(it).crossed || graph.entry(After, it).is_some());
         }
@@ -158,7 +163,7 @@ impl Surveyor<'_, '_> {
         let is_known = |dest| self.known.has(tables, cause, dest);
         let is_listed = match self.sought {
             Sought::Witnesses(causes) => !causes.contains(cause),
-            _ if self.known.has_enough_of(cause) => true,
+            _ if self.known.has_enough_of(cause) || self.listed.contains(cause) => true,
             Sought::OwnClass => is_known(packet.dest),
             Sought::AllClasses => {
                 let most = self.ground.fewest_broad;
@@ -210,7 +215,7 @@ impl Surveyor<'_, '_> {
         let component = &component;
         let round =
             |place: usize| next(place).filter(move |it| component[it.0] == component[place]);
-        let mut knots = HashMap::<usize, Vec<usize>>::default();
+        let mut knots = BTreeMap::<usize, Vec<usize>>::new();
         for place in (0..region.len()).filter(|&place| round(place).next().is_some()) {
             knots.entry(component[place]).or_default().push(place);
         }
@@ -225,6 +230,7 @@ impl Surveyor<'_, '_> {
             let mut switches: Vec<SwitchId> = members.iter().map(|&it| switch(it)).collect();
             switches.sort_unstable();
             switches.dedup();
+            self.survey.on_cycles.extend(&switches);
             // A header with fewer arcs may go round fewer of the switches.
             let has_one_way =
                 |&place: &usize| round(place).all(|a| round(place).all(|b| a.0 == b.0));
@@ -419,7 +425,9 @@ impl Surveyor<'_, '_> {
             match kind {
                 Kind::Loop => continue,
                 Kind::BlackHole => {
-                    sought.insert(Endings::DISCARD);
+                    // Each null route is a cause of its own.
+                    let has_routes = !is_local || self.inquiry.length.is_none();
+                    sought.set(Endings::DISCARD, has_routes || loss(End::Discard));
                     sought.set(Endings::NO_LIVE_PORT, loss(End::NoLivePort));
                     sought.set(Endings::UNLINKED, loss(End::UnlinkedPort));
                 }

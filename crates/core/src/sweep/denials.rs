@@ -1,4 +1,4 @@
-//! The switches whose denies may be root causes for a cube, outside the fence.
+//! The switches whose denies may be root causes for a cube.
 //!
 //! An ACL that lies on every path by which an entry delivers can't deny what that entry delivers. One
 //! pass over the network shows that for nearly all ACLs, where the search would take each entry of each.
@@ -7,87 +7,93 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use hopcheck_model::{Scope, SwitchId};
-use hopcheck_tables::{Budget, Cube, Dest, Side::After, Spent, Tables};
+use hopcheck_tables::{Budget, Cube, LayerId, Side::After, Spent, Tables};
 
 use super::block::{Block, DENIED, ENDS, NONE, NodeId};
-use super::scan::{MOST_CLASSES, Scan, WORDS};
+use super::scan::{Classes, MOST_CLASSES, Scan, WORDS};
 use super::values::{End, Guard, Lanes, having};
-use super::{GaveUp, Proved};
-use crate::{Bounds, Core, Kinds, Site, Suspect, Sweeping};
+use super::{GaveUp, Proved, Store};
+use crate::{Bounds, Kinds, Site, Suspect, Sweeping};
 
 /// About the work that one block takes for each switch.
 const WORK_PER_SWITCH: usize = 16;
 
-/// What is asked of [`Core::denials`].
-#[derive(Clone, Copy)]
-pub struct DenialQuestion<'a> {
-    /// It has one VRF and one family.
-    pub cube: Cube,
-    pub scope: &'a Scope,
-    pub proved: &'a dyn Proved,
-    /// The ACLs of other switches' links are taken to be like their zones'.
-    pub unlike: &'a [SwitchId],
-    pub sweeping: Sweeping,
+/// Some headers of one VRF and family.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct SweptClasses {
+    /// They have the same destinations, and are all inside the fence or all taken to be outside it.
+    pub cubes: Vec<Cube>,
+    pub is_fenced: bool,
+    pub classes: Classes,
+    /// Whether every link's ACL is taken to be like its zone's.
+    pub trusts_zones: bool,
 }
 
-impl DenialQuestion<'_> {
-    /// About what an answer costs.
-    pub fn work(&self, tables: &Tables) -> u64 {
-        let dest = self.cube.dest().expect("it has one VRF and one family");
-        let inner = tables.layers.count_inside(dest, tables.layers.over(dest), usize::MAX);
-        ((1 + inner / MOST_CLASSES) * tables.switch_ids().len() * WORK_PER_SWITCH) as u64
-    }
+#[derive(Default)]
+pub(crate) struct Denials {
+    blocks: Vec<Deniers>,
+    /// The classes that it says nothing of.
+    unknown: Vec<LayerId>,
 }
 
-pub struct Denials {
-    /// By switch, the classes in which its denies may be causes. A list ends once it has too many.
-    classes: HashMap<SwitchId, Vec<Dest>>,
-    /// Those in which any may be.
-    unknown: Vec<Dest>,
-    most: usize,
+struct Deniers {
+    layers: Vec<LayerId>,
+    by_switch: HashMap<SwitchId, Lanes<WORDS>>,
 }
 
 impl Denials {
-    /// Disjoint prefixes that hold all of a switch's. `None` if they are many.
-    pub fn at(&self, switch: SwitchId) -> Option<Vec<Dest>> {
-        let own = self.classes.get(&switch).map_or(&[][..], Vec::as_slice);
-        let mut all =
-            (own.len() + self.unknown.len() <= self.most).then(|| [own, &self.unknown].concat())?;
-        all.sort_unstable();
-        all.dedup_by(|inner, outer| outer.contains(*inner));
-        Some(all)
+    /// The classes in which a switch's denies may be causes. One may come twice.
+    pub fn at(&self, switch: SwitchId) -> impl Iterator<Item = LayerId> {
+        let blocks =
+            self.blocks.iter().filter_map(move |it| Some((it, it.by_switch.get(&switch)?)));
+        let own = blocks.flat_map(|(block, lanes)| {
+            block.layers.iter().enumerate().filter(|it| lanes.has(it.0)).map(|it| it.1)
+        });
+        own.chain(&self.unknown).copied()
     }
 }
 
-impl Core {
+impl SweptClasses {
+    /// About what a sweep costs.
+    pub fn work(&self, tables: &Tables) -> u64 {
+        let blocks =
+            self.cubes.iter().map(|it| self.classes.count(tables, it).div_ceil(MOST_CLASSES));
+        (blocks.sum::<usize>() * tables.switch_ids().len() * WORK_PER_SWITCH) as u64
+    }
+
     /// No step may be open.
     pub fn denials(
-        &mut self,
-        tables: &Tables,
-        DenialQuestion { cube, scope, proved, unlike, sweeping }: DenialQuestion,
+        &self,
+        (tables, scope, proved, sweeping): (&Tables, &Scope, &dyn Proved, Sweeping),
+        store: &mut Store,
         budget: &mut Budget,
     ) -> Result<Denials, Spent> {
-        let site =
-            |&switch| Site { switch, kinds: Kinds::INCONSISTENT, is_dead_end: false, length: None };
-        let bounds = Bounds { sites: unlike.iter().map(site).collect(), ..Bounds::default() };
-        let suspect = &Suspect { bounds: Some(bounds), ..Suspect::whole(cube, Vec::new()) };
-        let Sweeping { most_lanes, most_left: most, .. } = sweeping;
-        let scan =
-            Scan { tables, scope, suspect, proved: Some(proved), is_fenced: false, most_lanes };
-        let mut classes = HashMap::<SwitchId, Vec<Dest>>::default();
-        let unknown = scan.run(self, budget, |block| {
-            for (switch, lanes) in Mixed::of(block)?.deniers(block)? {
-                let own = block.store.layers.iter().enumerate().filter(|it| lanes.has(it.0));
-                let known = classes.entry(switch).or_default();
-                known.extend(own.map(|it| tables.layers[*it.1].dest).take(most + 1 - known.len()));
-            }
-            Ok(())
-        })?;
-        Ok(Denials {
-            classes,
-            unknown: unknown.iter().map(|&it| tables.layers[it].dest).collect(),
-            most,
-        })
+        let (&Self { is_fenced, ref classes, .. }, mut denials) = (self, Denials::default());
+        for &cube in &self.cubes {
+            let unlike =
+                if self.trusts_zones { Vec::new() } else { proved.unlike_their_zones(&cube) };
+            let site = |switch| Site {
+                switch,
+                kinds: Kinds::INCONSISTENT,
+                is_dead_end: false,
+                length: None,
+            };
+            let bounds =
+                Bounds { sites: unlike.into_iter().map(site).collect(), ..Bounds::default() };
+            // Zones leave out what is inside the fence.
+            let bounds = (!is_fenced).then_some(bounds);
+            let suspect = &Suspect { bounds, ..Suspect::whole(cube, Vec::new()) };
+            let (proved, most_lanes) = (Some(proved), sweeping.most_lanes);
+            let scan = Scan { tables, scope, suspect, classes, proved, is_fenced, most_lanes };
+            denials.unknown.extend(scan.run(store, budget, |block| {
+                let by_switch = Mixed::of(block)?.deniers(block)?;
+                if !by_switch.is_empty() {
+                    denials.blocks.push(Deniers { layers: block.store.layers.clone(), by_switch });
+                }
+                Ok(())
+            })?);
+        }
+        Ok(denials)
     }
 }
 

@@ -8,7 +8,7 @@ use hopcheck_tables::{Budget, Cube, LayerId, Side, Sided, Spent, Tables};
 
 use super::GaveUp;
 use super::block::Block;
-use super::scan::{Scan, WORDS};
+use super::scan::{Classes, Scan, WORDS};
 use super::values::{End, Items, Lanes, OPEN, beyond};
 use crate::{Core, Suspect, Sweeping};
 
@@ -22,10 +22,18 @@ impl Core {
         budget: &mut Budget,
     ) -> Result<Vec<LayerId>, Spent> {
         let (suspect, mut classes) = (&Suspect::whole(cube, Vec::new()), Vec::new());
-        let scan = Scan { tables, scope, suspect, proved: None, is_fenced: true, most_lanes };
+        let scan = Scan {
+            tables,
+            scope,
+            suspect,
+            classes: &Classes::All,
+            proved: None,
+            is_fenced: true,
+            most_lanes,
+        };
         let changed = tables.switch_ids().filter(|&it| tables.switch(it).is_touched);
         let changed = Vec::from_iter(changed.map(|it| (it, may_come_first(tables, it))));
-        let unknown = scan.run(self, budget, |block| {
+        let unknown = scan.run(self.sweep.get_or_insert_default(), budget, |block| {
             let lanes = shifting_lanes(block, &changed)?;
             let own = block.store.layers.iter().enumerate().filter(|it| lanes.has(it.0));
             classes.extend(own.map(|it| *it.1));

@@ -31,8 +31,14 @@ impl<'a> Auditor<'a> {
         Self { plane, walker, excuses, too_complex: Vec::new(), known, hopeless: None }
     }
 
-    pub fn area(&mut self, area: &Area) {
+    /// One with more classes than are `affordable` is too complex.
+    pub fn area(&mut self, area: &Area, affordable: &mut usize) {
         let plane = self.plane;
+        let count = 1 + plane.classes_inside(area.dest).take(*affordable).count();
+        let Some(left) = affordable.checked_sub(count) else {
+            return self.too_complex.push(unfinished(plane, area.dest));
+        };
+        *affordable = left;
         let classes = area.classes(plane).take_while(|_| !plane.budget.is_spent());
         let own = classes.filter(|it| plane.scope().touches(it.dest.vrf, it.dest.prefix));
         own.for_each(|class| self.exactly(&class));

@@ -21,6 +21,8 @@ pub use excuses::Excuses;
 
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;
+/// What the search leaves is walked up to this many classes, times the switches. That takes some seconds.
+const MOST_VISITS: usize = 100_000;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,14 +47,16 @@ fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> 
 fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
     let mut known = Causes::new(plane.settings.listing);
     let mut areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+    let mut affordable = usize::MAX;
     if excuses.is_none() || plane.settings.shortcuts {
         areas = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
+        affordable = MOST_VISITS / plane.network().switch_slots().max(1);
     }
     let mut auditor = Auditor::new(plane, walker, excuses, known);
     let shares = plane.budget.shares(areas.len());
     for area in areas {
         let known = auditor.too_complex.len();
-        let is_whole = shares.spend(|| auditor.area(&area));
+        let is_whole = shares.spend(|| auditor.area(&area, &mut affordable));
         if !is_whole || auditor.too_complex.len() - known > MOST_UNFINISHED {
             auditor.too_complex.truncate(known);
             auditor.too_complex.push(unfinished(plane, area.dest));

@@ -1,17 +1,26 @@
 //! Puts the proof's inquiries to the core, on the audit's budget.
+//!
+//! It goes in rounds, so dear inquiries hide no plain fault even if the budget runs out.
 
-use foldhash::{HashMap, HashSet};
-use hopcheck_core::{Causes, Core, DenialQuestion, Denials, Ground, Inquiry, KINDS, Place};
-use hopcheck_model::{Kind, Match};
+use std::collections::BTreeSet;
+
+use foldhash::HashSet;
+use hopcheck_core::{Causes, Core, DenialSweeps, Ground, Inquiry, KINDS, Place};
 use hopcheck_proof::Inquirer;
-use hopcheck_tables::{Budget, Cube};
+use hopcheck_tables::{Budget, Cube, Dest, Side, Tables};
 
 use super::excuses::{Excuser, Excuses};
 use crate::area::{Area, Areas, disjoint};
 use crate::store::Plane;
 
-/// A sweep for denies is given up at this many times the work that was reckoned for it.
-const SWEEP_OVERRUN: u64 = 256;
+/// The search gets a step's work, which takes 10 to 15 s, and as much again for each so many rules.
+const RULES_PER_ALLOWANCE: u64 = 24_000_000;
+/// Past so many unfinished inquiries, all of a further one's VRF and family is given up.
+const MOST_LEFT: usize = 100_000;
+/// Each round allows an inquiry this many times the work of the last.
+const GROWTH: u64 = 8;
+/// The first allows it this share of all the work.
+const FIRST_SHARE: u64 = 512;
 
 /// Adds the causes in some areas, which hold the scope and are in address order. Returns the parts
 /// that it gave up on.
@@ -22,6 +31,8 @@ pub(super) fn search(
     known: &mut Causes,
 ) -> Areas {
     let excuser = excuses.map(|excuses| Excuser::new(plane, excuses));
+    let sweeps = plane.proof.as_ref().zip(plane.settings.sweeping);
+    let sweeps = sweeps.map(|(proof, sweeping)| DenialSweeps::new(proof, sweeping));
     let ground = Ground {
         scope: plane.scope(),
         local: &plane.local,
@@ -29,9 +40,14 @@ pub(super) fn search(
         exits: plane.proof.as_ref().map(|proof| proof as _),
         fence: plane.fence(),
         fewest_broad: plane.settings.fewest_broad,
+        sweeps: sweeps.as_ref(),
+        is_entered: &entered(&plane.tables),
     };
-    let (allowed, (asked, denials, left)) = (plane.budget.left() / 4, Default::default());
-    let mut asker = Asker { plane, ground, areas, core, known, allowed, asked, denials, left };
+    let rules = (plane.tables.route_count() + plane.tables.filter_count()) as u64;
+    let first = plane.settings.step_work;
+    let allowed = first.saturating_add(first.saturating_mul(rules) / RULES_PER_ALLOWANCE);
+    let (answered, left, abandoned) = Default::default();
+    let mut asker = Asker { plane, ground, areas, core, known, allowed, answered, left, abandoned };
     match &plane.proof {
         Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut asker),
         None => {
@@ -40,7 +56,24 @@ pub(super) fn search(
             }
         }
     }
-    disjoint(plane, asker.left.iter().flat_map(|it| Area::of(plane, it)).collect())
+    asker.finish();
+    let left =
+        asker.left.iter().map(|it| it.cube).chain(asker.abandoned.into_iter().map(Cube::from));
+    let left = Vec::from_iter(left.map(|it| it.matching()));
+    disjoint(plane, left.iter().flat_map(|it| Area::of(plane, it)).collect())
+}
+
+/// By switch, whether live links join it to an entry.
+fn entered(tables: &Tables) -> Vec<bool> {
+    let wiring = |id| tables.switch(id).wiring(Side::After);
+    let mut is_entered = Vec::from_iter(tables.switch_ids().map(|it| wiring(it).has_entries()));
+    let mut rest = Vec::from_iter(tables.switch_ids().filter(|it| is_entered[it.index()]));
+    while let Some(own) = rest.pop().map(wiring) {
+        for (peer, _) in own.live_links().iter().map(|link| own.peer(link)) {
+            rest.extend((!std::mem::replace(&mut is_entered[peer.index()], true)).then_some(peer));
+        }
+    }
+    is_entered
 }
 
 struct Asker<'a> {
@@ -52,17 +85,11 @@ struct Asker<'a> {
     known: &'a mut Causes,
     /// The work that is left for all inquiries. Each may use half.
     allowed: u64,
-    asked: HashSet<Inquiry>,
-    /// By cube, and whether zones are trusted.
-    denials: HashMap<(Cube, bool), DenialSweep>,
-    /// What the core gave up on.
-    left: Vec<Match>,
-}
-
-/// A cube is swept for its denies once searching for them has cost as much as that would.
-enum DenialSweep {
-    DueAfter(u64),
-    Done(Denials),
+    /// Those that the inquiry for another switch has answered.
+    answered: HashSet<Inquiry>,
+    /// Those that aren't finished.
+    left: Vec<Inquiry>,
+    abandoned: BTreeSet<Dest>,
 }
 
 impl Asker<'_> {
@@ -75,57 +102,25 @@ impl Asker<'_> {
 
     /// Says whether that much work sufficed.
     fn attempt(&mut self, inquiry: Inquiry, most: u64) -> bool {
+        if self.answered.remove(&inquiry) {
+            return true;
+        }
         let done = self.lend(most, |it, budget| {
             it.core.audit(&it.plane.tables, (it.ground, inquiry), it.known, budget)
         });
+        let others = done.iter().flatten().filter(|&&it| Place::At(it) != inquiry.place);
+        self.answered.extend(others.map(|&it| Inquiry { place: Place::At(it), ..inquiry }));
         done.is_ok()
     }
 
-    fn search(&mut self, inquiry: Inquiry) {
-        if !self.attempt(inquiry, u64::MAX) {
-            self.left.push(inquiry.cube.matching());
+    fn finish(&mut self) {
+        let mut most = self.allowed / FIRST_SHARE;
+        while !self.left.is_empty() && most <= self.allowed / 2 {
+            most = most * GROWTH + 1;
+            let mut left = std::mem::take(&mut self.left);
+            left.retain(|&it| !self.attempt(it, most));
+            self.left = left;
         }
-    }
-
-    /// The inquiries that are left of one for a switch's denies. `None` leaves it as it is.
-    fn narrowed(&mut self, inquiry: Inquiry) -> Option<Vec<Inquiry>> {
-        let Inquiry {
-            cube,
-            kind: Kind::Inconsistent,
-            place: Place::At(switch),
-            is_outside: true,
-            ..
-        } = inquiry
-        else {
-            return None;
-        };
-        let (plane, key) = (self.plane, (cube, inquiry.trusts_zones));
-        let (proved, sweeping) = plane.proof.as_ref().zip(plane.settings.sweeping)?;
-        let question = DenialQuestion { cube, scope: plane.scope(), proved, unlike: &[], sweeping };
-        let due = || DenialSweep::DueAfter(question.work(&plane.tables));
-        if let DenialSweep::DueAfter(work) = *self.denials.entry(key).or_insert_with(due) {
-            let allowed = self.allowed;
-            if self.attempt(inquiry, work) {
-                self.denials.insert(key, DenialSweep::DueAfter(work - (allowed - self.allowed)));
-                return Some(Vec::new());
-            }
-            let unlike =
-                &if inquiry.trusts_zones { Vec::new() } else { proved.unlike_their_zones(&cube) };
-            let question = DenialQuestion { unlike, ..question };
-            let most = question.work(&plane.tables) * SWEEP_OVERRUN;
-            let swept =
-                self.lend(most, |it, budget| it.core.denials(&plane.tables, question, budget));
-            self.denials
-                .insert(key, swept.map_or(DenialSweep::DueAfter(u64::MAX), DenialSweep::Done));
-        }
-        let DenialSweep::Done(denials) = &self.denials[&key] else { return None };
-        let parts = denials.at(switch)?.into_iter().filter_map(|it| cube.and(&it.into()));
-        let outside = parts.map(|cube| Inquiry { cube, is_inside: false, ..inquiry });
-        Some(
-            outside
-                .chain(inquiry.is_inside.then_some(Inquiry { is_outside: false, ..inquiry }))
-                .collect(),
-        )
     }
 }
 
@@ -136,9 +131,10 @@ impl Inquirer for Asker<'_> {
         let near = self.areas[first..].iter().take_while(|it| it.dest.first() <= dest.last());
         for cube in near.filter_map(|it| whole.cube.and(&it.dest.into())) {
             let inquiry = Inquiry { cube, ..whole };
-            if self.asked.insert(inquiry) {
-                let parts = self.narrowed(inquiry).unwrap_or_else(|| vec![inquiry]);
-                parts.into_iter().for_each(|part| self.search(part));
+            match self.attempt(inquiry, self.allowed / FIRST_SHARE) {
+                true => {}
+                false if self.left.len() < MOST_LEFT => self.left.push(inquiry),
+                false => _ = self.abandoned.insert(Dest::root(dest.vrf, dest.family())),
             }
         }
     }
@@ -147,6 +143,10 @@ impl Inquirer for Asker<'_> {
         self.lend(u64::MAX, |it, budget| {
             it.core.may_add(&it.plane.tables, (it.ground, inquiry), it.known, budget)
         })
+    }
+
+    fn can_afford(&mut self, work: usize) -> bool {
+        self.lend(self.allowed / FIRST_SHARE, |_, budget| budget.spend(work).is_ok())
     }
 
     fn known(&mut self) -> &mut Causes {

@@ -7,19 +7,10 @@ use hopcheck_model::{Kind, Stage, SwitchId};
 use hopcheck_tables::{ActionId, Cube, LayerId, Probe, Shelf, Side};
 
 use super::Audit;
-use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
 
-impl Proof {
-    /// The switches whose links' ACLs differ from their zones' for some of a cube.
-    pub fn unlike_their_zones(&self, cube: &Cube) -> Vec<SwitchId> {
-        let mut switches = Vec::new();
-        self.marks.loud.overlapping(cube, |owner, _, mark| {
-            switches.extend(matches!(owner, Owner::Acl(..)).then_some(mark.switch));
-        });
-        switches
-    }
-}
+/// What it costs to hold a switch's denies against a cube.
+const WORK_PER_ACL: usize = 8;
 
 impl Audit<'_> {
     pub(super) fn of_filters_that_deny(&mut self) {
@@ -84,6 +75,12 @@ impl Audit<'_> {
         let switches = self.tables.switch_ids().take_while(|_| !cubes.is_empty());
         let on_links = Vec::from_iter(switches.filter(|&it| self.denies(it, shelves, None, false)));
         for cube in cubes {
+            if !self.inquirer.can_afford(on_links.len() * WORK_PER_ACL) {
+                // Its packets may have been marked on the way.
+                let all = cube.dest().expect("it has one VRF and one family").into();
+                self.inquirer.ask(Inquiry::whole(all, Kind::Inconsistent));
+                continue;
+            }
             let (mut switches, probe) = (self.exits_within(&cube), Probe::from(cube));
             switches.retain(|&it| self.denies(it, shelves, Some(&probe), true));
             switches.extend(

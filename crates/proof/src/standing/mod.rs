@@ -5,7 +5,7 @@ mod entries;
 mod markers;
 mod rewriting;
 
-use hopcheck_core::{Cause, Causes, Exits, Inquiry, KINDS, Place};
+use hopcheck_core::{Cause, Causes, Exits, Inquiry, KINDS, Kinds, Place};
 use hopcheck_model::{End, Fields, Kind, Rewrite, Scope, SwitchId};
 use hopcheck_tables::{Cube, Dest, Does, LayerId, Side, Tables};
 
@@ -55,6 +55,9 @@ pub trait Inquirer {
     /// As [`Core::may_add`](hopcheck_core::Core::may_add).
     fn may_add(&mut self, inquiry: Inquiry) -> bool;
 
+    /// Counts some work on narrowing an inquiry, and says whether there is room for it.
+    fn can_afford(&mut self, work: usize) -> bool;
+
     fn known(&mut self) -> &mut Causes;
 }
 
@@ -75,10 +78,14 @@ impl Proof {
         });
         let markers = &Vec::from_iter(markers);
         let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
-        audit.marks(|_, _| true).iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
-        audit.of_filters_that_deny();
+        // Loops and losses come first, since they matter most and cost least.
+        let marks = audit.marks(|_, _| true);
+        let (first, last) = (Kinds::LOOP | Kinds::BLACK_HOLE, Kinds::INCONSISTENT);
+        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, first));
         audit.of_missing_routes();
         audit.of_only_ports();
+        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, last));
+        audit.of_filters_that_deny();
         let asked = std::mem::take(&mut audit.asked);
         markers.iter().for_each(|marker| audit.of_marker(marker, &asked));
     }
@@ -124,7 +131,7 @@ impl<'a> Audit<'a> {
         delivers
     }
 
-    /// Those that may count, in address order and each before those inside it.
+    /// Those that may count, in address order and each before those inside it. Those of rewrites come last.
     fn marks(&self, keep: impl Fn(Owner, &Mark) -> bool) -> Vec<(Cube, Mark)> {
         let (marks, mut all) = (&self.proof.marks, Vec::new());
         for (owner, cube, mut mark) in
@@ -144,7 +151,16 @@ impl<'a> Audit<'a> {
             all.extend(self.parts(cube).filter(counts).map(|it| (it, mark)));
         }
         all.sort_by_cached_key(|(cube, mark)| {
-            (cube.dest(), !cube.is_prefix(), *cube, mark.switch, mark.flaws.bits(), mark.length)
+            let rewrites = mark.flaws.contains(Flaws::REWRITE);
+            (
+                rewrites,
+                cube.dest(),
+                !cube.is_prefix(),
+                *cube,
+                mark.switch,
+                mark.flaws.bits(),
+                mark.length,
+            )
         });
         all.dedup();
         all
@@ -161,7 +177,11 @@ impl<'a> Audit<'a> {
             && tables.longest(Side::After, &chain, id).is_some_and(is_dead)
     }
 
-    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark) {
+    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark, kinds: Kinds) {
+        let kinds = kinds & flaws.kinds();
+        if kinds.is_empty() {
+            return;
+        }
         let dest = cube.dest().expect("it has one VRF and one family");
         // A dead switch has such a mark for each of its routes.
         let stuck = Cause::Loss(switch, End::NoLivePort, None);
@@ -177,7 +197,7 @@ impl<'a> Audit<'a> {
             () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
             () => Place::At(switch),
         };
-        for kind in KINDS.into_iter().filter(|&kind| flaws.kinds().has(kind)) {
+        for kind in KINDS.into_iter().filter(|&kind| kinds.has(kind)) {
             let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
             let is_inside = kind != Kind::Inconsistent
                 || flaws.contains(Flaws::LEAK)
