@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_core::{Exits, Inquiry};
+use hopcheck_core::{Exits, Inquiry, Place};
 use hopcheck_model::{Kind, Stage, SwitchId};
 use hopcheck_tables::{ActionId, Cube, LayerId, Probe, Shelf, Side};
 
-use super::{Audit, at};
+use super::Audit;
 use crate::marks::{Flaws, Mark, Owner};
+
+/// What it costs to hold a switch's denies against a cube.
+const WORK_PER_ACL: usize = 8;
 
 impl Audit<'_> {
     pub(super) fn of_filters_that_deny(&mut self) {
@@ -50,7 +53,10 @@ impl Audit<'_> {
                         .into_iter()
                         .any(|edges| self.denies(it, &[Shelf::Deny], Some(&probe), edges))
                 });
-                self.ask_of_denies(switches, cube, false);
+                self.ask_of_denies(
+                    switches,
+                    Inquiry { is_inside: false, ..Inquiry::whole(cube, Kind::Inconsistent) },
+                );
             }
         }
     }
@@ -69,21 +75,26 @@ impl Audit<'_> {
         let switches = self.tables.switch_ids().take_while(|_| !cubes.is_empty());
         let on_links = Vec::from_iter(switches.filter(|&it| self.denies(it, shelves, None, false)));
         for cube in cubes {
+            if !self.inquirer.can_afford(on_links.len() * WORK_PER_ACL) {
+                // Its packets may have been marked on the way.
+                let all = cube.dest().expect("it has one VRF and one family").into();
+                self.inquirer.ask(Inquiry::whole(all, Kind::Inconsistent));
+                continue;
+            }
             let (mut switches, probe) = (self.exits_within(&cube), Probe::from(cube));
             switches.retain(|&it| self.denies(it, shelves, Some(&probe), true));
             switches.extend(
                 on_links.iter().filter(|&&it| self.denies(it, shelves, Some(&probe), false)),
             );
-            self.ask_of_denies(switches, cube, is_inside);
+            let whole = Inquiry { trusts_zones: true, ..Inquiry::whole(cube, Kind::Inconsistent) };
+            self.ask_of_denies(switches, Inquiry { is_outside: !is_inside, is_inside, ..whole });
         }
     }
 
-    fn ask_of_denies(&mut self, mut switches: Vec<SwitchId>, cube: Cube, is_inside: bool) {
+    fn ask_of_denies(&mut self, mut switches: Vec<SwitchId>, inquiry: Inquiry) {
         switches.sort_unstable();
         switches.dedup();
-        for whole in switches.into_iter().map(|it| at(it, cube, Kind::Inconsistent)) {
-            self.ask(Inquiry { is_outside: !is_inside, is_inside, ..whole });
-        }
+        switches.into_iter().for_each(|it| self.ask(Inquiry { place: Place::At(it), ..inquiry }));
     }
 
     /// Whether a switch has denies on the way for some of a cube, or any at all: on its edge ports, or else

@@ -1,0 +1,183 @@
+//! The switches whose denies may be root causes for a cube.
+//!
+//! An ACL that lies on every path by which an entry delivers can't deny what that entry delivers. One
+//! pass over the network shows that for nearly all ACLs, where the search would take each entry of each.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use hopcheck_model::{Scope, SwitchId};
+use hopcheck_tables::{Budget, Cube, LayerId, Side::After, Spent, Tables};
+
+use super::block::{Block, DENIED, ENDS, NONE, NodeId};
+use super::scan::{Classes, MOST_CLASSES, Scan, WORDS};
+use super::values::{End, Guard, Lanes, having};
+use super::{GaveUp, Proved, Store};
+use crate::{Bounds, Kinds, Site, Suspect, Sweeping};
+
+/// About the work that one block takes for each switch.
+const WORK_PER_SWITCH: usize = 16;
+
+/// Some headers of one VRF and family.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct SweptClasses {
+    /// They have the same destinations, and are all inside the fence or all taken to be outside it.
+    pub cubes: Vec<Cube>,
+    pub is_fenced: bool,
+    pub classes: Classes,
+    /// Whether every link's ACL is taken to be like its zone's.
+    pub trusts_zones: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Denials {
+    blocks: Vec<Deniers>,
+    /// The classes that it says nothing of.
+    unknown: Vec<LayerId>,
+}
+
+struct Deniers {
+    layers: Vec<LayerId>,
+    by_switch: HashMap<SwitchId, Lanes<WORDS>>,
+}
+
+impl Denials {
+    /// The classes in which a switch's denies may be causes. One may come twice.
+    pub fn at(&self, switch: SwitchId) -> impl Iterator<Item = LayerId> {
+        let blocks =
+            self.blocks.iter().filter_map(move |it| Some((it, it.by_switch.get(&switch)?)));
+        let own = blocks.flat_map(|(block, lanes)| {
+            block.layers.iter().enumerate().filter(|it| lanes.has(it.0)).map(|it| it.1)
+        });
+        own.chain(&self.unknown).copied()
+    }
+}
+
+impl SweptClasses {
+    /// About what a sweep costs.
+    pub fn work(&self, tables: &Tables) -> u64 {
+        let blocks =
+            self.cubes.iter().map(|it| self.classes.count(tables, it).div_ceil(MOST_CLASSES));
+        (blocks.sum::<usize>() * tables.switch_ids().len() * WORK_PER_SWITCH) as u64
+    }
+
+    /// No step may be open.
+    pub fn denials(
+        &self,
+        (tables, scope, proved, sweeping): (&Tables, &Scope, &dyn Proved, Sweeping),
+        store: &mut Store,
+        budget: &mut Budget,
+    ) -> Result<Denials, Spent> {
+        let (&Self { is_fenced, ref classes, .. }, mut denials) = (self, Denials::default());
+        for &cube in &self.cubes {
+            let unlike =
+                if self.trusts_zones { Vec::new() } else { proved.unlike_their_zones(&cube) };
+            let site = |switch| Site {
+                switch,
+                kinds: Kinds::INCONSISTENT,
+                is_dead_end: false,
+                length: None,
+            };
+            let bounds =
+                Bounds { sites: unlike.into_iter().map(site).collect(), ..Bounds::default() };
+            // Zones leave out what is inside the fence.
+            let bounds = (!is_fenced).then_some(bounds);
+            let suspect = &Suspect { bounds, ..Suspect::whole(cube, Vec::new()) };
+            let (proved, most_lanes) = (Some(proved), sweeping.most_lanes);
+            let scan = Scan { tables, scope, suspect, classes, proved, is_fenced, most_lanes };
+            denials.unknown.extend(scan.run(store, budget, |block| {
+                let by_switch = Mixed::of(block)?.deniers(block)?;
+                if !by_switch.is_empty() {
+                    denials.blocks.push(Deniers { layers: block.store.layers.clone(), by_switch });
+                }
+                Ok(())
+            })?);
+        }
+        Ok(denials)
+    }
+}
+
+/// The lanes in which one header of an entry may be both delivered and denied.
+struct Mixed {
+    entries: Vec<(NodeId, Lanes<WORDS>)>,
+    /// By the ACL that may deny it.
+    by_acl: HashMap<Guard, Lanes<WORDS>>,
+    /// Those in which a rule denies all of the cube. That hides which ACLs deny a part.
+    by_any: Lanes<WORDS>,
+}
+
+impl Mixed {
+    fn of(block: &mut Block<WORDS>) -> Result<Self, GaveUp> {
+        let tables = block.tables;
+        let mut mixed =
+            Self { entries: Vec::new(), by_acl: HashMap::default(), by_any: Lanes::NONE };
+        let mut by_value = HashMap::default();
+        for id in tables.switch_ids().filter(|&it| tables.switch(it).wiring(After).has_entries()) {
+            for state in block.states(id)?.into_iter().filter(|it| it.is_entry) {
+                let node = state.ways.after.1;
+                let value = block.value(After, node)?;
+                let lanes = *by_value.entry(value).or_insert_with(|| mixed.add(block, value));
+                mixed.entries.extend(lanes.any().then_some((node, lanes)));
+            }
+        }
+        Ok(mixed)
+    }
+
+    /// Takes in an entry's value, and returns its lanes.
+    fn add(&mut self, block: &Block<WORDS>, value: u32) -> Lanes<WORDS> {
+        let (items, guards) = (block.store.values.get(value), &block.gates.store.guards);
+        let mut all = Lanes::NONE;
+        for denied in items.iter().filter(|it| it.end == End::Denied) {
+            let Some(acl) = guards.symbols(denied.guard).iter().find(|&&it| !guards.is_case(it))
+            else {
+                self.by_any |= denied.lanes & having(items, End::Delivered);
+                all |= denied.lanes & having(items, End::Delivered);
+                continue;
+            };
+            let delivered = items.iter().filter(|it| it.end == End::Delivered);
+            for past in delivered.filter(|it| !guards.symbols(it.guard).contains(acl)) {
+                *self.by_acl.entry(*acl).or_insert(Lanes::NONE) |= denied.lanes & past.lanes;
+                all |= denied.lanes & past.lanes;
+            }
+        }
+        all
+    }
+
+    /// The switches at both ends of each arc that those entries come to, and that has such a deny.
+    fn deniers(self, block: &mut Block<WORDS>) -> Result<HashMap<SwitchId, Lanes<WORDS>>, GaveUp> {
+        let mut deniers = HashMap::default();
+        // By node, the lanes that come to it, and those of them that are yet to be sent on.
+        let mut reached =
+            vec![Lanes::NONE; if self.entries.is_empty() { 0 } else { block.store.nodes.len() }];
+        self.entries.iter().for_each(|&(node, lanes)| reached[node as usize] |= lanes);
+        let (mut fresh, mut queue) =
+            (reached.clone(), VecDeque::from_iter(self.entries.iter().map(|it| it.0)));
+        while let Some(node) = queue.pop_front() {
+            let own = std::mem::replace(&mut fresh[node as usize], Lanes::NONE);
+            let (switch, arcs) =
+                (block.store.nodes[node as usize].switch, block.arcs(After, node)?);
+            block.gates.work += arcs.len() / 2;
+            for arc in &block.store.arcs[arcs] {
+                let (lanes, to) =
+                    (own & block.store.groups[arc.group as usize].lanes, arc.to as usize);
+                let acls = block.gates.store.guards.symbols(arc.acls);
+                let any = self.by_any.when(arc.to == DENIED || !acls.is_empty());
+                let denied = lanes
+                    & acls.iter().filter_map(|it| self.by_acl.get(it)).fold(any, |a, &b| a | b);
+                if denied.any() {
+                    let wiring = block.tables.switch(switch).wiring(After);
+                    let peer = (arc.port != NONE).then(|| wiring.face(arc.port).peer()).flatten();
+                    for end in peer.map(|it| it.0).into_iter().chain([switch]) {
+                        *deniers.entry(end).or_insert(Lanes::NONE) |= denied;
+                    }
+                }
+                if arc.to >= ENDS && (lanes - reached[to]).any() {
+                    queue.extend((!fresh[to].any()).then_some(arc.to));
+                    fresh[to] |= lanes - reached[to];
+                    reached[to] |= lanes;
+                }
+            }
+        }
+        Ok(deniers)
+    }
+}
