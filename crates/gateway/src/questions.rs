@@ -229,9 +229,10 @@ impl Questions {
     }
 
     pub async fn lines(&self, request: Request) -> Lines {
+        // The leader shares audits itself.
         let may_share = match &request {
             Request::Inquire(Inquiry::Diff { proposed, .. }) => proposed.is_empty(),
-            Request::Audit | Request::Inquire(Inquiry::Trace { .. } | Inquiry::History(_)) => true,
+            Request::Inquire(Inquiry::Trace { .. } | Inquiry::History(_)) => true,
             _ => false,
         };
         let question = may_share.then(|| postcard::to_stdvec(&request).expect("it is plain data"));

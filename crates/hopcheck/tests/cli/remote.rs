@@ -17,6 +17,48 @@ fn sorted(run: &Run) -> Vec<String> {
 }
 
 #[test]
+fn watchers_of_a_gateway_get_every_verdict_once_and_the_leader_sends_it_once() {
+    const EACH: u64 = 300;
+    let mut cluster = Cluster::fabric(&[]);
+    let gateway = cluster.server.split(',').next().unwrap().to_owned();
+    let watch = |_| {
+        let mut socket = std::net::TcpStream::connect(&gateway).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        write!(socket, "GET /v1/watch?from=0 HTTP/1.0\r\nHost: {gateway}\r\n\r\n").unwrap();
+        let lines = BufReader::new(socket).lines().map(Result::unwrap);
+        lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok()?["position"].as_u64())
+    };
+    let (mut watchers, mut last) = (Vec::new(), 0);
+    // Returns what the leader has sent meanwhile.
+    let mut go_on = |cluster: &Cluster, newcomers| {
+        let leader = cluster.node(&cluster.leader());
+        let before = sent_bytes(&leader);
+        watchers.extend((0..newcomers).map(watch).map(|it| (it, 0)));
+        let line = |seq| change("spine1", seq, &[route("10.1.2.0/24", &["t2"])]);
+        cluster.submit(&(last + 1..=last + EACH).map(line).collect::<String>()).exits(0);
+        last += EACH;
+        for (positions, seen) in &mut watchers {
+            assert!(positions.take((last - *seen) as usize).eq(*seen + 1..=last));
+            *seen = last;
+        }
+        sent_bytes(&leader) - before
+    };
+    let with_one = go_on(&cluster, 1);
+    go_on(&cluster, 25);
+    cluster.change_leader();
+    go_on(&cluster, 25);
+    let with_many = (0..3).map(|_| go_on(&cluster, 0)).fold(f64::MAX, f64::min);
+    assert!(with_many < 2.0 * with_one, "{with_many} bytes, and {with_one} with one watcher");
+}
+
+fn sent_bytes(node: &Value) -> f64 {
+    let mut socket = std::net::TcpStream::connect(node["http"].as_str().unwrap()).unwrap();
+    write!(socket, "GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    let mut lines = BufReader::new(socket).lines().map(Result::unwrap);
+    lines.find_map(|it| it.strip_prefix("hopcheck_link_sent_bytes_total ")?.parse().ok()).unwrap()
+}
+
+#[test]
 fn a_cluster_answers_as_check_does_and_remembers_its_answers() {
     let cluster = Cluster::fabric(&[]);
     assert_eq!(cluster.run("audit", &[], "").exits(0).stdout, "");
