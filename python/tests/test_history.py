@@ -169,6 +169,6 @@ def test_an_edit_is_not_sent_again_to_a_restored_log(
         cluster.load()
         cluster.run("log", "backup", *config, "saved")
         client.status()
-        monkeypatch.setattr(_gateways, "lines_of", lose_the_answer_and_restore)
+        monkeypatch.setattr(_gateways, "blocks_of", lose_the_answer_and_restore)
         with pytest.raises(Rejected, match="restored"):
             client.edit([{"op": "add_vrf", "vrf": "red"}])

@@ -17,7 +17,7 @@ from urllib.parse import parse_qs, urlencode
 from hopcheck._changes import Change, Expect, Op
 from hopcheck._clock import Clock
 from hopcheck._errors import Error, Incomplete, NoPlan, Rejected, Unreachable
-from hopcheck._gateways import Gateways, Interrupted, lines_of
+from hopcheck._gateways import Gateways, Interrupted, blocks_of
 from hopcheck._verdicts import Clearance, Cut, Found, Json, Notice, Trace, Verdict, Violation
 
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
@@ -57,18 +57,21 @@ def _integer(digits: str) -> int | Decimal:
         return Decimal(digits)
 
 
-def _parse(line: bytes) -> Json:
-    try:
-        raw: Json = json.loads(line)
-    except ValueError:
-        raw = json.loads(line, parse_int=_integer)
-    return raw
+def _objects(blocks: Iterable[bytes]) -> Iterator[Json]:
+    """A block is parsed as one list, which is quicker and lets its lines share their keys."""
+    for block in blocks:
+        text = b"[%b]" % block.replace(b"\n", b",")
+        try:
+            objects = json.loads(text)
+        except ValueError:
+            objects = json.loads(text, parse_int=_integer)
+        yield from objects
 
 
-def _verdicts(lines: Iterable[bytes], atomic: bool) -> list[Verdict]:
+def _verdicts(blocks: Iterable[bytes], atomic: bool) -> list[Verdict]:
     """The lines of an atomic step share its witnesses, which may be large."""
     verdicts: list[Verdict] = []
-    for raw in map(_parse, lines):
+    for raw in _objects(blocks):
         if not (atomic and verdicts):
             verdicts.append(Verdict.from_json(raw))
             continue
@@ -456,7 +459,7 @@ class Client:
                     if first := parse_qs(response.headers.get("hopcheck-resume", "")):
                         start, skip = int(first["from"][0]), int(first["skip"][0])
                     log = response.headers["hopcheck-log"]
-                    for raw in map(_parse, lines_of(response)):
+                    for raw in _objects(blocks_of(response)):
                         if "restored" in raw:
                             resume = raw["restored"]["resume"]
                             start, skip, log = resume["from"], resume["skip"], resume["log"]
@@ -475,7 +478,7 @@ class Client:
 
     def _lines(self, method: str, path: str, body: bytes | None, wait_s: float) -> list[Json]:
         until = time.monotonic() + wait_s
-        return self._gateways.fetch(method, path, body, until, lambda it: list(map(_parse, it)))
+        return self._gateways.fetch(method, path, body, until, lambda it: list(_objects(it)))
 
 
 def _open(change: Mapping[str, Any], reason: str) -> Json:

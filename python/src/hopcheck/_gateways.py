@@ -102,7 +102,7 @@ class Gateways:
         until: float,
         read: Callable[[Iterator[bytes]], _T],
     ) -> _T:
-        """What `read` makes of the lines of a whole answer.
+        """What `read` makes of the blocks of a whole answer.
 
         `until` is a time by `time.monotonic`, and may be infinite.
         """
@@ -113,7 +113,7 @@ class Gateways:
                 if not log and method != "GET" and path.startswith(_ALTERING):
                     log = self._followed_log(until)
                 with self.open(method, path, body, until, grace_s, log) as response:
-                    return read(lines_of(response))
+                    return read(blocks_of(response))
             except Interrupted as error:
                 grace_s *= 2 if isinstance(error, _Outdone) else 1
                 if time.monotonic() >= until:
@@ -238,13 +238,13 @@ class Gateways:
         return next(filter(_is_ready, others), None)
 
 
-def lines_of(response: HTTPResponse) -> Iterator[bytes]:
-    """The lines as they come. It raises if the answer is cut off."""
+def blocks_of(response: HTTPResponse) -> Iterator[bytes]:
+    """Blocks of whole lines as they come, without the last line's end. It raises if cut off."""
     pieces: list[bytes] = []
-    while block := response.read1(1 << 20):
-        *ends, rest = block.split(b"\n")
-        for end in ends:
-            yield b"".join([*pieces, end])
+    while block := response.read1(1 << 16):
+        whole, end, rest = block.rpartition(b"\n")
+        if end:
+            yield b"".join([*pieces, whole])
             pieces.clear()
         pieces.append(rest)
     if response.length or any(pieces):

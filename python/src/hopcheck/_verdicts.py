@@ -53,7 +53,7 @@ class Violation:
 
 
 def _witnesses(raw: Json, key: str) -> tuple[Violation, ...]:
-    return tuple(map(Violation.from_json, raw.get(key, ())))
+    return tuple(map(Violation.from_json, listed)) if (listed := raw.get(key)) else ()
 
 
 @dataclass(frozen=True, slots=True)
