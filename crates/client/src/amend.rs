@@ -56,8 +56,10 @@ impl Client {
         after: Option<Seq>,
     ) -> Result<ChangesResponse, Error> {
         let request = ChangesRequest { switch: switch.into(), after: after.map(|seq| seq.0) };
-        let attempt = async |mut route: Route| {
-            Ok::<_, Failure>(route.stub.changes(request.clone()).await?.into_inner())
+        // The compiler can't prove the future of an `async` closure to be `Send`.
+        let attempt = move |mut route: Route| {
+            let request = request.clone();
+            async move { Ok::<_, Failure>(route.stub.changes(request).await?.into_inner()) }
         };
         self.gateways.persist(None, attempt).await
     }

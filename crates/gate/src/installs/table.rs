@@ -157,7 +157,8 @@ impl InstallTable {
         }
     }
 
-    /// The pending changes whose rules a report writes stay pending, since they may have others.
+    /// The pending changes whose rules a report writes stay pending, since they may have others. Only a
+    /// resync ends them, and not an agent's, which keeps the pending values.
     fn handle_report(&mut self, report: &Change) {
         if !self.has_any_of(report.switch) {
             return;
@@ -171,6 +172,10 @@ impl InstallTable {
             let (footprint, change) = self.changes.get(id).expect("a writer is pending");
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
             self.set_back(id, &footprint.clone(), setback);
+            if report.may_skip() && !report.is_an_agents_resync() {
+                self.remove(id);
+                self.wake_behind(id);
+            }
         }
     }
 

@@ -30,6 +30,7 @@ mod paging;
 mod plan;
 mod plan_order;
 mod promises;
+mod proxy;
 mod questions;
 mod quiet;
 mod remote;

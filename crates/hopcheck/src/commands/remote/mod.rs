@@ -6,6 +6,7 @@ mod amend;
 mod decisions;
 mod installs;
 mod load;
+mod proxy;
 mod read;
 mod replay;
 mod status;
@@ -36,6 +37,7 @@ pub enum Command {
     Cut(read::CutArgs),
     Watch(read::WatchArgs),
     Status(status::Args),
+    Proxy(proxy::Args),
     #[cfg(target_os = "linux")]
     Agent(agent::Args),
 }
@@ -51,6 +53,7 @@ impl Command {
             Command::Undo(args) => block_on(args.run(printer)),
             #[cfg(target_os = "linux")]
             Command::Agent(args) => block_on(args.run(printer)),
+            Command::Proxy(args) => tokio::runtime::Runtime::new()?.block_on(args.run(printer)),
             Command::Replay(args) => args.run(printer),
             Command::Cut(args) => block_on(args.run(printer)),
             Command::Watch(args) => block_on(args.run(printer)),

@@ -1,0 +1,47 @@
+//! `hopcheck proxy`.
+
+use super::Server;
+use crate::output::{Plain, Printer};
+use hopcheck_proxy::{Config, Console};
+use std::path::PathBuf;
+use std::pin::pin;
+use tokio::sync::mpsc;
+
+/// Past so many, verdicts go unprinted rather than hold up a write. `watch` has those that were recorded.
+const UNPRINTED_VERDICTS: usize = 10_000;
+
+/// Stand between P4Runtime controllers and their switches, and have each write judged
+///
+/// A controller only changes the address that it dials. By default every write is forwarded, and then
+/// reported. With `mode = "enforce"`, only safe ones are forwarded. It prints the verdicts that aren't safe.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    server: Server,
+    /// For a trial: also run simulated switches, at the addresses that the file gives
+    #[arg(long)]
+    simulate: bool,
+    /// A TOML file that lists the switches
+    config: PathBuf,
+}
+
+impl Args {
+    pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        crate::commands::operate::start_logging();
+        let config = Config::read(&self.config)?;
+        let client = self.server.connect()?;
+        if self.simulate {
+            hopcheck_proxy::simulated::serve_for(&config)?;
+        }
+        let (tell, mut verdicts) = mpsc::channel(UNPRINTED_VERDICTS);
+        let console = Console { verdicts: tell, describe: |it| Plain(it).to_string() };
+        let mut running = pin!(hopcheck_proxy::start(client, config, console).await?);
+        eprintln!("ready");
+        loop {
+            tokio::select! {
+                ended = &mut running => return ended,
+                Some(verdict) = verdicts.recv() => printer.verdict(&verdict).and_then(|()| printer.flush())?,
+            }
+        }
+    }
+}

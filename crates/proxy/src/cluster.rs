@@ -1,0 +1,142 @@
+//! The proxy's calls to the cluster, which all its switches share.
+//!
+//! All reports go by one session. So they are recorded in the order that the switches answered in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use hopcheck_api::Numbered;
+use hopcheck_client::{Client, Event, Installer, Session, SessionOptions};
+use hopcheck_model::{Name, Network, Outcome, Seq, Verdict, json};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::Console;
+use crate::record::Record;
+
+/// Each takes a connection from a gateway to the leader.
+const QUESTIONS_AT_ONCE: usize = 32;
+const STATUS_EVERY: Duration = Duration::from_secs(5);
+/// The network may be large, and its VRFs seldom change.
+const STATUSES_A_NETWORK: u64 = 6;
+
+/// It gets `None` for a report that is held, which only a resync will release.
+type OnAnswer = Box<dyn FnOnce(Option<Verdict>) + Send>;
+
+pub struct Cluster {
+    client: Client,
+    questions: Semaphore,
+    pub installer: Installer,
+    pub describe: fn(&Verdict) -> String,
+    network: Mutex<Arc<Network>>,
+    reports: Session,
+    gate: Session,
+    unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    blind_spots: HashSet<BlindSpot>,
+}
+
+#[derive(PartialEq, Eq, Hash, Deserialize)]
+struct BlindSpot {
+    switch: Name,
+    since_us: Option<u64>,
+}
+
+impl Cluster {
+    /// The future ends if the cluster turns the proxy away.
+    pub async fn connect(
+        client: Client,
+        Console { verdicts, describe }: Console,
+    ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Result<()>>)> {
+        client.working().await?;
+        let network = Mutex::new(read_network(&client).await?);
+        let (unanswered, mut drivers) =
+            (Arc::<Mutex<Numbered<OnAnswer>>>::default(), JoinSet::new());
+        let [reports, gate] = [false, true].map(|if_safe| {
+            let (unanswered, verdicts) = (unanswered.clone(), verdicts.clone());
+            let take = move |event| {
+                let (id, verdict) = match event {
+                    Event::Answered { id, verdict } => (id, Some(verdict)),
+                    Event::Held { id, .. } if !if_safe => (id, None),
+                    _ => return,
+                };
+                if let Some(verdict) = verdict.as_ref().filter(|it| it.result != Outcome::Safe) {
+                    drop(verdicts.try_send(verdict.clone()));
+                }
+                let on_answer = unanswered.lock().remove(id);
+                if let Some(on_answer) = on_answer {
+                    on_answer(verdict);
+                }
+            };
+            let (session, driver) =
+                client.session(SessionOptions { if_safe, ..Default::default() }, take);
+            drivers.spawn(driver);
+            session
+        });
+        let installer = client.installer();
+        let cluster = Self {
+            client,
+            questions: Semaphore::new(QUESTIONS_AT_ONCE),
+            installer,
+            describe,
+            network,
+            reports,
+            gate,
+            unanswered,
+        };
+        Ok((cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) }))
+    }
+
+    pub fn network(&self) -> Arc<Network> {
+        self.network.lock().clone()
+    }
+
+    pub async fn last_seq(&self, switch: &str) -> Result<Seq, hopcheck_client::Error> {
+        let _turn = self.questions.acquire().await;
+        Ok(self.client.changes(switch, None).await?.0)
+    }
+
+    pub fn send(
+        &self,
+        is_gated: bool,
+        line: Bytes,
+        on_answer: impl FnOnce(Option<Verdict>) + Send + 'static,
+    ) {
+        let id = self.unanswered.lock().push(Box::new(on_answer));
+        if is_gated { &self.gate } else { &self.reports }.send(id, line);
+    }
+
+    /// Has a switch resync when it becomes a blind spot, as after a restore, and all when the VRFs change.
+    pub async fn find_outdated<'a>(&self, records: impl Iterator<Item = &'a Record>) {
+        let records = HashMap::from_iter(records.map(|it| (&it.switch, it)));
+        let mut known = HashSet::default();
+        for round in 1.. {
+            tokio::time::sleep(STATUS_EVERY).await;
+            let status =
+                self.client.status().await.ok().and_then(|it| serde_json::from_str(&it).ok());
+            if let Some(Status { blind_spots }) = status {
+                let new = blind_spots.difference(&known).filter_map(|it| records.get(&it.switch));
+                new.for_each(|it| it.note_outdated());
+                known = blind_spots;
+            }
+            if round % STATUSES_A_NETWORK == 0
+                && let Ok(network) = read_network(&self.client).await
+                && !network.vrfs().eq(self.network().vrfs())
+            {
+                *self.network.lock() = network;
+                records.values().for_each(|it| it.note_outdated());
+            }
+        }
+    }
+}
+
+async fn read_network(client: &Client) -> anyhow::Result<Arc<Network>> {
+    Ok(json::parse_network(client.network().await?.as_bytes())?.into())
+}

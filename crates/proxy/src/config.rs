@@ -1,0 +1,109 @@
+//! The proxy's file: which switches it stands in front of, and how.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use hopcheck_model::Name;
+use serde::Deserialize;
+
+use crate::mapping::Mapping;
+
+/// The network's names, by the switch's own. What isn't listed has the same in both.
+pub(crate) type Aliases = Arc<BTreeMap<String, Name>>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub(crate) listen: SocketAddr,
+    #[serde(default)]
+    pub(crate) mode: Mode,
+    #[serde(default)]
+    pub(crate) unknown: OnUnknown,
+    deadline_ms: Option<u32>,
+    #[serde(rename = "mapping")]
+    mapping_file: Option<PathBuf>,
+    #[serde(skip)]
+    pub(crate) mapping: Mapping,
+    #[serde(default)]
+    pub(crate) vrfs: Aliases,
+    pub(crate) controller_tls: Option<TlsFiles>,
+    pub(crate) switch_tls: Option<TlsFiles>,
+    pub(crate) switches: Vec<SwitchConfig>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SwitchConfig {
+    pub name: Name,
+    pub address: String,
+    pub device_id: u64,
+    pub listen: Option<SocketAddr>,
+    pub mode: Option<Mode>,
+    #[serde(default)]
+    pub ports: Aliases,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Mode {
+    /// Forward each write, and then report it.
+    #[default]
+    Observe,
+    /// Forward only what the gate has passed, once it is clear.
+    Enforce,
+}
+
+/// What `enforce` does with a write that gets no firm verdict in time.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum OnUnknown {
+    #[default]
+    Reject,
+    /// Repairs then get through an outage, but so does a loop. See journal/proxy.md.
+    Forward,
+}
+
+/// In PEM. The other end must have a certificate from the authority.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub(crate) authority: PathBuf,
+    pub(crate) certificate: PathBuf,
+    pub(crate) key: PathBuf,
+}
+
+impl Config {
+    /// The paths in it count from its own folder.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let mut config: Self =
+            toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())?;
+        let folder = path.parent().unwrap_or(path);
+        for tls in [&mut config.controller_tls, &mut config.switch_tls].into_iter().flatten() {
+            for file in [&mut tls.authority, &mut tls.certificate, &mut tls.key] {
+                *file = folder.join(&file);
+            }
+        }
+        config.mapping = match &config.mapping_file {
+            Some(file) => Mapping::parse(&read_text(&folder.join(file))?)
+                .with_context(|| file.display().to_string())?,
+            None => Mapping::sai(),
+        };
+        let mut names = foldhash::HashSet::default();
+        if let Some(twice) = config.switches.iter().find(|it| !names.insert(it.name.clone())) {
+            anyhow::bail!("{} lists the switch {:?} twice", path.display(), twice.name);
+        }
+        Ok(config)
+    }
+
+    pub(crate) fn deadline(&self) -> Duration {
+        Duration::from_millis(self.deadline_ms.unwrap_or(5000).into())
+    }
+}
+
+pub(crate) fn read_text(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+}

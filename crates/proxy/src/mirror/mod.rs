@@ -1,0 +1,230 @@
+//! A switch's table entries, and the rules that they come to.
+//!
+//! The rules are a function of the entries alone, whatever order those came in. Each entry has its own,
+//! but for the filters, which are worked out together.
+
+mod filters;
+mod forwarding;
+mod packets;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hopcheck_model::{Hook, Match, Name, Network, Op, Tables, Unmodelled, VrfId};
+
+use crate::config::Aliases;
+use crate::mapping::{Effect, TableKind};
+use crate::p4::{TableAction, Update, UpdateKind};
+use crate::pipeline::{EntryKey, Pipeline, Unknown};
+
+pub struct Mirror {
+    pub pipeline: Arc<Pipeline>,
+    pub names: Names,
+    entries: BTreeMap<Arc<EntryKey>, TableAction>,
+    /// Of those that have any.
+    rules: BTreeMap<Arc<EntryKey>, Vec<Op>>,
+    /// Those that refer to each entry, whether or not it exists.
+    users: BTreeMap<EntryKey, BTreeSet<Arc<EntryKey>>>,
+    filters: Vec<Op>,
+}
+
+/// How the network calls the switch's VRFs and ports.
+pub struct Names {
+    pub network: Arc<Network>,
+    pub vrfs: Aliases,
+    pub ports: Aliases,
+}
+
+/// What an update does to the mirror.
+#[derive(Clone)]
+pub struct EntryWrite {
+    pub key: Arc<EntryKey>,
+    /// `None` deletes the entry.
+    pub action: Option<TableAction>,
+}
+
+/// Writes of the same sort, but for the last, mean the same in any order if their keys differ.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteSort {
+    Route,
+    /// No rule comes of it.
+    Unused,
+    Other,
+}
+
+impl EntryWrite {
+    /// `None` for a counter, a meter or anything else that is no table entry.
+    pub fn of(update: Update) -> Option<Self> {
+        let is_kept = update.kind() != UpdateKind::Delete;
+        let entry = update.entity?.table_entry?;
+        let key = EntryKey::of(&entry).into();
+        Some(Self { key, action: is_kept.then(|| entry.action.unwrap_or_default()) })
+    }
+}
+
+impl Names {
+    fn port(&self, own: &str) -> Name {
+        self.ports.get(own).cloned().unwrap_or_else(|| own.into())
+    }
+
+    fn vrf(&self, own: &str) -> Option<VrfId> {
+        match self.vrfs.get(own) {
+            Some(alias) => self.network.vrf_id(alias),
+            // Or two of the switch's VRFs would be one.
+            None if self.vrfs.values().any(|it| it == own) => None,
+            None => self.network.vrf_id(own),
+        }
+    }
+}
+
+impl Mirror {
+    pub fn new(pipeline: Arc<Pipeline>, names: Names, entries: Vec<EntryWrite>) -> Self {
+        let (rules, users, filters) = Default::default();
+        let mut mirror = Self { pipeline, names, entries: BTreeMap::new(), rules, users, filters };
+        mirror.filters = mirror.all_filters();
+        mirror.apply(entries);
+        mirror
+    }
+
+    pub fn has(&self, key: &EntryKey) -> bool {
+        self.entries.contains_key(key)
+    }
+
+    pub fn rules(&self) -> impl Iterator<Item = &Op> {
+        self.rules.values().flatten().chain(&self.filters)
+    }
+
+    pub fn sort_of(&self, key: &Arc<EntryKey>) -> WriteSort {
+        let is_next_hop = |it: &Arc<_>| self.pipeline.kind_of(it) == Some(&TableKind::NextHops);
+        match self.pipeline.kind_of(key) {
+            Some(TableKind::Harmless) => WriteSort::Unused,
+            _ if key.is_default => WriteSort::Other,
+            Some(TableKind::Routes { .. }) => WriteSort::Route,
+            _ if self.with_users(vec![key.clone()]).iter().all(is_next_hop) => WriteSort::Unused,
+            _ => WriteSort::Other,
+        }
+    }
+
+    /// The operations that the writes would come to, and those that would take them back.
+    pub fn preview(&mut self, writes: Vec<EntryWrite>) -> [Vec<Op>; 2] {
+        let as_it_is = |EntryWrite { key, .. }: &EntryWrite| EntryWrite {
+            key: key.clone(),
+            action: self.entries.get(key).cloned(),
+        };
+        let back = writes.iter().map(as_it_is).collect();
+        [writes, back].map(|it| self.apply(it))
+    }
+
+    /// Returns the operations that the writes come to.
+    pub fn apply(&mut self, writes: Vec<EntryWrite>) -> Vec<Op> {
+        let written = writes.into_iter().map(|it| self.store(it)).collect();
+        let (groups, mut others): (BTreeSet<_>, BTreeSet<_>) =
+            (self.with_users(written).into_iter())
+                .partition(|it| self.pipeline.kind_of(it) == Some(&TableKind::Groups));
+        let (mut before, mut after) = (Vec::new(), Vec::new());
+        for group in groups {
+            let (old, new) = self.work_out(&group);
+            // A route only names its group, so it stays as it is while the group has any ports to name.
+            if old.is_empty() != new.is_empty() {
+                others.extend(self.users.get(&*group).into_iter().flatten().cloned());
+            }
+            before.extend(old);
+            after.extend(new);
+        }
+        let is_filter = |it: &Arc<_>| {
+            matches!(
+                self.pipeline.kind_of(it),
+                Some(TableKind::Filters { .. } | TableKind::Vrfs { .. })
+            )
+        };
+        if others.iter().any(is_filter) {
+            let filters = self.all_filters();
+            after.extend(filters.iter().cloned());
+            before.extend(std::mem::replace(&mut self.filters, filters));
+        }
+        for key in others {
+            let (old, new) = self.work_out(&key);
+            before.extend(old);
+            after.extend(new);
+        }
+        Tables::from_iter(&before).ops_to_reach(&Tables::from_iter(&after))
+    }
+
+    fn store(&mut self, EntryWrite { key, action }: EntryWrite) -> Arc<EntryKey> {
+        for referent in self.entries.remove(&key).iter().flat_map(|it| self.pipeline.referents(it))
+        {
+            if self.users.get_mut(&referent).is_some_and(|all| all.remove(&key) && all.is_empty()) {
+                self.users.remove(&referent);
+            }
+        }
+        if let Some(action) = action {
+            for referent in self.pipeline.referents(&action) {
+                self.users.entry(referent).or_default().insert(key.clone());
+            }
+            self.entries.insert(key.clone(), action);
+        }
+        key
+    }
+
+    /// Adds whatever refers to these by way of next hops.
+    fn with_users(&self, mut keys: Vec<Arc<EntryKey>>) -> BTreeSet<Arc<EntryKey>> {
+        let mut found = BTreeSet::new();
+        while let Some(key) = keys.pop() {
+            if found.insert(key.clone())
+                && self.pipeline.kind_of(&key) == Some(&TableKind::NextHops)
+            {
+                keys.extend(self.users.get(&*key).into_iter().flatten().cloned());
+            }
+        }
+        found
+    }
+
+    /// Returns the entry's old rules and its new ones.
+    fn work_out(&mut self, key: &Arc<EntryKey>) -> (Vec<Op>, Vec<Op>) {
+        let new =
+            self.entries.get(key).map(|action| self.rules_of(key, action)).unwrap_or_default();
+        let old = match new.is_empty() {
+            true => self.rules.remove(key),
+            false => self.rules.insert(key.clone(), new.clone()),
+        };
+        (old.unwrap_or_default(), new)
+    }
+
+    fn rules_of(&self, key: &EntryKey, action: &TableAction) -> Vec<Op> {
+        let kind = self.pipeline.kind_of(key);
+        let effect = action.action.as_ref().and_then(|it| self.pipeline.effect_of(it));
+        let is_as_assumed = match (kind, effect) {
+            (Some(TableKind::Vrfs { otherwise }), _) => effect == Some(otherwise),
+            (Some(TableKind::Routes { .. }), _) => effect == Some(&Effect::Discard),
+            // Whatever refers to a missing entry is unmodelled anyway.
+            (Some(TableKind::Groups), _) | (_, Some(Effect::Permit)) => true,
+            _ => false,
+        };
+        match kind {
+            Some(TableKind::Harmless | TableKind::NextHops) => Vec::new(),
+            _ if key.is_default && is_as_assumed => Vec::new(),
+            _ if key.is_default => {
+                vec![self.unmodelled(key, Match::ANY, None, "its action".into())]
+            }
+            Some(TableKind::Filters { .. } | TableKind::Vrfs { .. }) => Vec::new(),
+            Some(TableKind::Routes { vrf, dst }) => {
+                vec![self.route(key, action, vrf.as_deref(), dst)]
+            }
+            Some(TableKind::Groups) => self.group(key, action).unwrap_or_default(),
+            Some(TableKind::Unmodelled) => {
+                let rule = |it: packets::Packets| {
+                    self.unmodelled(key, it.matching, None, "its table".into())
+                };
+                Vec::from_iter(self.packets_of(key, None).map(|(packets, _)| rule(packets)))
+            }
+            None => vec![self.unmodelled(key, Match::ANY, None, "its table".into())],
+        }
+    }
+
+    fn unmodelled(&self, key: &EntryKey, matching: Match, hook: Option<Hook>, what: Unknown) -> Op {
+        let why = format!("the proxy can't model {what}");
+        Op::SetUnmodelled(
+            Unmodelled { id: self.pipeline.describe(key).into(), matching, hook, why }.into(),
+        )
+    }
+}

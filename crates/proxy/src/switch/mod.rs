@@ -1,0 +1,193 @@
+//! One switch behind the proxy. Whatever alters or reads its tables takes a [`Turn`].
+//!
+//! Between turns, either there is no mirror, or it has the switch's entries, and the record has its rules
+//! once the reports under way have arrived.
+
+mod batch;
+mod elections;
+mod enforce;
+mod follow;
+mod observe;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use serde_json::value::RawValue;
+use tokio::sync::{Mutex, MutexGuard, Notify, Semaphore};
+use tonic::metadata::MetadataMap;
+use tonic::{Code, Status};
+
+use self::elections::Elections;
+use crate::cluster::Cluster;
+use crate::config::{Aliases, Config, Mode, SwitchConfig};
+use crate::grpc::{Connection, Method, decode};
+use crate::mirror::Mirror;
+use crate::p4::{Role, SetPipelineRequest, WriteRequest};
+use crate::pipeline::Pipeline;
+use crate::record::{Origin, Record};
+
+/// More writes than this are turned away while they wait for one switch.
+const MOST_WAITING: usize = 1000;
+const READS_AT_ONCE: usize = 256;
+/// How long a switch gets for a call that no other switch's write waits for.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// What all the switches have in common.
+pub struct Shared {
+    config: Arc<Config>,
+    /// By their P4Info.
+    pipelines: parking_lot::Mutex<HashMap<Vec<u8>, Weak<Pipeline>>>,
+    reads: Semaphore,
+}
+
+pub struct Switch {
+    pub device_id: u64,
+    pub connection: Connection,
+    pub elections: Elections,
+    pub record: Record,
+    mode: Mode,
+    ports: Aliases,
+    shared: Arc<Shared>,
+    known: Mutex<Known>,
+    waiting: Semaphore,
+    /// Wakes the task that reads the switch again.
+    doubted: Notify,
+}
+
+/// What the proxy knows of a switch's tables.
+#[derive(Default)]
+struct Known {
+    mirror: Option<Mirror>,
+    /// The record says that the switch can't be read.
+    is_unmodelled: bool,
+    /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
+    is_staged: bool,
+}
+
+/// One call's exclusive use of a switch.
+struct Turn<'a> {
+    switch: &'a Switch,
+    known: MutexGuard<'a, Known>,
+}
+
+/// A controller's call that alters a switch.
+pub struct Caller {
+    method: Method,
+    metadata: MetadataMap,
+    message: Bytes,
+    origin: Origin,
+}
+
+impl Shared {
+    pub fn new(config: Arc<Config>) -> Self {
+        Self { config, pipelines: Default::default(), reads: Semaphore::new(READS_AT_ONCE) }
+    }
+}
+
+impl Caller {
+    pub fn new(
+        method: Method,
+        controller: Option<SocketAddr>,
+        mut metadata: MetadataMap,
+        message: Bytes,
+    ) -> Result<Self, Status> {
+        let expect = metadata
+            .remove("hopcheck-expect")
+            .map(|it| serde_json::from_slice::<Box<RawValue>>(it.as_bytes()));
+        let bad = |error| Status::invalid_argument(format!("hopcheck-expect isn't JSON: {error}"));
+        let origin = Origin { controller, expect: expect.transpose().map_err(bad)? };
+        Ok(Self { method, metadata, message, origin })
+    }
+}
+
+impl Switch {
+    pub fn new(
+        own: &SwitchConfig,
+        shared: Arc<Shared>,
+        cluster: Arc<Cluster>,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            device_id: own.device_id,
+            connection: Connection::new(&own.address, shared.config.switch_tls.as_ref())?,
+            elections: Elections::default(),
+            record: Record::new(own.name.clone(), cluster),
+            mode: own.mode.unwrap_or(shared.config.mode),
+            ports: own.ports.clone(),
+            shared,
+            known: Mutex::default(),
+            waiting: Semaphore::new(MOST_WAITING),
+            doubted: Notify::new(),
+        })
+    }
+
+    pub async fn alter(&self, caller: Caller) -> Result<Bytes, Status> {
+        let crowded =
+            |_| Status::resource_exhausted(format!("{MOST_WAITING} writes wait for this switch"));
+        let _place = self.waiting.try_acquire().map_err(crowded)?;
+        let mut turn = self.turn().await;
+        if caller.method == Method::Write {
+            let request: WriteRequest = decode(&caller.message)?;
+            if self.mode == Mode::Observe {
+                return turn.observe_write(&caller, &request).await;
+            }
+            self.elections.check(
+                &Role { id: request.role_id, name: request.role.clone() },
+                request.election_id,
+            )?;
+            turn.enforce_write(&caller, &request).await
+        } else {
+            let request: SetPipelineRequest = decode(&caller.message)?;
+            if self.mode == Mode::Observe {
+                return turn.observe_pipeline(&caller, request.action()).await;
+            }
+            self.elections.check(
+                &Role { id: request.role_id, name: request.role.clone() },
+                request.election_id,
+            )?;
+            turn.enforce_pipeline(&caller, request.action()).await
+        }
+    }
+
+    async fn turn(&self) -> Turn<'_> {
+        Turn { switch: self, known: self.known.lock().await }
+    }
+
+    async fn forward(
+        &self,
+        caller: &Caller,
+        message: Bytes,
+        within: Duration,
+    ) -> Result<Bytes, Status> {
+        let call = self.connection.call(caller.method, caller.metadata.clone(), message);
+        tokio::time::timeout(within, call).await.unwrap_or_else(|_| Err(too_slow()))
+    }
+}
+
+impl Turn<'_> {
+    /// The record may not have what the switch has, until the switch has been read again.
+    fn lose_track(&mut self) {
+        self.known.mirror = None;
+        self.switch.doubted.notify_one();
+    }
+}
+
+fn too_slow() -> Status {
+    Status::deadline_exceeded("the switch hasn't answered")
+}
+
+/// Whether a switch that fails a whole call so has done nothing.
+fn is_rejection(failure: &Status) -> bool {
+    use Code::*;
+    matches!(
+        failure.code(),
+        InvalidArgument
+            | NotFound
+            | PermissionDenied
+            | FailedPrecondition
+            | Unimplemented
+            | Unauthenticated
+    )
+}
