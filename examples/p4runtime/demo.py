@@ -14,6 +14,7 @@ import finsy
 
 HERE = Path(__file__).parent
 TUTORIAL = HERE.parent / "tutorial"
+P4INFO = HERE / "router.p4info.txtpb"
 DEVICES = {"leaf1": 1, "spine1": 2, "border": 3}
 RACK1, RACK2, DEFAULT = "10.1.1.0/24", "10.1.2.0/24", "0.0.0.0/0"
 
@@ -28,7 +29,7 @@ async def control(address):
     async with contextlib.AsyncExitStack() as stack:
         switches = {}
         for name, device_id in DEVICES.items():
-            options = finsy.SwitchOptions(p4info=HERE / "router.p4info.txtpb", device_id=device_id)
+            options = finsy.SwitchOptions(p4info=P4INFO, p4blob=b"none", device_id=device_id)
             switches[name] = await stack.enter_async_context(finsy.Switch(name, address, options))
 
         await switches["leaf1"].insert([route(RACK1, 3)])

@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -70,7 +71,8 @@ def test_p4runtime_shell_shows_the_witness(cluster: Cluster) -> None:
                 entry.action["port"] = "1"
                 entry.modify()
             finally:
-                print("port", [it.action["port"].value[-1] for it in sh.TableEntry("routes").read()])
+                entries = sh.TableEntry("routes").read()
+                print("port", [it.action["port"].value[-1] for it in entries])
                 sh.teardown()
         """
         shell = subprocess.run(
@@ -110,12 +112,14 @@ def test_finsy_programs_sai_over_tls(cluster: Cluster, client: Client) -> None:
         return entry("wcmp_group_table", members, wcmp_group_id="down")
 
     to_group = action("set_wcmp_group_id", wcmp_group_id="down")
+    to_tor1 = action("set_nexthop_id", nexthop_id="1")
     entries = [
         entry("acl_pre_ingress_table", action("set_vrf", vrf_id="main"), 1, is_ip=1),
         entry("acl_ingress_table", action("acl_drop"), 9, is_ipv4=1, l4_dst_port=23),
         entry("acl_ingress_table", action("acl_trap", qos_queue="0"), 10, ttl=1),
         entry("acl_egress_table", action("acl_drop"), 1, ip_protocol=47, out_port="2"),
         entry("ipv4_table", to_group, vrf_id="main", ipv4_dst="10.1.2.0/24"),
+        entry("ipv4_table", to_tor1, vrf_id="main", ipv4_dst="10.1.1.0/24"),
         entry("ipv6_table", action("drop"), vrf_id="main", ipv6_dst="2001:db8::/32"),
         group("2"),
     ]
@@ -131,12 +135,13 @@ def test_finsy_programs_sai_over_tls(cluster: Cluster, client: Client) -> None:
     async def control(address: str, name: str) -> None:
         files = {"cert": folder / f"{name}.crt", "private_key": folder / f"{name}.key"}
         tls = finsy.GRPCCredentialsTLS(cacert=folder / "ca.crt", **files)
-        options = finsy.SwitchOptions(p4info=SAI, channel_credentials=tls)
+        options = finsy.SwitchOptions(p4info=SAI, p4blob=b"none", channel_credentials=tls)
         async with finsy.Switch("spine1", address, options) as switch:
             await switch.insert(entries)
             with pytest.raises(finsy.P4ClientError, match="loop for traffic from tor1"):
                 await switch.modify([group("1")])
 
+    client.waive({"kind": "inconsistent"}, reason="ACLs on one spine", duration=timedelta(hours=1))
     with proxy_of_spine1(cluster, settings) as address:
         with pytest.raises(finsy.P4ClientError, match="UNAVAILABLE"):
             asyncio.run(control(address, "stranger"))

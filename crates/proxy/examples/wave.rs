@@ -20,7 +20,8 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::process::Command;
 
-const MAPPING: &str = "tables.routes = { kind = 'routes', dst = 'dst' }\nactions.forward.port = 'port'";
+const MAPPING: &str =
+    "tables.routes = { kind = 'routes', dst = 'dst' }\nactions.forward.port = 'port'";
 const PRIMARY: Option<Uint128> = Some(Uint128 { high: 0, low: 1 });
 const ROUTES_A_LEAF: u64 = 16;
 const CONNECTIONS: usize = 64;
@@ -35,7 +36,9 @@ struct Wave {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let args = Vec::from_iter(std::env::args().skip(1));
-    let [hopcheck, folder, numbers @ ..] = &args[..] else { anyhow::bail!("see the source for usage") };
+    let [hopcheck, folder, numbers @ ..] = &args[..] else {
+        anyhow::bail!("see the source for usage")
+    };
     let numbers: Vec<u64> = numbers.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
     let [port, leaves, rate, seconds] = numbers[..] else { anyhow::bail!("give four numbers") };
     let hopcheck = Path::new(hopcheck).canonicalize()?;
@@ -47,7 +50,10 @@ async fn main() -> anyhow::Result<()> {
     let mut up = up.stdout(Stdio::piped()).spawn()?;
     ready(up.stdout.as_mut()).await?;
     let measured = Wave { leaves, rate, seconds, written: 0 }.compare(&hopcheck, port).await;
-    Command::new("sh").args(["-c", &format!("kill {}", up.id().context("it has stopped")?)]).status().await?;
+    Command::new("sh")
+        .args(["-c", &format!("kill {}", up.id().context("it has stopped")?)])
+        .status()
+        .await?;
     up.wait().await?;
     measured
 }
@@ -61,7 +67,9 @@ async fn ready(output: Option<impl AsyncRead + Unpin>) -> anyhow::Result<()> {
 /// Two spines, which deliver everything.
 fn write_network(leaves: u64) -> std::io::Result<()> {
     let names = (0..leaves).map(|it| format!("leaf{it}")).chain(["spine1".into(), "spine2".into()]);
-    let link = |leaf, up| json!([format!("leaf{leaf}"), format!("{up}"), format!("spine{up}"), format!("{leaf}")]);
+    let link = |leaf, up| {
+        json!([format!("leaf{leaf}"), format!("{up}"), format!("spine{up}"), format!("{leaf}")])
+    };
     let links = Vec::from_iter((0..leaves).flat_map(|leaf| [link(leaf, 1), link(leaf, 2)]));
     let switches = Vec::from_iter(names.map(|it| json!({"name": it})));
     let base = |name| json!({"switch": name, "ops": [{"op": "set_route", "dst": "0.0.0.0/0", "action": "deliver"}]});
@@ -80,7 +88,9 @@ impl Wave {
         let _streams: Vec<_> = primaries.buffered(64).try_collect().await?;
         self.measure("direct", &direct).await?;
         for mode in ["observe", "enforce"] {
-            let switch = |it| format!("[[switches]]\nname = 'leaf{it}'\ndevice_id = {it}\naddress = '{direct}'\n");
+            let switch = |it| {
+                format!("[[switches]]\nname = 'leaf{it}'\ndevice_id = {it}\naddress = '{direct}'\n")
+            };
             let head = format!("listen = '{proxied}'\nmode = '{mode}'\nmapping = 'mapping.toml'\n");
             std::fs::write("proxy.toml", head + &String::from_iter((0..self.leaves).map(switch)))?;
             let mut proxy = Command::new(hopcheck);
@@ -94,7 +104,8 @@ impl Wave {
     }
 
     async fn measure(&mut self, name: &str, address: &str) -> anyhow::Result<()> {
-        let connections: Vec<_> = (0..CONNECTIONS).map(|_| Connection::new(address, None)).collect::<Result<_, _>>()?;
+        let connections: Vec<_> =
+            (0..CONNECTIONS).map(|_| Connection::new(address, None)).collect::<Result<_, _>>()?;
         // Long enough for a new proxy to have read every switch twice.
         self.send(&connections, self.leaves / 12, 12).await?;
         let mut waits = self.send(&connections, self.rate, self.seconds).await?;
@@ -104,16 +115,25 @@ impl Wave {
         Ok(())
     }
 
-    async fn send(&mut self, connections: &[Connection], rate: u64, seconds: u64) -> anyhow::Result<Vec<Duration>> {
+    async fn send(
+        &mut self,
+        connections: &[Connection],
+        rate: u64,
+        seconds: u64,
+    ) -> anyhow::Result<Vec<Duration>> {
         let (began, mut writes) = (Instant::now(), Vec::new());
         for index in 0..rate * seconds {
             let due = began + Duration::from_secs(index) / rate as u32;
             if due > Instant::now() {
                 tokio::time::sleep_until(due.into()).await;
             }
-            let (connection, request) = (connections[index as usize % CONNECTIONS].clone(), self.next_write());
+            let (connection, request) =
+                (connections[index as usize % CONNECTIONS].clone(), self.next_write());
             writes.push(tokio::spawn(async move {
-                connection.call(Method::Write, Default::default(), encode(&request)).await.map(|_| due.elapsed())
+                connection
+                    .call(Method::Write, Default::default(), encode(&request))
+                    .await
+                    .map(|_| due.elapsed())
             }));
         }
         Ok(try_join_all(writes).await?.into_iter().collect::<Result<_, _>>()?)
@@ -123,16 +143,21 @@ impl Wave {
         let routes = self.leaves * ROUTES_A_LEAF;
         let (lap, route) = (self.written / routes, self.written % routes);
         self.written += 1;
-        let lpm = Some(Lpm { value: (10 << 24 | route as u32).to_be_bytes().into(), prefix_len: 32 });
+        let lpm =
+            Some(Lpm { value: (10 << 24 | route as u32).to_be_bytes().into(), prefix_len: 32 });
         let params = vec![Param { param_id: 1, value: vec![1 + (lap % 2) as u8] }];
         let entry = TableEntry {
             table_id: 1,
             matches: vec![FieldMatch { field_id: 1, lpm, ..Default::default() }],
-            action: Some(TableAction { action: Some(Action { action_id: 1, params }), action_set: None }),
+            action: Some(TableAction {
+                action: Some(Action { action_id: 1, params }),
+                action_set: None,
+            }),
             ..Default::default()
         };
         let kind = if lap == 0 { UpdateKind::Insert } else { UpdateKind::Modify };
-        let update = Update { kind: kind.into(), entity: Some(Entity { table_entry: Some(entry) }) };
+        let update =
+            Update { kind: kind.into(), entity: Some(Entity { table_entry: Some(entry) }) };
         let (device_id, updates) = (route % self.leaves, vec![encode(&update)]);
         WriteRequest { device_id, election_id: PRIMARY, updates, ..Default::default() }
     }
@@ -147,7 +172,11 @@ async fn take_over(connection: &Connection, device_id: u64) -> anyhow::Result<im
     let named = |name: &str| Some(Preamble { id: 1, name: name.into(), alias: name.into() });
     let field = |name: &str, bitwidth| vec![FieldInfo { id: 1, name: name.into(), bitwidth }];
     let info = P4Info {
-        tables: vec![TableInfo { preamble: named("routes"), match_fields: field("dst", 32), const_default_action_id: 2 }],
+        tables: vec![TableInfo {
+            preamble: named("routes"),
+            match_fields: field("dst", 32),
+            const_default_action_id: 2,
+        }],
         actions: vec![ActionInfo { preamble: named("forward"), params: field("port", 9) }],
     };
     let request = SetPipelineRequest {

@@ -101,14 +101,14 @@ impl Record {
     }
 
     pub fn report(&self, network: &Network, ops: &[Op], origin: &Origin) {
-        self.send_report(self.line(network, ops, origin),);
+        self.send_report(self.line(network, ops, origin));
     }
 
     /// What was pending ends with it, since the record then has what the switch has.
     pub fn resync<'a>(&self, network: &Network, rules: impl Iterator<Item = &'a Op>) {
         let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules.cloned()));
         let origin = Origin::default();
-self.state.send_modify(|it| it.is_outdated = false);
+        self.state.send_modify(|it| it.is_outdated = false);
         let line =
             Line { resync: true, meta: Note::Proxy("resync"), ..self.line(network, &ops, &origin) };
         self.send_report(line);
@@ -146,9 +146,7 @@ self.state.send_modify(|it| it.is_outdated = false);
 
     pub fn undo(&self, seq: Seq, network: &Network, inverse: &[Op]) {
         let origin = Origin::default();
-        self.send_report(
-            Line { meta: Note::Undoes(seq), ..self.line(network, inverse, &origin) },
-        );
+        self.send_report(Line { meta: Note::Undoes(seq), ..self.line(network, inverse, &origin) });
     }
 
     fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], origin: &'a Origin) -> Line<'a> {

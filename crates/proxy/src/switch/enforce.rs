@@ -81,7 +81,9 @@ impl Turn<'_> {
         if self.mirror().pipeline.tables.is_empty() {
             // One may have been set past the proxy.
             self.switch.doubted.notify_one();
-            return Err(Status::failed_precondition("the switch has no forwarding pipeline"));
+            return Err(Status::failed_precondition(
+                "the switch has no forwarding pipeline config",
+            ));
         }
         match Atomicity::try_from(request.atomicity) {
             Ok(Atomicity::ContinueOnError) => self.write_each(caller, request, &updates).await,

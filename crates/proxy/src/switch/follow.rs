@@ -34,20 +34,20 @@ impl Switch {
             let began = Instant::now();
             if self.record.settle().await.is_ok() && self.turn().await.read_again().await.is_ok() {
                 compare_after = tokio::select! {
-                    _ = disconnected => {
-                        self.turn().await.known.mirror = None;
-                        COMPARE_AFTER_DOUBT
-                    }
-                    () = self.doubted.notified() => {
- pause = Duration::ZERO;
- COMPARE_AFTER_DOUBT }
-                    () = self.record.outdated() => COMPARE_EVERY,
-                    () = sleep(compare_after.mul_f64(rand::random_range(0.5..1.0))) => COMPARE_EVERY,
-                };
+                                   _ = disconnected => {
+                                       self.turn().await.known.mirror = None;
+                                       COMPARE_AFTER_DOUBT
+                                   }
+                                   () = self.doubted.notified() => {
+                pause = Duration::ZERO;
+                COMPARE_AFTER_DOUBT }
+                                   () = self.record.outdated() => COMPARE_EVERY,
+                                   () = sleep(compare_after.mul_f64(rand::random_range(0.5..1.0))) => COMPARE_EVERY,
+                               };
             }
             // A switch or a cluster that keeps failing isn't pestered.
-pause = if began.elapsed() > PAUSES.end { Duration::ZERO } else { 2 * pause };
-pause = pause.clamp(PAUSES.start, PAUSES.end);
+            pause = if began.elapsed() > PAUSES.end { Duration::ZERO } else { 2 * pause };
+            pause = pause.clamp(PAUSES.start, PAUSES.end);
             sleep(pause).await;
         }
     }
