@@ -1,14 +1,18 @@
 //! From which switches some headers can come to a step's changes.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{Cube, PortId, Probe, Shelf, Side, Switch};
+use hopcheck_tables::{Cube, Dest, PortId, Probe, Shelf, Side, Switch};
 
 use super::Sifter;
 use super::rewritten::outermost;
 
 /// So many longer routes count as one link towards the limit.
 const ROUTES_PER_LINK: usize = 8;
+
+/// The prefixes of the routes that leave by a port, unless they are too many. A step asks about the same
+/// few ports for each tunnel end that it touches.
+pub(super) type RoutesByPort = HashMap<(SwitchId, PortId), Option<Vec<Dest>>>;
 
 /// A path is the same on both sides up to the first switch that has changed.
 #[derive(Default)]
@@ -45,19 +49,28 @@ impl Sifter<'_> {
                     switches.insert(peer);
                     open.push(peer);
                 } else if has_inner {
-                    let actions = switch.actions.iter().filter(|it| it.1.ports.has(port));
-                    let actions = Vec::from_iter(actions);
-                    links +=
-                        actions.iter().map(|it| it.1.user_bound()).sum::<usize>() / ROUTES_PER_LINK;
+                    let mut known = self.routes_by_port.borrow_mut();
+                    let routes = known
+                        .entry((peer, port))
+                        .or_insert_with(|| self.routes_by(peer, port))
+                        .as_ref()?;
+                    links += routes.len() / ROUTES_PER_LINK;
                     (links <= self.proof.limits.approach).then_some(())?;
-                    let routes = actions.iter().flat_map(|it| tables.layers_with(peer, it.0));
-                    let dests =
-                        routes.map(|it| tables.layers[it].dest).filter(|&it| dest.contains(it));
+                    let dests = routes.iter().copied().filter(|&it| dest.contains(it));
                     parts.extend(dests.filter_map(|it| cube.and(&it.into())));
                 }
             }
         }
         Some(Approach { switches, parts: outermost(parts) })
+    }
+
+    fn routes_by(&self, switch: SwitchId, port: PortId) -> Option<Vec<Dest>> {
+        let actions = self.tables.switch(switch).actions.iter();
+        let actions = Vec::from_iter(actions.filter(|it| it.1.ports.has(port)));
+        let most: usize = actions.iter().map(|it| it.1.user_bound()).sum();
+        (most / ROUTES_PER_LINK <= self.proof.limits.approach).then_some(())?;
+        let routes = actions.iter().flat_map(|it| self.tables.layers_with(switch, it.0));
+        Some(routes.map(|it| self.tables.layers[it].dest).collect())
     }
 }
 
