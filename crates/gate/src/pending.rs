@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use hopcheck_model::json::Malformed;
 use hopcheck_model::{
-    Action, Change, Judgement, Name, Network, Op, PortSet, Prefix, Reason, Seq, Step, SwitchId,
-    Verdict, VrfId, Written,
+    Action, Change, Judgement, Name, Network, Op, Outline, PortSet, Prefix, Reason, Seq, Step,
+    SwitchId, Verdict, VrfId, Written,
 };
 use hopcheck_order::{Progress, Sequencer};
 
@@ -186,9 +186,18 @@ impl Pending {
         Self { routers: agents.switches().map(inherit).collect(), shuts: Shuts::default() }
     }
 
-    /// Whether [`Self::handle_placed`] needs this switch's changes.
-    pub fn concerns(&self, switch: SwitchId) -> bool {
-        self.routers.contains_key(&switch)
+    /// Whether [`Self::handle_placed`] needs this change.
+    pub fn concerns(&self, outline: &Outline) -> bool {
+        outline.time_us.is_none() && self.routers.contains_key(&outline.switch)
+    }
+
+    /// Like [`Self::handle_placed`], for a change that it doesn't [concern](Self::concerns).
+    pub fn handle_outline(&mut self, outline: &Outline) {
+        if let Some(router) =
+            self.routers.get_mut(&outline.switch).filter(|it| it.last_gated < outline.seq)
+        {
+            router.busy_at = router.busy_at.max(outline.seq);
+        }
     }
 
     /// Returns the `seq` up to which the report confirms the switch's changes.

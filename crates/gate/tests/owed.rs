@@ -83,6 +83,7 @@ impl Cluster {
                     self.blind.handle_placed(&step, self.now_us);
                     self.steps.push((position, step));
                 }
+                Event::PlacedPacked { .. } => unreachable!("none is packed"),
                 Event::Repeat { change, .. } => {
                     let mut all = self.steps.iter().map(|it| &it.1.changes[0]);
                     let clashes = all.any(|it| it.seq == change.seq && it.ops != change.ops);

@@ -71,11 +71,11 @@ pub struct Placed {
 }
 
 impl Placed {
-    /// Appends the encoding of one with no stamp, whose step is already encoded.
-    pub fn encode_unstamped(position: Position, step: &[u8], to: &mut Vec<u8>) {
+    /// Appends the encoding of one whose step is already encoded.
+    pub fn encode_parts(position: Position, step: &[u8], stamp: Option<Stamp>, to: &mut Vec<u8>) {
         file::encode_into(to, &position);
         to.extend_from_slice(step);
-        file::encode_into(to, &None::<Stamp>);
+        file::encode_into(to, &stamp);
     }
 }
 

@@ -9,16 +9,18 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::change::digest;
-use crate::{Footprint, PortSet, Prefix, Seq, SwitchId, VrfId};
+use crate::{Change, Footprint, Name, PortSet, Prefix, Seq, Step, SwitchId, VrfId};
 
 /// Steps with more operations are few, and others may have to know that they are large.
 const MOST_OPS: u8 = 16;
 
-/// A step that is one change of routes, with no rewrite, `after`, time, `resync` or `expect`.
+/// A step that is one change of routes, with at most one `after`, and no rewrite, `resync` or `expect`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Outline {
     pub switch: SwitchId,
     pub seq: Seq,
+    pub after: Option<(SwitchId, Seq)>,
+    pub time_us: Option<i64>,
     pub routes: SmallVec<[(VrfId, Prefix); 1]>,
     /// As [`Change::ops_digest`](crate::Change::ops_digest).
     pub digest: u64,
@@ -42,17 +44,46 @@ impl Outline {
             }
         }
         let digest = digest(&ops[..ops.len() - rest.len()]);
-        // No `after`, `time_us`, `resync` or `expect`.
-        *rest = rest.strip_prefix(&[0; 4])?;
+        // A list of one or none is encoded like an option.
+        let (after, time_us) = take(rest)?;
+        // No `resync` or `expect`.
+        *rest = rest.strip_prefix(&[0; 2])?;
         if let Some(meta) = take::<Option<&str>>(rest)? {
             serde_json::from_str::<&RawValue>(meta).ok()?;
         }
         // No `at_us`, and none of the step's own fields.
-        Some((Outline { switch, seq, routes, digest }, rest.strip_prefix(&[0; 5])?))
+        Some((Outline { switch, seq, after, time_us, routes, digest }, rest.strip_prefix(&[0; 5])?))
     }
 
     pub fn footprint(&self) -> Footprint {
         Footprint::Routes(self.routes.clone())
+    }
+}
+
+/// A step with an outline, which is kept encoded while it waits.
+#[derive(Debug, PartialEq, Eq)]
+pub struct PackedChange {
+    pub outline: Outline,
+    pub sender: Option<Name>,
+    step: SmallVec<[u8; 112]>,
+}
+
+impl PackedChange {
+    /// Larger steps have a long `meta`, which limits on memory would overlook.
+    pub const MOST_BYTES: usize = 1024;
+
+    /// The outline must be that of the step.
+    pub fn new(outline: Outline, step: &[u8], sender: Option<Name>) -> Self {
+        Self { outline, sender, step: SmallVec::from_slice(step) }
+    }
+
+    pub fn step(&self) -> &[u8] {
+        &self.step
+    }
+
+    pub fn decode(&self) -> Change {
+        let mut step: Step = postcard::from_bytes(&self.step).expect("it has an outline");
+        Change { sender: self.sender.clone(), ..step.changes.remove(0) }
     }
 }
 
@@ -81,7 +112,8 @@ mod tests {
         let ops =
             [Op::DeleteRoute { vrf, dst: "10.0.0.0/8".parse().unwrap() }].into_iter().chain(sets);
         let meta = Meta::parse(r#"{"deploy": 7}"#).ok();
-        Change { meta, ..Change::new(SwitchId(5000), Seq(1 << 40), ops.collect()) }
+        let (after, time_us) = (vec![(SwitchId(1), Seq(1))], Some(1 << 50));
+        Change { after, time_us, meta, ..Change::new(SwitchId(5000), Seq(1 << 40), ops.collect()) }
     }
 
     /// Says whether the bytes have an outline, after holding it against the decoded step.
@@ -90,7 +122,8 @@ mod tests {
         let (step, later): (Step, _) = take_from_bytes(encoded).unwrap();
         let [change] = &step.changes[..] else { panic!("{step:?}") };
         let bare = Change::new(outline.switch, outline.seq, change.ops.clone());
-        assert_eq!(step, Change { meta: change.meta.clone(), ..bare }.into());
+        let (after, time_us) = (Vec::from_iter(outline.after), outline.time_us);
+        assert_eq!(step, Change { after, time_us, meta: change.meta.clone(), ..bare }.into());
         assert_eq!((outline.footprint(), rest), (step.footprint(), later));
         assert!(step.ops().all(|(_, op)| op.rewrite().is_none()));
         true
@@ -116,8 +149,7 @@ mod tests {
     #[test]
     fn a_step_with_anything_more_has_none() {
         let steps = [
-            Change { after: vec![(SwitchId(1), Seq(1))], ..change() }.into(),
-            Change { time_us: Some(0), ..change() }.into(),
+            Change { after: vec![(SwitchId(1), Seq(1)); 2], ..change() }.into(),
             Change { resync: true, ..change() }.into(),
             Change { ops: vec![Op::Clear], ..change() }.into(),
             Step { entangled: true, ..change().into() },

@@ -9,6 +9,7 @@ mod progress;
 mod refusal;
 pub mod review;
 mod roster;
+mod schedule;
 mod sequencer;
 mod settings;
 mod sources;

@@ -21,6 +21,24 @@ pub(crate) struct Stamper {
     unrecalled_us: u64,
 }
 
+/// What dates a timed change.
+#[derive(Clone, Copy)]
+pub(crate) struct Report<'a> {
+    pub switch: SwitchId,
+    pub seq: Seq,
+    pub after: &'a [(SwitchId, Seq)],
+    /// As the switch gave it.
+    pub time_us: i64,
+    pub moment: Moment,
+}
+
+impl<'a> Report<'a> {
+    pub fn of(change: &'a Change, moment: Moment) -> Self {
+        let Change { switch, seq, ref after, time_us, .. } = *change;
+        Self { switch, seq, after, time_us: time_us.expect("it has a moment"), moment }
+    }
+}
+
 /// For each switch, the `at_us` of its changes in the rewind window.
 #[derive(Debug, Default)]
 pub(crate) struct Recent(Vec<VecDeque<(Seq, u64)>>);
@@ -80,6 +98,10 @@ impl Stamper {
         at_us < self.unrecalled_us
     }
 
+    pub fn unrecalled_us(&self) -> Option<u64> {
+        (self.unrecalled_us > 0).then_some(self.unrecalled_us)
+    }
+
     /// If we had the time wrong, every change to come would seem late, or wait for a time far off.
     /// Nor can any earlier report be put in order with the steps so far.
     pub fn take_back(&mut self, sources: &Sources) {
@@ -96,59 +118,62 @@ impl Stamper {
     }
 
     /// The `at_us` of a released change: its own time, or that of a change that it has to follow.
-    pub fn at_us(&self, change: &Change, moment: Moment) -> u64 {
-        let followed = change.after.iter().copied().chain([(change.switch, change.seq)]);
+    pub fn at_us(&self, Report { switch, seq, after, moment, .. }: Report) -> u64 {
+        if moment.time_us >= self.frontier_us {
+            return moment.time_us;
+        }
+        let followed = after.iter().copied().chain([(switch, seq)]);
         let latest_us = followed.filter_map(|(switch, seq)| self.at_or_before(switch, seq)).max();
         moment.time_us.max(latest_us.unwrap_or(0).min(self.frontier_us))
     }
 
-    /// Stamps the changes of one step. `moment` is that of a timed change, which is a step alone.
-    /// Any other step goes at `placed_until_us`, unless that lags the clock by more than a source may.
-    pub fn stamp(
+    /// A timed change is a step alone.
+    pub fn stamp_timed(&mut self, report: Report, sources: &Sources) -> Option<Stamp> {
+        self.begin_step(sources)?;
+        let (at_us, clock) = (self.at_us(report), &sources.clock);
+        let age_us = clock.reached_us().saturating_sub(report.time_us.max(0).unsigned_abs());
+        let behind_us = self.frontier_us.saturating_sub(at_us);
+        let is_overtaken = at_us <= self.frontier_us + 2 * self.settings.near_us();
+        let timing = match report.moment.timing {
+            _ if at_us < self.history_begins_us => Timing::BeforeHistory,
+            _ if at_us < self.untimed_us && clock.may_be_fast() => Timing::Lagging,
+            _ if is_overtaken && clock.may_be_split(report.switch.index(), at_us) => {
+                Timing::Lagging
+            }
+            timing => timing,
+        };
+        self.frontier_us = self.frontier_us.max(at_us);
+        self.remember(report.switch, report.seq, at_us);
+        Some(Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us })
+    }
+
+    /// The step goes at `placed_until_us`, unless that lags the clock by more than a source may.
+    pub fn stamp_untimed(
         &mut self,
-        changes: &[Change],
-        moment: Option<Moment>,
+        changes: impl IntoIterator<Item = (SwitchId, Seq)>,
         placed_until_us: u64,
         sources: &Sources,
     ) -> Option<Stamp> {
-        let now_us = sources.clock.reached_us();
+        self.begin_step(sources)?;
+        // Sources that have all fallen silent or behind stop the watermark, but not the time.
+        let lag_us = if sources.count() > 0 { self.settings.patience_us() } else { 0 };
+        let least_us = sources.clock.present_us().saturating_sub(lag_us);
+        let at_us = self.frontier_us.max(placed_until_us).max(least_us);
+        (self.untimed_us, self.frontier_us) = (at_us, at_us);
+        changes.into_iter().for_each(|(switch, seq)| self.remember(switch, seq, at_us));
+        Some(Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false })
+    }
+
+    /// `None` if the step gets no stamp.
+    fn begin_step(&mut self, sources: &Sources) -> Option<()> {
         if !sources.is_active() {
+            let now_us = sources.clock.reached_us();
             self.recent.0.clear();
             (self.frontier_us, self.history_begins_us, self.unrecalled_us) = (now_us, now_us, 0);
             return None;
         }
         self.take_back(sources);
-        let stamp = if let (Some(moment), [change]) = (moment, changes) {
-            let at_us = self.at_us(change, moment);
-            let age_us = change
-                .time_us
-                .map_or(0, |time_us| now_us.saturating_sub(time_us.max(0).unsigned_abs()));
-            let behind_us = self.frontier_us.saturating_sub(at_us);
-            let is_overtaken = at_us <= self.frontier_us + 2 * self.settings.near_us();
-            let timing = match moment.timing {
-                _ if at_us < self.history_begins_us => Timing::BeforeHistory,
-                _ if at_us < self.untimed_us && sources.clock.may_be_fast() => Timing::Lagging,
-                _ if is_overtaken && sources.clock.may_be_split(change.switch.index(), at_us) => {
-                    Timing::Lagging
-                }
-                timing => timing,
-            };
-            Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us }
-        } else {
-            // Sources that have all fallen silent or behind stop the watermark, but not the time.
-            let lag_us = if sources.count() > 0 { self.settings.patience_us() } else { 0 };
-            let at_us = self
-                .frontier_us
-                .max(placed_until_us)
-                .max(sources.clock.present_us().saturating_sub(lag_us));
-            self.untimed_us = at_us;
-            Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false }
-        };
-        self.frontier_us = self.frontier_us.max(stamp.at_us);
-        for change in changes {
-            self.remember(change, stamp.at_us);
-        }
-        Some(stamp)
+        Some(())
     }
 
     /// The `at_us` of the switch's last change up to this `seq`, if that is recent.
@@ -161,11 +186,11 @@ impl Stamper {
         Some(recent[later.checked_sub(1)?].1)
     }
 
-    fn remember(&mut self, change: &Change, at_us: u64) {
-        let recent = self.recent.of(change.switch);
+    fn remember(&mut self, switch: SwitchId, seq: Seq, at_us: u64) {
+        let recent = self.recent.of(switch);
         while recent.pop_front_if(|(_, old_us)| *old_us + self.settings.rewind_us < at_us).is_some()
         {
         }
-        recent.push_back((change.seq, at_us));
+        recent.push_back((seq, at_us));
     }
 }

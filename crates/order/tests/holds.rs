@@ -26,6 +26,7 @@ fn name(switch: SwitchId, seq: Seq) -> String {
 fn drain<T>(sequencer: &mut Sequencer<T>) -> Vec<String> {
     let describe = |event| match event {
         Event::Placed { change, .. } => name(change.switch, change.seq),
+        Event::PlacedPacked { .. } => unreachable!("none is packed"),
         Event::Repeat { change, .. } => format!("{}:Repeat", name(change.switch, change.seq)),
         Event::Refused { change, refusal, .. } => {
             format!("{}:{refusal:?}", name(change.switch, change.seq))

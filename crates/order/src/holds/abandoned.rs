@@ -14,8 +14,12 @@ const OPS_A_CHANGE: usize = 5;
 /// About what an operation takes in memory.
 const OP_BYTES: usize = 128;
 
-/// In operations.
-pub(super) fn size_of(change: &Change) -> usize {
+/// The count of some changes, or how many of a usual size would take as much room.
+pub(crate) fn weight_of(count: usize, size_in_ops: usize) -> usize {
+    count.max(size_in_ops / OPS_A_CHANGE)
+}
+
+pub(crate) fn size_in_ops(change: &Change) -> usize {
     let meta_bytes = change.meta.as_ref().map_or(0, |it| it.json().len());
     change.ops.len()
         + change.expect.len()
@@ -23,9 +27,8 @@ pub(super) fn size_of(change: &Change) -> usize {
 }
 
 impl<T> Holds<T> {
-    /// How many changes are here, or how many of a usual size would take as much room.
     pub fn weight(&self) -> usize {
-        self.count.max(self.size / OPS_A_CHANGE)
+        weight_of(self.count, self.size)
     }
 
     /// Forgets the change's copies whose senders have gone.
@@ -68,7 +71,7 @@ impl<T> Holds<T> {
             let lane = &mut self.lanes[switch.index()];
             lane.bound_resyncs =
                 lane.queue.values().filter_map(|it| bound_resync(&it.change)).collect();
-            lane.received = lane.placed;
+            lane.received = lane.scheduled;
             lane.extend_received(Seq(0));
         }
     }

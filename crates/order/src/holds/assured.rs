@@ -22,13 +22,18 @@ impl<T> Holds<T> {
         }
     }
 
-    /// Follows up a change that has come, or a `seq` that has been placed.
+    /// Follows up a change that has come, or a `seq` that has been scheduled or placed.
     pub(super) fn assure(&mut self, switch: SwitchId, seq: Seq) {
+        if self.is_empty() {
+            let lane = self.lane(switch);
+            lane.assured = lane.assured.max(lane.scheduled);
+            return;
+        }
         let (mut next, mut open) = (Some((switch, seq)), Vec::new());
         while let Some((switch, seq)) = next.take().or_else(|| open.pop()) {
             let is_met = |change| wait_of(change, |switch| self.assured(switch)).is_none();
             let is_free = || self.get(switch, seq).is_some_and(|it| is_met(&it.change));
-            if seq <= self.assured(switch) || seq > self.placed(switch) && !is_free() {
+            if seq <= self.assured(switch) || seq > self.scheduled(switch) && !is_free() {
                 continue;
             }
             let lane = self.lane(switch);

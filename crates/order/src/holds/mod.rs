@@ -1,7 +1,8 @@
 //! The changes that have no position yet, and the rules of `seq`, `after` and `resync`.
 //!
-//! A change is **released** once those rules let it go. It stays here until it is taken, which for
-//! a timed change is when its time has come. The changes held never wait for each other in a cycle.
+//! A change is **released** once those rules let it go, and stays here until it is taken. A timed one
+//! goes on to the [schedule](crate::schedule) as soon as the one before it has. The changes held never wait
+//! for each other in a cycle.
 
 mod abandoned;
 mod assured;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Change, Op, Seq, SwitchId};
 
+pub(crate) use self::abandoned::{size_in_ops, weight_of};
 use self::ranks::{Rank, Ranks};
 use crate::sources::Moment;
 use crate::{Obstacle, Refusal, Wait};
@@ -42,10 +44,13 @@ impl Waiting<()> {
     }
 }
 
-/// One switch's changes.
+/// One switch's changes. One that isn't held reads only the first cache line.
 #[derive(Debug)]
+#[repr(C, align(64))]
 struct Lane<T> {
     placed: Seq,
+    /// Those after `placed`, up to this one, are in the schedule.
+    scheduled: Seq,
     /// No change up to this one is missing.
     received: Seq,
     /// No change up to this one is held.
@@ -55,7 +60,7 @@ struct Lane<T> {
     /// Resyncs in `queue` that are `after` an earlier change which has yet to come: its `seq`, and theirs.
     bound_resyncs: BTreeSet<(Seq, Seq)>,
     /// Those in `queue` that would be released, if the first didn't wait for its time.
-    put_off: Vec<Seq>,
+    put_off: BTreeSet<Seq>,
     /// (a `seq` of this switch, a change that has it in its `after`).
     waiters: BTreeSet<(Seq, SwitchId, Seq)>,
     /// Those in `queue` whose senders have all gone.
@@ -66,11 +71,12 @@ impl<T> Lane<T> {
     fn new(placed: Seq) -> Self {
         Self {
             placed,
+            scheduled: placed,
             received: placed,
             assured: placed,
             queue: BTreeMap::new(),
             bound_resyncs: BTreeSet::new(),
-            put_off: Vec::new(),
+            put_off: BTreeSet::new(),
             waiters: BTreeSet::new(),
             abandoned: BTreeSet::new(),
         }
@@ -78,7 +84,7 @@ impl<T> Lane<T> {
 
     fn extend_received(&mut self, at_least: Seq) {
         self.received = self.received.max(at_least);
-        loop {
+        while !self.queue.is_empty() {
             let next = self.received.0.checked_add(1).map(Seq);
             if let Some(next) = next.filter(|it| self.queue.contains_key(it)) {
                 self.received = next;
@@ -130,7 +136,28 @@ impl<T> Holds<T> {
     }
 
     pub fn get(&self, switch: SwitchId, seq: Seq) -> Option<&Waiting<T>> {
-        self.lanes.get(switch.index())?.queue.get(&seq).map(Box::as_ref)
+        let queue = &self.lanes.get(switch.index())?.queue;
+        // An emptied map keeps its node, which is a cache miss away.
+        if queue.is_empty() { None } else { queue.get(&seq).map(Box::as_ref) }
+    }
+
+    /// The last `seq` that is placed or in the schedule.
+    pub fn scheduled(&self, switch: SwitchId) -> Seq {
+        self.lanes.get(switch.index()).map_or(Seq(0), |lane| lane.scheduled)
+    }
+
+    /// Whether a change with this `seq` would be new, and right behind that one.
+    pub fn is_next_to_schedule(&self, switch: SwitchId, seq: Seq) -> bool {
+        seq.0.checked_sub(1) == Some(self.scheduled(switch).0) && self.get(switch, seq).is_none()
+    }
+
+    /// The switch's next change has gone to the schedule.
+    pub fn note_scheduled(&mut self, switch: SwitchId, seq: Seq) {
+        let lane = self.lane(switch);
+        lane.scheduled = seq;
+        lane.extend_received(seq);
+        self.assure(switch, seq);
+        seq.0.checked_add(1).inspect(|&next| self.consider(switch, Seq(next)));
     }
 
     /// A switch's changes, in `seq` order.
@@ -151,7 +178,9 @@ impl<T> Holds<T> {
             Some(Obstacle::Refused(Refusal::NoSeq))
         } else if change.seq <= placed(change.switch) {
             Some(Obstacle::Repeat)
-        } else if self.get(change.switch, change.seq).is_some() {
+        } else if change.seq <= self.scheduled(change.switch)
+            || self.get(change.switch, change.seq).is_some()
+        {
             Some(Obstacle::Taken)
         } else if change
             .after
@@ -175,7 +204,7 @@ impl<T> Holds<T> {
         if held().chain(changes.iter().copied()).all(|it| it.after.is_empty()) {
             return Vec::new();
         }
-        let mut copy = Holds::new(self.lanes.iter().map(|lane| lane.placed));
+        let mut copy = Holds::new(self.lanes.iter().map(|lane| lane.scheduled));
         let hold = |copy: &mut Holds<()>, change| {
             copy.rank(change).map(|rank| copy.insert(Waiting::outline(change, rank))).is_some()
         };
@@ -195,7 +224,7 @@ impl<T> Holds<T> {
             }
         }
         self.count += 1;
-        self.size += abandoned::size_of(&waiting.change);
+        self.size += size_in_ops(&waiting.change);
         let lane = self.lane(switch);
         lane.bound_resyncs.extend(bound_resync(&waiting.change));
         lane.queue.insert(seq, Box::new(waiting));
@@ -228,7 +257,7 @@ impl<T> Holds<T> {
         }
         self.ranks.remove(waiting.rank);
         self.count -= 1;
-        self.size -= abandoned::size_of(&waiting.change);
+        self.size -= size_in_ops(&waiting.change);
         Some(*waiting)
     }
 
@@ -236,7 +265,7 @@ impl<T> Holds<T> {
     /// that it skipped.
     pub fn advance(&mut self, switch: SwitchId, seq: Seq) -> Vec<Waiting<T>> {
         let lane = self.lane(switch);
-        lane.placed = seq;
+        (lane.placed, lane.scheduled) = (seq, seq.max(lane.scheduled));
         lane.extend_received(seq);
         self.assure(switch, seq);
         let mut skipped = Vec::new();
@@ -280,19 +309,28 @@ impl<T> Holds<T> {
 
     fn consider(&mut self, switch: SwitchId, seq: Seq) {
         let Some(waiting) = self.get(switch, seq) else { return };
-        if waiting.released || wait_of(&waiting.change, |switch| self.placed(switch)).is_some() {
+        let follows_scheduled = waiting.moment.is_some() && !waiting.change.may_skip();
+        let reached = |other| match follows_scheduled && other == switch {
+            true => self.scheduled(other),
+            false => self.placed(other),
+        };
+        if waiting.released || wait_of(&waiting.change, reached).is_some() {
             return;
         }
         // A resync skips what is missing or held, but not what only waits for its time.
-        if self.next_awaits_its_time(switch) {
-            return self.lane(switch).put_off.push(seq);
+        if waiting.change.may_skip() && self.next_awaits_its_time(switch) {
+            return self.lane(switch).put_off.extend([seq]);
         }
         self.lane(switch).queue.entry(seq).and_modify(|waiting| waiting.released = true);
         self.newly_released.push((switch, seq));
     }
 
     pub fn next_awaits_its_time(&self, switch: SwitchId) -> bool {
-        self.queue(switch).next().is_some_and(|first| first.released && first.moment.is_some())
+        self.scheduled(switch) > self.placed(switch)
+            || self
+                .queue(switch)
+                .next()
+                .is_some_and(|first| first.released && first.moment.is_some())
     }
 }
 

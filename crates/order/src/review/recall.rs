@@ -105,7 +105,13 @@ impl Recall {
         let change = step.changes.last().map(|change| (change.switch, change.seq));
         if position >= self.resume_from {
             // Which switches were doubted then isn't stored.
-            self.cases.handle_step(position, step, stamp, !stamp.is_late());
+            let unforeseen = stamp.is_late().then(|| step.footprint());
+            self.cases.handle_step(
+                position,
+                step.changes.first().map(|it| it.switch),
+                stamp,
+                unforeseen,
+            );
         } else {
             self.reviewed = (position, self.reviewed.1.max(stamp.at_us));
         }

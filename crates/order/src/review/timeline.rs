@@ -33,31 +33,25 @@ impl Timeline {
     pub fn push(&mut self, position: Position, step: &Step, stamp: Option<Stamp>) {
         let changes = step.changes.iter().map(|change| Some((change.switch, change.seq)));
         for change in changes.chain(step.changes.is_empty().then_some(None)) {
-            let previous = change.map_or(Seq(0), |(switch, seq)| self.set_seq(switch, seq));
-            match stamp {
-                Some(stamp) => {
-                    let frontier_us = self.frontier_us().max(stamp.frontier_us());
-                    self.entries.push_back(Entry {
-                        position,
-                        at_us: stamp.at_us,
-                        frontier_us,
-                        change,
-                        previous,
-                    });
-                }
-                None => self.entries.clear(),
-            }
+            self.push_change(position, change, stamp);
         }
+    }
+
+    pub fn push_change(
+        &mut self,
+        position: Position,
+        change: Option<(SwitchId, Seq)>,
+        stamp: Option<Stamp>,
+    ) {
+        let previous = change.map_or(Seq(0), |(switch, seq)| self.set_seq(switch, seq));
+        let Some(stamp) = stamp else { return self.entries.clear() };
+        let (at_us, frontier_us) = (stamp.at_us, self.frontier_us().max(stamp.frontier_us()));
+        self.entries.push_back(Entry { position, at_us, frontier_us, change, previous });
     }
 
     /// Whether the change would skip numbers, if it came next.
     pub fn skips(&self, change: &Change) -> bool {
         change.seq > self.seqs.get(change.switch.index()).copied().unwrap_or_default().next()
-    }
-
-    pub fn push_unstamped(&mut self, switch: SwitchId, seq: Seq) {
-        self.set_seq(switch, seq);
-        self.entries.clear();
     }
 
     /// Whatever is dated past this time was so by mistake, and goes just after the steps before it.

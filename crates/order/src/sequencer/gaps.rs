@@ -57,6 +57,9 @@ impl<T> Sequencer<T> {
 
     /// Call this once the change has its stamp, and before it counts as placed.
     pub(super) fn close_gap(&mut self, switch: SwitchId, seq: Seq) {
+        if self.gaps.open.is_empty() && seq == self.holds.placed(switch).next() {
+            return;
+        }
         let opened = self.gaps.open.extract_if((switch, Seq(0))..=(switch, seq), |_, _| true);
         let (opened, placed) = (Vec::from_iter(opened.map(|it| it.1)), self.holds.placed(switch));
         let opened_us = opened.iter().map(|it| it.known_us).min();

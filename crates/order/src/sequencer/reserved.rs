@@ -1,13 +1,13 @@
 //! Keeps changes off some destinations for a moment, while the gate judges others there.
 //!
 //! An untimed change that is kept off holds up only those that wait for it by `seq` or `after`. A timed
-//! one holds up all timed ones, since they go in time order.
+//! one holds up all later timed ones, since they go in time order.
 
 use std::cmp::Reverse;
 
-use hopcheck_model::{Change, Footprint, KeyRange, Scope};
+use hopcheck_model::{Footprint, KeyRange, Scope};
 
-use super::{Sequencer, Turn};
+use super::{Released, Sequencer};
 
 /// Past this many changes during one reservation, no more should be handed in.
 const MOST_TAKEN: u64 = 16_000;
@@ -15,18 +15,17 @@ const MOST_TAKEN: u64 = 16_000;
 #[derive(Debug, Default)]
 pub(super) struct Reserved {
     scope: Scope,
-    pub untimed: Vec<Reverse<Turn>>,
-    pub has_timed: bool,
+    pub untimed: Vec<Reverse<Released>>,
     /// The count of arrivals when it began.
     since: u64,
 }
 
 impl Reserved {
-    pub fn keeps_off(&self, change: &Change) -> bool {
+    pub fn keeps_off(&self, footprint: impl FnOnce() -> Footprint) -> bool {
         match self.scope.ranges() {
             [] => false,
             [KeyRange::ALL] => true,
-            _ => Footprint::of(&change.ops).touches(&self.scope),
+            _ => footprint().touches(&self.scope),
         }
     }
 }
@@ -40,7 +39,6 @@ impl<T> Sequencer<T> {
         }
         self.reserved.scope = scope;
         self.untimed.extend(self.reserved.untimed.drain(..));
-        self.reserved.has_timed = self.timed.iter().any(|it| self.is_kept_off(&it.0));
     }
 
     pub fn is_reserving(&self) -> bool {
@@ -52,11 +50,9 @@ impl<T> Sequencer<T> {
         self.is_reserving() && self.arrivals - self.reserved.since >= MOST_TAKEN
     }
 
-    pub(super) fn is_kept_off(&self, turn: &Turn) -> bool {
+    pub(super) fn is_kept_off(&self, next: &Released) -> bool {
+        let waiting = || self.holds.get(next.switch, next.seq);
         self.is_reserving()
-            && self
-                .holds
-                .get(turn.switch, turn.seq)
-                .is_some_and(|it| self.reserved.keeps_off(&it.change))
+            && waiting().is_some_and(|it| self.reserved.keeps_off(|| Footprint::of(&it.change.ops)))
     }
 }

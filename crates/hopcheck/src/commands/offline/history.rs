@@ -119,6 +119,7 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
                     self.judge_changes(position, Step::from(change));
                     continue;
                 }
+                Event::PlacedPacked { .. } => unreachable!("none is packed"),
                 Event::Repeat { change, tag } => {
                     self.close_step();
                     self.repeat(&change, tag.line)
