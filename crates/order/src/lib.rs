@@ -4,6 +4,7 @@
 
 mod backlog;
 mod clock;
+mod delta_list;
 mod holds;
 mod progress;
 mod refusal;

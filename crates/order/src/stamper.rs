@@ -1,9 +1,8 @@
 //! Gives each placed step its stamp, keeping `at_us` in step with `seq` and `after`.
 
-use std::collections::VecDeque;
-
 use hopcheck_model::{Change, Seq, SwitchId};
 
+use crate::delta_list::DeltaList;
 use crate::sources::{Moment, Sources};
 use crate::{Settings, Stamp, Timing};
 
@@ -39,21 +38,23 @@ impl<'a> Report<'a> {
     }
 }
 
-/// For each switch, the `at_us` of its changes in the rewind window.
+/// For each switch, the `seq` and `at_us` of its changes in the rewind window, and of a few before.
 #[derive(Debug, Default)]
-pub(crate) struct Recent(Vec<VecDeque<(Seq, u64)>>);
+pub(crate) struct Recent(Vec<DeltaList<2>>);
 
 impl Recent {
-    pub fn of(&mut self, switch: SwitchId) -> &mut VecDeque<(Seq, u64)> {
+    pub fn of(&mut self, switch: SwitchId) -> &mut DeltaList<2> {
         if self.0.len() <= switch.index() {
-            self.0.resize_with(switch.index() + 1, VecDeque::new);
+            self.0.resize_with(switch.index() + 1, DeltaList::default);
         }
         &mut self.0[switch.index()]
     }
 
     /// Forgets those past this time, which were wrong.
     pub fn take_back(&mut self, time_us: u64) {
-        self.0.iter_mut().for_each(|stamps| stamps.retain(|it| it.1 <= time_us));
+        for stamps in self.0.iter_mut().filter(|it| it.last().is_some_and(|it| it[1] > time_us)) {
+            *stamps = stamps.iter().filter(|&[_, at_us]| at_us <= time_us).collect();
+        }
     }
 }
 
@@ -88,7 +89,7 @@ impl Stamper {
         earlier.take_back(self.frontier_us);
         let own = std::mem::replace(&mut self.recent, earlier);
         for (switch, stamps) in (0..).map(SwitchId).zip(own.0) {
-            self.recent.of(switch).extend(stamps);
+            stamps.iter().for_each(|it| self.recent.of(switch).push(it));
         }
         self.unrecalled_us = 0;
     }
@@ -179,18 +180,17 @@ impl Stamper {
     /// The `at_us` of the switch's last change up to this `seq`, if that is recent.
     pub fn at_or_before(&self, switch: SwitchId, seq: Seq) -> Option<u64> {
         let recent = self.recent.0.get(switch.index())?;
-        let later = match recent.back() {
-            Some(&(last, _)) if last <= seq => recent.len(),
-            _ => recent.partition_point(|&(placed, _)| placed <= seq),
-        };
-        Some(recent[later.checked_sub(1)?].1)
+        let is_early = |&[placed, _]: &[u64; 2]| placed <= seq.0;
+        let [_, at_us] =
+            recent.last().filter(is_early).or_else(|| recent.split(is_early).before)?;
+        Some(at_us)
     }
 
     fn remember(&mut self, switch: SwitchId, seq: Seq, at_us: u64) {
         let recent = self.recent.of(switch);
-        while recent.pop_front_if(|(_, old_us)| *old_us + self.settings.rewind_us < at_us).is_some()
-        {
+        if recent.is_block_full() {
+            recent.trim(|&[_, old_us]| old_us + self.settings.rewind_us < at_us);
         }
-        recent.push_back((seq, at_us));
+        recent.push([seq.0, at_us]);
     }
 }

@@ -96,11 +96,11 @@ impl Recall {
         let Some(stamp) = stamp else { return };
         for &Change { switch, seq, .. } in resyncs {
             // How far its progress reports had got isn't stored.
-            let known_us = self.recent.of(switch).back().map_or(0, |it| it.1);
+            let known_us = self.recent.of(switch).last().map_or(0, |[_, at_us]| at_us);
             self.gaps.push((seq, Gap { switch, known_us, until_us: stamp.at_us }));
         }
         for change in &step.changes {
-            self.recent.of(change.switch).push_back((change.seq, stamp.at_us));
+            self.recent.of(change.switch).push([change.seq.0, stamp.at_us]);
         }
         let change = step.changes.last().map(|change| (change.switch, change.seq));
         if position >= self.resume_from {

@@ -1,10 +1,9 @@
 //! The stamped steps of the rewind window, without their operations: enough to spell out a cut.
 
-use std::collections::VecDeque;
-
 use hopcheck_model::{Change, Position, Seq, Step, SwitchId};
 
 use crate::Stamp;
+use crate::delta_list::{DeltaList, Split};
 
 /// One change. A step with none has one entry too.
 #[derive(Clone, Copy, Debug)]
@@ -18,16 +17,38 @@ pub(super) struct Entry {
     pub previous: Seq,
 }
 
+/// Each number but the switch and its `seq` differs little from the entry before.
+type Row = [u64; 6];
+
+impl From<Entry> for Row {
+    fn from(Entry { position, at_us, frontier_us, change, previous }: Entry) -> Row {
+        let (switch, seq) = change.map_or((0, 0), |(id, seq)| (u64::from(id.0) + 1, seq.0));
+        [position.0, frontier_us, frontier_us - at_us, switch, seq, seq.wrapping_sub(previous.0)]
+    }
+}
+
+impl From<Row> for Entry {
+    fn from([position, frontier_us, behind_us, switch, seq, rise]: Row) -> Entry {
+        Entry {
+            position: Position(position),
+            at_us: frontier_us - behind_us,
+            frontier_us,
+            change: switch.checked_sub(1).map(|it| (SwitchId(it as u32), Seq(seq))),
+            previous: Seq(seq.wrapping_sub(rise)),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Timeline {
-    entries: VecDeque<Entry>,
+    entries: DeltaList<6>,
     /// The cut after the last step, stamped or not.
     seqs: Vec<Seq>,
 }
 
 impl Timeline {
     pub fn new(seqs: Vec<Seq>) -> Self {
-        Self { entries: VecDeque::new(), seqs }
+        Self { entries: DeltaList::default(), seqs }
     }
 
     pub fn push(&mut self, position: Position, step: &Step, stamp: Option<Stamp>) {
@@ -46,7 +67,7 @@ impl Timeline {
         let previous = change.map_or(Seq(0), |(switch, seq)| self.set_seq(switch, seq));
         let Some(stamp) = stamp else { return self.entries.clear() };
         let (at_us, frontier_us) = (stamp.at_us, self.frontier_us().max(stamp.frontier_us()));
-        self.entries.push_back(Entry { position, at_us, frontier_us, change, previous });
+        self.entries.push(Entry { position, at_us, frontier_us, change, previous }.into());
     }
 
     /// Whether the change would skip numbers, if it came next.
@@ -56,62 +77,64 @@ impl Timeline {
 
     /// Whatever is dated past this time was so by mistake, and goes just after the steps before it.
     pub fn take_back(&mut self, time_us: u64) {
-        let right = self.entries.partition_point(|it| it.frontier_us <= time_us);
-        let time_us = right.checked_sub(1).map_or(0, |last| self.entries[last].frontier_us);
-        for entry in self.entries.range_mut(right..) {
-            (entry.at_us, entry.frontier_us) = (entry.at_us.min(time_us), time_us);
-        }
+        let right = self.split(|it| it.frontier_us <= time_us).before;
+        let time_us = right.map_or(0, |it| Entry::from(it).frontier_us);
+        let redate = |it: Entry| Entry {
+            at_us: it.at_us.min(time_us),
+            frontier_us: it.frontier_us.min(time_us),
+            ..it
+        };
+        self.entries = self.iter().map(redate).map(Row::from).collect();
     }
 
     /// Puts the steps of earlier leaders in front.
     pub fn prepend(&mut self, mut earlier: Timeline) {
-        let frontier_us = earlier.frontier_us();
-        let later = self
-            .entries
-            .iter()
-            .map(|entry| Entry { frontier_us: entry.frontier_us.max(frontier_us), ..*entry });
-        earlier.entries.extend(later);
+        let least_us = earlier.frontier_us();
+        for entry in self.iter() {
+            earlier
+                .entries
+                .push(Entry { frontier_us: entry.frontier_us.max(least_us), ..entry }.into());
+        }
         self.entries = earlier.entries;
     }
 
     /// Forgets the steps before `position` that no rewind to `time_us` would reach.
     pub fn trim(&mut self, time_us: u64, position: Position) {
-        let old = self
-            .entries
-            .partition_point(|entry| entry.frontier_us < time_us && entry.position < position);
-        self.entries.drain(..old);
+        let is_old = |it: Entry| it.frontier_us < time_us && it.position < position;
+        self.entries.trim(|&row| is_old(row.into()));
     }
 
     pub fn first_position(&self) -> Option<Position> {
-        self.entries.front().map(|entry| entry.position)
+        self.iter().next().map(|it| it.position)
     }
 
     /// No earlier step is at this time or after it.
     pub fn first_at(&self, time_us: u64) -> Position {
-        let first = self.entries.partition_point(|entry| entry.frontier_us < time_us);
-        self.entries.get(first).map_or(Position(u64::MAX), |entry| entry.position)
+        let first = self.split(|it| it.frontier_us < time_us).after;
+        first.map_or(Position(u64::MAX), |it| Entry::from(it).position)
     }
 
-    /// How many changes a rewind to this time goes back over.
-    pub fn steps_since(&self, time_us: u64) -> usize {
-        self.entries.len() - self.entries.partition_point(|entry| entry.frontier_us < time_us)
+    /// A rewind to any later time goes back over fewer changes than this.
+    pub fn time_before_last(&self, count: usize) -> Option<u64> {
+        let Some(index) = count.checked_sub(1) else { return Some(u64::MAX) };
+        self.entries.nth_back(index).map(|it| Entry::from(it).frontier_us)
     }
 
     pub fn frontier_us(&self) -> u64 {
-        self.entries.back().map_or(0, |entry| entry.frontier_us)
+        self.entries.last().map_or(0, |it| Entry::from(it).frontier_us)
     }
 
     /// The step's last change.
     pub fn get(&self, position: Position) -> Option<Entry> {
-        let after = self.entries.partition_point(|entry| entry.position <= position);
-        self.entries.get(after.checked_sub(1)?).copied().filter(|entry| entry.position == position)
+        let last = self.split(|it| it.position <= position).before;
+        last.map(Entry::from).filter(|it| it.position == position)
     }
 
     /// The cut of the steps up to `through` that come no later than `last` in time order.
     pub fn cut(&self, through: Position, last: (u64, Position)) -> Vec<Seq> {
         let mut seqs = self.seqs.clone();
-        let may_be_later = |entry: &&Entry| entry.position > through || entry.frontier_us >= last.0;
-        for entry in self.entries.iter().rev().take_while(may_be_later) {
+        let may_be_later = |entry: &Entry| entry.position > through || entry.frontier_us >= last.0;
+        for entry in self.iter().rev().take_while(may_be_later) {
             if let Some((switch, _)) = entry.change
                 && (entry.position > through || (entry.at_us, entry.position) > last)
             {
@@ -119,6 +142,14 @@ impl Timeline {
             }
         }
         seqs
+    }
+
+    fn iter(&self) -> impl DoubleEndedIterator<Item = Entry> {
+        self.entries.iter().map(Entry::from)
+    }
+
+    fn split(&self, is_early: impl Fn(Entry) -> bool) -> Split<6> {
+        self.entries.split(|&row| is_early(row.into()))
     }
 
     fn set_seq(&mut self, switch: SwitchId, seq: Seq) -> Seq {
