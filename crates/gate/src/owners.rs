@@ -15,35 +15,45 @@ use crate::blobs::{self, Blob, Blobs};
 const PAGE: &str = "gate.owners.";
 const SWITCHES_A_PAGE: u32 = 128;
 
+type Page = BTreeMap<SwitchId, Seq>;
+
 #[derive(Default)]
 pub struct Owners {
-    pages: BTreeMap<u32, BTreeMap<SwitchId, Seq>>,
+    /// By switch, and 0 for none. Every progress report is held against it.
+    claims: Vec<Seq>,
     unstored: BTreeSet<u32>,
 }
 
 impl Owners {
     pub(crate) fn new(blobs: &Blobs) -> Self {
-        let page = |name: &hopcheck_model::Name| {
-            Some((name.strip_prefix(PAGE)?.parse().ok()?, blobs::read(blobs, name)?))
-        };
-        Self { pages: blobs.keys().filter_map(page).collect(), unstored: BTreeSet::new() }
+        let mut owners = Self::default();
+        let pages = blobs.keys().filter(|name| name.starts_with(PAGE));
+        for page in pages.filter_map(|name| blobs::read::<Page>(blobs, name)) {
+            page.into_iter().for_each(|(switch, seq)| owners.handle_claim(switch, seq));
+        }
+        Self { unstored: BTreeSet::new(), ..owners }
     }
 
     pub(crate) fn handle_claim(&mut self, switch: SwitchId, seq: Seq) {
-        let number = switch.0 / SWITCHES_A_PAGE;
-        self.pages.entry(number).or_default().insert(switch, seq);
-        self.unstored.insert(number);
+        self.claims.resize(self.claims.len().max(switch.index() + 1), Seq(0));
+        self.claims[switch.index()] = seq;
+        self.unstored.insert(switch.0 / SWITCHES_A_PAGE);
     }
 
     pub(crate) fn poll_blob(&mut self) -> Option<Blob> {
         let number = self.unstored.pop_first()?;
-        Some(blobs::write(&format!("{PAGE}{number}"), &self.pages[&number]))
+        let switches = (number * SWITCHES_A_PAGE..).take(SWITCHES_A_PAGE as usize).map(SwitchId);
+        let page: Page = switches.filter_map(|it| Some((it, self.claim_of(it)?))).collect();
+        Some(blobs::write(&format!("{PAGE}{number}"), &page))
+    }
+
+    fn claim_of(&self, switch: SwitchId) -> Option<Seq> {
+        self.claims.get(switch.index()).copied().filter(|&it| it > Seq(0))
     }
 
     /// A claim is logged ahead of its step, and counts only if the step is there too.
     pub fn latest_claim<T>(&self, switch: SwitchId, sequencer: &Sequencer<T>) -> Option<Seq> {
-        let seq = *self.pages.get(&(switch.0 / SWITCHES_A_PAGE))?.get(&switch)?;
-        (seq <= sequencer.placed_seq(switch)).then_some(seq)
+        self.claim_of(switch).filter(|&it| it <= sequencer.placed_seq(switch))
     }
 
     /// Whether a report is from before the latest claim.
