@@ -101,6 +101,8 @@ impl<T> Lane<T> {
 #[derive(Debug)]
 pub(crate) struct Holds<T> {
     lanes: Vec<Lane<T>>,
+    /// Whether each has a queue. Kept apart, so that a scan reads nothing else.
+    are_queued: Vec<bool>,
     /// Copies count toward neither.
     count: usize,
     size: usize,
@@ -112,6 +114,7 @@ impl<T> Holds<T> {
     pub fn new(seqs: impl IntoIterator<Item = Seq>) -> Self {
         Self {
             lanes: seqs.into_iter().map(Lane::new).collect(),
+            are_queued: Vec::new(),
             count: 0,
             size: 0,
             newly_released: Vec::new(),
@@ -193,6 +196,10 @@ impl<T> Holds<T> {
         }
     }
 
+    pub fn has_any_of(&self, switch: SwitchId) -> bool {
+        self.are_queued.get(switch.index()) == Some(&true)
+    }
+
     /// How many changes of a switch are here.
     pub fn count_of(&self, switch: SwitchId) -> usize {
         self.lanes.get(switch.index()).map_or(0, |lane| lane.queue.len())
@@ -229,6 +236,8 @@ impl<T> Holds<T> {
         lane.bound_resyncs.extend(bound_resync(&waiting.change));
         lane.queue.insert(seq, Box::new(waiting));
         lane.extend_received(Seq(0));
+        self.are_queued.resize(self.lanes.len(), false);
+        self.are_queued[switch.index()] = true;
         self.assure(switch, seq);
         self.consider(switch, seq);
     }
@@ -252,6 +261,7 @@ impl<T> Holds<T> {
         let lane = self.lanes.get_mut(switch.index())?;
         let waiting = lane.queue.remove(&seq)?;
         lane.abandoned.remove(&seq);
+        self.are_queued[switch.index()] = !lane.queue.is_empty();
         for (other, awaited) in afters(&waiting.change) {
             self.lane(other).waiters.remove(&(awaited, switch, seq));
         }

@@ -120,7 +120,8 @@ impl Weighing {
             }
         }
         // A search may be long, so the others don't go with it.
-        let stage = self.waiting.values().find(|it| has_room(it.stage) && is_ready(it))?.stage;
+        let room = [Stage::Wary, Stage::First, Stage::Search].map(has_room);
+        let stage = self.waiting.values().find(|it| room[it.stage as usize] && is_ready(it))?.stage;
         let is_taken = |_: &_, it: &mut Accused| it.stage == stage && is_ready(it);
         let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).collect();
         let latest_us = ready.values().map(|accused| accused.stamp.as_of_us()).max()?;
