@@ -1,0 +1,40 @@
+# What a change costs the leader
+
+## The problem
+
+Only untimed changes with no `after` were placed without decoding, and only while no switch was a source. Agents never took that path.
+Verifiers give out first, so a cluster can't show what the leader's thread could do. `crates/cluster/examples/leader_cost` runs the real leader and ledger
+on full-size `larkspur`'s wave, with a simulated clock and verifiers that find everything safe. It leaves out sockets, the log and the weighing of alarms.
+
+A timed change cost 3.9 µs there, which bounds the cluster at 250,000 a second. Nearly all of that was cache misses:
+25,000 decoded changes waited at once, each in a tree, a box and two more allocations.
+
+## Each change
+
+CPU time in ns a change, at 400,000 a second. `agents` is the timed wave with a progress report from each switch every 20 ms.
+These are the ranges of six runs before and three after, on an otherwise idle machine.
+
+| | before | after the first four changes below |
+|---|---|---|
+| The leader, `agents` | 3,750 to 4,680 | 2,160 to 2,300 |
+| The leader, 70% with `after` | 1,460 to 1,750 | 840 to 940 |
+| The leader, untimed | 780 to 870 | 820 to 900 |
+| Applying to a ledger, `agents` | 780 to 850 | 390 |
+| Applying, 70% with `after` | 640 to 700 | 360 to 390 |
+
+The changes were measured singly only on an overloaded machine, in two runs each, so a difference under 15% means little.
+
+| change, each on top of the last | the leader, `agents` |
+|---|---|
+| Timed changes wait in a bucket for each millisecond, still decoded | 5,500 to 5,600: nothing |
+| They stay encoded, and outlines carry a time and one `after` | 5,600 to 3,850 |
+| The rewind window is stored as differences | 2,560 to 2,660. By count it takes about 12 bytes a step, where it took 72, and no push copies it all |
+| Agents' claims are in an array, and not two trees | 3,730 to 3,420 |
+| The scan for unsure switches reads short arrays, and a pass doesn't read through all late reports | Not measured singly. The rig has no alarms and no gate, which make most of those scans |
+
+## What failed
+
+- **Buckets alone.** I expected the trees and the heap to be the cost. The misses only moved to the boxed change.
+- **Reading ahead** (`experiments/read-ahead`). Loops that only touch each switch's state, before a run of changes, should overlap the misses.
+  On the idle machine that gained 5% timed and 8% untimed, for 130 lines in a dozen files that must mirror the real path. It is left out.
+- The rig first ran until the wave's 10 s silence was over, and so counted several times too many progress reports. The second table is from then.
