@@ -11,6 +11,7 @@ mod key;
 mod numbered;
 mod pieces;
 mod verdict;
+mod watch;
 
 use std::time::{Duration, SystemTime};
 
@@ -22,6 +23,7 @@ pub use heading::Heading;
 pub use key::Key;
 pub use numbered::Numbered;
 pub use pieces::{MOST_REPLY_BYTES, VerdictJoiner};
+pub use watch::WatchResponse;
 
 mod generated {
     tonic::include_proto!("hopcheck.v1");

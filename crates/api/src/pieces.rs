@@ -107,8 +107,8 @@ impl WatchResponse {
             return vec![self];
         }
         let parts = cut_verdicts(self.verdicts).into_iter();
-        let mut parts = Vec::from_iter(parts.map(|verdicts| Self { verdicts, resume: None }));
-        parts.push(Self { verdicts: Vec::new(), resume: self.resume });
+        let mut parts = Vec::from_iter(parts.map(|verdicts| Self { verdicts, ..Self::default() }));
+        parts.push(Self { verdicts: Vec::new(), resume: self.resume, ..Self::default() });
         parts
     }
 }

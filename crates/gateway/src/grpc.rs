@@ -259,9 +259,8 @@ impl Hopcheck for Service {
 
     async fn watch(&self, request: Request<WatchRequest>) -> Answer<WatchResponse> {
         let responses = self.0.questions.watch(request.into_inner());
-        let responses = responses.map_ok(|page| page.response.clone());
         Ok(Response::new(
-            responses.map_ok(|it| stream::iter(it.split()).map(Ok)).try_flatten().boxed(),
+            responses.map_ok(|it| stream::iter(it.messages()).map(Ok)).try_flatten().boxed(),
         ))
     }
 

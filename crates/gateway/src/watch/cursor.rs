@@ -149,7 +149,14 @@ async fn send(
     cursor: &WatchRequest,
 ) {
     // If the reader has gone, this task is about to be dropped.
-    drop(out.send(Ok(WatchResponse { verdicts, resume: Some(cursor.clone()) })).await);
+    drop(
+        out.send(Ok(WatchResponse {
+            verdicts,
+            resume: Some(cursor.clone()),
+            ..Default::default()
+        }))
+        .await,
+    );
 }
 
 /// The last position that `log` shares with the one that the cursor is of, if that is another. A

@@ -40,16 +40,24 @@ impl Place {
 pub(crate) struct Page {
     start: Place,
     pub response: WatchResponse,
+    messages: OnceLock<Vec<WatchResponse>>,
     text: OnceLock<Bytes>,
 }
 
 impl Page {
     pub(super) fn new(start: &WatchRequest, response: WatchResponse) -> Self {
-        Self { start: Place::of(start), response, text: OnceLock::new() }
+        Self { start: Place::of(start), response, messages: OnceLock::new(), text: OnceLock::new() }
     }
 
     pub fn resume(&self) -> &WatchRequest {
         resume_of(&self.response)
+    }
+
+    /// As messages that a stock client accepts.
+    pub fn messages(&self) -> Vec<WatchResponse> {
+        let encode =
+            || self.response.clone().split().iter().map(WatchResponse::pre_encoded).collect();
+        self.messages.get_or_init(encode).clone()
     }
 
     /// As lines of JSON.
@@ -66,7 +74,10 @@ impl Page {
             next <= Place::of(cursor)
         };
         let verdicts = self.response.verdicts.iter().skip_while(is_seen).cloned().collect();
-        Self::new(cursor, WatchResponse { verdicts, resume: self.response.resume.clone() })
+        Self::new(
+            cursor,
+            WatchResponse { verdicts, resume: self.response.resume.clone(), ..Default::default() },
+        )
     }
 }
 
@@ -213,7 +224,11 @@ mod tests {
                 (Vec::from_iter((0..30).map(entry)), Kept::default(), 0);
             for end in (0..=30).filter(|end| end % 30 == 0 || random.random_bool(0.3)) {
                 let verdicts = all[std::mem::replace(&mut sent, end)..end].to_vec();
-                kept.push(WatchResponse { verdicts, resume: Some(cursor_after(&all[..end])) });
+                kept.push(WatchResponse {
+                    verdicts,
+                    resume: Some(cursor_after(&all[..end])),
+                    ..Default::default()
+                });
             }
             for seen in 0..=30 {
                 assert_eq!(read(&kept, cursor_after(&all[..seen])), all[seen..], "seed {seed}");
@@ -231,12 +246,16 @@ mod tests {
         let (all, mut kept) = (Vec::from_iter((1..=4).map(entry)), Kept::default());
         for end in 0..=4_usize {
             let verdicts = all[end.saturating_sub(1)..end].to_vec();
-            kept.push(WatchResponse { verdicts, resume: Some(cursor_after(&all[..end])) });
+            kept.push(WatchResponse {
+                verdicts,
+                resume: Some(cursor_after(&all[..end])),
+                ..Default::default()
+            });
         }
         let is_served = |kept: &Kept, seen| kept.reaches_back_to(&cursor_after(&all[..seen]));
         assert_eq!([1, 2, 4].map(|seen| is_served(&kept, seen)), [false, true, true]);
         let resume = Some(WatchRequest { log: "b".into(), ..cursor_after(&[]) });
-        kept.push(WatchResponse { verdicts: Vec::new(), resume });
+        kept.push(WatchResponse { verdicts: Vec::new(), resume, ..Default::default() });
         assert!(!is_served(&kept, 4));
     }
 }
