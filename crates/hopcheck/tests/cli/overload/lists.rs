@@ -100,7 +100,8 @@ fn blind_switches(cluster: &Cluster) -> Vec<String> {
     spots.map(|it| it["switch"].as_str().unwrap().to_owned()).collect()
 }
 
-#[tokio::test]
+/// The worker answers the gateway's pings while the test blocks. After a minute without, it would hang up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn in_a_message_whose_switches_are_then_blind() {
     let cluster = Cluster::fabric(&[]);
     let request = |switch| SubmitRequest {
