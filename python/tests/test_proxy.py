@@ -3,15 +3,17 @@
 import asyncio
 import contextlib
 import os
+import queue
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import HOPCHECK, PATIENCE_S, PORTS, ROOT, Cluster, free_ports
+from conftest import HOPCHECK, PATIENCE_S, PORTS, ROOT, Cluster, eventually, free_ports
 from test_tutorial import commands, headlines
 
 from hopcheck import Client
@@ -24,7 +26,7 @@ SHELL = Path(os.environ.get("P4RUNTIME_SHELL_PYTHON", ROOT / "target/p4runtime-s
 
 
 @contextlib.contextmanager
-def proxy_of_spine1(cluster: Cluster, settings: str) -> Iterator[str]:
+def proxy_of_spine1(cluster: Cluster, settings: str, own: str = "") -> Iterator[str]:
     listen, switch = (f"127.0.0.1:{cluster.port + PORTS - it}" for it in (1, 2))
     (cluster.folder / "proxy.toml").write_text(f"""
         listen = "{listen}"
@@ -34,7 +36,8 @@ def proxy_of_spine1(cluster: Cluster, settings: str) -> Iterator[str]:
         name = "spine1"
         address = "{switch}"
         device_id = 1
-        ports = {{ 1 = "t1", 2 = "t2" }}
+        {own}
+        ports = {{ 1 = "t1", 2 = "t2", Ethernet2 = "t2" }}
     """)
     command = [HOPCHECK, "proxy", "--server", cluster.server, "--simulate", "proxy.toml"]
     with subprocess.Popen(command, cwd=cluster.folder, stderr=subprocess.PIPE, text=True) as proxy:
@@ -81,6 +84,49 @@ def test_p4runtime_shell_shows_the_witness(cluster: Cluster) -> None:
     assert "FAILED_PRECONDITION" in shell.stderr
     assert "loop for traffic from tor1" in shell.stderr
     assert "port [2]" in shell.stdout
+
+
+def test_ports_follow_gnmi_and_are_in_doubt_without_it(cluster: Cluster, client: Client) -> None:
+    grpc, gnmi = pytest.importorskip("grpc"), finsy.proto.gnmi
+    responses: queue.Queue[Any] = queue.Queue()
+    asked = []
+
+    def subscribe(requests: Any, _: object) -> Iterator[bytes]:
+        asked.append(gnmi.SubscribeRequest.FromString(next(requests)).subscribe)
+        yield from (it.SerializeToString() for it in iter(responses.get, None))
+
+    def path(name: str, leaf: str = "/state/oper-status") -> Any:
+        return finsy.GNMIPath(f"interfaces/interface[name={name}]{leaf}").path
+
+    def tell(name: str, **value: object) -> None:
+        update = gnmi.Update(path=path(name), val=gnmi.TypedValue(**value))
+        responses.put(gnmi.SubscribeResponse(update=gnmi.Notification(update=[update])))
+
+    def recorded(down: set[str], doubted: set[str]) -> bool:
+        ops: list[Any] = client.show("spine1")
+        doubts = {it for op in ops if op["op"] == "set_unmodelled" for it in op["ports"]}
+        return ({op["port"] for op in ops if op["op"] == "set_port"}, doubts) == (down, doubted)
+
+    handlers = {"Subscribe": grpc.stream_stream_rpc_method_handler(subscribe)}
+    service = grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)
+    server = grpc.server(ThreadPoolExecutor(1), [service])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    with proxy_of_spine1(cluster, "", f'gnmi = "127.0.0.1:{port}"'):
+        try:
+            eventually(lambda: recorded(set(), {"t1", "t2"}))
+            tell("t1", string_val="UP")
+            tell("Ethernet2", json_ietf_val=b'"LOWER_LAYER_DOWN"')
+            responses.put(gnmi.SubscribeResponse(sync_response=True))
+            eventually(lambda: recorded({"t2"}, set()))
+            responses.put(gnmi.SubscribeResponse(update=gnmi.Notification(delete=[path("t1", "")])))
+            eventually(lambda: recorded({"t2"}, {"t1"}))
+        finally:
+            server.stop(None)
+            responses.put(None)
+        eventually(lambda: recorded(set(), {"t1", "t2"}))
+    [subscription] = asked[0].subscription
+    assert (subscription.path, subscription.mode) == (path("*"), gnmi.ON_CHANGE)
 
 
 def certify(folder: Path, name: str, *flags: str) -> None:

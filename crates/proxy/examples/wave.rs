@@ -5,7 +5,6 @@
 //! Each write moves a route of its own between a leaf's uplinks, so none waits for another's install. Writes
 //! go out on time whether or not earlier ones are answered, and each is timed from when it was due.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -48,7 +47,7 @@ async fn main() -> anyhow::Result<()> {
     let mut up = Command::new(&hopcheck);
     up.args(["up", "--dir", "cluster", "--network", "network.json", "--port", &port.to_string()]);
     let mut up = up.stdout(Stdio::piped()).spawn()?;
-    ready(up.stdout.as_mut()).await?;
+    ready(up.stdout.take()).await?;
     let measured = Wave { leaves, rate, seconds, written: 0 }.compare(&hopcheck, port).await;
     Command::new("sh")
         .args(["-c", &format!("kill {}", up.id().context("it has stopped")?)])
@@ -58,9 +57,12 @@ async fn main() -> anyhow::Result<()> {
     measured
 }
 
-async fn ready(output: Option<impl AsyncRead + Unpin>) -> anyhow::Result<()> {
+async fn ready(output: Option<impl AsyncRead + Unpin + Send + 'static>) -> anyhow::Result<()> {
     let mut lines = BufReader::new(output.expect("it is piped")).lines();
     while !lines.next_line().await?.context("hopcheck has stopped")?.starts_with("ready") {}
+    tokio::spawn(async {
+        tokio::io::copy(&mut lines.into_inner(), &mut tokio::io::stderr()).await
+    });
     Ok(())
 }
 
@@ -82,7 +84,11 @@ impl Wave {
     async fn compare(mut self, hopcheck: &Path, port: u64) -> anyhow::Result<()> {
         let [server, proxied, direct] = [0, 40, 41].map(|it| format!("127.0.0.1:{}", port + it));
         Command::new(hopcheck).args(["load", "--server", &server, "base.jsonl"]).output().await?;
-        tokio::spawn(Switches::new(0, Box::new(|_, _| {})).serve(TcpListener::bind(&direct)?)?);
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(direct.parse()?)?;
+        let listener = socket.listen(self.leaves as u32)?.into_std()?;
+        tokio::spawn(Switches::new(0, Box::new(|_, _| {})).serve(listener)?);
         let connection = Connection::new(&direct, None)?;
         let primaries = stream::iter(0..self.leaves).map(|it| take_over(&connection, it));
         let _streams: Vec<_> = primaries.buffered(64).try_collect().await?;
@@ -96,7 +102,7 @@ impl Wave {
             let mut proxy = Command::new(hopcheck);
             proxy.args(["proxy", "--server", &server, "proxy.toml"]).kill_on_drop(true);
             let mut proxy = proxy.stderr(Stdio::piped()).spawn()?;
-            ready(proxy.stderr.as_mut()).await?;
+            ready(proxy.stderr.take()).await?;
             self.measure(mode, &proxied).await?;
             proxy.kill().await?;
         }

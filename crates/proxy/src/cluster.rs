@@ -128,10 +128,12 @@ impl Cluster {
             }
             if round % STATUSES_A_NETWORK == 0
                 && let Ok(network) = read_network(&self.client).await
-                && !network.vrfs().eq(self.network().vrfs())
+                && network != self.network()
             {
-                *self.network.lock() = network;
-                records.values().for_each(|it| it.note_outdated());
+                let last = std::mem::replace(&mut *self.network.lock(), network.clone());
+                if !network.vrfs().eq(last.vrfs()) {
+                    records.values().for_each(|it| it.note_outdated());
+                }
             }
         }
     }

@@ -41,6 +41,7 @@ pub(crate) struct SwitchConfig {
     pub name: Name,
     pub address: String,
     pub device_id: u64,
+    pub gnmi: Option<String>,
     pub listen: Option<SocketAddr>,
     pub mode: Option<Mode>,
     #[serde(default)]

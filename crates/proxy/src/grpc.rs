@@ -34,10 +34,12 @@ pub enum Method {
     GetPipeline,
     StreamChannel,
     Capabilities,
+    /// gNMI's, which is only called, and not served.
+    Subscribe,
 }
 
 impl Method {
-    const ALL: [Self; 6] = [
+    const SERVED: [Self; 6] = [
         Self::Write,
         Self::Read,
         Self::SetPipeline,
@@ -54,6 +56,7 @@ impl Method {
             Self::GetPipeline => "/p4.v1.P4Runtime/GetForwardingPipelineConfig",
             Self::StreamChannel => "/p4.v1.P4Runtime/StreamChannel",
             Self::Capabilities => "/p4.v1.P4Runtime/Capabilities",
+            Self::Subscribe => "/gnmi.gNMI/Subscribe",
         }
     }
 }
@@ -114,7 +117,8 @@ async fn respond<S: Service>(
     service: Arc<S>,
     request: http::Request<tonic::body::Body>,
 ) -> Result<http::Response<tonic::body::Body>, Infallible> {
-    let Some(method) = Method::ALL.into_iter().find(|it| it.path() == request.uri().path()) else {
+    let Some(method) = Method::SERVED.into_iter().find(|it| it.path() == request.uri().path())
+    else {
         return Ok(Status::unimplemented("only P4Runtime is served here").into_http());
     };
     let answer = tower::service_fn(move |request: Request<Streaming<Bytes>>| {

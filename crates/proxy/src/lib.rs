@@ -7,6 +7,7 @@
 
 mod cluster;
 mod config;
+mod gnmi;
 pub mod grpc;
 mod mapping;
 mod mirror;
@@ -62,6 +63,8 @@ pub async fn start(
     let servers: Vec<_> = relays.into_iter().map(listen).collect::<anyhow::Result<_>>()?;
     Ok(async move {
         let _following = JoinSet::from_iter(switches.iter().cloned().map(Switch::follow));
+        let _following_ports =
+            JoinSet::from_iter(switches.iter().cloned().map(Switch::follow_ports));
         let records = switches.iter().map(|it| &it.record);
         tokio::select! {
             ended = sessions => ended,

@@ -104,6 +104,11 @@ impl Record {
         self.send_report(self.line(network, ops, origin));
     }
 
+    pub fn report_ports(&self, ops: &[Op]) {
+        let (network, origin) = (self.cluster.network(), Origin::default());
+        self.send_report(Line { meta: Note::Proxy("gNMI"), ..self.line(&network, ops, &origin) });
+    }
+
     /// What was pending ends with it, since the record then has what the switch has.
     pub fn resync<'a>(&self, network: &Network, rules: impl Iterator<Item = &'a Op>) {
         let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules.cloned()));

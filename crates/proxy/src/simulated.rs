@@ -191,6 +191,7 @@ impl Service for Switches {
     async fn answer(self: Arc<Self>, call: Call) -> Result<Messages, Status> {
         Ok(only(match call.method {
             Method::StreamChannel => return Ok(self.arbitrate(call)),
+            Method::Subscribe => unreachable!("it isn't served"),
             Method::Write => self.write(decode(&call.first)?).await?,
             Method::Read => self.read(&decode(&call.first)?),
             Method::SetPipeline => self.set_pipeline(decode(&call.first)?)?,

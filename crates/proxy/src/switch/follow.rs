@@ -28,11 +28,13 @@ impl Switch {
         let mut pause = PAUSES.start;
         let mut compare_after = COMPARE_AFTER_DOUBT;
         loop {
+            // This also keeps thousands of switches from being dialled at once.
+            let is_settled = self.record.settle().await.is_ok();
             let switch = self.clone();
             let disconnected =
                 AbortOnDropHandle::new(tokio::spawn(async move { switch.disconnected().await }));
             let began = Instant::now();
-            if self.record.settle().await.is_ok() && self.turn().await.read_again().await.is_ok() {
+            if is_settled && self.turn().await.read_again().await.is_ok() {
                 compare_after = tokio::select! {
                                    _ = disconnected => {
                                        self.turn().await.known.mirror = None;
@@ -137,13 +139,16 @@ impl Turn<'_> {
             Ok(mirror)
                 if record.is_outdated() || last.is_none_or(|it| !it.rules().eq(mirror.rules())) =>
             {
-                record.resync(&mirror.names.network, mirror.rules());
+                record.resync(&mirror.names.network, mirror.rules().chain(&self.known.port_rules));
             }
             Err(failure) if record.is_outdated() || !was_unmodelled => {
                 tracing::warn!(switch = %record.switch, problem = failure.message(), "can't read the switch");
                 let why = format!("the proxy can't read the switch ({:?})", failure.code());
                 let all = Unmodelled { id: "unread".into(), matching: Match::ANY, hook: None, why };
-                record.resync(&record.cluster.network(), [Op::SetUnmodelled(all.into())].iter());
+                record.resync(
+                    &record.cluster.network(),
+                    [Op::SetUnmodelled(all.into())].iter().chain(&self.known.port_rules),
+                );
             }
             _ => {}
         }

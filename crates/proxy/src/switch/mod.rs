@@ -8,6 +8,7 @@ mod elections;
 mod enforce;
 mod follow;
 mod observe;
+mod ports;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use hopcheck_model::Op;
 use serde_json::value::RawValue;
 use tokio::sync::{Mutex, MutexGuard, Notify, Semaphore};
 use tonic::metadata::MetadataMap;
@@ -48,6 +50,7 @@ pub struct Switch {
     pub connection: Connection,
     pub elections: Elections,
     pub record: Record,
+    gnmi: Option<Connection>,
     mode: Mode,
     ports: Aliases,
     shared: Arc<Shared>,
@@ -61,6 +64,8 @@ pub struct Switch {
 #[derive(Default)]
 struct Known {
     mirror: Option<Mirror>,
+    /// The ports' states, if they are followed.
+    port_rules: Vec<Op>,
     /// The record says that the switch can't be read.
     is_unmodelled: bool,
     /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
@@ -109,9 +114,12 @@ impl Switch {
         shared: Arc<Shared>,
         cluster: Arc<Cluster>,
     ) -> anyhow::Result<Self> {
-        Ok(Self {
+        let connect =
+            |address: &String| Connection::new(address, shared.config.switch_tls.as_ref());
+        let mut switch = Self {
             device_id: own.device_id,
-            connection: Connection::new(&own.address, shared.config.switch_tls.as_ref())?,
+            connection: connect(&own.address)?,
+            gnmi: own.gnmi.as_ref().map(connect).transpose()?,
             elections: Elections::default(),
             record: Record::new(own.name.clone(), cluster),
             mode: own.mode.unwrap_or(shared.config.mode),
@@ -120,7 +128,9 @@ impl Switch {
             known: Mutex::default(),
             waiting: Semaphore::new(MOST_WAITING),
             doubted: Notify::new(),
-        })
+        };
+        switch.known.get_mut().port_rules = switch.port_rules(&Default::default());
+        Ok(switch)
     }
 
     pub async fn alter(&self, caller: Caller) -> Result<Bytes, Status> {
