@@ -34,7 +34,7 @@ fn check(seed: u64, features: Features) -> usize {
     let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
     let (mut oracle, mut checked) = (case.oracle(), 0);
     for turn in case.turns.iter().filter(|turn| turn.way != Way::DryRun) {
-        let [by_class, sketched] = engines.each_mut().map(|engine| {
+        let [by_class, swept] = engines.each_mut().map(|engine| {
             let mut diff = Diff::default();
             engine.diff(&turn.step, &Scope::everything(), &mut diff);
             diff.into_shifts()
@@ -59,10 +59,10 @@ fn check(seed: u64, features: Features) -> usize {
             groups(shifts).into_iter().flat_map(own).collect()
         };
         assert_eq!(switches(&merged.into_shifts()), switches(&by_class), "seed {seed}");
-        assert_eq!(groups(&sketched), groups(&by_class), "seed {seed}: {:?}", turn.step);
+        assert_eq!(swept, by_class, "seed {seed}: {:?}", turn.step);
         let before = oracle.clone();
         oracle.apply(&turn.step);
-        for shift in &sketched {
+        for shift in &swept {
             let is_lost = shift.reachability == Reachability::Lost;
             assert_eq!(
                 (delivers(&before, shift), delivers(&oracle, shift)),
@@ -76,7 +76,7 @@ fn check(seed: u64, features: Features) -> usize {
 }
 
 #[test]
-fn a_diff_is_the_same_with_and_without_sketches_and_its_examples_are_true() {
+fn a_diff_is_the_same_with_and_without_sweeps_and_its_examples_are_true() {
     let checked = (0..400).into_par_iter().map(|seed| check(seed, Features::default()));
     assert!(checked.sum::<usize>() > 1000);
 }

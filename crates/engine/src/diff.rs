@@ -8,7 +8,7 @@ use hopcheck_tables::Cube;
 use crate::area::{Area, changed_switches};
 use crate::moved::Moved;
 use crate::sets::Set;
-use crate::store::{Dest, Plane, Side, Sided};
+use crate::store::{Dest, Plane, Rule, Side, Sided};
 use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
 use crate::{Engine, Settings, suspects};
 
@@ -182,15 +182,24 @@ fn swept_classes<'a>(
     let is_plain =
         plane.settings.shortcuts && !plane.is_edited() && !plane.rewrites.meets(area.dest);
     let sweeping = plane.settings.sweeping.filter(|_| is_plain)?;
-    let part = (headers.and(&area.dest.into())?, plane.scope());
-    let (layers, _) = plane.budget.lend(plane.budget.left() / 2, |budget| {
-        walker.core.shifting_classes(&plane.tables, part, sweeping, budget)
+    let (proof, cube) = (plane.proof.as_ref()?, headers.and(&area.dest.into())?);
+    let (ground, leaks) = ((&plane.tables, plane.scope(), proof as _), proof.leaks(&cube));
+    let (layers, _) = plane.budget.lend(plane.settings.step_work, |budget| {
+        walker.core.shifting_classes(ground, (cube, &leaks), sweeping, budget)
     });
     let mut dests = Vec::from_iter(
         layers.ok()?.iter().map(|&it| plane.dest_of(plane.class_over(plane.dest_of(it)))),
     );
     dests.sort_unstable();
     dests.dedup();
+    // A dead rack's entries lose everything. Its own prefixes matter more, so they get the work first.
+    if dests.len() > MOST_WORK / FIXED_WORK {
+        let is_changed_entry = |it: Rule| {
+            let switch = plane.tables.switch(it.switch);
+            switch.is_touched && switch.wiring(Side::After).has_entries()
+        };
+        dests.sort_by_cached_key(|&it| !plane.rules(plane.class_over(it)).any(is_changed_entry));
+    }
     let own = move |dest: Dest| if dest.contains(area.dest) { area } else { Area { dest, ..area } };
     Some(dests.into_iter().map(move |it| own(it).first_class(plane)))
 }

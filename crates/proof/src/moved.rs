@@ -28,6 +28,22 @@ pub struct Moved<'a> {
 }
 
 impl Proof {
+    /// The parts of a cube inside the fence that may be delivered, on either side of the open step.
+    pub fn leaks(&self, cube: &Cube) -> Vec<Cube> {
+        let (mut marked, mut leaks) = (Vec::new(), Vec::<Cube>::new());
+        let mut note = |own: &Cube, mark: &Mark| {
+            marked.extend(own.and(cube).filter(|_| mark.flaws.contains(Flaws::LEAK)));
+        };
+        self.marks.lost.iter().for_each(|(own, mark)| note(own, mark));
+        self.marks.loud.overlapping(cube, |_, own, mark| note(own, mark));
+        for own in marked {
+            leaks.extend(self.fence().iter().filter_map(|it| it.and(&own)));
+        }
+        leaks.sort_unstable();
+        leaks.dedup();
+        leaks
+    }
+
     /// `None` if anything that the open step touches may have moved. No rule may rewrite.
     pub fn moved<'a>(&'a self, tables: &'a Tables) -> Option<Moved<'a>> {
         if tables.delta.edited || self.acls.colours.has_opaque {

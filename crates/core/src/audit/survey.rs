@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Row, SwitchId, Violation};
+use hopcheck_model::{End, Header, Kind, Row, Stage, SwitchId, Violation};
 use hopcheck_tables::{Cube, Dest, Does, Side::After};
 use smallvec::SmallVec;
 
@@ -32,8 +32,10 @@ pub(super) struct Sighting {
 #[derive(Default)]
 pub(super) struct Survey {
     pub sightings: Vec<Sighting>,
-    /// The switches of the region's cycles, sought or not.
-    pub on_cycles: Vec<SwitchId>,
+    /// Whether it is a fault that an entry has no route, if that was asked.
+    pub needs_a_route: bool,
+    /// The switches of each of the region's cycles, sought or not.
+    pub cycles: Vec<Vec<SwitchId>>,
     /// The way from a start to each seed of the region.
     ways: Vec<Way>,
     region: Vec<Visit>,
@@ -100,6 +102,9 @@ impl Surveyor<'_, '_> {
 
     /// Likewise, wherever packets start. A deny still counts only if some exit delivers.
     pub fn scout(mut self) -> Survey {
+        if self.inquiry.place == Place::Unrouted {
+            self.survey.needs_a_route = !self.is_local(End::NoRoute) && self.is_wanted();
+        }
         let seeds = self.seeds();
         let region = self.region(&seeds);
         let mut sightings = self.sightings(&region);
@@ -230,7 +235,7 @@ impl Surveyor<'_, '_> {
             let mut switches: Vec<SwitchId> = members.iter().map(|&it| switch(it)).collect();
             switches.sort_unstable();
             switches.dedup();
-            self.survey.on_cycles.extend(&switches);
+            self.survey.cycles.push(switches.clone());
             // A header with fewer arcs may go round fewer of the switches.
             let has_one_way =
                 |&place: &usize| round(place).all(|a| round(place).all(|b| a.0 == b.0));
@@ -284,7 +289,10 @@ impl Surveyor<'_, '_> {
     }
 
     pub(super) fn exit_nodes(&mut self) -> Vec<NodeId> {
-        self.exit_switches().into_iter().flat_map(|it| self.reach.graph.nodes_at(it)).collect()
+        let (switches, graph) = (self.exit_switches(), &mut self.reach.graph);
+        let lists = |&it| graph.tables.switch(it).filters.lists(Stage::In).count();
+        graph.store.work += switches.iter().map(lists).sum::<usize>() * 2;
+        switches.into_iter().flat_map(|it| graph.nodes_at(it)).collect()
     }
 
     /// Those of them that deliver, and the others. Every path that delivers has one of the first.
@@ -372,7 +380,7 @@ impl Surveyor<'_, '_> {
                     }
                     return None;
                 }
-                Back::TooFar if self.is_apart_from_deliveries(seed, most * 4) => return None,
+                Back::TooFar if self.is_apart_from_deliveries(seed, most) => return None,
                 Back::TooFar => most = most * 4 + 1,
             }
         }
@@ -381,6 +389,9 @@ impl Surveyor<'_, '_> {
     /// Whether few nodes deliver, and no entry among them leads to the seed. If so, that is claimed.
     fn is_apart_from_deliveries(&mut self, seed: NodeId, most: usize) -> bool {
         if self.fellows.is_none() {
+            if self.exit_switches().len() > most {
+                return false;
+            }
             let (exits, others) = self.exits();
             let Back::Entries(entries) = self.back(&exits, most, |_, _| false) else {
                 return false;

@@ -3,17 +3,18 @@
 //! An ACL that lies on every path by which an entry delivers can't deny what that entry delivers. One
 //! pass over the network shows that for nearly all ACLs, where the search would take each entry of each.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use hopcheck_model::{Scope, SwitchId};
 use hopcheck_tables::{Budget, Cube, LayerId, Side::After, Spent, Tables};
+use smallvec::SmallVec;
 
 use super::block::{Block, DENIED, ENDS, NONE, NodeId};
-use super::scan::{Classes, MOST_CLASSES, Scan, WORDS};
+use super::scan::{Classes, MOST_CLASSES, Scan, WORDS, scanned};
 use super::values::{End, Guard, Lanes, having};
 use super::{GaveUp, Proved, Store};
-use crate::{Bounds, Kinds, Site, Suspect, Sweeping};
+use crate::Sweeping;
 
 /// About the work that one block takes for each switch.
 const WORK_PER_SWITCH: usize = 16;
@@ -33,7 +34,14 @@ pub(crate) struct SweptClasses {
 pub(crate) struct Denials {
     blocks: Vec<Deniers>,
     /// The classes that it says nothing of.
-    unknown: Vec<LayerId>,
+    unknown: BTreeSet<LayerId>,
+    /// By class, the blocks that it is in.
+    places: HashMap<LayerId, SmallVec<[Lane; 1]>>,
+}
+
+struct Lane {
+    block: usize,
+    lane: usize,
 }
 
 struct Deniers {
@@ -42,6 +50,15 @@ struct Deniers {
 }
 
 impl Denials {
+    /// The switches whose denies may be causes in one class. `None` if any's may.
+    pub fn within(&self, class: LayerId) -> Option<impl Iterator<Item = SwitchId>> {
+        let switches =
+            self.places.get(&class).into_iter().flatten().flat_map(|&Lane { block, lane }| {
+                self.blocks[block].by_switch.iter().filter(move |it| it.1.has(lane)).map(|it| *it.0)
+            });
+        (!self.unknown.contains(&class)).then_some(switches)
+    }
+
     /// The classes in which a switch's denies may be causes. One may come twice.
     pub fn at(&self, switch: SwitchId) -> impl Iterator<Item = LayerId> {
         let blocks =
@@ -72,22 +89,17 @@ impl SweptClasses {
         for &cube in &self.cubes {
             let unlike =
                 if self.trusts_zones { Vec::new() } else { proved.unlike_their_zones(&cube) };
-            let site = |switch| Site {
-                switch,
-                kinds: Kinds::INCONSISTENT,
-                is_dead_end: false,
-                length: None,
-            };
-            let bounds =
-                Bounds { sites: unlike.into_iter().map(site).collect(), ..Bounds::default() };
-            // Zones leave out what is inside the fence.
-            let bounds = (!is_fenced).then_some(bounds);
-            let suspect = &Suspect { bounds, ..Suspect::whole(cube, Vec::new()) };
+            let suspect =
+                &scanned(cube, (!is_fenced).then(|| unlike.iter().map(|it| it.0).collect()));
             let (proved, most_lanes) = (Some(proved), sweeping.most_lanes);
             let scan = Scan { tables, scope, suspect, classes, proved, is_fenced, most_lanes };
             denials.unknown.extend(scan.run(store, budget, |block| {
                 let by_switch = Mixed::of(block)?.deniers(block)?;
                 if !by_switch.is_empty() {
+                    for (lane, &class) in block.store.layers.iter().enumerate() {
+                        let place = Lane { block: denials.blocks.len(), lane };
+                        denials.places.entry(class).or_default().push(place);
+                    }
                     denials.blocks.push(Deniers { layers: block.store.layers.clone(), by_switch });
                 }
                 Ok(())

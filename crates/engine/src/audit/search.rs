@@ -4,8 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::HashSet;
-use hopcheck_core::{Causes, Core, DenialSweeps, Ground, Inquiry, KINDS, Place};
+use hopcheck_core::{Causes, Core, DenialSweeps, Ground, Inquiry, KINDS};
+use hopcheck_model::SwitchId;
 use hopcheck_proof::Inquirer;
 use hopcheck_tables::{Budget, Cube, Dest, Side, Tables};
 
@@ -31,8 +31,11 @@ pub(super) fn search(
     known: &mut Causes,
 ) -> Areas {
     let excuser = excuses.map(|excuses| Excuser::new(plane, excuses));
+    let rules = (plane.tables.route_count() + plane.tables.filter_count()) as u64;
+    let first = plane.settings.step_work;
+    let allowed = first.saturating_add(first.saturating_mul(rules) / RULES_PER_ALLOWANCE);
     let sweeps = plane.proof.as_ref().zip(plane.settings.sweeping);
-    let sweeps = sweeps.map(|(proof, sweeping)| DenialSweeps::new(proof, sweeping));
+    let sweeps = sweeps.map(|(proof, sweeping)| DenialSweeps::new(proof, sweeping, allowed / 2));
     let ground = Ground {
         scope: plane.scope(),
         local: &plane.local,
@@ -43,11 +46,8 @@ pub(super) fn search(
         sweeps: sweeps.as_ref(),
         is_entered: &entered(&plane.tables),
     };
-    let rules = (plane.tables.route_count() + plane.tables.filter_count()) as u64;
-    let first = plane.settings.step_work;
-    let allowed = first.saturating_add(first.saturating_mul(rules) / RULES_PER_ALLOWANCE);
-    let (answered, left, abandoned) = Default::default();
-    let mut asker = Asker { plane, ground, areas, core, known, allowed, answered, left, abandoned };
+    let (left, abandoned) = Default::default();
+    let mut asker = Asker { plane, ground, areas, core, known, allowed, left, abandoned };
     match &plane.proof {
         Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut asker),
         None => {
@@ -57,8 +57,11 @@ pub(super) fn search(
         }
     }
     asker.finish();
-    let left =
-        asker.left.iter().map(|it| it.cube).chain(asker.abandoned.into_iter().map(Cube::from));
+    let left = asker
+        .left
+        .iter()
+        .map(|it| it.inquiry.cube)
+        .chain(asker.abandoned.into_iter().map(Cube::from));
     let left = Vec::from_iter(left.map(|it| it.matching()));
     disjoint(plane, left.iter().flat_map(|it| Area::of(plane, it)).collect())
 }
@@ -85,11 +88,14 @@ struct Asker<'a> {
     known: &'a mut Causes,
     /// The work that is left for all inquiries. Each may use half.
     allowed: u64,
-    /// Those that the inquiry for another switch has answered.
-    answered: HashSet<Inquiry>,
     /// Those that aren't finished.
-    left: Vec<Inquiry>,
+    left: Vec<Unfinished>,
     abandoned: BTreeSet<Dest>,
+}
+
+struct Unfinished {
+    inquiry: Inquiry,
+    others: Vec<SwitchId>,
 }
 
 impl Asker<'_> {
@@ -101,15 +107,10 @@ impl Asker<'_> {
     }
 
     /// Says whether that much work sufficed.
-    fn attempt(&mut self, inquiry: Inquiry, most: u64) -> bool {
-        if self.answered.remove(&inquiry) {
-            return true;
-        }
+    fn attempt(&mut self, inquiry: Inquiry, others: &[SwitchId], most: u64) -> bool {
         let done = self.lend(most, |it, budget| {
-            it.core.audit(&it.plane.tables, (it.ground, inquiry), it.known, budget)
+            it.core.audit(&it.plane.tables, (it.ground, inquiry), others, it.known, budget)
         });
-        let others = done.iter().flatten().filter(|&&it| Place::At(it) != inquiry.place);
-        self.answered.extend(others.map(|&it| Inquiry { place: Place::At(it), ..inquiry }));
         done.is_ok()
     }
 
@@ -118,22 +119,24 @@ impl Asker<'_> {
         while !self.left.is_empty() && most <= self.allowed / 2 {
             most = most * GROWTH + 1;
             let mut left = std::mem::take(&mut self.left);
-            left.retain(|&it| !self.attempt(it, most));
+            left.retain(|it| !self.attempt(it.inquiry, &it.others, most));
             self.left = left;
         }
     }
 }
 
 impl Inquirer for Asker<'_> {
-    fn ask(&mut self, whole: Inquiry) {
+    fn ask_with(&mut self, whole: Inquiry, others: &[SwitchId]) {
         let dest = whole.cube.dest().expect("it has one VRF and one family");
         let first = self.areas.partition_point(|it| it.dest.last() < dest.first());
         let near = self.areas[first..].iter().take_while(|it| it.dest.first() <= dest.last());
         for cube in near.filter_map(|it| whole.cube.and(&it.dest.into())) {
             let inquiry = Inquiry { cube, ..whole };
-            match self.attempt(inquiry, self.allowed / FIRST_SHARE) {
+            match self.attempt(inquiry, others, self.allowed / FIRST_SHARE) {
                 true => {}
-                false if self.left.len() < MOST_LEFT => self.left.push(inquiry),
+                false if self.left.len() < MOST_LEFT => {
+                    self.left.push(Unfinished { inquiry, others: others.to_vec() })
+                }
                 false => _ = self.abandoned.insert(Dest::root(dest.vrf, dest.family())),
             }
         }
@@ -143,6 +146,10 @@ impl Inquirer for Asker<'_> {
         self.lend(u64::MAX, |it, budget| {
             it.core.may_add(&it.plane.tables, (it.ground, inquiry), it.known, budget)
         })
+    }
+
+    fn deniers(&self, cube: &Cube) -> Option<Vec<SwitchId>> {
+        self.ground.sweeps?.deniers(&self.plane.tables, cube, true)
     }
 
     fn can_afford(&mut self, work: usize) -> bool {

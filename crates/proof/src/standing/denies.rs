@@ -75,6 +75,14 @@ impl Audit<'_> {
         let switches = self.tables.switch_ids().take_while(|_| !cubes.is_empty());
         let on_links = Vec::from_iter(switches.filter(|&it| self.denies(it, shelves, None, false)));
         for cube in cubes {
+            let whole = Inquiry { trusts_zones: true, ..Inquiry::whole(cube, Kind::Inconsistent) };
+            let inquiry = Inquiry { is_outside: !is_inside, is_inside, ..whole };
+            // A marked packet may meet a deny that no plain one does.
+            let is_plain = !is_inside && self.markers.is_empty();
+            if let Some(switches) = is_plain.then(|| self.inquirer.deniers(&cube)).flatten() {
+                self.ask_of_denies(switches, inquiry);
+                continue;
+            }
             if !self.inquirer.can_afford(on_links.len() * WORK_PER_ACL) {
                 // Its packets may have been marked on the way.
                 let all = cube.dest().expect("it has one VRF and one family").into();
@@ -86,8 +94,7 @@ impl Audit<'_> {
             switches.extend(
                 on_links.iter().filter(|&&it| self.denies(it, shelves, Some(&probe), false)),
             );
-            let whole = Inquiry { trusts_zones: true, ..Inquiry::whole(cube, Kind::Inconsistent) };
-            self.ask_of_denies(switches, Inquiry { is_outside: !is_inside, is_inside, ..whole });
+            self.ask_of_denies(switches, inquiry);
         }
     }
 

@@ -5,7 +5,9 @@ mod entries;
 mod markers;
 mod rewriting;
 
-use hopcheck_core::{Cause, Causes, Exits, Inquiry, KINDS, Kinds, Place};
+use std::collections::BTreeMap;
+
+use hopcheck_core::{Cause, Causes, Exits, Inquiry, Place};
 use hopcheck_model::{End, Fields, Kind, Rewrite, Scope, SwitchId};
 use hopcheck_tables::{Cube, Dest, Does, LayerId, Side, Tables};
 
@@ -50,10 +52,18 @@ impl Exits for Proof {
 
 /// Answers inquiries, and keeps the causes that they find.
 pub trait Inquirer {
-    fn ask(&mut self, inquiry: Inquiry);
+    /// As [`Core::audit`](hopcheck_core::Core::audit).
+    fn ask_with(&mut self, inquiry: Inquiry, others: &[SwitchId]);
+
+    fn ask(&mut self, inquiry: Inquiry) {
+        self.ask_with(inquiry, &[]);
+    }
 
     /// As [`Core::may_add`](hopcheck_core::Core::may_add).
     fn may_add(&mut self, inquiry: Inquiry) -> bool;
+
+    /// As [`DenialSweeps::deniers`](hopcheck_core::DenialSweeps::deniers), trusting zones.
+    fn deniers(&self, cube: &Cube) -> Option<Vec<SwitchId>>;
 
     /// Counts some work on narrowing an inquiry, and says whether there is room for it.
     fn can_afford(&mut self, work: usize) -> bool;
@@ -80,11 +90,13 @@ impl Proof {
         let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
         // Loops and losses come first, since they matter most and cost least.
         let marks = audit.marks(|_, _| true);
-        let (first, last) = (Kinds::LOOP | Kinds::BLACK_HOLE, Kinds::INCONSISTENT);
-        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, first));
+        for alike in marks.chunk_by(|a, b| a.0 == b.0) {
+            audit.of_loops(alike);
+            alike.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, Kind::BlackHole));
+        }
         audit.of_missing_routes();
         audit.of_only_ports();
-        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, last));
+        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, Kind::Inconsistent));
         audit.of_filters_that_deny();
         let asked = std::mem::take(&mut audit.asked);
         markers.iter().for_each(|marker| audit.of_marker(marker, &asked));
@@ -177,9 +189,26 @@ impl<'a> Audit<'a> {
             && tables.longest(Side::After, &chain, id).is_some_and(is_dead)
     }
 
-    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark, kinds: Kinds) {
-        let kinds = kinds & flaws.kinds();
-        if kinds.is_empty() {
+    /// The marks have one cube. Those that are alike but for their switches are asked about together.
+    fn of_loops(&mut self, marks: &[(Cube, Mark)]) {
+        let mut by_length = BTreeMap::<_, Vec<SwitchId>>::new();
+        for (cube, mark) in marks.iter().filter(|it| it.1.flaws.contains(Flaws::UPHILL)) {
+            match mark.flaws.intersects(Flaws::REWRITE | Flaws::UNBOUNDED | Flaws::AT_ENTRIES) {
+                true => self.of_mark(cube, mark, Kind::Loop),
+                false => by_length.entry(mark.length).or_default().push(mark.switch),
+            }
+        }
+        for (length, mut switches) in by_length {
+            switches.dedup();
+            let inquiry = |&switch| Inquiry { length, ..at(switch, marks[0].0, Kind::Loop) };
+            self.asked
+                .extend(switches.iter().map(inquiry).take_while(|_| !self.markers.is_empty()));
+            self.inquirer.ask_with(inquiry(&switches[0]), &switches[1..]);
+        }
+    }
+
+    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark, kind: Kind) {
+        if !flaws.kinds().has(kind) {
             return;
         }
         let dest = cube.dest().expect("it has one VRF and one family");
@@ -197,15 +226,13 @@ impl<'a> Audit<'a> {
             () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
             () => Place::At(switch),
         };
-        for kind in KINDS.into_iter().filter(|&kind| kinds.has(kind)) {
-            let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
-            let is_inside = kind != Kind::Inconsistent
-                || flaws.contains(Flaws::LEAK)
-                || self.may_leak(cube, MOST_MOVES);
-            match flaws.contains(Flaws::AT_ENTRIES) {
-                true => self.inquirer.ask(Inquiry { is_inside, ..inquiry }),
-                false => self.ask(Inquiry { is_inside, ..inquiry }),
-            }
+        let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
+        let is_inside = kind != Kind::Inconsistent
+            || flaws.contains(Flaws::LEAK)
+            || self.may_leak(cube, MOST_MOVES);
+        match flaws.contains(Flaws::AT_ENTRIES) {
+            true => self.inquirer.ask(Inquiry { is_inside, ..inquiry }),
+            false => self.ask(Inquiry { is_inside, ..inquiry }),
         }
     }
 
