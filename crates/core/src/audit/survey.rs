@@ -10,7 +10,7 @@ use hopcheck_tables::{Cube, Dest, Does, Side::After};
 use smallvec::SmallVec;
 
 use super::cause::{Cause, Denier};
-use super::{Causes, Ground, Inquiry, Place, Sought};
+use super::{Causes, Ground, Inquiry, Place};
 use crate::argument::{Argument, Claim, Endings, Role};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
@@ -19,6 +19,16 @@ use crate::packet::PLAIN;
 use crate::reach::{Goal, Reach, Seen, Visit, Way};
 use crate::upstream::{Turn, upstream};
 use crate::{Site, witness};
+
+/// What a cube is searched for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sought<'a> {
+    AllClasses,
+    /// The causes of its headers that lie in no longer prefix than all of it does.
+    OwnClass,
+    /// These causes, for a cube of one header.
+    Witnesses(&'a [Cause]),
+}
 
 /// A cause of the packet.
 pub(super) struct Sighting {
@@ -380,7 +390,7 @@ impl Surveyor<'_, '_> {
                     }
                     return None;
                 }
-                Back::TooFar if self.is_apart_from_deliveries(seed, most) => return None,
+                Back::TooFar if self.is_apart_from_deliveries(seed, most * 4) => return None,
                 Back::TooFar => most = most * 4 + 1,
             }
         }
