@@ -142,6 +142,10 @@ impl Shards {
         whole.then(|| Fault::merge(audits.into_iter().flat_map(|audit| audit.faults)))
     }
 
+    pub(crate) fn recheck_proofs(&self) -> Result<(), String> {
+        self.engines.iter().try_for_each(Engine::recheck_proof)
+    }
+
     pub fn count_hits(&self, tally: &mut Tally) {
         for (name, count) in self.engines.iter().flat_map(|engine| engine.hits().named()) {
             tally.add(format!("engine: {name}"), count);

@@ -7,7 +7,7 @@
 use super::{JOBS, Job, MakeJob, Rollouts, carry_out, fits, single};
 use crate::random::{Destination, Draw, Features, number_changes};
 use crate::{Case, Turn, Way};
-use hopcheck_model::{Action, Family, Filter, Op, Prefix, SwitchId, VrfId};
+use hopcheck_model::{Action, Edit, Family, Filter, Op, Prefix, SwitchId, VrfId};
 use rand::prelude::*;
 
 /// Earlier steps go into the base, so that variations of variations stay short.
@@ -97,7 +97,10 @@ impl Draw {
     /// Carries out as much of a turn as still fits the network, and returns that.
     fn replay(&mut self, mut turn: Turn) -> Turn {
         let kept = (turn.way == Way::DryRun).then(|| (self.network.clone(), self.tables.clone()));
-        turn.step.edits.retain(|edit| self.network.apply(edit).is_ok());
+        turn.step.edits.retain(|edit| {
+            let is_last = matches!(edit, Edit::RemoveSwitch(_)) && self.switches().len() == 1;
+            !is_last && self.network.apply(edit).is_ok()
+        });
         turn.step.changes.retain(|it| fits(self, &(it.switch, it.ops.clone())));
         turn.step.intents = None;
         turn.step.ops().for_each(|(switch, op)| self.install(switch, op));
