@@ -96,6 +96,16 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
             Features { low_limits: true, ..rewrites },
             "a witness's own walk leaves its path out",
         ),
+        (
+            1060,
+            Features {
+                low_limits: true,
+                no_intents: true,
+                no_rewrites: true,
+                ..Features::default()
+            },
+            "the second search has no suspect for a black hole that was sampled",
+        ),
         (30_406_209, Features::default(), "the nearer looks use up the work limit"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
         (930_003_111, rewrites, "an audit comes to a looping switch only by a door that denies"),
