@@ -104,6 +104,8 @@ On other draws 48ec9fb loaded 8 of 21, and needed 53 cores at best. **The proof 
 
 ## Next steps
 
+These are as they stood then. The engine [has since been joined](the-join.md).
+
 1. **Put it back.** `git revert f9c7659` joins it to the cluster again, with charts and sketches deleted, and with its manual. Do that on a branch.
    It stops at `kinds.rs` and `audit/causes.rs` in `crates/engine/src`, which have changed since: `git rm` both.
    `hopcheck-compare --successor` soaks the three crates without it.

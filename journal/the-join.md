@@ -1,0 +1,65 @@
+# Putting the new engine into service
+
+**The problem.** 0.6.0 answered in 6 ms on the fabric that it was tuned to, and left a quarter or more of the wave unanswered on five of ten other networks.
+[The trials](trials-before-the-join.md) had a successor that was fast on one thread, with four known wrong answers, and no pool on a cluster.
+
+## The join
+
+The trials were patches on 963d1b16, and main had moved by 31,000 lines. They met in 13 files. Premises on lowered filters, management ports and the pieces of imported rules
+were written again on the new tables, and the rule for blind switches needed only other accessors. Of the whole suite, three tests failed:
+
+| test | cause | mend |
+|---|---|---|
+| A plan's rounds beside a null route | The proof calls no change idle whose headers meet a loss, so one round became three | A plan walks up to 16 classes to find out. Rewinds still go by the proof alone, so they replay more |
+| One pinned seed of the alerts | The core picks other witnesses | Gone with [the new rule for alerts](alerts-follow-destinations.md) |
+| Damage that nothing reads | Not the engine: at a load of 170, a snapshot's write met the damage first | |
+
+**A slip.** The engine went to main a minute after the soak's keeper had reported two false `safe`s, which I hadn't read yet. One came from the work on outages below.
+
+## Speed, one change at a time
+
+`cargo run --release -p hopcheck-compare --example replay -- SHAPE 11 --shards 1 --seconds 4` gives cores in CPU time, at full size. Figures are single runs on a machine at a load of 50 to 100,
+on the seed that prompted each change, so they flatter it. Changes that touch different networks were measured in one build, and the profile says which one each gain belongs to.
+
+| the cost | the change | before | after |
+|---|---|---|---|
+| Every step went through the marks of dead switches, only to find each out of reach | Marks on a part of the network that no live link joins to the rest have an index of their own | `isp` 1.47, with 56% in the index; `gpu-rails` 2.68 | 0.87, with 12%; 1.90 |
+| A standing loop beside one NAT rule flooded the network for each cube | Show that a cycle's step is old from the cycle's own nodes, and flood only if that fails | `anycast` 3.3, and 1.3 s for a port that comes up | 1.7, and 0.16 s |
+| Finding a step's riders listed its neighbours' full tables | Those routes count towards the limit | `anycast` 16 for the first 11% of the wave, a third of it there | Gone from the profile |
+| To learn that a class is wanted, the sweep read every door of every exit | Longest prefixes' exits first, and stop at the first | `cdn` 5.8, with narrow steps of 180 ms | 4.5, and 35 ms |
+| The sweep is slower than the search for one class behind thousands of steering filters | A step with few suspects gets a brief search first | `cdn` 7.2 | 5.8 |
+| A group's edit looked at all of its switch's actions, to say whether it is idle | Only at the edited ones | `dragonfly` 101 µs a group | 45 µs |
+| A loop that no entry gains went through all that lies upstream first | Try the other rows after 256 nodes | `dragonfly` 230 to 370 ms for one host route | Not measured |
+| A search that ran out was followed by a walk of a whole shard, class by class | Walk only up to 250,000 classes times switches | 27 to 95 s, and then `too_complex`, with a thirtieth of the usual budget | No walk |
+
+## A dead plane
+
+Each of its 4,800 port changes meets up to 700,000 marks, one for each route that the dead switches can no longer use. Each mark was a suspect, at 4 µs.
+
+| tried | result |
+|---|---|
+| Search a sample of the marks first. One black hole's witness, from any shard, spares all plain losses | A rack's change still took 229 ms: one ACL that denies unevenly on a /0 overlapped them all |
+| A step that only takes paths away can't be inconsistent, so it minds only the marks of loops after that | No rack's change was among the slowest. 111 of 128 sampled changes took under 100 ms |
+
+**What bounds it now** is a broad step that has no finding. A border's port takes 3 to 5 s, and so can any broad change of the wave. The incident needs about 290 cores.
+
+The lead is to argue by switches and not by marks. Take the switches that have many losses, and those with no way but to them. Any other switch has a path past them for every header,
+but for the prefixes of its actions that lead only there. `core/src/apart.rs` does that for one cube. The sifter would need the crowded switches' marks in an index of their own, so as not to list them.
+
+## The other incidents
+
+Sampled on `larkspur` 11, in four shards that shared no witnesses, before the changes above. Nothing here addresses them.
+
+| incident | cores | what takes the time |
+|---|---|---|
+| `rack` | 0.85 | Nothing over 0.25 s |
+| `spine` | 2.4 | A border's port, with no finding: 3.7 s. Ports that come up: 0.2 s each |
+| `pod` | 75 | A spine withdraws 55 routes, and the search of a few classes runs out. Ports that come up sweep 470,000 classes |
+| `bad-acl` | 65 | The second switch of a pod to get it has no new finding, which takes a sweep of every class, going upstream in four blocks of five |
+| `bad-default` | 67 | Classes on a cycle are left to the search |
+
+## Wrong guesses
+
+- **That a merged mark for each dead switch would do.** The sifter had one already, for a switch that loses a quarter of its rules. The marks still had to be listed to be merged.
+- **That a hasty first search was the place to limit the walk upstream.** The slow loops on `dragonfly` weren't fresh, so they never got one.
+- **That a small budget makes a fair profile.** It made naming suspects give up, so that all headers were suspect, and a whole round of runs measured only that.
