@@ -30,6 +30,11 @@ pub(crate) fn own_part(tables: &Tables, cube: &Cube, scope: &Scope) -> Option<Cu
     })
 }
 
+/// Whether longer prefixes hold all of a prefix's addresses that are in the scope.
+pub(crate) fn is_filled(tables: &Tables, dest: Dest, scope: &Scope) -> bool {
+    own_part(tables, &dest.into(), scope).is_none()
+}
+
 /// Arbitrary numbers that depend only on the seed.
 pub(crate) fn noise(mut seed: u128) -> impl FnMut() -> u128 {
     move || {
