@@ -14,7 +14,7 @@ were written again on the new tables, and the rule for blind switches needed onl
 | One pinned seed of the alerts | The core picks other witnesses | Gone with [the new rule for alerts](alerts-follow-destinations.md) |
 | Damage that nothing reads | Not the engine: at a load of 170, a snapshot's write met the damage first | |
 
-**A slip.** The engine went to main a minute after the soak's keeper had reported two false `safe`s, which I hadn't read yet. One came from the work on outages below.
+**A slip.** The engine went to main a minute after the soak's keeper had reported two false `safe`s, which I hadn't read yet. One came from the work on outages below. Both were mended 15 minutes later (27c28bfd).
 
 ## Speed, one change at a time
 
@@ -31,6 +31,8 @@ on the seed that prompted each change, so they flatter it. Changes that touch di
 | A group's edit looked at all of its switch's actions, to say whether it is idle | Only at the edited ones | `dragonfly` 101 µs a group | 45 µs |
 | A loop that no entry gains went through all that lies upstream first | Try the other rows after 256 nodes | `dragonfly` 230 to 370 ms for one host route | Not measured |
 | A search that ran out was followed by a walk of a whole shard, class by class | Walk only up to 250,000 classes times switches | 27 to 95 s, and then `too_complex`, with a thirtieth of the usual budget | No walk |
+| A class whose addresses all have longer prefixes had a finding that no header has, so every ACL's cube was tried. A shard's /0 can be such a class | Search only the prefixes inside it | `larkspur` 13 `+spine`: two narrow steps of 3 and 4 s | Under 70 ms |
+| One block with over 32 steering filters ended the sweep of 2 million classes | Leave that block's classes to the search, and go on | A default route there: 2.5 s, and out of budget | 0.18 s. With both, 1.6 cores for 3.6 |
 
 ## A dead plane
 
@@ -62,4 +64,6 @@ Sampled on `larkspur` 11, in four shards that shared no witnesses, before the ch
 
 - **That a merged mark for each dead switch would do.** The sifter had one already, for a switch that loses a quarter of its rules. The marks still had to be listed to be merged.
 - **That a hasty first search was the place to limit the walk upstream.** The slow loops on `dragonfly` weren't fresh, so they never got one.
+- **That those two narrow steps were slow to show their headers unwanted.** I split the search by rows, and the counts didn't move by one. The class had no address at all.
+- **That a long sweep should put up with more classes that it can't clear.** One more for each 256 took a spine's port from 0.19 to 0.35 s.
 - **That a small budget makes a fair profile.** It made naming suspects give up, so that all headers were suspect, and a whole round of runs measured only that.
