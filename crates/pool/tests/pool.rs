@@ -138,3 +138,13 @@ fn a_kind_that_one_shard_has_shown_is_not_sought_in_another() {
     let second = deferred(&mut engine(), &step).sharing(other).finish();
     assert!(second.judgement.violations.is_empty() && second.spared.contains(Kinds::LOOP));
 }
+
+#[test]
+fn unless_all_that_was_shown_is_expected() {
+    let witnesses = Witnesses::new(|_, _| ());
+    [Kind::Loop, Kind::BlackHole, Kind::Inconsistent]
+        .into_iter()
+        .for_each(|it| witnesses.tell(it, false));
+    let judging = deferred(&mut engine(), &hosts(0..1, via("down")));
+    assert!(judging.sharing(witnesses.into()).finish().judgement.unexpected);
+}

@@ -89,3 +89,25 @@ impl<K: Clone + Hash, V: Clone> SharedTable<(K, V)> {
         self.remove(hash(key), |it| it.0 == *key).1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_copy_keeps_its_own_items_as_the_pages_multiply() {
+        let (mut table, mut copies) = (SharedTable::default(), Vec::new());
+        for key in 0..6_000u32 {
+            table.add(key, key + 1);
+            if key % 2 == 1 {
+                assert_eq!(table.take(&(key / 2)), key / 2 + 1);
+            }
+            copies.extend((key % 500 == 1).then(|| (key / 2 + 1..=key, table.clone())));
+        }
+        assert!(table.0.len() > 8);
+        for (keys, copy) in copies {
+            assert_eq!(copy.iter().count(), keys.clone().count());
+            assert!((0..6_000).all(|it| copy.get(&it) == keys.contains(&it).then_some(&(it + 1))));
+        }
+    }
+}
