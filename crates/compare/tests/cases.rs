@@ -1,4 +1,5 @@
-//! Shrunk cases that the engine once got wrong. Each file opens by saying what it shows.
+//! Small cases that the engine once got wrong, or gets wrong without one of its guards. Each file opens by
+//! saying what it shows.
 
 use hopcheck_compare::{Case, Features, compare, compare_variations, random_case};
 use std::path::Path;
