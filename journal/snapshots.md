@@ -78,3 +78,79 @@ Old tables, 24 cores. Slow steps were cut off at 200 million units and sampled w
 - **That only the core is slow.** Sifting is too, so the proof needs snapshots.
 - **That a small budget rescues incidents.** Thousands of middling steps fill the pool, and each switch's order multiplies the late share by 9 to 31.
 - **That one shard will do.** Its thread is 70% busy.
+
+## In the engine
+
+Figures are from [experiments/deferred-steps](../experiments/deferred-steps): a full-size wave of 5 to 10 s on **one** engine with all destinations, seeds 7201 and 7202.
+They are CPU times of single runs, on a machine with a load of 60 to 450, where the same run varied by a third. Slices were timed on one thread and dealt to
+16 imagined idle cores, so no figure here has the pool's locks or wake-ups. No answer went against a label.
+
+### What a snapshot is
+
+| option | outcome |
+|---|---|
+| The trial's: the tables, and those parts of the proof that sifting reads | Each part had a `snapshot` that left fields empty, and whatever read one panicked or lost a shortcut. Sure gates, intents, unmodelled rules and audits stayed in order |
+| A writable fork with no proof | Not built. Each broad step of a rewind or a plan would search everything |
+| **The whole engine, in persistent collections** | Chosen. It takes 1.4 to 7 µs to take and drop one on eight shapes, and either copy may take further steps. `Proof` derives `Clone`, so no new field can be forgotten |
+
+Doors for the walk, and the index of unmodelled rules, are built by whichever copy first needs them, for all that have the same switch or rules. The walk's other caches start cold.
+Networks with many premises, intents or unmodelled rules weren't timed.
+
+The core had two drivers, for one thread and for parts. Only the second is left, and `Engine::judge` runs the same stages without a snapshot.
+The trial's shards shared one budget, which made `too_complex` depend on timing. Now they share only witnesses.
+
+### What each change gained by itself
+
+| change | before | after |
+|---|---|---|
+| A switch's hash tables in pages, since each first write had copied 10,000 groups. Shallower pages of layers came with it | `dragonfly` in order: 1.5 cores, a fifth of it in `clone` | 1.0, and a twentieth |
+| The same on `larkspur`, whose run also had the next row | 0.89 and 0.94 cores; 31 to 34 µs a narrow change | 0.65; 23 µs. On `backhaul` nothing |
+| Sure gates find their ways at the load, and renew only those that narrowed | `larkspur`'s longest step in order: 78 to 113 ms | 28 ms |
+| A filter that goes finds its marks by their index, and not by every deny | `campus`'s: 266 to 384 ms | 39 ms |
+| Riders list the routes of a port once in a step | Sifting for 160 to 350 ms on `isp`, `anycast` and `gpu-rails`, 77 to 83% of it for riders | None of those steps is among the slowest. Others' work on the core landed in between |
+| The index of prefixes grows in 64 parts | One step of 53 ms on `anycast` | Not measured again |
+| The searches of the classes that a sweep leaves can pause | `acl-tiers`' longest slice: 248 ms | 51 ms. A step of 155 ms ends in 13 |
+| A scan of filters fetches its entries in batches | `acl-tiers` in order: 3.2 to 3.7 cores | 2.5 |
+| *Lost:* only 100 units of sifting in order, for 2,000 | `acl-tiers`: 3.7 cores in order, 1.9 off the line | 3.3 and 5.3. What a snapshot learns about gates is lost with it |
+
+### How far a step splits
+
+Searches pause by counted work. A long sweep is cut beforehand into at most 16 spans of addresses.
+
+| step | CPU, ms | on 16 cores |
+|---|---|---|
+| `isp`, ports come up | 1,257; later 108 | 182; 17 |
+| `anycast`, a default route, cut off at 3 s | 3,029 | 234. In a later run, one cube of it took 2 s |
+| `acl-tiers`, a default route | 3,530 | 314 |
+| `dragonfly`, a host route | 240 to 630 | The same: it is a few cubes, one after another |
+
+So a core-second ends in 80 to 180 ms if it has many cubes, and no sooner if it has one. Sifting isn't split: what is left of it is up to 190 ms for a dead switch's marks,
+which all come of one touch.
+
+### Memory
+
+With each snapshot kept for 20,000 steps, `larkspur` grew by 390 MiB, and by about 60 without. The trial's 6 KB for an operation put that at 196, so the estimate's constants were raised by three quarters.
+`backhaul` grew by 124 MiB over 1.2 million steps and 844,000 snapshots, of which the tool's own records are 60 to 100.
+
+### Upkeep has no bound of its own
+
+The plan was to mark what is stale, and mend it later. But the sweep reads a class's ends and the sifter its rewrites, so until the mend every step on those headers would be
+searched with no proof. For a default route that is seconds, to spare tens of milliseconds. It wasn't built. The longest causes were made cheap instead, and these are left, for a whole network on one thread:
+
+| in order | ms |
+|---|---|
+| `backhaul`: a default route lowers many switches, and each one's longer routes are checked | 100 to 270 |
+| `dragonfly`, `acl-tiers`, `isp`: a step of 2,000 to 12,000 operations | 40 to 100 |
+| A switch loses or regains all its ports | 25 to 100 |
+| `cdn`: a layer is proved afresh, and the filters beside it are checked | 30 to 50 |
+
+### Wrong guesses
+
+- **That few steps would be deferred.** It is 1 to 4% on most shapes, but 15% on `larkspur` and `cdn`, and up to 70% on `backhaul`, whose searches take 30 µs. So the first write after a snapshot is the common case.
+- **That a cost which only had to exceed the limit in order could be any size.** It was a million units, so a hundred of them spent the whole budget for sifting, and made every header a suspect.
+
+### Exactness
+
+`compare` has set-ups that are "off the line". Slices of one unit run in random order across shards that share witnesses. After each step either the engine or its snapshot goes on, and the other is spoiled.
+Of six planted bugs it caught four within 1,000 networks: a lost span, a lost rest of a search, caches kept from another step, and an answer given in order although a walk was left.
+It missed the layers around a span's start, and the search for an unexpected finding after another shard's expected one, in about 80,000 steps each. Those two now have tests of their own, which fail with the bugs.

@@ -15,8 +15,8 @@ use crate::store::{Dest, Plane};
 use crate::walk::Walker;
 
 /// These were measured on `larkspur`: see journal/snapshots.md.
-const BYTES_PER_SNAPSHOT: usize = 24 << 10;
-const BYTES_PER_OPERATION: usize = 6 << 10;
+const BYTES_PER_SNAPSHOT: usize = 40 << 10;
+const BYTES_PER_OPERATION: usize = 11 << 10;
 const BYTES_PER_RULE: usize = 48;
 
 /// An engine's side of the count.
