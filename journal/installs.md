@@ -24,8 +24,10 @@ is taken for a failure. That is too careful for filters, since a router installs
 
 ## The far end of a shut link (R50)
 
-A link that is reported down while its other end's unshut is pending gets only a suspicion. The hope was that this would replace `gate/src/shuts.rs`, which keeps the unshut from being gated
-before the far agent has seen the shut. It doesn't: with only the suspicion, the record still has a black hole for as long as the link is down, and audits list it. So both stay.
+The ruling was that a link which is reported down while its other end's unshut is pending gets only a suspicion. That was built, landed, and broke the promise check: a sender that never
+confirms made real alarms `unknown` for 30 s, nothing ever ended those suspicions, and a new leader confirmed some by late findings. The record also still had the black hole, for audits to list.
+It was taken out. Instead `gate/src/shuts.rs` stays, and keeps the unshut from being gated for as long as the shut is pending and the far agent hasn't seen it. Pending changes outlast
+a leader, and a sender can renew them, which closes the cases of a failover and of a slow install. A plan that wasn't gated counts as installed when it is recorded.
 
 ## Numbers
 

@@ -31,7 +31,7 @@ impl<T: Clone> Gate<T> {
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
         let (ahead, aside) = (self.line.ahead(), self.seqs_aside());
-        self.queue.end_delays(&self.pending, self.walks.room(view.now_us), view);
+        self.queue.end_delays(&self.pending, &self.installs, self.walks.room(view.now_us), view);
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let unnumbered = self.line.entries.iter().filter(|it| it.candidate.turn.is_some());
@@ -120,7 +120,7 @@ impl<T: Clone> Gate<T> {
 
     /// Saves judging one that couldn't be placed. A blind switch has its own wait, and its own answer.
     fn unless_delayed(&mut self, candidate: Candidate<T>, view: &View<T>) -> Option<Candidate<T>> {
-        match self.pending.delay_of(&candidate, view) {
+        match self.pending.delay_of(&candidate, &self.installs, view) {
             Some(delay) if !delay.is_of_a_blind_switch(&candidate, view) => {
                 self.delay(candidate, &delay, view);
                 None

@@ -15,14 +15,14 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use hopcheck_model::json::Malformed;
 use hopcheck_model::{
-    Action, Change, Judgement, Name, Network, Op, Outline, PortSet, Prefix, Reason, Seq, Step,
-    SwitchId, Verdict, VrfId, Written,
+    Action, Change, Judgement, Name, Network, Op, Outline, PortSet, Position, Prefix, Reason, Seq,
+    Step, SwitchId, Verdict, VrfId, Written,
 };
 use hopcheck_order::{Progress, Sequencer};
 
 use crate::agents::Agents;
 use crate::candidate::Candidate;
-use crate::installs::INSTALL_WITHIN_US;
+use crate::installs::{INSTALL_WITHIN_US, Installs};
 use crate::queue::Awaited;
 use crate::shuts::{End, LinkChange, Shuts};
 use crate::{Gate, View};
@@ -47,6 +47,8 @@ enum Key {
 pub struct Pending {
     routers: HashMap<SwitchId, Router>,
     shuts: Shuts,
+    /// The last position that an earlier leader gave out.
+    inherited: Position,
 }
 
 /// A switch that has had an agent.
@@ -183,7 +185,11 @@ impl Pending {
             let is_claim = agents.owners.latest_claim(switch, sequencer) == Some(seq);
             (switch, Router::unseen_through(seq, if is_claim { 0 } else { now_us }))
         };
-        Self { routers: agents.switches().map(inherit).collect(), shuts: Shuts::default() }
+        Self {
+            routers: agents.switches().map(inherit).collect(),
+            shuts: Shuts::default(),
+            inherited: sequencer.position(),
+        }
     }
 
     /// Whether [`Self::handle_placed`] needs this change.
@@ -281,7 +287,12 @@ impl Pending {
     }
 
     /// What keeps the candidate from being placed, as of the last step that has passed.
-    pub(crate) fn delay_of<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> Option<Delay> {
+    pub(crate) fn delay_of<T>(
+        &self,
+        candidate: &Candidate<T>,
+        installs: &Installs<T>,
+        view: &View<T>,
+    ) -> Option<Delay> {
         if self.routers.is_empty() {
             return None;
         }
@@ -298,8 +309,14 @@ impl Pending {
         };
         let opened = |LinkChange { near, far, .. }| {
             self.router(far.0, view).filter(|_| view.sequencer.reports_progress(far.0))?;
-            let since_us = self.shuts.unfollowed_since_us(&near)?;
-            let is_awaited = view.now_us < since_us + INSTALL_WITHIN_US;
+            let is_pending = |through| installs.may_shut(near.0, &near.1, through);
+            let is_awaited = match self.shuts.unfollowed_since_us(&near) {
+                Some(since_us) => {
+                    view.now_us < since_us + INSTALL_WITHIN_US || is_pending(view.last())
+                }
+                // A new leader can't tell which of the shuts that it inherits have been followed.
+                None => is_pending(self.inherited) && !self.shuts.is_down(&far),
+            };
             is_awaited.then_some(Delay { switch: far.0, cause: Cause::Reopens(far.1) })
         };
         let (changes, network) = (candidate.changes().iter(), candidate.network(view));
@@ -327,12 +344,19 @@ impl Pending {
     }
 
     /// Whether the candidate would still wait, if it were looked at now.
-    pub(crate) fn is_awaited<T>(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
+    pub(crate) fn is_awaited<T>(
+        &self,
+        candidate: &Candidate<T>,
+        installs: &Installs<T>,
+        view: &View<T>,
+    ) -> bool {
         // Each of a long run of a switch's changes gets its own second, but only while they pass.
         let routers = candidate.seqs().filter_map(|(switch, _)| self.routers.get(&switch));
         let since_us = routers.map(|it| it.last_gated_us).fold(candidate.asked.wall_us, u64::max);
         view.now_us < since_us + PATIENCE_US
-            && self.delay_of(candidate, view).is_some_and(|it| !matches!(it.cause, Cause::OldAgent))
+            && self
+                .delay_of(candidate, installs, view)
+                .is_some_and(|it| !matches!(it.cause, Cause::OldAgent))
     }
 
     /// `None` too if an administrator has said that the switch has no agent any more.
@@ -374,7 +398,7 @@ impl Delay {
 impl<T: Clone> Gate<T> {
     /// Has the candidate wait for an agent, or turns it down once it has waited for long enough.
     pub(crate) fn delay(&mut self, candidate: Candidate<T>, delay: &Delay, view: &View<T>) {
-        if self.pending.is_awaited(&candidate, view) {
+        if self.pending.is_awaited(&candidate, &self.installs, view) {
             return self.queue.wait_for(Awaited::Agent, candidate);
         }
         let judgement = Judgement { doubt: Some(Reason::Pending), ..Judgement::default() };

@@ -38,6 +38,10 @@ impl Shuts {
         }
     }
 
+    pub fn is_down(&self, end: &End) -> bool {
+        self.down.contains(end)
+    }
+
     pub fn unfollowed_since_us(&self, end: &End) -> Option<u64> {
         self.unfollowed.get(end).copied()
     }

@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 
 use hopcheck_gate::InstallOutput;
-use hopcheck_ledger::{Entry, Placed};
-use hopcheck_model::{Judgement, Reason};
+use hopcheck_ledger::Entry;
 
 use super::gating::{Reply, entry_of};
-use super::verdicts::note_answer;
 use super::{Leader, LinkId, Output, Tag};
 use crate::message::{InstallAnswer, InstallRequest, Ticket, ToGateway};
 
@@ -31,22 +29,6 @@ impl Leader {
             self.gating.untold.push(Reply::Installs(answers));
         }
         lookup.into_iter().for_each(|it| self.outbox.push(Output::ReadForGate(it)));
-    }
-
-    /// Gives back an alarm that is to be weighed. One that a pending unshut may explain is ruled on here.
-    pub(super) fn unless_of_a_shut(
-        &mut self,
-        placed: &Placed,
-        mut alarm: Judgement,
-    ) -> Option<Judgement> {
-        let Placed { position, step, .. } = placed;
-        if !self.gating.gate.installs.may_report_a_shut(*position, step, &self.network) {
-            return Some(alarm);
-        }
-        alarm.suspected.append(&mut alarm.violations);
-        alarm.doubt = Some(Reason::Pending);
-        note_answer(&mut self.window, *position, Some(alarm), &self.network, &mut self.outbox);
-        None
     }
 
     pub(super) fn answer_installs(&mut self, answers: Vec<(Tag, InstallAnswer)>) {

@@ -312,24 +312,24 @@ fn an_agent_confirms_what_its_router_installs_and_not_what_it_gives_up() {
     }
 }
 
-/// A new leader doesn't know that the far end has yet to follow the shut, and lets the unshut pass.
 #[test]
-fn a_link_that_goes_down_while_its_unshut_is_pending_is_only_suspected_of_a_black_hole() {
-    for (pause, result) in [(SECOND, Outcome::Unknown), (31 * SECOND, Outcome::Unsafe)] {
+fn a_link_stays_shut_for_as_long_as_its_shut_is_pending_and_unseen_under_any_leader() {
+    for fails_over in [false, true] {
         let mut lab = Lab::new();
         assert!(shut_whatever_it_breaks(&mut lab, "s2", "left"));
-        lab.world.replace_leader();
-        lab.ticks(5 * SECOND);
-        assert!(lab.gates("s2", &port("left", true)));
-        lab.world.replace_leader();
-        lab.ticks(pause);
+        if fails_over {
+            lab.world.replace_leader();
+        }
+        for _ in 0..3 {
+            lab.world.wait("s2", 1);
+            lab.ticks(20 * SECOND);
+            assert!(!lab.gates("s2", &port("left", true)));
+        }
         let report = lab.report(lab.world.change("s1", r#""seq": 2,"#, &[&port("right", false)]));
         lab.confirm(2);
         lab.wait_for(report);
-        let verdict = lab.world.verdict(report);
-        assert_eq!((verdict.result, verdict.suspected.is_empty()), (result, pause > SECOND));
-        lab.ticks(3 * SECOND);
-        assert_eq!(lab.world.ledger.head().notices, 0, "no late finding raises it after all");
+        assert_eq!(lab.world.verdict(report).result, Outcome::Safe);
+        assert!(lab.gates("s2", &port("left", true)));
     }
 }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_messages::{InstallAnswer, InstallRequest, InstallStage};
-use hopcheck_model::{Footprint, Network, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Footprint, Name, Network, Position, Seq, Step, SwitchId};
 use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
@@ -27,7 +27,6 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
-use crate::shuts::LinkChange;
 use crate::{Blob, Blobs, Lookup, Memory};
 
 /// How often a checkpoint is taken while a sender waits for one, and otherwise.
@@ -87,13 +86,9 @@ impl<T> Installs<T> {
         self.backlog.is_some() || self.table.has_any_of(switch)
     }
 
-    /// Whether the step reports a link down whose other end is yet to be opened. That may only be the
-    /// shut before it taking effect, in a network that has yet to send traffic that way again.
-    pub fn may_report_a_shut(&self, position: Position, step: &Step, network: &Network) -> bool {
-        let mut links = step.changes.iter().flat_map(|it| LinkChange::all_of(it, network));
-        links.any(|LinkChange { far: (switch, port), up, .. }| {
-            !up && (self.backlog.is_some() || self.table.opens(switch, &port, position))
-        })
+    /// Whether a change up to this position that shuts the port may be pending.
+    pub(crate) fn may_shut(&self, switch: SwitchId, port: &Name, through: Position) -> bool {
+        self.backlog.is_some() || self.table.shuts(switch, port, through.next())
     }
 
     /// Call this for every step that gets a position, once it is known whether it is entangled.

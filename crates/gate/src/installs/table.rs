@@ -28,7 +28,7 @@ pub struct InstallTable {
     now_us: u64,
     pub(super) changes: OverlapMap<PendingInstall>,
     ids: BTreeMap<(SwitchId, Seq), ChangeId>,
-    /// By the hash of each rule that they write, and of each port that they open.
+    /// By the hash of each rule that they write, and of each port that they shut.
     writers: BTreeSet<(u64, ChangeId)>,
     ops: usize,
     /// One for each change, which is no later than its own, and those of changes that have ended.
@@ -87,9 +87,9 @@ impl InstallTable {
         self.of_switch(switch, Seq(u64::MAX)).next().is_some()
     }
 
-    /// Whether a change before this position that opens the port is pending.
-    pub(super) fn opens(&self, switch: SwitchId, port: &Name, before: Position) -> bool {
-        let rule = opening(switch, port);
+    /// Whether a change before this position that shuts the port is pending.
+    pub(super) fn shuts(&self, switch: SwitchId, port: &Name, before: Position) -> bool {
+        let rule = shutting(switch, port);
         self.writers
             .range((rule, ChangeId::MIN)..(rule, ChangeId::first_at(before)))
             .next()
@@ -212,14 +212,14 @@ impl InstallTable {
         if self.ops + change.ops.len().max(1) > MOST_OPS {
             return self.note_untracked();
         }
-        let opened = change.ops.iter().filter_map(|op| match op {
-            Op::SetPort { port, up: true } => Some(opening(change.switch, port)),
+        let shut = change.ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: false } => Some(shutting(change.switch, port)),
             _ => None,
         });
         let install = PendingInstall {
             switch: change.switch,
             seq: change.seq,
-            rules: rules_of(change).chain(opened).collect(),
+            rules: rules_of(change).chain(shut).collect(),
             deadline_us: self.now_us + INSTALL_WITHIN_US,
             setback: self.is_incomplete().then(|| Setback::Untracked.into()),
         };
@@ -321,8 +321,8 @@ fn rules_of(change: &Change) -> impl Iterator<Item = u64> {
     change.ops.iter().map(|op| FixedState::default().hash_one((change.switch, op.written())))
 }
 
-fn opening(switch: SwitchId, port: &Name) -> u64 {
-    FixedState::default().hash_one((switch, "up", port))
+fn shutting(switch: SwitchId, port: &Name) -> u64 {
+    FixedState::default().hash_one((switch, "down", port))
 }
 
 impl Setback {

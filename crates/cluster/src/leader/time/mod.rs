@@ -85,7 +85,6 @@ impl Leader {
             let slot = self.window.slot_mut(position);
             let stamp = placed.stamp.expect("only stamped steps are weighed");
             let judgement = *slot.judgement.take().expect("only unsafe steps are weighed");
-            let Some(judgement) = self.unless_of_a_shut(&placed, judgement) else { continue };
             self.reviewer.handle_judgement(
                 position,
                 &placed.step,
