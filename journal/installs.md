@@ -32,4 +32,4 @@ a leader, and a sender can renew them, which closes the cases of a failover and 
 ## Numbers
 
 In the dev profile on a busy machine, 700,000 changes that nobody confirms, with their expiry and checkpoints, took 4.2 s: 6 µs each. They logged under 8 bytes each.
-With one install in 12 failing and nearly all changes overlapping, 1,066 installs needed 691 further gatings, since each undo fails all those behind it.
+With one install in 12 failing and nearly all changes overlapping, 1,066 installs needed 691 further gatings, since each undo fails all those behind it. In 300 seeds, 38,349 installs made no fault, against 4,024 faults without the waits.

@@ -142,7 +142,15 @@ impl Wave {
                     .map(|_| due.elapsed())
             }));
         }
-        Ok(try_join_all(writes).await?.into_iter().collect::<Result<_, _>>()?)
+        let answers = try_join_all(writes).await?;
+        let failures = Vec::from_iter(answers.iter().filter_map(|it| it.as_ref().err()));
+        if let Some(first) = failures.first() {
+            let (count, reason) = (failures.len(), UpdateStatus::unpack(first, 1));
+            println!("{count} writes FAILED at {rate} a second: {first} {reason:?}");
+        }
+        let waits = Vec::from_iter(answers.into_iter().flatten());
+        anyhow::ensure!(!waits.is_empty(), "no write has succeeded");
+        Ok(waits)
     }
 
     fn next_write(&mut self) -> WriteRequest {

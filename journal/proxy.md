@@ -1,0 +1,45 @@
+# The P4Runtime proxy
+
+## The problem
+
+hopcheck spoke no controller's protocol, so each operator had to write translation, mirroring, numbering and rollback.
+
+## What was decided
+
+Only the chosen design was built. The others were weighed on paper.
+
+| question | chosen | the others |
+|---|---|---|
+| How is a batch ordered? | Each update is gated, and forwarded once it is clear. One that is turned down is tried again after the rest | `plan`, which finds orders that this misses, but costs a search for each batch |
+| When does a round go to the switch? | Each part as it becomes clear | Once all of it is. Two switches' rounds can interleave in the log, and would then wait for each other |
+| Can a switch have several writes under way? | No, so each is worked out on entries that the switch has | On top of pending ones, which would all have to be worked out again when one fails |
+| What mends a doubt? | Reading the switch, and a resync | Working out what a lost write did |
+| What if there is no verdict? | `enforce` rejects | `unknown = "forward"` lets repairs through an outage, but also a loop. So it is off |
+| Who ends a killed proxy's pending changes? | Its successor's resync | Time, as at first. Overlapping writes then stood for 30 s, and the tests took 78 s instead of 23 |
+
+## The tests
+
+`cli/proxy/random.rs` has four controllers write to switches that delay, reorder and fail updates and lose answers, while the proxy and the leader are killed. After each round the cut must
+do what the switches do, by a second reading of their entries. The from-scratch checker judges every state that they had. Observed, 22 to 43 of about 470 installs a seed made a fault, in the first two seeds.
+Enforced, none of about 400 did, in 25 seeds. The simulated switch drops a write whose caller has gone, so a write that lands after the next reading is not tested.
+
+## Speed: the target is not shown to be met
+
+The target is 25 ms added at p99, with 6,000 switches and 20,000 writes a second. `crates/proxy/examples/wave.rs` measures that. It had only four cores for the cluster, the proxy, the switches
+and the controller together, on a machine whose load was 50 to 560. One run each, with a release build of the cluster and the proxy:
+
+| writes a second | direct, median and p99 | observed | enforced |
+|---|---|---|---|
+| 2,000, at a load of 560 | 1.1, 5.6 ms | 11, 136 ms | 130, 480 ms |
+| 5,000, at a load of 56 | 1.3, 8.0 ms | 9.8, 98 ms | 71, 330 ms |
+| 20,000 | 8, 14 s | 15, 23 s | 16, 31 s |
+
+The last row says only that the cores were too few even with no proxy. At 5,000 the proxy took about 0.8 of a core and 550 MB, so about 160 µs a write, and the log nodes 1.6 cores.
+A short profile of those had the thread that tracks faults on top. Nothing has been tuned.
+
+A new proxy asks for each switch's last `seq` by itself, 32 at a time. In its first seconds, 204 and 1,408 of 6,000 enforced writes then missed their deadline in two runs, and none in another.
+That queue is the likely cause, and one cut for all switches would spare it. Dialling all the switches at once left many unread at first, probably since they shared one listener.
+
+## Not built
+
+Following OpenConfig's forwarding tables by gNMI. It needs the switches' own times and a held-back progress, or it would raise alarms for states that never were.
