@@ -33,6 +33,22 @@ The bursts are the load generator's alone. They spare its cores, their lateness 
 | The gateway tells clients to gather | It changes the API, and rounds get the same for every client |
 | Merging a read's messages before handling them; plain writes in place of vectored ones | A few percent each, by the profile |
 
+## At the usual rate
+
+Idle, at 6673cd5f, which has the new engine. The waves lasted 3 or 4 s. The host was busy in the first pair.
+
+| at 20,000 a second | gateways, µs a change | p99, ms | |
+|---|---|---|---|
+| Untimed | 96, 107, 107 | 85, 23, 19 | |
+| With rounds of at least 1 ms | 96, 88, 81 | 87, 24, 19 | Not kept: it saves half a core, but adds 0.7 ms to a p99 that misses its target |
+| Timed, with no broad changes | 269, 255, 257 | 75, 68, 65 | |
+| With progress datagrams counted towards the rounds | 240, 227, 218 | 68, 66, 65 | Kept |
+
+So the gateways alone take 2 of the 4 cores that the whole service is allowed. The first trial was one line: a least value for `length_us` in `rounds.rs`.
+
+Rounds of up to 15 ms were tried at 600,000 a second, and showed nothing, since the verifiers answered only about 50,000 a second. They also took 12 cores in the usual wave.
+I guess that the first audits after the load were still running, but didn't profile it.
+
 ## Frozen gateways
 
 After a freeze of all gateways, the first to wake drew the others' calls. Clients now give the others as long as the shared silence lasted, up to a second.

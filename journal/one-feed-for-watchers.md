@@ -11,6 +11,9 @@ Beside 300 watchers, with `larkspur` at scale 0.2 and 20,000 changes a second, o
 | A link each | 36, 20, 20 ms | 261, 103, 90 ms | 275, 297, 294 |
 | One feed | 8.1, 8.6, 9.0 | 43, 46, 47 | 163, 170, 174 |
 
+A page was still encoded for each gRPC watcher. Doing that once took the gateways from 319 allocations a change to 19, and to 142 and 144 µs, beside 107 with no watchers.
+Those two runs had the new engine (6673cd5f), with which the wave's p99 was 22 and 25 ms beside the watchers, and 19 without.
+
 On four busy cores at 2,000 a second, in one run each, the leader went from 888 to 323 µs a change, and from 8,453 bytes sent to 519.
 
 | instead of | why not |
