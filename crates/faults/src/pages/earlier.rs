@@ -12,6 +12,7 @@ use hopcheck_oracle::Oracle;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::losses::add_witnessed;
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample};
 use super::verdicts::Reading;
@@ -153,15 +154,8 @@ impl Loss {
         let undo = undo.iter().filter_map(|it| parse_proposal(network, it.as_bytes()).ok());
         let undo = Vec::from_iter(undo);
         let mut routes = delivered_after(&undo, ledger)?;
-        if let Some((header, addresses)) = shown.and_then(|it| Some((it.0.resolve(network)?, it.1)))
-        {
-            // One that is listed less its longer routes may lack any address but the witness's.
-            let whole = addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
-            routes.extend(whole.map(|dst| (header.vrf, dst)));
-            let host = Prefix::host(header.family, header.dst);
-            if !routes.iter().any(|&(vrf, dst)| vrf == header.vrf && dst.covers(host)) {
-                routes.insert((header.vrf, host));
-            }
+        if let Some((header, addresses)) = shown {
+            add_witnessed(&mut routes, header, addresses, network);
         }
         let excused = Vec::from_iter(undo.iter().flat_map(|it| &it.expect).chain(retired));
         let switch = undo.first().map(|it| network.switch_name(it.switch).clone());

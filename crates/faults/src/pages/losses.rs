@@ -3,9 +3,9 @@
 //! The restored log may never have seen those destinations delivered. Then no verdict reports their
 //! loss again, and no sweep would list it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Header, Moment, Name, Network, Position, Prefix};
+use hopcheck_model::{Header, Kind, Moment, Name, NamedHeader, Network, Position, Prefix, VrfId};
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
@@ -47,7 +47,14 @@ impl Loss {
     pub(super) fn of(sample: &Sample, debts: &Debts, network: &Network) -> Option<Self> {
         let (mut loss, mut bytes) =
             (Self { switch: sample.opened.switch.clone(), ..Self::default() }, 0);
-        for (vrf, prefix) in sample.steps.iter().flat_map(|it| debts.owed_by(it.position)) {
+        let owed = sample.steps.iter().flat_map(|it| debts.owed_by(it.position));
+        let (mut owed, witness) = (BTreeSet::from_iter(owed), &sample.fault.witness);
+        // A verdict can fire an alert long before a sweep has made a debt of its loss.
+        let is_unswept = sample.steps.iter().any(|it| it.position > debts.swept());
+        if is_unswept && sample.is_lost_everywhere() && witness.kind == Kind::BlackHole {
+            add_witnessed(&mut owed, &witness.header, &witness.addresses, network);
+        }
+        for (vrf, prefix) in owed {
             bytes += prefix.to_string().len() + r#""","#.len();
             loss.is_cut_short = bytes > MOST_BYTES;
             if loss.is_cut_short {
@@ -68,6 +75,23 @@ impl Loss {
             let new = Vec::from_iter(prefixes.iter().copied().filter(|&it| !is_owed(it)));
             new.into_iter().for_each(|dst| debts.owe(vrf, dst, since.clone()));
         }
+    }
+}
+
+/// Adds the destinations that a witness with this header and these `addresses` is sure to stand for.
+pub(super) fn add_witnessed(
+    all: &mut BTreeSet<(VrfId, Prefix)>,
+    header: &NamedHeader,
+    addresses: &[String],
+    network: &Network,
+) {
+    let Some(header) = header.resolve(network) else { return };
+    // One that is listed less its longer routes may lack any address but the witness's.
+    let whole = addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+    all.extend(whole.map(|dst| (header.vrf, dst)));
+    let host = Prefix::host(header.family, header.dst);
+    if !all.iter().any(|&(vrf, dst)| vrf == header.vrf && dst.covers(host)) {
+        all.insert((header.vrf, host));
     }
 }
 

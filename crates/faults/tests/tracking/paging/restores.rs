@@ -200,6 +200,27 @@ fn a_lost_alert_goes_on_although_the_restored_log_has_no_change_at_all() {
     assert_eq!(scene.settle(), 1);
 }
 
+#[test]
+fn so_does_one_that_fired_before_any_sweep_had_seen_its_loss() {
+    for restore in [Leader::restore_after, Leader::restore_by_an_alertmanager] {
+        let [mut lost, mut scene] = [(); 2].map(|()| Scene::new(Default::default()));
+        lost.settle();
+        lost.leader.is_overtaxed = true;
+        lost.lead("tor2", NEW, &["h"]);
+        for each in [&mut lost, &mut scene] {
+            each.world.submit("tor2", vec![route(NEW, "discard".into())]);
+        }
+        assert_eq!(lost.settle(), 1);
+        scene.now_ms = lost.now_ms;
+        restore(&mut scene.leader, lost.leader, scene.now_ms);
+        scene.settle();
+        assert_eq!(scene.settle(), 1, "it is still lost");
+        assert_eq!(scene.leader.paged("destinations"), [NEW].into());
+        deliver(&mut scene, NEW);
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
 /// tor2 gains so many prefixes and loses them in one change. After a restore all come back but
 /// one. Returns how many alerts fire then.
 fn mend_all_but(left: usize, count: usize) -> usize {
