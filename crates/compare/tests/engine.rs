@@ -51,19 +51,24 @@ fn long_roll_outs_get_the_same_verdicts_and_audits() {
 #[test]
 fn handovers_in_any_order_get_the_same_answers() {
     let handovers = Features { handovers: true, ..Features::default() };
-    compare_seeds(0..100, handovers).unwrap_or_else(|failure| panic!("{failure}"));
+    let tally = compare_seeds(0..100, handovers).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("verdicts: safe") > 1000 && tally.get("verdicts: unsafe") > 300, "{tally}");
 }
 
 #[test]
 fn fabrics_whose_transit_switches_make_no_u_turns_get_the_same_answers() {
     let features = Features { tiers: true, few_u_turns: true, ..Features::default() };
-    compare_seeds(0..100, features).unwrap_or_else(|failure| panic!("{failure}"));
+    let tally = compare_seeds(0..100, features).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("verdicts: safe") > 1000 && tally.get("verdicts: unsafe") > 300, "{tally}");
 }
 
 #[test]
 fn tenants_with_gateways_leaks_and_nat_get_the_same_answers() {
     let features = Features { tiers: true, tenants: true, ..Features::default() };
-    compare_seeds(0..24, features).unwrap_or_else(|failure| panic!("{failure}"));
+    let tally = compare_seeds(0..24, features).unwrap_or_else(|failure| panic!("{failure}"));
+    for kind in ["loop", "black_hole", "inconsistent"] {
+        assert!(tally.get(&format!("new after a rewrite: {kind}")) > 10, "{kind}\n{tally}");
+    }
 }
 
 #[test]

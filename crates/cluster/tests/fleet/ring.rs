@@ -134,17 +134,14 @@ impl Ring {
         world.run_until("all is answered", World::is_answered);
         world.run_until("all is stored", |it| it.ledger.head().stored == it.ledger.head().position);
         let checked = self.judged.last_key_value().map_or(Position(0), |(position, _)| *position);
+        let gist = |it: &Verdict| (it.result, it.kinds(), it.expected);
         for stored in world.ledger.verdicts(checked) {
             let (placed, judgement) = stored.unwrap();
             let Step { changes, .. } = &*placed.step;
             let name = self.network.switch_name(changes[0].switch).clone();
             let verdict = |it| Verdict::judged(name.clone(), changes[0].seq, placed.position, it);
             let (right, stored) = (verdict(self.whole.judge(&placed.step)), verdict(judgement));
-            assert_eq!(
-                (stored.result, stored.kinds()),
-                (right.result, right.kinds()),
-                "{placed:?}"
-            );
+            assert_eq!(gist(&stored), gist(&right), "{placed:?}");
             self.judged.insert(placed.position, right);
         }
         for (change, answers) in &world.sent {
@@ -156,7 +153,7 @@ impl Ring {
             let right = &self.judged[&given.position.unwrap()];
             assert_eq!(right.switch.as_ref(), Some(self.network.switch_name(change.switch)));
             assert_eq!(right.seq, Some(change.seq));
-            assert_eq!((given.result, given.kinds()), (right.result, right.kinds()));
+            assert_eq!(gist(&given), gist(right));
             for hop in given.violations.iter().flat_map(|witness| witness.hops()).take(2) {
                 let cut = world.ledger.cut(given.position.unwrap()).unwrap();
                 let switch = self.network.switch_id(&hop.switch).unwrap();

@@ -2,7 +2,7 @@
 
 use hopcheck_cluster::message::Status;
 use hopcheck_engine::Settings;
-use hopcheck_model::{Change, Kind, Op, Position, Reason, Seq, SwitchId};
+use hopcheck_model::{Change, Expect, Kind, Match, Op, Position, Reason, Seq, SwitchId, VrfId};
 use rand::Rng;
 
 use crate::gate_queue::route;
@@ -170,13 +170,35 @@ fn the_feed_slows_once_snapshots_hold_all_that_they_may() {
 
 #[test]
 fn deaths_among_open_steps_change_no_verdict() {
-    let (mut died_at_work, mut spared) = (0, 0);
-    for seed in 0..16 {
+    die_among_open_steps(|_| Vec::new());
+}
+
+/// A shard that hears of an expected witness must still seek an unexpected one.
+#[test]
+fn nor_whether_it_is_expected_although_only_some_shards_findings_are() {
+    let expected = die_among_open_steps(|world| {
+        let quarters = (0..4).map(|it| format!("10.0.{}.0/20", 16 * it).parse().unwrap());
+        let all = quarters.flat_map(|dst| {
+            let matching = Match::route(VrfId(0), dst);
+            [Kind::Loop, Kind::BlackHole].map(|kind| Expect { kind, matching, intent: None })
+        });
+        all.filter(|_| world.rng.random_bool(0.8)).collect()
+    });
+    assert!(expected > 1000, "{expected}");
+}
+
+/// Returns how many verdicts were `expected`.
+fn die_among_open_steps(draw_expect: fn(&mut World) -> Vec<Expect>) -> usize {
+    let (mut died_at_work, mut spared, mut expected) = (0, 0, 0);
+    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(16, |it| it.parse().unwrap()) {
         let snapshot_bytes = [1 << 20, 1 << 30][seed as usize % 2];
         let (mut world, mut ring) =
             start(seed, 3, 3, Settings { snapshot_bytes, ..Settings::tiny() });
         for tick in 0..600 {
-            (0..world.rng.random_range(0..4)).for_each(|_| world.submit(ring.change_among(64)));
+            for _ in 0..world.rng.random_range(0..4) {
+                let expect = draw_expect(&mut world);
+                world.submit(Change { expect, ..ring.change_among(64) });
+            }
             for verifier in world.verifiers.values_mut().filter(|_| tick % 10 == 0) {
                 verifier.slices_a_tick = [0, 20, 2000][world.rng.random_range(0..3)];
                 spared += verifier.found.drain(..).filter(|it| it.was_near_a_limit).count();
@@ -191,6 +213,9 @@ fn deaths_among_open_steps_change_no_verdict() {
         world.start_verifier("a", "a");
         println!("seed {seed}");
         ring.check(&mut world);
+        let verdicts = world.ledger.verdicts(Position(0)).map(Result::unwrap);
+        expected += verdicts.filter(|(_, judgement)| judgement.is_expected()).count();
     }
     assert!(died_at_work >= 50 && spared >= 50, "{died_at_work} {spared}");
+    expected
 }
