@@ -32,9 +32,24 @@ The changes were measured singly only on an overloaded machine, in two runs each
 | Agents' claims are in an array, and not two trees | 3,730 to 3,420 |
 | The scan for unsure switches reads short arrays, and a pass doesn't read through all late reports | Not measured singly. The rig has no alarms and no gate, which make most of those scans |
 
+## On a cluster
+
+`larkspur` on 32 idle cores, three runs each, before the new engine and the gateways' rounds. "After" has the first four changes, and reading ahead.
+
+| | before | after |
+|---|---|---|
+| Timed, 120,000 a second at scale 0.25: answered a second | 66,000 to 71,000 | 76,500 |
+| Its p50 | 6.0 to 6.6 s | 1.3 to 3.0 s |
+| Untimed, 600,000 a second at scale 0.1: answered a second | 345,000 to 363,000 | 343,000 to 354,000 |
+
+So no target is met. The threads that play the switches were saturated throughout, and after the changes so were two shards' threads. The leader's thread was still 89 to 96% busy when timed,
+which is far more than the rig accounts for, and I didn't find why. `bench` counted one wrong answer in one timed run before and in all three after. Its text wasn't kept.
+In a local overloaded run before the changes, all nine such were overdue late findings.
+
 ## What failed
 
 - **Buckets alone.** I expected the trees and the heap to be the cost. The misses only moved to the boxed change.
 - **Reading ahead** (`experiments/read-ahead`). Loops that only touch each switch's state, before a run of changes, should overlap the misses.
   On the idle machine that gained 5% timed and 8% untimed, for 130 lines in a dozen files that must mirror the real path. It is left out.
+- Resting 2 or 4 ms between batches at 20,000 a second, and not waking the main thread at each commit. The machine was too loaded to show any difference, so neither is in.
 - The rig first ran until the wave's 10 s silence was over, and so counted several times too many progress reports. The second table is from then.

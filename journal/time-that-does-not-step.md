@@ -9,7 +9,7 @@ In the other two, a lag was believed with no proof: for 30 s after a restart, an
 
 | case | test in `crates/truth/tests/time/clocks.rs` | before | now |
 |---|---|---|---|
-| Set back in a backlog, a leader's death after a jump, and a jump in a `replay` | `sources_that_measure_lose_nothing_when_the_nodes_clocks_are_set` | Fails | The very lines of right clocks |
+| Set back in a backlog, a leader's death after a jump, and a jump in a `replay` | `sources_that_measure_lose_nothing_when_the_nodes_clocks_are_set` | 258 of 400 differ, with the step put back | The very lines of right clocks |
 | Fast, while a few sources don't measure | `fast_nodes_mislead_nobody_whichever_sources_measure` | 64 of 400 wrong | None wrong, and 28% need no `unchecked` |
 | Fast after a restart | `nor_do_nodes_that_come_back_fast_from_a_restart` | 17 of 100 wrong | None wrong |
 
