@@ -79,6 +79,8 @@ Reading `apart.rs` in both crates, `sites.rs`, `leaks.rs`, twin links, `only_nar
 
 ## Open
 
+The audit with DSCP marks has since been mended. [Later finds](exactness.md) have a page of their own.
+
 `--waves 0 --changes 150 --from 213 --seeds 1` ends with 470 marks where a fresh proof has 82. The extra ones say that the exits of anycast
 classes differ. They cost only time, and their cause isn't known. In 23 other waves the kept proofs had 2% more marks and 1% more ghosts in all.
 

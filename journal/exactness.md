@@ -1,0 +1,77 @@
+# Making the new engine exact
+
+The four trials, stacked, had four known wrong answers. They had come after 8 million clean steps of the random comparison, so more steps
+of the same wouldn't do. [The first checks](checking-the-proof.md) came before this.
+
+## The wrong answers
+
+Each has a case in `crates/compare/tests/cases`. No shortcut was taken out: each had an argument, which its module now gives.
+
+| case | what was wrong | the invariant | found by |
+|---|---|---|---|
+| `added-edge-port`, and `-with-a-permit` | A false `safe`. The search left out an edge port whose findings are its switch's | Only *new* findings count, and all of an added entry's are new | Known |
+| `exit-with-unlike-links` | A false `safe`. Sure gates cleared a mark on one link of an exit | A chart sees only ACLs that are in colours | Known |
+| `null-route-owes-a-tail` | A missed inconsistency. Only exits' tails were compared, but any path may pay one | Each exit owes every tail of its class, or is marked | Known |
+| `dead-end-` and `loop-owes-a-tail` | The same | | Editing that case by hand |
+| `no-u-turn-in-a-removed-vrf` | A false alarm. A switch that the step didn't name was taken to be alike on both sides | A VRF that goes changes every switch | Variations, after 0.9 million steps |
+| `flow-and-acl-mark-alike` | A false `safe`. Two marks that differed only in their owner were thinned to one | The floor goes by the owners | `--rollouts --only-rewrites` |
+| `sixty-four-spines` | A false `safe` with the default settings. A path through each of 64 gates filled the word that meant "passes no gate" | One bit is no gate's | Reading |
+| `detour-goes-beside-a-floor` | A false `safe`. A step that removed a detour counted as steady | Steady means that paths led downhill before it too | Reading |
+| None | Sure gates' ways were rebuilt, and the other charts weren't told | Every chart hears of each new way | Reading. Never reproduced |
+| `model-of-two-zones` | A lost mark. Comparing for one zone cleared a member's marks for another, whose model it then became | Heirs are chosen before any member is compared | The recheck |
+| `denying-route-beside-sampled-exits` | A lost mark. Sampled exits kept the class's marks if those had the same headers | They must be at the changed exit | The recheck |
+| Seed 1060 of `--low-limits`, in `tests/engine.rs` | A false `safe`, in that day's speed work. The second search dropped a black hole whose suspect had been left out | A witness outlives the search that found it | Reading, and then a new set-up |
+
+Reading found four of the eight new causes. A small network can't have the one with 64 gates.
+
+## Wrong guesses
+
+- **That patch 2 brought the added edge port's bug.** The line at fault is older. We take it that a guessed header had hidden it.
+- **That the mark belongs on the path that denies.** The first fix of tails marked the null route, the dead end or the loop. But the tail denies
+  before that site is reached, so the search still cleared the header. It passed the known case, and failed two variants of it.
+- **That coverage would lead to bugs.** See below.
+- **That the sampled exits were sound.** They had been read, and passed, an hour before the recheck showed otherwise.
+
+## Ways to find more
+
+| way | steps | new causes |
+|---|---|---|
+| **The recheck** (`proof/src/recheck.rs`): every fourth step, each state of each class must have a mark for each flaw | | 2, in its first 4 million steps. It also raised five sorts of false alarm, where a fresh check is warier than it needs to be |
+| **Variations** of the kept cases (`--around`), up to 6,000 steps a second on a core, where `--rollouts` has 2,000 to 3,000 | | 1 by itself, and one of the recheck's. Once a case is kept, they find its bug again within 10,000 steps |
+| A random mix of tiny and usual thresholds | | None that another set-up didn't show too |
+| Seven more themes for `--rollouts`, one for each shortcut of `shapes` | | None by themselves. Of the first 27 planted bugs, in 30,000 steps each, they catch 8 where the old themes caught 5 |
+| `--dense`, ported from a script | | None |
+| Variations guided by the compiler's counts of branches (`experiments/planted-bugs/guided.rs`) | 4.6 million | None. It ran before the recheck existed. Its 830 small cases were good seeds for the hunt below |
+| A build in which the constants that only large networks pass are 2 or so (`plant.py small`) | 0.6 million | None |
+
+The checker takes a third of the time, so a faster one would gain little. It took over 12 GB on one seed, so it now has a limit there.
+
+A wrong claim of the proof makes a wrong verdict only if some entry forks in just the right way, and no other finding of that kind hides it.
+That is why checking the claim itself gained most. The suspects' bounds and the sweep's floor have no such check yet, and it is what I would add next.
+
+## Planted bugs
+
+`experiments/planted-bugs/guards.txt` has 119 guards, nearly all of `shapes` and `tail`. One build holds them all, and a variable turns one off.
+
+| way | caught |
+|---|---|
+| The 40 or so cases that had once failed, as they stand | 29 of 118 |
+| Variations of those, for 30,000 steps each | 49 of 118. The median took 2,400 steps |
+| `hunt.rs`: variations of whichever cases the bug alters the work on, for 10 to 15 s, up to three times | 35 more than the kept cases |
+| Cases written by hand from the guard's argument | 26 more |
+| **The kept cases now** | 92 of 118 |
+
+So the generators by themselves still miss over half of these bugs in 30,000 steps. What closes the gap is a kept case for each guard, which the
+variations then start from. No kept case catches these:
+
+`respelled-across-shelves`, `respelled-in-an-edit`, `sure-u-turns`, `rollout-edited-exit`, `rollout-opaque`, `plain-rewritten`, `plain-lost-leak`,
+`bypassed-rewrite`, `bypassed-changed`, `follower-steers`, `follower-marked`, `follower-begins`, `follower-ends`, `exit-one-zone`,
+`tail-of-outer-exits`, `detour-relabelled`, `porch-u-turns`, `respelled-layers`, `floor-leaks`, `floor-steered-state`, `floor-bound-steers`,
+`floor-coloured`, `floor-touched-site`, `listing-hides`, `passes-over-edit`, `sweep-trusts-floor`.
+
+Some look redundant, such as `listing-hides` and `bypassed-changed`. They stay, since that hasn't been shown.
+
+## The soak
+
+`scripts/soak.sh` runs every generator in turn. About 19 million steps were run in all, on a dozen commits. Only those after the last fix count for the final
+engine: 2 million, on f04cf0e4, with no difference. The aim was 50 million.
