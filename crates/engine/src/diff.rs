@@ -20,6 +20,9 @@ const MOST_WORK: usize = 30_000_000;
 /// What cutting the lists on its paths down to one class is taken to cost.
 const FIXED_WORK: usize = 5000;
 
+/// An area's sweep gets this share of what is left of the step's budget.
+const SWEEP_SHARE: u64 = 16;
+
 /// What [`Engine::diff`] has found, in one scope or in several.
 #[derive(Default)]
 pub struct Diff {
@@ -86,7 +89,7 @@ impl Diff {
     /// `class` is all or a part of `whole`, by which a shift is named.
     fn compare(&mut self, walker: &mut Walker, class: &Class, whole: &Class) {
         let network = class.plane.network();
-        let switches = switches_that_may_shift(walker, class);
+        let switches = switches_that_may_shift(walker, class, &mut self.work);
         let Comparison { sides, entries, .. } = Comparison::new(walker, class, &switches);
         self.work +=
             FIXED_WORK + switches.len() + sides.before.graph.len() + sides.after.graph.len();
@@ -184,7 +187,7 @@ fn swept_classes<'a>(
     let sweeping = plane.settings.sweeping.filter(|_| is_plain)?;
     let (proof, cube) = (plane.proof.as_ref()?, headers.and(&area.dest.into())?);
     let (ground, leaks) = ((&plane.tables, plane.scope(), proof as _), proof.leaks(&cube));
-    let (layers, _) = plane.budget.lend(plane.settings.step_work, |budget| {
+    let (layers, _) = plane.budget.lend(plane.budget.left() / SWEEP_SHARE, |budget| {
         walker.core.shifting_classes(ground, (cube, &leaks), sweeping, budget)
     });
     let mut dests = Vec::from_iter(
@@ -217,7 +220,7 @@ fn is_plain(plane: &Plane) -> bool {
 }
 
 /// Only an entry whose packets can come to a changed switch fares otherwise than it did.
-fn switches_that_may_shift(walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
+fn switches_that_may_shift(walker: &mut Walker, class: &Class, work: &mut usize) -> Vec<SwitchId> {
     let plane = class.plane;
     if !is_plain(plane) {
         return (0..plane.network().switch_slots() as u32).map(SwitchId).collect();
@@ -238,6 +241,7 @@ fn switches_that_may_shift(walker: &mut Walker, class: &Class) -> Vec<SwitchId> 
             switches.iter().map(|&it| Vertex::Routes(it)),
         )
     });
+    *work += sides.before.graph.len() + sides.after.graph.len();
     switches.retain(|&switch| {
         let (config, routes) = (plane.view(Side::After).config(switch), Vertex::Routes(switch));
         let delivered =
