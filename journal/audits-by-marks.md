@@ -38,3 +38,83 @@ neither the VRF nor `dst`, so a packet that is only moved now stays on its side 
 
 The count is of the classes within the inquiries that met the cause, less those for which its switches have longer routes. It takes one pass
 over those switches' routes, and doesn't ask whether each class comes there.
+
+## Complete lists of addresses
+
+Paging takes a fault's `addresses` for complete unless `prefixes` is set. The core stopped at a cause's first witness, and `compare` checked only causes.
+A new check holds lists and counts against the checker, for whole audits and for parts with excuses. It failed on 15 of the first 23 seeds.
+
+| option | ruling |
+|---|---|
+| List the exact set of destinations | Not built. One host's ACL would cut a /16 into 16 lines, and each new line is a sample for paging |
+| Stop early, and always set a count | Not built. A one-host fault would claim to have more |
+| Seek a cause until it has 33 prefixes, or has been shown absent elsewhere | **Chosen.** An item is a class, or a filter's prefix in one, and says that some header in it has the fault |
+
+Counts go on class by class for 2 million steps of an audit's work. After that they are estimated from where the cause's rule acts, and nothing holds that estimate to the truth.
+The walk now fills the same list as the core. The core also decides which losses a local prefix excuses, so no class is walked for that.
+
+## A bad day
+
+`time_questions`, an example of `compare`, audits a whole network on one thread, a second into its wave. These are single runs at a tenth of the full size, in processor time
+on a busy machine, where the same work varied by half. "Before" has the complete lists and nothing else. We didn't time the core before those.
+
+| change | row | before | after |
+|---|---|---|---|
+| Sweep a cube for the denies that can matter, once searching it has cost as much | `larkspur` 2, `bad-deploy` | 5.2 s | 1.2 s |
+| The same inside the search, for one argument's longer prefixes, with exits' symbols shared among lanes and one guess for each listed class | `larkspur` 1 | 28 s | 3.2 s |
+| | `larkspur` 2, `bad-acl` | Over 20 s | 4.3 s |
+| The same inside the fence | `acl-tiers` | Over 28 s | 10 s |
+| Pass over switches that no live link joins to an entry | `larkspur` 2, `plane` | Over 19 s | 0.7 s |
+| Hosts' marks share a sweep of their aggregate, and sweeps have their own budget | `larkspur` 2, `pod` | Too complex at 18 s | 10 s |
+| One search for all the uphill marks of a prefix, split by cycle where filters come in | The same | 10 s | 9 s |
+| Rounds, and a limit that hardly grows with the tables | `larkspur` 2, `bad-default` | 8 s for each of about 200 marks | Too complex at 23 s, with 299 causes listed |
+| `diff` sweeps with zones, then at all entries, then for each entry in which an ACL is unlike its zone | A dead aggregation switch | Over 36 s | 1.2 s |
+| That sweep leaves out denials | The same at 0.3 | 6.3 s | 3.7 s |
+
+An entry that delivers a header itself needs no claim (`Role::Departure`), and a local prefix is excused once for all the switches that lack it. Neither was timed by itself.
+
+### What failed
+
+- **A sweep of only the inquiry's whole cube** did nothing for `larkspur` 1. One deny of all the cube makes every ACL suspect, and it is an exception's narrower cube that clears them.
+- **Sweeps paid from the inquiry's budget.** In the first round each was broken off, thousands of times, and used up the audit's.
+- **One search for all uphill marks, unsplit,** cost `cdn`'s loops three times as much and made `pod` too complex. The filters of unrelated cycles multiplied.
+- **Taking in only the switches on the first cycle** gained nothing. The dead pod's cycles were in host routes, not in the aggregate.
+- **Remembering which inquiries were asked.** We guessed that `firewalled` repeated them. It has one for each rack and VRF.
+- **Arguing from the deliveries later** made `larkspur` and `acl-tiers` slower, and left `cdn` as it was.
+- **A diff's sweep without zones** didn't end in a minute. We take it that each ACL got a symbol of its own.
+
+### Planted bugs
+
+Of ten, the comparisons caught eight within seconds. They missed two in 10 to 20 s: a partial deny beside a whole one in `denials.rs`, and `Departure` for an entry that is itself the denier.
+
+### At full size
+
+The whole network on one thread, on seeds 811 and 812, which nothing was tuned to. The target is 10 s. A cluster shares this among its shards, which we didn't time.
+These runs came before the walk of what is left had a limit of its own.
+
+| row | load, s | audit, s | beyond excuses, s |
+|---|---|---|---|
+| `cdn`; `larkspur`, `bad-acl` | 20; 41 | **No end** within 110 s by the clock | |
+| `larkspur`, `pod` | No end within 150 s, with the incident's steps | | |
+| `firewalled`; `acl-tiers` | 36; 39 | **58; 48, both partly too complex** | |
+| `larkspur`, `plane` | 63 | 7.7 | 8.0 |
+| `larkspur`; with `rack` | 42; 50 | 3.4; 2.8 | 3.3; 2.3 |
+| `gpu-rails` | 50 | 2.8 | 1.9 |
+| A draw; `dragonfly`; `anycast` | 28; 50; 23 | 1.2; 1.1; 1.1 | 1.3; 0.8; 3.1 |
+| `campus`; `isp` | 28; 32 | 0.9; 0.8 | 0.8; 3.1 |
+| `mesh`; `backhaul`, which had no fault | 48; 9 | 0.1; 0.0 | 0.1; 0.0 |
+
+The diff of a dead aggregation switch takes 31 s, and is complete: no entry loses anything.
+
+### What bounds the misses
+
+| row | cost | lead |
+|---|---|---|
+| `bad-default`, `pod` | Each ACL entry on a large cycle may leave a smaller one, which is another cause, and each is searched with the whole network | Search those within the cycle's switches. Or make a loop's cause its largest cycle |
+| `cdn` | 15,000 peers' flows break the argument that no entry delivers, again for each rack | Share that argument among racks |
+| `overlay`, `leak` | Each rule that rewrites has its packets followed | Pass over the batches that the proof knows to be apart |
+| `firewalled` | One inquiry for each rack and VRF | One for all the VRFs in which a rack has no route |
+| A diff of a dead rack | Its entries lose every class, and each is walked | Group the sweep's lanes by the entries that differ |
+| A sweep for paging | It loads a copy of its shard, which takes ten times its audit | Audit a snapshot of the replica |
+
+Fault histories are still `unsure` above 250,000 rules. The tracker runs on the leader, which holds no large tables. Exact ones need each shard to audit what a step touched, on its snapshot, whenever the step changes a mark.

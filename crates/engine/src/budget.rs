@@ -94,7 +94,8 @@ impl Budget {
         Shares { count: &self.0, own: self.0.limit.load(Relaxed) / 2 / count.max(1) as u64 }
     }
 
-    fn renew(&self, limit: u64) {
+    /// Starts a new count. With 0 it has no limit.
+    pub fn renew(&self, limit: u64) {
         self.0.used.store(0, Relaxed);
         self.0.start.store(0, Relaxed);
         self.0.limit.store(limit, Relaxed);

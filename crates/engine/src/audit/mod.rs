@@ -23,6 +23,8 @@ pub use excuses::Excuses;
 const MOST_UNFINISHED: usize = 64;
 /// What the search leaves is walked up to this many classes, times the switches. That takes some seconds.
 const MOST_VISITS: usize = 100_000;
+/// That walk gets the work of so many steps in a small shard, however large this one is.
+const WALK_ALLOWANCES: u64 = 2;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
     let mut affordable = usize::MAX;
     if excuses.is_none() || plane.settings.shortcuts {
         areas = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
+        plane.budget.renew(plane.settings.step_work.saturating_mul(WALK_ALLOWANCES).max(1));
         affordable = MOST_VISITS / plane.network().switch_slots().max(1);
     }
     let mut auditor = Auditor::new(plane, walker, excuses, known);
