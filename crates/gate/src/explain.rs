@@ -41,7 +41,6 @@ impl<T: Clone> Gate<T> {
         }
         let mut steps = self.rounds.uncommitted(view);
         steps.push((entry.packed, Role::Judged(0)));
-        let pace = if is_slow || entry.is_wide { Pace::Slow } else { Pace::Quick };
         let switches = (0..view.network.switch_slots() as u32).map(SwitchId);
         let (mut trial, candidate) = (Trial { steps, ..Trial::default() }, &entry.candidate);
         if entry.judgement.unexpected {
@@ -50,7 +49,7 @@ impl<T: Clone> Gate<T> {
             trial.reveals = candidate.revealed(view).into_iter().map(|it| (it, 0, 0)).collect();
         }
         self.explanations.push(Explanation {
-            trial: self.out.ask(trial, pace),
+            trial: self.out.ask(trial, Pace::Quick),
             pauses_line: !is_slow && (entry.may_be_cleared || entry.candidate.turn.is_some()),
             candidate: entry.candidate,
             is_slow,
@@ -65,13 +64,7 @@ impl<T: Clone> Gate<T> {
         for explanation in std::mem::take(&mut self.explanations) {
             let Explanation { trial, is_slow, committed, .. } = explanation;
             let Some(answered) = self.out.answered.remove(&trial) else {
-                // One that is thorough has been tried again already, or can wait.
-                if !is_slow && !explanation.candidate.is_thorough && (view.is_held_up)(trial) {
-                    self.out.forget(trial);
-                    again.push(Candidate { is_thorough: true, ..explanation.candidate });
-                } else {
-                    self.explanations.push(explanation);
-                }
+                self.explanations.push(explanation);
                 continue;
             };
             let Explanation { candidate, position, seqs, .. } = explanation;

@@ -26,8 +26,6 @@ pub struct View<'a, T> {
     pub blind: &'a BlindSpots,
     /// The step at a position after `committed`.
     pub step_at: &'a dyn Fn(Position) -> Arc<Step>,
-    /// Whether a trial waits behind other work, so that it is quicker to ask anew.
-    pub is_held_up: &'a dyn Fn(TrialId) -> bool,
 }
 
 /// Who is told what became of a step.
@@ -50,10 +48,8 @@ pub struct TrialId(pub(crate) u64);
 pub enum Pace {
     /// Other gated changes wait for it. It is to be put on the committed cut of the view.
     Quick,
-    /// The same cut, but it must leave a replica of each shard to the quick ones.
-    Slow,
     /// Any later cut will do. The answer must have the cut's `seq`s.
-    DryRun { changes: usize },
+    DryRun,
 }
 
 /// To be carried out in order. A list of verdicts has one for each change, or one for all.

@@ -123,14 +123,6 @@ impl Trial {
         let blind = self.blind.iter().filter(|(_, known_us)| *known_us < asked_us);
         blind.map(|&(switch, _)| switch).filter(|it| !revealed.contains(it)).collect()
     }
-
-    /// How many steps are to be judged for all their headers.
-    pub fn work(&self) -> usize {
-        self.steps
-            .iter()
-            .filter(|(_, role)| matches!(role, Role::Judged(_) | Role::Screened(_)))
-            .count()
-    }
 }
 
 /// One shard's part of the outcome of a [`Trial`]. Steps are named as in their [`Role`].

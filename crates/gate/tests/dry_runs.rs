@@ -33,7 +33,6 @@ fn a_dry_run_is_asked_of_every_shard_if_its_cut_has_a_new_tunnel_to_its_prefix()
         waivers_of: &|_| Vec::new(),
         blind: &blind,
         step_at: &|_| unreachable!("all is committed"),
-        is_held_up: &|_| false,
     };
     let mut gate = Gate::new(&Blobs::default(), Position(0), 0, Default::default());
     // A new gate first reads the inventory.

@@ -13,7 +13,6 @@
 //! An idle step may move the losses of a header that no rule delivers. So no step is inert if one
 //! that isn't idle may make it wanted, wherever that one is.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use foldhash::HashMap;
@@ -29,7 +28,7 @@ const MOST_ON_CYCLES: usize = 128;
 const LOOKS_PER_QUESTION: usize = 16;
 
 /// For late steps, the prefixes outside which they are inert from their time to their position.
-pub(crate) type Stirred = BTreeMap<Position, Vec<Part>>;
+pub(crate) type Stirred = imbl::OrdMap<Position, Vec<Part>>;
 
 /// Some steps in time order, and where packets can go whichever of them are applied.
 pub(crate) struct Mix<'a> {

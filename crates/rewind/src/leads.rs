@@ -6,7 +6,7 @@
 //! A witness stands for all of its topic, so if a topic is lost on the way, all is judged again.
 //! So it is when the leader asks for a search, since another witness may rest on other switches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hopcheck_model::{Match, Network, Position, Prefix, Reason, Violation};
 use hopcheck_order::review::{Found, Review, Topic};
@@ -15,10 +15,10 @@ use crate::history::{History, Record};
 use crate::reach::Reach;
 use crate::rewrites::Rewritten;
 
-pub(crate) type Leads = BTreeMap<Position, Lead>;
+pub(crate) type Leads = imbl::OrdMap<Position, Lead>;
 
 /// What the last look at a step showed in this shard.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Lead {
     through: Position,
     /// Those that had been reported count too, as a new leader may not know of that.
@@ -58,12 +58,12 @@ impl History {
     /// The headers for which a suspected step is to be judged again, unless that is all of them.
     pub(crate) fn follow_lead(
         &self,
-        own: &Record,
+        (own, leads): (&Record, &Leads),
         review: &Review,
         rewritten: &Rewritten,
     ) -> Option<Reach> {
         (!review.searches(own.position) && !rewritten.rests_on(own)).then_some(())?;
-        let lead = self.leads.get(&own.position).filter(|it| it.through <= review.through)?;
+        let lead = leads.get(&own.position).filter(|it| it.through <= review.through)?;
         let until_us = own.stamp.at_us + review.look_ahead_us() + review.blur_us;
         let since = self.between(lead.through.next()..review.through.next());
         let earlier = since.filter(|it| it.stamp.at_us <= until_us && it.hull.is_some());

@@ -1,18 +1,19 @@
 //! A shard's part in judging only what really happened: it keeps what takes its recent steps back,
 //! and answers the leader's [`Review`]s by undoing some of them and doing them again.
 //!
-//! The engine is in the same state after a review as before it.
+//! A review alters neither the engine nor the steps, so it can run on any thread, on copies of both.
 //!
 //! | module | job |
 //! |---|---|
-//! | `history`, `reach`, `rewrites` | the recent steps, and the headers that each may alter |
+//! | `history`, `deque`, `reach`, `rewrites` | the recent steps, and the headers that each may alter |
 //! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
-//! | `rewind`, `piece`, `budget` | carry such plans out, a little at a time and within bounds |
+//! | `rewind`, `piece`, `budget` | carry such plans out,  within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
 //! | `verdict`, `doubts`, `blockers` | judge one step on the way, and tell firm witnesses from suspected ones |
 
 mod blockers;
 mod budget;
+mod deque;
 mod doubts;
 mod gather;
 mod history;
@@ -38,17 +39,17 @@ use hopcheck_order::review::{Found, Review, Task};
 use budget::Budget;
 pub use history::History;
 use replay::{Order, Replay};
-pub use rewind::{LARGE_PIECES, Rewind, SMALL_PIECES, Slice};
 use rewrites::Rewritten;
+
+/// Each piece of a rewind takes back every broad step, so smaller ones take longer in all.
+const PIECE_STEPS: usize = 8192;
 
 impl History {
     /// Answers for the steps that this shard has. Those that it has forgotten are left out.
-    pub fn review(&mut self, engine: &mut Engine, review: &Review) -> Vec<Found> {
+    pub fn review(&self, engine: &Engine, review: &Review) -> Vec<Found> {
         match &review.task {
             Task::Weigh(steps) => self.weigh(engine, review, steps),
-            Task::Rewind { .. } => Rewind::new(self, engine, review)
-                .and_then(|mut rewind| rewind.advance(self, engine, LARGE_PIECES, &mut || false))
-                .expect("it never pauses"),
+            Task::Rewind { .. } => self.rewind(engine, review, PIECE_STEPS),
             Task::Audit { touched, at, as_of_us } => {
                 self.audit(engine, review, touched, *at, *as_of_us)
             }
@@ -57,7 +58,7 @@ impl History {
 
     fn weigh(
         &self,
-        engine: &mut Engine,
+        engine: &Engine,
         review: &Review,
         steps: &[(Position, Option<Judgement>)],
     ) -> Vec<Found> {
@@ -66,7 +67,7 @@ impl History {
             let Some(record) = self.get(*position).filter(|it| !it.was_safe) else { continue };
             let (scope, known) = match first {
                 Some(first) => own_part(first, engine),
-                None => (rewritten.scope_of(record, engine), self.alarms.get(position).cloned()),
+                None => (rewritten.scope_of(record, engine), record.alarm.as_deref().cloned()),
             };
             if !scope.ranges().is_empty() {
                 let looks_back = verdict::looks_back(record.stamp, review);
@@ -99,7 +100,6 @@ impl History {
                 None => replay.pass(),
             }
         }
-        drop(replay);
         // The first witnesses are weighed in a hurry, and a search follows if any is doubtful.
         if !review.task.is_brief() {
             self.name_blockers(&mut found, review, engine);
@@ -109,7 +109,7 @@ impl History {
 
     fn audit(
         &self,
-        engine: &mut Engine,
+        engine: &Engine,
         review: &Review,
         touched: &[Position],
         at: Position,
@@ -146,7 +146,6 @@ impl History {
             engine,
         );
         let witnesses = verdict::standing(&mut replay, &scope, as_of_us, meant);
-        drop(replay);
         let found = witnesses.into_iter().filter_map(|witness| {
             let cause = cause_of(&witness)?;
             let unexpected = !verdict::expects(&cause.step, &witness, &network);

@@ -25,7 +25,6 @@ pub(crate) struct Job {
     pub rivalries: Vec<Rivalry>,
     /// The firm witnesses that it has so far.
     pub known: Vec<Violation>,
-    pub is_begun: bool,
     /// Some of its close steps were left out altogether.
     pub is_crowded: bool,
 }

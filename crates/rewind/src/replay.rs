@@ -1,7 +1,7 @@
 //! Takes back the recent steps that touch a scope, and does them again, perhaps in another order.
 //!
 //! Operations on other headers commute with these, and stay as they are. Each switch's own order is
-//! kept, so once every step has been done again the tables are as they were.
+//! kept. All of it happens on a snapshot, so there is no way back to the present to pay for.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub(crate) enum Order {
 }
 
 pub(crate) struct Replay<'a> {
-    engine: &'a mut Engine,
+    engine: Engine,
     pub review: &'a Review,
     pub order: Order,
     /// In the order in which they are done.
@@ -34,7 +34,6 @@ pub(crate) struct Replay<'a> {
     /// catches up only when it is needed.
     undone: Vec<Arc<Body>>,
     passed: Range<usize>,
-    detour: Option<Detour>,
 }
 
 impl<'a> Replay<'a> {
@@ -45,7 +44,7 @@ impl<'a> Replay<'a> {
         order: Order,
         review: &'a Review,
         is_named: impl Fn(Position) -> bool,
-        engine: &'a mut Engine,
+        present: &Engine,
     ) -> Self {
         let mut steps = gather(records, scope, rewritten);
         let mut places: Vec<usize> = (0..steps.len()).collect();
@@ -64,18 +63,16 @@ impl<'a> Replay<'a> {
             .enumerate()
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
-        let detour = Some(begin_detour(engine, &steps, scope));
+        let mut engine = present.snapshot();
+        let _for_good = begin_detour(&mut engine, &steps, scope);
         let undone = steps[kept..].iter().rev().map(|past| past.body.clone()).collect();
         let mut steps: Vec<_> = steps.into_iter().map(Some).collect();
         let steps = places.into_iter().filter_map(|place| steps[place].take()).collect();
-        Self { engine, review, order, steps, next: kept, undone, passed: kept..kept, detour }
+        Self { engine, review, order, steps, next: kept, undone, passed: kept..kept }
     }
 
-    /// The next step to do. `None` once the engine is back in the present.
-    pub fn upcoming(&mut self) -> Option<usize> {
-        if self.next == self.steps.len() {
-            self.flush();
-        }
+    /// The next step to do.
+    pub fn upcoming(&self) -> Option<usize> {
         (self.next < self.steps.len()).then_some(self.next)
     }
 
@@ -89,23 +86,13 @@ impl<'a> Replay<'a> {
     /// The engine, just before the upcoming step, and all the steps. Whoever moves it on moves `next` too.
     pub fn engine(&mut self) -> (&mut Engine, &[Past]) {
         self.flush();
-        (self.engine, &self.steps)
+        (&mut self.engine, &self.steps)
     }
 
     fn flush(&mut self) {
         let (undone, passed) = (std::mem::take(&mut self.undone), std::mem::take(&mut self.passed));
         let back = undone.iter().map(|body| &body.undo);
-        apply_net(self.engine, back.chain(self.steps[passed].iter().map(|past| &past.step)));
-    }
-}
-
-impl Drop for Replay<'_> {
-    /// Does the steps that are left, which brings the engine back to the present.
-    fn drop(&mut self) {
-        while self.upcoming().is_some() {
-            self.pass();
-        }
-        self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
+        apply_net(&mut self.engine, back.chain(self.steps[passed].iter().map(|past| &past.step)));
     }
 }
 

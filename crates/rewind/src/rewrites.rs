@@ -4,6 +4,8 @@
 //! bear on it, just as if there were no rewrites. A rewritten header may come to any address that some
 //! rewrite acts on or leads to. So each step that touches one of those is taken to touch all rewritten headers.
 
+use std::sync::Arc;
+
 use hopcheck_engine::Engine;
 use hopcheck_model::{KeyRange, Op, Position, Scope, Step, Target};
 
@@ -16,11 +18,11 @@ const MOST_PREFIXES: usize = 1 << 16;
 const MOST_RANGES: usize = 2048;
 
 /// What the rewrites that one step adds or removes act on, and lead to.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Rewriting {
     pub position: Position,
-    sources: Box<[Target]>,
-    targets: Box<[Target]>,
+    sources: Arc<[Target]>,
+    targets: Arc<[Target]>,
 }
 
 impl Rewriting {
@@ -47,7 +49,7 @@ pub(crate) struct Rewritten {
 impl Rewritten {
     pub fn new(history: &History, engine: &Engine) -> Self {
         let (sources, targets) = engine.rewritten();
-        let past = || history.rewriting.iter();
+        let past = || history.rewriting.iter_from(0);
         let sources = sources.chain(past().flat_map(|it| it.sources.iter().copied()));
         let targets = targets.chain(past().flat_map(|it| it.targets.iter().copied()));
         let sources = Vec::from_iter(sources.take(MOST_PREFIXES + 1));

@@ -42,7 +42,7 @@ fn peak_bytes(timing: Timing) -> u64 {
         trails: Vec::new(),
         task,
     };
-    allocation_counter::measure(|| assert_eq!(history.review(&mut engine, &review), [])).bytes_max
+    allocation_counter::measure(|| assert_eq!(history.review(&engine, &review), [])).bytes_max
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Shard {
                 fresh: SUSPECT..SUSPECT,
             },
         };
-        let found = Found::merge(self.history.review(&mut self.engine, &review));
+        let found = Found::merge(self.history.review(&self.engine, &review));
         found.into_iter().next().map(|it| it.judgement).unwrap_or_default()
     }
 

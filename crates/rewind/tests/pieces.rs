@@ -63,7 +63,7 @@ fn reports_a_loop(before: Vec<Op>, after: Vec<Op>) -> bool {
     let (through, (unsure, told, gaps, trails)) = (Position(3), Default::default());
     let review =
         Review { through, unsure, gaps, near_us: 2000, blur_us: 50_000, told, trails, task };
-    history.review(&mut engine, &review).iter().any(|it| !it.judgement.violations.is_empty())
+    history.review(&engine, &review).iter().any(|it| !it.judgement.violations.is_empty())
 }
 
 fn deletion() -> Vec<Op> {

@@ -49,7 +49,7 @@ fn is_blamed(timing: Timing) -> bool {
         trails: Vec::new(),
         task,
     };
-    let found = history.review(&mut engine, &review);
+    let found = history.review(&engine, &review);
     found.iter().any(|it| it.position == Position(2) && !it.judgement.violations.is_empty())
 }
 

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use hopcheck_engine::{Decision, Engine, Method};
-use hopcheck_model::{Judgement, Network, Position, Seq, Step, SwitchId};
+use hopcheck_engine::{Decision, Method};
+use hopcheck_model::{Network, Position, Seq, Step, SwitchId};
 
 use super::host::Clock;
 use crate::message::{Decided, SlowStep};
@@ -55,21 +55,6 @@ impl Decisions {
     pub fn new(clock: Clock) -> Self {
         let (none, slowest) = (Totals::default(), Default::default());
         Self { clock, taken: none, new: none, slowest, span_ends: Duration::ZERO }
-    }
-
-    /// Lets `judge` judge the step, and notes it unless it is left unjudged.
-    pub fn watch(
-        &mut self,
-        engine: &mut Engine,
-        (position, step): (Option<Position>, &Step),
-        judge: impl FnOnce(&mut Engine) -> Option<Judgement>,
-    ) -> Option<Judgement> {
-        let (began, before) = ((self.clock)(), engine.odometer());
-        let mut judgement = judge(engine)?;
-        judgement.was_near_a_limit = engine.came_near_a_limit(before);
-        let decision = engine.decision(before, &judgement);
-        self.count((position, first_change(step)), began, decision);
-        Some(judgement)
     }
 
     pub fn now(&self) -> Duration {

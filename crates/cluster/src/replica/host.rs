@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_pool::Pool;
+use hopcheck_pool::{Pool, Ticket};
 use parking_lot::Mutex;
 
 /// The time since any fixed moment.
@@ -12,10 +12,19 @@ pub type Clock = fn() -> Duration;
 #[derive(Clone)]
 pub struct Host {
     pub pool: Pool,
-    /// It only times steps, for operators.
+    /// It times steps, for operators and to tell which are slow. No verdict depends on it.
     pub clock: Clock,
     /// Called on any thread, once [`Replica::poll_pool`](super::Replica::poll_pool) has something to do.
     pub wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+/// Work in the pool, which is cancelled when this is dropped.
+pub struct Job(pub Ticket);
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
 }
 
 pub struct Mailbox<T> {

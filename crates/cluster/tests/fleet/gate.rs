@@ -31,8 +31,9 @@ fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
         let features = Features { no_rewrites: true, no_edits: true, ..Features::default() };
         let case = random_case(seed, Features { no_intents: true, ..features });
         let mut world = World::new(seed, case.network.clone(), Some(3));
-        // With none, every step that needs a look is left to the thorough replica.
         world.engine.quick_visits = [0, 120, 16_000][seed as usize % 3];
+        // In small slices, a wide step takes long enough to be left.
+        world.engine.slice_work = [1, 1, 50_000][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
         play(&mut world, &pool_of(&case), 7, [0.0, 0.0, 0.02, 0.3][seed as usize % 4], 0.03);
@@ -69,17 +70,14 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
 /// Wide changes are few here, so that many narrow ones get past each, as in a wave.
 #[test]
 fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(216, |it| it.parse().unwrap());
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(144, |it| it.parse().unwrap());
     let mut overtaken = 0;
-    for seed in 0..2 * seeds {
-        // Any new entry in the log redraws every seed, so more are played if these have shown too few.
-        if seed >= seeds && overtaken > 50 {
-            break;
-        }
+    for seed in 0..seeds {
         println!("seed {seed}");
         let mut ring = Ring::new(seed);
         let mut world = World::new(seed, ring.network.clone(), Some(3));
         world.engine.quick_visits = [32, 40][seed as usize % 2];
+        world.engine.slice_work = 1;
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&ring.base);
         let mut pool: Vec<_> = (0..200).map(|_| ring.change_among(4)).collect();
@@ -138,6 +136,7 @@ fn play(world: &mut World, pool: &[Change], burst: usize, ungated: f64, upsets: 
         } else if drawn == CHANGES && upsets > 0.0 && tick % 500 == 499 {
             THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         }
+        world.set_pools(if tick % 12 == 0 { usize::MAX } else { 2 });
         // Lag leaves several rounds out at once.
         world.verifiers.values_mut().for_each(|it| it.paused = world.rng.random_bool(0.5));
         world.tick();

@@ -17,6 +17,7 @@ mod near_limits;
 mod orders;
 mod past_retention;
 mod pending;
+mod questions;
 mod refusals;
 mod restarts;
 mod restores;

@@ -20,10 +20,6 @@ fn start(seed: u64, verifiers: usize, shards: usize, engine: Settings) -> (World
     (world, ring)
 }
 
-fn set_pools(world: &mut World, slices: usize) {
-    world.verifiers.values_mut().for_each(|it| it.slices_a_tick = slices);
-}
-
 /// s2 turns the packets for one of s3's prefixes back.
 fn looping(seq: u64) -> Change {
     route(2, seq, &format!("10.0.{}.0/24", 4 * seq - 1), "left")
@@ -40,12 +36,12 @@ fn judge(world: &World) -> String {
 #[test]
 fn later_steps_are_answered_while_one_is_open() {
     let (mut world, mut ring) = start(1, 2, 1, Settings::default());
-    set_pools(&mut world, 0);
+    world.set_pools(0);
     world.submit(looping(1));
     (1..=500).for_each(|seq| world.submit(route(1, seq, "10.0.8.0/24", "right")));
     world.run_until("the others are answered", |it| it.sent[1..].iter().all(|it| it.1.len() == 1));
     assert!(world.sent[0].1.is_empty());
-    set_pools(&mut world, usize::MAX);
+    world.set_pools(usize::MAX);
     ring.check(&mut world);
 }
 
@@ -53,7 +49,7 @@ fn later_steps_are_answered_while_one_is_open() {
 fn replicas_share_the_slow_steps_and_judge_each_once() {
     let (mut world, mut ring) =
         start(2, 2, 1, Settings { work_in_order: 0, ..Settings::default() });
-    set_pools(&mut world, 4);
+    world.set_pools(4);
     for _ in 0..100 {
         (0..5).for_each(|_| world.submit(ring.change()));
         world.tick();
@@ -74,11 +70,11 @@ fn a_standby_takes_over_within_100_ms_whatever_becomes_of_the_judge() {
     ];
     for (seed, upset) in (10..).zip(upsets) {
         let (mut world, mut ring) = start(seed, 2, 1, Settings::default());
-        set_pools(&mut world, 0);
+        world.set_pools(0);
         (1..=12).for_each(|seq| world.submit(looping(seq)));
         world.run_until("all are started", |it| started(it) >= 12);
         let judge = judge(&world);
-        set_pools(&mut world, usize::MAX);
+        world.set_pools(usize::MAX);
         world.verifiers.get_mut(&*judge).unwrap().paused = true;
         upset(&mut world, &judge);
         world.ticks((100_000 / TICK_US) as _);
@@ -90,12 +86,12 @@ fn a_standby_takes_over_within_100_ms_whatever_becomes_of_the_judge() {
 #[test]
 fn an_idle_standby_starts_an_overdue_step_and_its_answer_cancels_the_judge() {
     let (mut world, mut ring) = start(3, 2, 1, Settings::default());
-    set_pools(&mut world, 0);
+    world.set_pools(0);
     world.submit(looping(1));
     world.ticks(40);
     assert_eq!(started(&world), 1);
     let judge = judge(&world);
-    set_pools(&mut world, usize::MAX);
+    world.set_pools(usize::MAX);
     world.verifiers.get_mut(&*judge).unwrap().slices_a_tick = 0;
     world.log_is_stalled = true;
     world.run_until("it is cancelled", |it| it.verifiers[&*judge].pool.jobs() == 0);
@@ -121,7 +117,7 @@ fn a_kind_that_one_shard_has_shown_is_sought_in_no_other() {
     let down = Op::SetPort { port: "left".into(), up: false };
     world.submit(Change::new(SwitchId(2), Seq(1), vec![down]));
     world.ticks(20);
-    set_pools(&mut world, usize::MAX);
+    world.set_pools(usize::MAX);
     let verdict = world.verdict(0);
     assert_eq!(verdict.kinds(), [Kind::BlackHole]);
     let answers = Vec::from_iter(upper.iter().flat_map(|it| &world.verifiers[&**it].found));
@@ -159,12 +155,12 @@ fn a_verdict_that_is_stored_first_waits_for_no_earlier_one_and_outlasts_its_lead
 fn the_feed_slows_once_snapshots_hold_all_that_they_may() {
     let tight = Settings { work_in_order: 0, snapshot_bytes: 1 << 20, ..Settings::default() };
     let (mut world, mut ring) = start(6, 2, 1, tight);
-    set_pools(&mut world, 0);
+    world.set_pools(0);
     (0..2000).for_each(|_| world.submit(ring.change()));
     world.ticks(200);
     let status = world.leader.status();
     assert!(status.shards[0].replicas.iter().all(|it| it.lag > Some(1500)), "{status:#?}");
-    set_pools(&mut world, usize::MAX);
+    world.set_pools(usize::MAX);
     ring.check(&mut world);
 }
 
@@ -209,7 +205,7 @@ fn die_among_open_steps(draw_expect: fn(&mut World) -> Vec<Expect>) -> usize {
             }
             world.tick();
         }
-        set_pools(&mut world, usize::MAX);
+        world.set_pools(usize::MAX);
         world.start_verifier("a", "a");
         println!("seed {seed}");
         ring.check(&mut world);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hopcheck_cluster::ShardId;
-use hopcheck_cluster::message::{Packed, Question, Role, Trial};
+use hopcheck_cluster::message::Question;
 use hopcheck_model::{Change, Meta};
 
 use crate::ring::Ring;
@@ -56,25 +56,6 @@ fn an_outage_is_no_part_of_what_an_audit_took() {
     (0..1000).for_each(|_| world.tick());
     let took = world.leader.take_responses(audit).unwrap().took;
     assert!((500..2000).contains(&took.as_millis()), "{took:?}");
-}
-
-#[test]
-fn a_dry_run_is_not_being_answered_behind_one_whose_client_has_gone() {
-    let (mut world, mut ring) = start(31, &THREE[..2], Some(1));
-    world.run_until("both replicas are up", |it| it.leader.status().redundant);
-    world.verifiers.values_mut().for_each(|it| it.question_ticks = 2000);
-    let steps = vec![(Packed::new(&ring.change().into()), Role::Judged(0))];
-    let question = Question::Try(Trial { steps, ..Trial::default() });
-    let abandoned = world.leader.ask(question.clone());
-    world.run_until("a replica is at the first", |it| it.leader.is_answering(abandoned));
-    world.leader.forget_question(abandoned);
-    let next = world.leader.ask(question);
-    for _ in 0..1900 {
-        world.tick();
-        assert!(!world.leader.is_answering(next), "its replica is still at the first");
-    }
-    world.run_until("it is at the next", |it| it.leader.is_answering(next));
-    world.run_until("it has responded", |it| it.leader.has_responses(next));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A leader, a ledger and verifiers in one thread, with queues for links and a clock that is stepped.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -18,6 +19,11 @@ pub const TICK_US: u64 = 10_000;
 pub const REPLICAS: usize = 2;
 pub const HELD_CHANGES: usize = 50_000;
 pub const GATEWAY: LinkId = LinkId(0);
+
+thread_local! {
+    /// The time, for replicas.
+    static CLOCK: Cell<std::time::Duration> = Cell::default();
+}
 
 pub struct Verifier {
     pub paused: bool,
@@ -201,6 +207,11 @@ impl World {
         self.connect(&name.into());
     }
 
+    /// Has every pool run so many slices a tick.
+    pub fn set_pools(&mut self, slices: usize) {
+        self.verifiers.values_mut().for_each(|it| it.slices_a_tick = slices);
+    }
+
     pub fn kill_verifier(&mut self, name: &str) {
         if let Some(verifier) = self.verifiers.remove(name) {
             self.leader.handle_closed(verifier.link);
@@ -298,10 +309,14 @@ impl World {
 
     /// Sends one step at once, and not again after a failover.
     pub fn submit_step(&mut self, mode: GateMode, changes: Vec<Change>) {
+        self.submit_lines(mode, true, changes);
+    }
+
+    pub fn submit_lines(&mut self, mode: GateMode, atomic: bool, changes: Vec<Change>) {
         let attempt = self.sent.len() as Ticket;
         self.sent.extend(changes.iter().map(|change| (change.clone(), Vec::new())));
         let changes = (attempt..).map(|ticket| (ticket, ticket)).zip(changes).collect();
-        let gate = Gate { mode, atomic: true, attempt: self.attempt_of(attempt), changes };
+        let gate = Gate { mode, atomic, attempt: self.attempt_of(attempt), changes };
         self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
     }
 
@@ -340,6 +355,7 @@ impl World {
     /// Gives the leader what has come for it, which it has yet to act on.
     pub fn deliver(&mut self) {
         self.now_us += TICK_US;
+        CLOCK.set(CLOCK.get() + std::time::Duration::from_micros(TICK_US));
         self.leader.handle_time(self.now_us);
         while !self.waiting.is_empty() && self.leader.wants_changes() {
             let tickets = self.waiting.drain(..self.waiting.len().min(1000));
@@ -467,23 +483,17 @@ impl Verifier {
         }
         self.inbox =
             std::mem::take(&mut self.stopped).into_iter().chain(self.inbox.drain(..)).collect();
-        match self.slices_a_tick {
-            usize::MAX => self.pool.drain(),
-            slices => _ = (0..slices).all(|_| self.pool.run_slice()),
+        self.poll_pool();
+        for _ in 0..self.slices_a_tick {
+            if !self.pool.run_slice() {
+                break;
+            }
+            self.poll_pool();
         }
         let report = self.report(now_us);
         self.outbox.push_back(FromVerifier::Report(report));
         for (&shard, (assignment, replica)) in &mut self.replicas {
             let mut send = |message| self.outbox.push_back(FromVerifier::Replica(shard, message));
-            if let Some(replica) = replica {
-                replica.poll_pool(|message| {
-                    if let FromReplica::Judged(Judged { through, exceptions, .. }) = &message {
-                        self.judged.push(*through);
-                        self.found.extend(exceptions.iter().map(|it| it.1.clone()));
-                    }
-                    send(message);
-                });
-            }
             match replica {
                 Some(replica) if now_us.is_multiple_of(500_000) => {
                     let applied = self.applied_lately.remove(&shard).unwrap_or(0);
@@ -495,6 +505,19 @@ impl Verifier {
                 }
                 _ => {}
             }
+        }
+    }
+
+    fn poll_pool(&mut self) {
+        for (&shard, (_, replica)) in &mut self.replicas {
+            let Some(replica) = replica else { continue };
+            replica.poll_pool(|message| {
+                if let FromReplica::Judged(Judged { through, exceptions, .. }) = &message {
+                    self.judged.push(*through);
+                    self.found.extend(exceptions.iter().map(|it| it.1.clone()));
+                }
+                self.outbox.push_back(FromVerifier::Replica(shard, message));
+            });
         }
     }
 
@@ -533,7 +556,10 @@ impl Verifier {
                     self.stopped.push(ToVerifier::Replica(shard, ToReplica::Feed(feed)));
                 }
             }
-            ToReplica::Ask { id, at, question } => send(replica.handle_question(id, at, &question)),
+            ToReplica::Ask { id, at, question } => {
+                replica.handle_question(id, at, question).into_iter().for_each(send)
+            }
+            ToReplica::Forget(id) => replica.handle_forget(id),
             ToReplica::Behind(_) => {
                 let need = Need::Steps(*assignment, replica.through(), Default::default());
                 let take = |supply| {
@@ -576,6 +602,6 @@ fn build(
     reads::supply(ledger, Need::Tables(assignment), take).ok()?;
     let (mut engine, position) = started?;
     engine.finish_load();
-    let host = Host { pool: pool.clone(), clock: Default::default, wake: Arc::new(|| ()) };
+    let host = Host { pool: pool.clone(), clock: || CLOCK.get(), wake: Arc::new(|| ()) };
     Some(Replica::new(engine, position, host))
 }

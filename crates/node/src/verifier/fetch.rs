@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 const SILENCE: Duration = Duration::from_secs(2);
 const CUT_OFF: &str = "it is silent, while other log nodes are heard";
 const PAUSE: Duration = Duration::from_millis(20);
-/// A follower may be a moment short of the position that a copy is to stand at.
+/// A follower may be a moment short of the position that a sweep goes up to.
 const TRIES: usize = 3;
 
 #[derive(PartialEq, Eq)]
@@ -70,19 +70,6 @@ impl Fetcher {
     /// For one that was too far behind. A follower that lags would give it the same tables again.
     pub async fn rebuild(&self, assignment: Assignment) -> Option<Replica> {
         self.build_with(assignment, &Targets::default(), self.leader_first()).await
-    }
-
-    /// A replica that stands at a committed position. `None` if no log node can supply it.
-    pub async fn copy(&self, assignment: Assignment, at: Position) -> Option<Replica> {
-        let nodes = self.followers_first(assignment);
-        for node in nodes.iter().flat_map(|node| std::iter::repeat_n(node, TRIES)) {
-            let (need, none) = (Need::TablesAt(assignment, at), Targets::default());
-            match self.build_from(node, need, assignment, &none).await {
-                Ok(replica) => return Some(replica),
-                Err(error) => self.pause_after(node, error).await?,
-            }
-        }
-        None
     }
 
     /// Sweeps the shard with what the first log node that has it all supplies.
@@ -198,7 +185,7 @@ impl Fetcher {
         let mut sources = self.sources(first);
         let replica = loop {
             let node = sources.next()?;
-            match self.build_from(&node, Need::Tables(assignment), assignment, targets).await {
+            match self.build_from(&node, assignment, targets).await {
                 Ok(replica) => break replica,
                 Err(error) => self.pause_after(&node, error).await?,
             }
@@ -266,13 +253,10 @@ impl Fetcher {
     async fn build_from(
         &self,
         node: &Node,
-        need: Need,
         assignment: Assignment,
         targets: &Targets,
     ) -> anyhow::Result<Replica> {
-        // A copy is only audited, which takes no account of premises.
-        let will_judge = matches!(need, Need::Tables(_));
-        let mut link = self.ask(node, need).await?;
+        let mut link = self.ask(node, Need::Tables(assignment)).await?;
         let Supply::Start(position, Setup { network, intents, .. }) = self.next(&mut link).await?
         else {
             bail!("the tables are gone, or came without their network");
@@ -297,7 +281,7 @@ impl Fetcher {
                 .await?;
         }
         let switches = engine.unfollowed();
-        if will_judge && !switches.is_empty() {
+        if !switches.is_empty() {
             switches.iter().for_each(|&it| engine.follow(it));
             link = self.ask(node, Need::Routes(assignment, position, switches)).await?;
             let load =

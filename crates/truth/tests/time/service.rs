@@ -11,11 +11,11 @@ use hopcheck_model::{
     SwitchId,
 };
 use hopcheck_oracle::Oracle;
-use hopcheck_order::review::{Action, Found, Memory, Recall, Review, Reviewer, Task};
+use hopcheck_order::review::{Action, Memory, Recall, Review, Reviewer, Task};
 use hopcheck_order::{
     Event, HandedTime, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status,
 };
-use hopcheck_rewind::{History, Rewind};
+use hopcheck_rewind::History;
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
 
 /// The wall clock when a trace starts.
@@ -23,7 +23,6 @@ pub const START_US: u64 = 1_800_000_000_000_000;
 /// No trace here has a switch's time step back across more changes than this.
 const LOOK_AHEAD: usize = 4;
 const TICK_US: u64 = 1000;
-const SLICES_PER_TICK: usize = 4;
 const MARK_EVERY_US: u64 = 10_000;
 /// After a restart, late reports may wait this long to see whether their sources catch up.
 const CATCH_UP_US: u64 = 30_000_000;
@@ -44,7 +43,7 @@ pub struct Trace {
     pub failovers_us: Vec<u64>,
     /// Each of those is a restart of every log node, so that only the log is left.
     pub restarts: bool,
-    /// Rewinds go in pieces of so many steps, and pause wherever they can while more steps come.
+    /// Rewinds go in pieces of so many steps, on snapshots that wait while more steps come.
     pub piece_steps: Option<usize>,
     /// In this time, rewinds that go back over any step are put off, as for a lost replica.
     pub short_handed_us: Range<u64>,
@@ -157,7 +156,7 @@ struct Service<'a> {
     /// How many steps the shards have seen.
     fed: usize,
     stored: Position,
-    /// The newest goes first, as when another replica takes it.
+    /// The newest goes first, as when another thread takes it.
     rewinding: Vec<Rewinding>,
     unanswered: VecDeque<Action>,
     /// With when it has been read.
@@ -166,9 +165,9 @@ struct Service<'a> {
 
 struct Rewinding {
     id: u64,
-    /// Those that are left, for the first shards.
-    rewinds: Vec<Rewind>,
-    found: Vec<Found>,
+    review: Review,
+    shards: Vec<(Engine, History)>,
+    ticks_left: u64,
 }
 
 impl<'a> Service<'a> {
@@ -296,7 +295,7 @@ impl<'a> Service<'a> {
         log.spent[0] += start.elapsed();
         let is_short_handed = self.trace.short_handed_us.contains(&now_us.wrapping_sub(START_US));
         self.reviewer.limit_depth(is_short_handed.then_some(0), &self.sequencer);
-        (0..SLICES_PER_TICK).for_each(|_| self.go_on_rewinding());
+        self.go_on_rewinding();
         if !self.trace.unstored_us.contains(&now_us.wrapping_sub(START_US)) {
             self.stored = Position(self.fed as u64);
         }
@@ -317,13 +316,9 @@ impl<'a> Service<'a> {
                     if self.trace.piece_steps.is_some()
                         && matches!(review.task, Task::Rewind { .. }) =>
                 {
-                    let rewinds =
-                        self.shards.iter().flat_map(|it| Rewind::new(&it.1, &it.0, &review));
-                    self.rewinding.push(Rewinding {
-                        id,
-                        rewinds: rewinds.collect(),
-                        found: Vec::new(),
-                    });
+                    let shards =
+                        self.shards.iter().map(|it| (it.0.snapshot(), it.1.clone())).collect();
+                    self.rewinding.push(Rewinding { id, review, shards, ticks_left: 1 + id % 16 });
                 }
                 Action::Ask { id, review, footprint } => {
                     let start = Instant::now();
@@ -365,17 +360,16 @@ impl<'a> Service<'a> {
     }
 
     fn go_on_rewinding(&mut self) {
-        let Some(Rewinding { rewinds, found, .. }) = self.rewinding.last_mut() else { return };
-        let (last, steps) =
-            (rewinds.len() - 1, self.trace.piece_steps.expect("only then it pauses"));
-        let (engine, history) = &mut self.shards[last];
-        if let Some(own) = rewinds[last].advance(history, engine, steps, &mut || true) {
-            found.extend(own);
-            rewinds.pop();
-        }
-        if let Some(done) = self.rewinding.pop_if(|it| it.rewinds.is_empty()) {
-            self.reviewer.handle_reply(done.id, done.found);
-        }
+        self.rewinding.last_mut().into_iter().for_each(|it| it.ticks_left -= 1);
+        let Some(Rewinding { id, review, shards, .. }) =
+            self.rewinding.pop_if(|it| it.ticks_left == 0)
+        else {
+            return;
+        };
+        let steps = self.trace.piece_steps.expect("only then it waits");
+        let found =
+            shards.iter().flat_map(|(engine, history)| history.rewind(engine, &review, steps));
+        self.reviewer.handle_reply(id, found);
     }
 }
 

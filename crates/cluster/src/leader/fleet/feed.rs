@@ -5,7 +5,7 @@ use hopcheck_model::Position;
 
 use super::cursor::Cursor;
 use super::shard::{Marks, Shard};
-use crate::leader::{Outbox, Output};
+use crate::leader::{LinkId, Outbox, Output};
 use crate::message::{Feed, FeedMode, ToReplica};
 
 impl Shard {
@@ -32,6 +32,14 @@ impl Shard {
             }
             self.replicas[place].cursor = Some(cursor);
         }
+    }
+
+    /// Takes a question back from the replica on this link.
+    pub fn withdraw(&mut self, link: LinkId, question: u64, outbox: &mut Outbox) {
+        for cursor in self.cursors_mut().filter(|it| it.link == link) {
+            cursor.questions.retain(|(id, ..)| *id != question);
+        }
+        outbox.tell_replica(link, self.id, ToReplica::Forget(question));
     }
 
     fn is_due(&self, cursor: &Cursor, committed: Position, even_if_idle: bool) -> bool {
@@ -65,7 +73,6 @@ impl Shard {
             }
         } else if cursor.sent >= limit {
             let (id, at, question) = cursor.questions.pop_front().expect("nothing else was due");
-            cursor.note_asked(id, &question, now_us);
             return ToReplica::Ask { id, at, question };
         }
         cursor.note_sent(&feed, now_us);

@@ -87,18 +87,6 @@ impl Fleet {
             && present.all(|replica| self.is_keeper(replica))
     }
 
-    /// Whether some shard has only one replica to judge, and a second is likely to come. One that is
-    /// merely busy counts, but a new one must first catch up.
-    pub(super) fn lacks_a_partner(&self) -> bool {
-        let has_two = |shard: &Shard| match self.is_short_handed {
-            true => self.caught_up(shard) > 1,
-            false => shard.replicas.iter().filter(|it| self.is_keeper(it)).count() > 1,
-        };
-        self.replicas > 1
-            && (self.usable().count() > 1 || self.awaits_a_verifier())
-            && !self.shards.iter().filter(|shard| shard.duty == Duty::Serving).all(has_two)
-    }
-
     /// Whether the shard has this many replicas to keep, one of them caught up.
     fn can_do_with(&self, shard: &Shard, count: usize) -> bool {
         shard.replicas.iter().filter(|it| self.is_keeper(it)).count() >= count

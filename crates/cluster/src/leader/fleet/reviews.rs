@@ -1,8 +1,7 @@
 //! Puts reviews to the shards.
 //!
 //! Unlike other questions, a review can be answered at any position past its own. So each shard is
-//! asked, and asked again, on its own. A review goes to one replica, while the others keep judging.
-//! A brief one goes to the freest. A weighing holds up a verdict, so if it is slow the others get it too.
+//! asked, and asked again, on its own. A review goes to one replica, and to the next if that one falls silent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,18 +10,15 @@ use hopcheck_model::{Footprint, KeyRange, Name, Scope};
 use hopcheck_order::review::{Found, Review, Task};
 
 use super::Fleet;
-use super::shard::Duty;
+use super::shard::{Duty, Replica};
 use crate::ShardId;
 use crate::leader::{LinkId, Outbox};
 use crate::message::Question;
 
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
-const BRIEF_PATIENCE_US: u64 = 25_000;
-/// A quick rewind waits behind another until that has been under way for this long.
-const QUICK_PATIENCE_US: u64 = 200_000;
-/// A search for a firm witness waits longer, as it can't pause and may hold the other replica up.
-const SEARCH_PATIENCE_US: u64 = 1_000_000;
+/// No verdict waits for a rewind, and it may be much work, so it sits out a silence this long.
+const REWIND_PATIENCE_US: u64 = 200_000;
 
 #[derive(Default)]
 pub struct Reviews(BTreeMap<u64, Open>);
@@ -34,7 +30,6 @@ struct Open {
     /// until the shards are chosen.
     awaited: Option<BTreeMap<ShardId, Vec<(Name, LinkId)>>>,
     answered: Vec<ShardId>,
-    asked_us: u64,
     found: Vec<Found>,
 }
 
@@ -65,7 +60,6 @@ impl Fleet {
                 footprint,
                 awaited: None,
                 answered: Vec::new(),
-                asked_us: 0,
                 found: Vec::new(),
             },
         );
@@ -85,8 +79,6 @@ impl Fleet {
     /// Asks whoever has yet to be asked.
     pub fn send_reviews(&mut self, outbox: &mut Outbox) {
         let (mut reviews, committed) = (std::mem::take(&mut self.reviews), self.marks.committed);
-        // How long each shard has been at an earlier rewind or audit.
-        let mut rewinding_us = BTreeMap::new();
         for (&id, open) in reviews.0.iter_mut().filter(|(_, open)| open.review.through <= committed)
         {
             let is_there = |id: &ShardId| self.shards.iter().any(|shard| shard.id == *id);
@@ -97,24 +89,11 @@ impl Fleet {
                     self.shards.iter().filter(|it| it.duty == Duty::Serving && touches(it.range));
                 let left = shards.map(|shard| shard.id).filter(|id| !open.answered.contains(id));
                 let mut asked = open.awaited.take().unwrap_or_default();
-                open.asked_us = self.now_us;
                 open.awaited =
                     Some(left.map(|id| (id, asked.remove(&id).unwrap_or_default())).collect());
             }
-            let (task, waited_us) = (&open.review.task, self.now_us.saturating_sub(open.asked_us));
             for (&shard, asked) in open.awaited.iter_mut().flatten() {
-                let behind_us = rewinding_us.get(&shard).copied().unwrap_or(0);
-                let is_urgent = match task {
-                    _ if task.is_brief() => waited_us >= BRIEF_PATIENCE_US,
-                    // One that is slow by itself would be as slow for the others.
-                    _ if task.is_quick() => behind_us >= QUICK_PATIENCE_US,
-                    Task::Weigh(_) => behind_us >= SEARCH_PATIENCE_US,
-                    Task::Rewind { .. } | Task::Audit { .. } => {
-                        rewinding_us.insert(shard, waited_us);
-                        false
-                    }
-                };
-                self.put_review(id | WIRE_BIT, (&open.review, is_urgent), shard, asked, outbox);
+                self.put_review(id | WIRE_BIT, &open.review, shard, asked, outbox);
             }
         }
         self.reviews = reviews;
@@ -123,7 +102,7 @@ impl Fleet {
     fn put_review(
         &mut self,
         wire_id: u64,
-        (review, is_urgent): (&Arc<Review>, bool),
+        review: &Arc<Review>,
         shard: ShardId,
         asked: &mut Vec<(Name, LinkId)>,
         outbox: &mut Outbox,
@@ -136,38 +115,28 @@ impl Fleet {
                 && self.is_up(name)
                 && self.verifiers[name].link == Some(*link)
         });
-        let is_free = |&place: &usize| {
-            let replica = &replicas[place];
-            replica.cursor.is_some()
-                && self.is_up(&replica.verifier)
-                && asked.iter().all(|(name, _)| *name != replica.verifier)
+        let holds_a_verdict = matches!(review.task, Task::Weigh(_));
+        let is_missed = |(name, _): &(Name, LinkId)| match holds_a_verdict {
+            true => self.is_silent(name),
+            false => self.silence_us(name) >= REWIND_PATIENCE_US,
         };
-        let is_brief = review.task.is_brief();
-        let wanted = if is_urgent { usize::MAX } else { usize::from(asked.is_empty()) };
-        let mut chosen: Vec<usize> = (0..replicas.len()).filter(is_free).collect();
-        // Long reviews keep to one replica. If they took turns, each would be catching up on one
-        // while the other did the next.
-        let is_reviewer = |place: usize| place == index % replicas.len();
-        let delay_us = |place: usize| {
-            let cursor = replicas[place].cursor.as_ref().filter(|_| is_brief);
-            cursor.map(|it| it.delay_us(self.now_us))
+        if !asked.iter().all(is_missed) {
+            return;
+        }
+        let rank = |(place, replica): (usize, &Replica)| {
+            let is_new = asked.iter().all(|(name, _)| *name != replica.verifier);
+            let cursor =
+                replica.cursor.as_ref().filter(|_| is_new && self.is_up(&replica.verifier))?;
+            // Rewinds keep to one replica, since each saves the next some work.
+            let suits =
+                if holds_a_verdict { cursor.is_judge } else { place == index % replicas.len() };
+            (cursor.is_well || asked.is_empty()).then_some((!cursor.is_well, !suits, place))
         };
-        let is_well = |place: usize| replicas[place].cursor.as_ref().is_some_and(|it| it.is_well);
-        chosen.sort_by_key(|&place| (delay_us(place), !is_well(place), !is_reviewer(place)));
-        chosen.truncate(wanted);
+        let Some((.., place)) = replicas.iter().enumerate().filter_map(rank).min() else { return };
         let shard = &mut self.shards[index];
-        for &place in &chosen {
-            let replica = &mut shard.replicas[place];
-            let cursor = replica.cursor.as_mut().expect("it was chosen because it follows");
-            cursor.questions.push_back((
-                wire_id,
-                self.marks.committed,
-                Question::Review(review.clone()),
-            ));
-            asked.push((replica.verifier.clone(), cursor.link));
-        }
-        if !chosen.is_empty() {
-            shard.feed(self.marks, self.now_us, false, outbox);
-        }
+        asked.push((shard.replicas[place].verifier.clone(), shard.cursor_mut(place).link));
+        let question = (wire_id, self.marks.committed, Question::Review(review.clone()));
+        shard.cursor_mut(place).questions.push_back(question);
+        shard.feed(self.marks, self.now_us, false, outbox);
     }
 }

@@ -14,8 +14,6 @@ use super::batches::Proposed;
 use super::{Leader, Output, verdicts};
 use crate::message::Status;
 
-/// A shard's only replica can go back over this many steps of the log without holding verdicts up.
-const SHALLOW_STEPS: usize = 20_000;
 const CHECKED: &str = "a leader starts only from a time state that it can read";
 
 /// Fails if the time state is of a format that this release doesn't know.
@@ -96,8 +94,6 @@ impl Leader {
         while let Some((id, found)) = self.fleet.take_review() {
             self.reviewer.handle_reply(id, found);
         }
-        let depth = self.fleet.is_short_handed.then_some(SHALLOW_STEPS);
-        self.reviewer.limit_depth(depth, &self.sequencer);
         self.reviewer.note_outage(|| self.fleet.is_ready(), &self.sequencer);
         // Notices wait for stored verdicts, so that none is about a verdict that could yet change.
         while let Some(action) =
