@@ -42,7 +42,7 @@ Reading found four of the eight new causes. A small network can't have the one w
 | Seven more themes for `--rollouts`, one for each shortcut of `shapes` | | None by themselves. Of the first 27 planted bugs, in 30,000 steps each, they catch 8 where the old themes caught 5 |
 | `--dense`, ported from a script | | None |
 | Variations guided by the compiler's counts of branches (`experiments/planted-bugs/guided.rs`) | 4.6 million | None. It ran before the recheck existed. Its 830 small cases were good seeds for the hunt below |
-| A build in which the constants that only large networks pass are 2 or so (`plant.py small`) | 0.6 million | None |
+| A build in which the constants that only large networks pass are 2 or so (`plant.py small`) | 0.8 million | None |
 
 The checker takes a third of the time, so a faster one would gain little. It took over 12 GB on one seed, so it now has a limit there.
 
@@ -59,19 +59,19 @@ That is why checking the claim itself gained most. The suspects' bounds and the 
 | Variations of those, for 30,000 steps each | 49 of 118. The median took 2,400 steps |
 | `hunt.rs`: variations of whichever cases the bug alters the work on, for 10 to 15 s, up to three times | 35 more than the kept cases |
 | Cases written by hand from the guard's argument | 26 more |
-| **The kept cases now** | 92 of 118 |
+| **The kept cases now** | 91 of 119. The last fix added a guard, which covers two others' cases |
 
 So the generators by themselves still miss over half of these bugs in 30,000 steps. What closes the gap is a kept case for each guard, which the
 variations then start from. No kept case catches these:
 
 `respelled-across-shelves`, `respelled-in-an-edit`, `sure-u-turns`, `rollout-edited-exit`, `rollout-opaque`, `plain-rewritten`, `plain-lost-leak`,
 `bypassed-rewrite`, `bypassed-changed`, `follower-steers`, `follower-marked`, `follower-begins`, `follower-ends`, `exit-one-zone`,
-`tail-of-outer-exits`, `detour-relabelled`, `porch-u-turns`, `respelled-layers`, `floor-leaks`, `floor-steered-state`, `floor-bound-steers`,
-`floor-coloured`, `floor-touched-site`, `listing-hides`, `passes-over-edit`, `sweep-trusts-floor`.
+`tail-of-outer-exits`, `samples-new-exit`, `samples-differ`, `detour-relabelled`, `porch-u-turns`, `respelled-layers`, `floor-leaks`,
+`floor-steered-state`, `floor-bound-steers`, `floor-coloured`, `floor-touched-site`, `listing-hides`, `passes-over-edit`, `sweep-trusts-floor`.
 
 Some look redundant, such as `listing-hides` and `bypassed-changed`. They stay, since that hasn't been shown.
 
 ## The soak
 
-`scripts/soak.sh` runs every generator in turn. About 19 million steps were run in all, on a dozen commits. Only those after the last fix count for the final
-engine: 2 million, on f04cf0e4, with no difference. The aim was 50 million.
+`scripts/soak.sh` runs every generator in turn. With some runs of variations alone, that made 19 million steps on a dozen builds. Since the last fix,
+6.8 million have agreed, 3.6 million of them on 6fd654ed. Most were variations, with no audits. The aim of 50 million on the final engine wasn't met.
