@@ -33,6 +33,7 @@ on the seed that prompted each change, so they flatter it. Changes that touch di
 | A search that ran out was followed by a walk of a whole shard, class by class | Walk only up to 250,000 classes times switches | 27 to 95 s, and then `too_complex`, with a thirtieth of the usual budget | No walk |
 | A class whose addresses all have longer prefixes had a finding that no header has, so every ACL's cube was tried. A shard's /0 can be such a class | Search only the prefixes inside it | `larkspur` 13 `+spine`: two narrow steps of 3 and 4 s | Under 70 ms |
 | One block with over 32 steering filters ended the sweep of 2 million classes | Leave that block's classes to the search, and go on | A default route there: 2.5 s, and out of budget | 0.18 s. With both, 1.6 cores for 3.6 |
+| A shard has only its part of a rack's ACL, which then counted as short and got no zone. Each of its denies for all destinations was a mark, so every step was a suspect | An ACL with over two such denies isn't short | `larkspur` at 0.02 in five shards: 1.6 cores on two seeds. On a cluster, 14 broad steps took 11.8 s of CPU | 0.7; 0.5 s. A third seed went from 1.3 to 1.2, and other shapes didn't move beyond the noise |
 
 ## A dead plane
 
@@ -66,4 +67,6 @@ Sampled on `larkspur` 11, in four shards that shared no witnesses, before the ch
 - **That a hasty first search was the place to limit the walk upstream.** The slow loops on `dragonfly` weren't fresh, so they never got one.
 - **That those two narrow steps were slow to show their headers unwanted.** I split the search by rows, and the counts didn't move by one. The class had no address at all.
 - **That a long sweep should put up with more classes that it can't clear.** One more for each 256 took a spine's port from 0.19 to 0.35 s.
+- **Four guesses at the shards' marks:** that ACLs spelled otherwise differ outside the shard, that unlike pods were joined, that short ACLs weren't tried, and that the limit on differences was too low.
+  Three were built, and none gained. Printing the marked switches' names showed the cause at once.
 - **That a small budget makes a fair profile.** It made naming suspects give up, so that all headers were suspect, and a whole round of runs measured only that.
