@@ -46,24 +46,43 @@ Gated and timed waves, a sweep beside a wave, and a new leader's first reading o
 `revoked-admin-log-status` calls from the node's own machine, which L85's ruling allows. `watchers-use-up-leaders-files` missed its 15 s under load, as it did in the last round, and passed on the idle machine.
 `drill-folder-takes-over` can't set its scene without `--drill`, and a copy with that flag passes.
 
+**On working.** Nine builds at once took the load to 100 and more, so that a small change took four minutes to compile, and incremental caches nearly filled the disk. A hub file that was held for 20 minutes held up three others.
+
+## Session 2 of 4 (2027-01-08)
+
+The first 50 minutes went to the wrong answers that session 1 had left. Then the new engine went into service. The protocol is 11.
+
+| work | journal |
+|---|---|
+| Old disks that missed a rollback's halt | [the-file-names-the-log](the-file-names-the-log.md) |
+| Missed pages, and one rule for alerts | [denies-and-overlaps](denies-and-overlaps.md), [alerts-follow-destinations](alerts-follow-destinations.md), [past-the-bounds-of-a-sweep](past-the-bounds-of-a-sweep.md) |
+| Most clocks being wrong | [time-that-does-not-step](time-that-does-not-step.md) |
+| The new engine | [trials-before-the-join](trials-before-the-join.md), [the-join](the-join.md), [exactness](exactness.md), [audits-by-marks](audits-by-marks.md) |
+| Slow steps leave the line | [snapshots](snapshots.md), [off-the-line](off-the-line.md), [promises-under-slow-steps](promises-under-slow-steps.md) |
+| Waiting for installs | [installs](installs.md) |
+| The proxy | [proxy](proxy.md) |
+| The path and the rate | [leader-cost](leader-cost.md), [gateways-in-rounds](gateways-in-rounds.md), [one-feed-for-watchers](one-feed-for-watchers.md) |
+
+**Speed work began while narrow rests of those fixes were known,** by reading, and 14 minutes before installs had landed. One helper stayed on the rests, and mended five. Those left narrower ones again, which [the known issues](../docs/known-issues.md) list.
+Five rows became assumptions: backups of 0.5.0, its idle rules, an `expect` that had aged out, a link's prefix on a switch that declares no interfaces, and log nodes that start slow.
+
+**Stored formats.** Session 1's builds can't read a folder that has the first. No folder with any of them is in the tests yet.
+
+| format | commit |
+|---|---|
+| `Record::Committed`; `Record::Lineage` and `Record::Offered` | 5c9107f0; 4cc1692c |
+| The blobs `gate.installs` and `gate.installs.N` | 01e8dc75 |
+| Optional fields of `pages` and the outbox | 8e7f9b2d, 5077ead8, 2e047d09 |
+
 ### What comes next
 
-**First, the wrong answers that are left,** since they go before speed work. [Known issues](../docs/known-issues.md) has each in plain words.
+1. **The known issues' wrong answers and pages.** Above all: a proxied switch's record can be stale with no blind spot, and seed 706 of `paging::alerts` sometimes stops firing. None has an expected failure yet.
+   Overloaded timed benches counted one wrong answer in four runs of six. It is probably an overdue late finding, but nobody kept the text.
+2. **`larkspur` and `mesh` must be no slower than on 963d1b16:** plain, timed, gated, at the highest rate, and with a node killed. The gate is worst.
+3. **Exactness.** Only 2 million of the 50 million steps are on the last fix. Nobody has read `core/src/audit/search` a second time, decided a full-size verdict again, or built the second judging of cleared steps in service.
+4. **The engine:** a bound on upkeep, broad steps with no finding beside a large fault, sweeps beside rewrites, and audits of networks with many filters. Sweeps still load a copy of each shard. `judge_if_quick`, `judge_unless_slow` and `Reviewer::limit_depth` have no callers but tests.
+5. **The path:** the window by batch, other threads for copying, a fast path for gated changes, and splitting `Leader`. No target of issue 47 is met.
+6. **Controllers:** T16 on free cores, gNMI's forwarding tables, and rolling upgrades. Nobody but its author has tried the proxy.
+7. **The docs** get their helper.
 
-1. A rolled-back disk whose node missed the halt can overwrite current disks. It has no test.
-2. Pages. Seed 3194 of `paging::networks` misses a page, unexplained. A lost prefix stays silent after a deny comes and goes. Seeds 529 and 535 of `paging::alerts` fail.
-   Grouping findings into alerts (`pages/{listing,outage}.rs`) is the weakest part: it had four regressions that no random test caught, and the model has the sweep's own author. It wants an independent judge, and probably a simpler rule.
-3. A known switch's gated change can be `unsafe` where it should be `unknown`, beside a blind switch (by reading). Plans' rounds beside blind switches have no random test.
-4. Five ways in which most clocks being wrong misorders changes. The promise check also refuses an audit of an untimed change, which the manual allows.
-5. The rests of R1, R57, L81 and L90. R50 waits for the work on installs. The shared recorder's G12 fails now and then, on 0.6.0 too, and nobody has looked into it.
-
-**Then session 2:** about five on the engine, two on the path and the rate, and one on controllers. To carry over to the new engine:
-
-- The claims `Lowered`, `Filter` and `Multipath`, and management ports by declared interfaces.
-- `engine/src/blind`, which replaced `blind_senders.rs` and `blind_masks.rs`. `compare/tests/blind.rs` judges it.
-- The rule for local prefixes, which `core/src/audit` lacks (`LocalPrefixes::overruling`, `Local::is_outdated_by`), and `audit_within_beyond`.
-- The paging tests that the join's patch touches are gone or rewritten.
-
-Installs can build on `gate/src/pending.rs`, and `gate/src/shuts.rs` can go once senders confirm.
-
-**On working.** Nine builds at once took the load to 100 and more, so that a small change took four minutes to compile, and incremental caches nearly filled the disk. A hub file that was held for 20 minutes held up three others.
+**On working.** The load reached 500, since several people ran full-size networks at once. Two messages on the board were read too late, and an untracked file broke main for four minutes.
