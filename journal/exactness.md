@@ -21,6 +21,7 @@ Each has a case in `crates/compare/tests/cases`. No shortcut was taken out: each
 | `model-of-two-zones` | A lost mark. Comparing for one zone cleared a member's marks for another, whose model it then became | Heirs are chosen before any member is compared | The recheck |
 | `denying-route-beside-sampled-exits` | A lost mark. Sampled exits kept the class's marks if those had the same headers | They must be at the changed exit | The recheck |
 | Seed 1060 of `--low-limits`, in `tests/engine.rs` | A false `safe`, in that day's speed work. The second search dropped a black hole whose suspect had been left out | A witness outlives the search that found it | Reading, and then a new set-up |
+| `rewriting-exit-gains-a-path` | A false `safe` with the default settings. An exit that rewrites got its first height, and its class's ends weren't compared again | Whatever the check of ends reads of a label queues that check | `--low-budget`, 6 million steps after the fix before |
 
 Reading found four of the eight new causes. A small network can't have the one with 64 gates.
 

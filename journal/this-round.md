@@ -86,3 +86,7 @@ Five rows became assumptions: backups of 0.5.0, its idle rules, an `expect` that
 7. **The docs** get their helper.
 
 **On working.** The load reached 500, since several people ran full-size networks at once. Two messages on the board were read too late, and an untracked file broke main for four minutes.
+
+## Session 3 of 4 (2027-01-08)
+
+Session 2 ended with a false `safe` that the soak had just found, and without its figures in the manual. This one begins with the known wrong answers, and then `larkspur`'s and `mesh`'s slowdown.
