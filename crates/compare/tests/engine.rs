@@ -113,7 +113,11 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
         ),
         (30_406_209, Features::default(), "the nearer looks use up the work limit"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
-        (930_003_111, rewrites, "an audit comes to a looping switch only by a door that denies"),
+        (
+            930_003_111,
+            rewrites,
+            "an audit comes to a looping switch only by an ingress that denies",
+        ),
     ] {
         compare_seeds(seed..seed + 1, features)
             .unwrap_or_else(|failure| panic!("{what}: {failure}"));

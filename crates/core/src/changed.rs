@@ -52,7 +52,7 @@ impl Changed {
         &mut self,
         reach: &mut Reach,
         argument: &mut Argument,
-        is_rider: bool,
+        is_preimage: bool,
     ) {
         if !self.has_rewrites || reach.graph.tables.delta.edited {
             return;
@@ -62,7 +62,7 @@ impl Changed {
             let tunnels =
                 hop.does == Does::Rewrite && !switch.actions.rewrite(hop.action).encap.is_empty();
             let is_near = switch.is_touched
-                || (is_rider || tunnels)
+                || (is_preimage || tunnels)
                     && (reach.ask(Side::After, id, Goal::Change)
                         || argument.rely(reach, Side::After, id, Goal::Change, Role::Root));
             self.losing.retain(|&mut it| is_near || it != id);

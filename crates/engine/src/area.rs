@@ -23,7 +23,7 @@ pub(crate) fn areas(plane: &Plane) -> Areas {
     if !overlay::is_entangled(plane) || plane.delta().everywhere {
         return areas;
     }
-    areas.extend(overlay::rider_areas(plane));
+    areas.extend(overlay::preimage_areas(plane));
     disjoint(plane, areas)
 }
 

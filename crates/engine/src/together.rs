@@ -23,8 +23,8 @@ use hopcheck_model::{Step, SwitchId};
 
 use crate::area::{areas, changed_switches};
 use crate::blind::Arrivals;
-use crate::store::{Door, Plane, Sided};
-use crate::walk::{Class, Graph, Vertex, Walker, changed_pairs, entry_doors};
+use crate::store::{Ingress, Plane, Sided};
+use crate::walk::{Class, Graph, Vertex, Walker, changed_pairs, entry_ingresses};
 use crate::{Blind, Engine};
 
 /// Visits to switches, over all classes. They take some seconds.
@@ -73,13 +73,14 @@ impl Starts {
         let all = (0..plane.network().switch_slots() as u32).map(SwitchId);
         let switches = all.filter(|&switch| plane.network().has_switch(switch));
         let mut entries = Vec::new();
-        switches.clone().for_each(|switch| entry_doors(plane, switch, &mut entries));
-        let doors = entries.into_iter().filter_map(|(_, doors)| doors.after).map(Vertex::Door);
-        let mut all = Vec::from_iter(doors.chain(Arrivals::new(plane, blind).by_link()));
+        switches.clone().for_each(|switch| entry_ingresses(plane, switch, &mut entries));
+        let ingresses =
+            entries.into_iter().filter_map(|(_, ingresses)| ingresses.after).map(Vertex::Ingress);
+        let mut all = Vec::from_iter(ingresses.chain(Arrivals::new(plane, blind).by_link()));
         let may_tunnel = blind.may_tunnel && blind.any().is_some();
         all.extend(switches.clone().filter(|_| may_tunnel).map(Vertex::Routes));
         let entries = all.len();
-        all.extend(switches.map(|switch| Vertex::Door(Door { switch, index: 0 })));
+        all.extend(switches.map(|switch| Vertex::Ingress(Ingress { switch, index: 0 })));
         Self { all, entries }
     }
 }
@@ -97,7 +98,7 @@ fn sift(
     }
     walker.tidy(&class.plane.settings);
     walker.bdd.allow(class.plane.settings.work_limit);
-    // A switch that makes no U-turns looks its routes up at each door, and so has several.
+    // A switch that makes no U-turns looks its routes up at each ingress, and so has several.
     let lookups_of = |&switch: &SwitchId| {
         let pairs = changed_pairs(walker, class, &[switch]);
         pairs.into_iter().map(move |pair| (switch, pair.after))
@@ -111,8 +112,9 @@ fn sift(
     }
     let envelope = before.laid_over(&after, true);
     let (heights, old_heights) = (envelope.heights(), before.laid_over(&after, false).heights());
-    let fans = (0..envelope.len()).filter(|&id| matches!(envelope.vertex(id), Vertex::Fan(_)));
-    let arrivals = fans.flat_map(|id| envelope.arcs(id));
+    let ecmp_sets =
+        (0..envelope.len()).filter(|&id| matches!(envelope.vertex(id), Vertex::EcmpSet(_)));
+    let arrivals = ecmp_sets.flat_map(|id| envelope.arcs(id));
     let led_to: HashSet<_> =
         arrivals.filter_map(|arc| envelope.vertex(arc.to()).switch()).collect();
     let losses = after.endings().iter().filter(|ending| ending.end.is_lost());

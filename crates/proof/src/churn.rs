@@ -92,7 +92,7 @@ fn tenant(number: usize) -> Vec<Rule> {
         rules.extend([route(rack, &dst, &via("x")), route(rack + 2, &dst, &via("l"))]);
         rules.extend([route(rack + 1, &dst, &via("l")), route(rack + 3, &dst, &via("x"))]);
     }
-    // It leads round to switches that have only their defaults, and makes ghosts of them.
+    // It leads round to switches that have only their defaults, and makes placeholders of them.
     rules.push(route(0, &format!("10.{number}.2.0/24"), &via("l")));
     let steered = format!(r#""dst":"10.{number}.1.0/24""#);
     rules.push(filter(20, &name, ("in", "l"), &steered, &via("x")));
@@ -142,7 +142,7 @@ impl Ring {
             rules.reverse();
         }
         rules.iter().for_each(|rule| self.write(rule.0, &rule.2));
-        // A layer that has lost its ghosts goes with the next step.
+        // A layer that has lost its placeholders goes with the next step.
         self.take(&Step::default());
     }
 

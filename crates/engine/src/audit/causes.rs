@@ -120,18 +120,18 @@ impl<'a> Standing<'a> {
             .map(|&start| (start, Set::ALL));
         let reach = graph.forward(bdd, starts, |_| true);
         for knot in knots {
-            // A header is on a cycle of the knot if that has one of its fans and one of its switches.
-            let (mut by_switch, mut at_fans) = (BTreeMap::<SwitchId, Set>::new(), Set::NONE);
+            // A header is on a cycle of the knot if that has one of its ECMP sets and one of its switches.
+            let (mut by_switch, mut at_ecmp_sets) = (BTreeMap::<SwitchId, Set>::new(), Set::NONE);
             for (&vertex, &set) in &knot {
                 let set = bdd.and(set, reach[vertex]);
                 let total = graph
                     .vertex(vertex)
                     .switch()
                     .filter(|_| !graph.vertex(vertex).ends_a_hop())
-                    .map_or(&mut at_fans, |switch| by_switch.entry(switch).or_default());
+                    .map_or(&mut at_ecmp_sets, |switch| by_switch.entry(switch).or_default());
                 bdd.grow_by(total, set);
             }
-            let mut parts = vec![(Vec::new(), at_fans)];
+            let mut parts = vec![(Vec::new(), at_ecmp_sets)];
             for (switch, through) in by_switch {
                 let split = parts.into_iter().flat_map(|(switches, set): (Vec<SwitchId>, Set)| {
                     [
@@ -159,7 +159,7 @@ impl<'a> Standing<'a> {
             None => None,
         };
         match (ending.end, spot) {
-            (End::Denied, Spot::Fan(_)) => Cause::Deny(ending.switch, Denier::OutFilter),
+            (End::Denied, Spot::EcmpSet(_)) => Cause::Deny(ending.switch, Denier::OutFilter),
             (End::Denied, _) if ending.by_filter => Cause::Deny(ending.switch, Denier::InFilter),
             (End::Denied, _) => Cause::Deny(ending.switch, Denier::Route),
             (end, _) => Cause::Loss(

@@ -60,8 +60,8 @@ fn down_peer(plane: &Plane, witness: &Violation, path: &Path, blind: &Blind) -> 
     let switch = view.network.switch_id(&last.switch)?;
     let header = last.headers.first().unwrap_or(&witness.header).resolve(view.network)?;
     let action = if last.rule.as_ref()?.starts_with("filter ") {
-        let doorway = view.doorway(view.door(switch, last.arrival.as_ref()));
-        plane.action(view.ranked(doorway.acl.as_ref()?, &(&header).into()).first()?.rule)
+        let ingress_acl = view.ingress_acl(view.ingress(switch, last.arrival.as_ref()));
+        plane.action(view.ranked(ingress_acl.acl.as_ref()?, &(&header).into()).first()?.rule)
     } else {
         let class = Class::over(plane, Dest::host(Key::of(&header)));
         plane.action(class.action(Side::After, switch)?)
@@ -117,8 +117,9 @@ impl Paths {
         let (view, first) = (class.plane.view(side), path.hops.first()?);
         let (switch, arrival) = (view.network.switch_id(&first.switch)?, first.arrival.as_ref());
         view.network.has_vrf(class.dest.vrf).then_some(())?;
-        let root =
-            Vertex::Door(view.door(switch, view.entry_ports(switch).find(|&it| it == arrival)?));
+        let root = Vertex::Ingress(
+            view.ingress(switch, view.entry_ports(switch).find(|&it| it == arrival)?),
+        );
         let graph = Graph::explore(walker, view, class, [root]);
         Some(Self { side, entry: graph.id(root), graph })
     }

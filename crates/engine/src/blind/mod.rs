@@ -35,11 +35,11 @@ pub(crate) use upstream::{Arrivals, Upstream};
 use crate::area::changed_switches;
 use crate::intents::broken_for_blind;
 use crate::judge::Expectations;
-use crate::overlay::{is_entangled, rider_areas};
+use crate::overlay::{is_entangled, preimage_areas};
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
 use crate::suspects;
-use crate::walk::{Analysis, Class, Graph, Vertex, Walker, changed_pairs, entry_doors};
+use crate::walk::{Analysis, Class, Graph, Vertex, Walker, changed_pairs, entry_ingresses};
 use links::{first_met, linked_ports};
 
 /// A step that touches more classes than this, and whose altered paths have more states too, is taken
@@ -85,7 +85,7 @@ pub(crate) fn depended_on(
         )
     });
     // An intent speaks of a packet as it enters, and the changed states see it rewritten.
-    if adds_entries || rider_areas(plane).any(|area| plane.intents.may_concern(area)) {
+    if adds_entries || preimage_areas(plane).any(|area| plane.intents.may_concern(area)) {
         return blind.any();
     }
     // All the classes together get the symbolic work of one.
@@ -182,10 +182,10 @@ impl Check<'_> {
             let mut entries = Vec::new();
             let switches = class.plane.network().switches().map(|(id, _)| id);
             for switch in switches.filter(|&it| !self.blind.has(it)) {
-                entry_doors(class.plane, switch, &mut entries);
+                entry_ingresses(class.plane, switch, &mut entries);
             }
-            let entries = entries.into_iter().filter_map(|(_, doors)| doors.after);
-            let upstream = Upstream::new(walker, class, entries.map(Vertex::Door).collect());
+            let entries = entries.into_iter().filter_map(|(_, ingresses)| ingresses.after);
+            let upstream = Upstream::new(walker, class, entries.map(Vertex::Ingress).collect());
             let bringing = upstream.bringing(walker, &any);
             upstream.first_met(walker, &bringing, self.blind).or_else(|| {
                 let losing = upstream.bringing(walker, &lost);

@@ -26,7 +26,7 @@ impl<'a> Upstream<'a> {
     /// For each root, the headers that it brings to a changed state which is listed with them.
     ///
     /// A changed route lookup speaks for all that lies behind it, so a path counts no further. That lets a
-    /// step lay a new way and turn packets onto it. A changed door may stand for unchanged states too.
+    /// step lay a new way and turn packets onto it. A changed ingress may stand for unchanged states too.
     pub fn bringing(&self, walker: &mut Walker, states: &[(Vertex, Set)]) -> Vec<Set> {
         let seeds = states.iter().filter_map(|&(state, set)| Some((self.graph.find(state)?, set)));
         let lookups = states.iter().map(|&(state, _)| state);
@@ -60,7 +60,7 @@ impl<'a> Arrivals<'a> {
                 Port::Link { peer, peer_port }
                     if !blind.has(*peer) && !view.is_down(*peer, peer_port) =>
                 {
-                    Some((sender, Vertex::Door(view.door(*peer, Some(peer_port)))))
+                    Some((sender, Vertex::Ingress(view.ingress(*peer, Some(peer_port)))))
                 }
                 _ => None,
             })
@@ -114,6 +114,6 @@ fn inner_states(view: View, switch: SwitchId) -> Vec<Vertex> {
     }
     let ports = view.network.switch(switch).ports.iter();
     let linked = ports.filter(|(_, faces)| matches!(faces, Port::Link { .. }));
-    let doors = linked.map(|(port, _)| Vertex::Door(view.door(switch, Some(port))));
-    doors.chain([Vertex::Routes(switch)]).collect()
+    let ingresses = linked.map(|(port, _)| Vertex::Ingress(view.ingress(switch, Some(port))));
+    ingresses.chain([Vertex::Routes(switch)]).collect()
 }

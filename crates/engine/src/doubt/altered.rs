@@ -13,8 +13,8 @@ use crate::walk::{Class, Effect, Spot, Vertex, Walker};
 pub(super) struct Altered {
     pub switch: SwitchId,
     pub stack: StackId,
-    /// Those that come by a door, which are all of them.
-    pub at_doors: Set,
+    /// Those that come by an ingress, which are all of them.
+    pub at_ingresses: Set,
     /// Those that come to the routes past any filter, as they do when they have just been rewritten.
     at_routes: Set,
 }
@@ -44,20 +44,20 @@ impl Altered {
         let any_port_counts = plane.is_edited()
             || plane.unmodelled.has(switch) && plane.tables.delta.rewired.contains(&switch);
         if is_replugged && any_port_counts {
-            return Some(Self { switch, stack, at_doors: among, at_routes: among });
+            return Some(Self { switch, stack, at_ingresses: among, at_routes: among });
         }
         let refiltered = |walker: &mut Walker, stage: Stage, stack| {
             let edits = delta.filters_of(switch).iter().filter(|it| it.filter.stage == stage);
             class.outermost_in(&mut walker.bdd, stack, edits.map(|it| &it.filter.matching))
         };
-        let mut at_doors = vec![refiltered(walker, Stage::In, stack)];
+        let mut at_ingresses = vec![refiltered(walker, Stage::In, stack)];
         let mut at_routes =
             vec![refiltered(walker, Stage::Out, stack), rerouted(walker, class, switch, stack)];
         let sides = [Side::Before, Side::After].map(|side| plane.view(side));
         for (view, state) in
             sides.iter().flat_map(|&it| states(it, switch, stack).map(move |at| (it, at)))
         {
-            let sets = if is_routes(state) { &mut at_routes } else { &mut at_doors };
+            let sets = if is_routes(state) { &mut at_routes } else { &mut at_ingresses };
             for (action, set) in walker.actions_at(view, class, state).0 {
                 for (effect, mut set) in walker.effects(class, stack, &action, set) {
                     let Effect::Act(leaving, action) = effect else { continue };
@@ -70,12 +70,12 @@ impl Altered {
                 }
             }
         }
-        at_doors.extend(&at_routes);
-        let [at_doors, at_routes] = [at_doors, at_routes].map(|sets| {
+        at_ingresses.extend(&at_routes);
+        let [at_ingresses, at_routes] = [at_ingresses, at_routes].map(|sets| {
             let all = walker.bdd.union(&sets);
             walker.bdd.and(all, among)
         });
-        (!at_doors.is_empty()).then_some(Self { switch, stack, at_doors, at_routes })
+        (!at_ingresses.is_empty()).then_some(Self { switch, stack, at_ingresses, at_routes })
     }
 
     /// All of them at these switches, which are sorted, for the packets that have been rewritten.
@@ -101,7 +101,7 @@ impl Altered {
 
     /// `state` is one of the switch's.
     pub fn at_state(&self, state: Vertex) -> Set {
-        if is_routes(state) { self.at_routes } else { self.at_doors }
+        if is_routes(state) { self.at_routes } else { self.at_ingresses }
     }
 }
 

@@ -8,7 +8,7 @@ use super::firm::all_switches;
 use crate::Engine;
 use crate::area::{Area, areas, changed_switches};
 use crate::sets::Set;
-use crate::store::{Dest, Door, Rule, Side, Sided};
+use crate::store::{Dest, Ingress, Rule, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Vertex, Walker};
 
 impl Engine {
@@ -57,7 +57,7 @@ fn is_idle(walker: &mut Walker, class: &Class) -> bool {
         let arrivals = Sided::from_fn(|side| &views[side].config(switch).arrivals);
         arrivals.before.pairs(arrivals.after).into_iter().all(|indexes| {
             let Sided { before, after } = Sided::from_fn(|side| {
-                let root = Vertex::Door(Door { switch, index: indexes[side] });
+                let root = Vertex::Ingress(Ingress { switch, index: indexes[side] });
                 let analysis = Analysis::new(walker, views[side], class, [root]);
                 let id = analysis.graph.id(root);
                 let stuck = analysis.graph.ending_in(&mut walker.bdd, Ending::is_stuck)[id];

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 
 use crate::sets::{Bdd, Set};
-use crate::store::{Door, StackId, View};
+use crate::store::{Ingress, StackId, View};
 use crate::walk::{Class, Graph, Mask, Packet, Spot, Vertex, Walker};
 
 pub(super) struct Roaming {
@@ -97,9 +97,9 @@ pub(super) fn meeting(walker: &mut Walker, on: (View, &Class), rules: &Mask) -> 
 
 /// Every state of a switch, for the packets with one stack.
 pub(super) fn states(view: View, switch: SwitchId, stack: StackId) -> impl Iterator<Item = Vertex> {
-    let doors = 0..view.config(switch).arrivals.ways.len() as u32;
-    let doors = doors.map(move |index| Spot::Door(Door { switch, index }));
-    doors.chain([Spot::Routes(switch)]).map(move |spot| Vertex::at(stack, spot))
+    let ingresses = 0..view.config(switch).arrivals.ways.len() as u32;
+    let ingresses = ingresses.map(move |index| Spot::Ingress(Ingress { switch, index }));
+    ingresses.chain([Spot::Routes(switch)]).map(move |spot| Vertex::at(stack, spot))
 }
 
 /// The switches at which a stray packet may be rewritten or meet a rule. From any other, it comes only
@@ -109,7 +109,7 @@ fn turning_points(view: View, class: &Class, rules: &Mask, stack: StackId) -> Ve
     let rewrites = |route| class.plane.rewrite(route).is_some();
     let switches = view.network.switches().map(|it| it.0).filter(|&switch| {
         rules.rules.contains_key(&switch)
-            || !view.config(switch).plain_doors
+            || !view.config(switch).plain_ingresses
             || packet.all_routes(view.side, switch).flatten().any(rewrites)
     });
     switches.collect()

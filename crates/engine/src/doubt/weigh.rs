@@ -160,8 +160,8 @@ impl<'a> Scales<'a> {
         let class = super::class_of(self.plane, walker, header);
         let first_hops = witness.paths.iter().filter_map(|path| path.hops.first());
         let roots = first_hops.filter_map(|hop| {
-            Some(Vertex::Door(
-                view.door(view.network.switch_id(&hop.switch)?, hop.arrival.as_ref()),
+            Some(Vertex::Ingress(
+                view.ingress(view.network.switch_id(&hop.switch)?, hop.arrival.as_ref()),
             ))
         });
         let mask = self.doubts;

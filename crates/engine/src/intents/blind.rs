@@ -80,8 +80,8 @@ fn exposed(
 ) -> Option<SwitchId> {
     let mut entries = Vec::new();
     case.watched.from.switches().for_each(|switch| case.add_entries(switch, &mut entries));
-    let entries = entries.into_iter().filter_map(|(_, doors)| doors.after);
-    let upstream = Upstream::new(walker, case.class, entries.map(Vertex::Door).collect());
+    let entries = entries.into_iter().filter_map(|(_, ingresses)| ingresses.after);
+    let upstream = Upstream::new(walker, case.class, entries.map(Vertex::Ingress).collect());
     // What a blind switch could bring to the change counts for every entry that leads there.
     let sent = arrivals.sent_to(walker, case.class, shifted);
     let mut shared = walker.bdd.union(&Vec::from_iter(sent.into_iter().map(|(_, set)| set)));

@@ -7,7 +7,7 @@ use super::places::Share;
 use super::set::Watched;
 use super::spread;
 use crate::sets::{Bdd, Set};
-use crate::store::{Door, Side, Sided};
+use crate::store::{Ingress, Side, Sided};
 use crate::walk::{Class, Mask, State, Tracer, Vertex, Walker, changed_pairs};
 
 /// The headers whose findings are of interest.
@@ -74,8 +74,8 @@ pub(super) struct Case<'a> {
     pub rules: Option<&'a Mask>,
 }
 
-/// An entry that stands for all that the intent picks behind the same doors.
-pub(super) type Entry = (State, Sided<Option<Door>>);
+/// An entry that stands for all that the intent picks behind the same ingresses.
+pub(super) type Entry = (State, Sided<Option<Ingress>>);
 
 impl<'a> Case<'a> {
     /// Whether the class's headers exist on a side, and their findings there matter.
@@ -185,7 +185,7 @@ impl<'a> Case<'a> {
         let networks = Sided::from_fn(|side| self.class.plane.view(side).network);
         let mut entries = Vec::new();
         self.add_entries(switch, &mut entries);
-        entries.iter().any(|(_, doors)| doors.before.is_none())
+        entries.iter().any(|(_, ingresses)| ingresses.before.is_none())
             || networks.before.has_switch(switch)
                 && networks.before.switch(switch).u_turns != networks.after.switch(switch).u_turns
     }
@@ -196,9 +196,10 @@ impl<'a> Case<'a> {
         let exists = Sided::from_fn(|side| self.has_side(side));
         if from.has_whole(switch) && plane.delta().refiltered.binary_search(&switch).is_err() {
             entries.extend(views.after.config(switch).entries.iter().map(|(index, arrival)| {
-                let doors =
-                    Sided::from_fn(|side| exists[side].then_some(Door { switch, index: *index }));
-                (State { switch, arrival: arrival.clone() }, doors)
+                let ingresses = Sided::from_fn(|side| {
+                    exists[side].then_some(Ingress { switch, index: *index })
+                });
+                (State { switch, arrival: arrival.clone() }, ingresses)
             }));
             return;
         }
@@ -207,13 +208,16 @@ impl<'a> Case<'a> {
             views[side].entry_ports(switch).filter(|_| exists[side]).collect::<Vec<_>>()
         });
         for &arrival in ports.after.iter().chain(&ports.before) {
-            let doors = Sided::from_fn(|side| {
-                ports[side].binary_search(&arrival).ok().map(|_| views[side].door(switch, arrival))
+            let ingresses = Sided::from_fn(|side| {
+                ports[side]
+                    .binary_search(&arrival)
+                    .ok()
+                    .map(|_| views[side].ingress(switch, arrival))
             });
-            if entries[first..].iter().all(|known| known.1 != doors)
+            if entries[first..].iter().all(|known| known.1 != ingresses)
                 && from.holds(plane.network(), switch, arrival)
             {
-                entries.push((State { switch, arrival: arrival.cloned() }, doors));
+                entries.push((State { switch, arrival: arrival.cloned() }, ingresses));
             }
         }
     }
@@ -252,9 +256,10 @@ impl<'a> Case<'a> {
         let paths = match self.watched.intent.must {
             Must::Reach => after.straying(tracer, entry).map(|path| vec![path]),
             Must::Agree => {
-                let hits =
-                    |door| bdd.holds(after.hits[after.id(Vertex::Door(door))], &choice.header);
-                let other = entries.iter().find(|(_, doors)| doors.after.is_some_and(hits));
+                let hits = |ingress| {
+                    bdd.holds(after.hits[after.id(Vertex::Ingress(ingress))], &choice.header)
+                };
+                let other = entries.iter().find(|(_, ingresses)| ingresses.after.is_some_and(hits));
                 let arriving = other.and_then(|(other, _)| after.hitting(tracer, other));
                 arriving.map(|arriving| vec![tracer.any_path(entry), arriving])
             }
@@ -266,7 +271,7 @@ impl<'a> Case<'a> {
 
     /// The paths on one side, and the headers of each row of each entry, the gravest row first.
     pub fn side(self, walker: &mut Walker, side: Side, entries: &[Entry]) -> (Paths<'a>, Rows) {
-        let roots = || entries.iter().map(|(_, doors)| doors[side].map(Vertex::Door));
+        let roots = || entries.iter().map(|(_, ingresses)| ingresses[side].map(Vertex::Ingress));
         let paths = Paths::new(walker, side, self, roots().flatten());
         let ids: Vec<_> = roots().map(|root| root.map(|root| paths.id(root))).collect();
         let (bdd, must) = (&mut walker.bdd, self.watched.intent.must);

@@ -42,11 +42,11 @@ pub(crate) fn blast(
     }
     let picked =
         entries.filter(|it| watched.from.holds(view.network, it.switch, it.arrival.as_ref()));
-    let with_door = |entry: State| {
-        let after = Some(view.door(entry.switch, entry.arrival.as_ref()));
+    let with_ingress = |entry: State| {
+        let after = Some(view.ingress(entry.switch, entry.arrival.as_ref()));
         (entry, Sided { before: None, after })
     };
-    let (_, rows) = case.side(walker, Side::After, &picked.map(with_door).collect::<Vec<_>>());
+    let (_, rows) = case.side(walker, Side::After, &picked.map(with_ingress).collect::<Vec<_>>());
     let count =
         |row| rows.iter().filter(|((own, _), set)| *own == row && !set.is_empty()).count() as u64;
     let cut_off = count(if watched.intent.must == Must::Agree { Row::From } else { Row::CutsOff });

@@ -23,7 +23,7 @@ pub(crate) struct Breaches<'a> {
 }
 
 impl<'a> Breaches<'a> {
-    /// `None` if the intent isn't about the class. One entry stands for all behind its door, except
+    /// `None` if the intent isn't about the class. One entry stands for all behind its ingress, except
     /// at the switches in `detailed`, which is sorted.
     pub fn of(class: &'a Class<'a>, id: &Name, detailed: &[SwitchId]) -> Option<Self> {
         let plane = class.plane;
@@ -40,13 +40,13 @@ impl<'a> Breaches<'a> {
             };
             for arrival in arrivals.into_iter().filter(|&it| from.holds(view.network, switch, it)) {
                 // An edit may be adding the entry.
-                let doors = Sided::from_fn(|side| {
+                let ingresses = Sided::from_fn(|side| {
                     let view = plane.view(side);
                     let exists = view.network.has_switch(switch)
                         && view.entry_ports(switch).any(|it| it == arrival);
-                    exists.then(|| view.door(switch, arrival))
+                    exists.then(|| view.ingress(switch, arrival))
                 });
-                entries.push((State { switch, arrival: arrival.cloned() }, doors));
+                entries.push((State { switch, arrival: arrival.cloned() }, ingresses));
             }
         }
         Some(Self { case: Case { class, watched, only_new: true, rules: None }, entries })

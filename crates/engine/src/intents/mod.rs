@@ -39,7 +39,7 @@ pub(crate) use set::Intents;
 pub(crate) use standing::audit;
 
 use crate::store::{Plane, Side};
-use crate::walk::Fans;
+use crate::walk::EcmpSets;
 use crate::{Audit, Engine};
 
 impl Engine {
@@ -52,7 +52,7 @@ impl Engine {
 }
 
 /// Call it once a step is open.
-pub(crate) fn open(plane: &mut Plane, fans: &mut Fans) {
+pub(crate) fn open(plane: &mut Plane, ecmp_sets: &mut EcmpSets) {
     if plane.intents.declared.is_empty() {
         return;
     }
@@ -66,19 +66,19 @@ pub(crate) fn open(plane: &mut Plane, fans: &mut Fans) {
             plane.intents.vrfs_differ = true;
         }
     }
-    ranges.follow(plane, fans);
+    ranges.follow(plane, ecmp_sets);
     plane.intents.ranges = ranges;
 }
 
 /// Call it once a step is closed: its own intents take effect after it has been judged.
-pub(crate) fn close(plane: &mut Plane, fans: &mut Fans, step: &Step) {
+pub(crate) fn close(plane: &mut Plane, ecmp_sets: &mut EcmpSets, step: &Step) {
     if step.intents.is_some() || plane.intents.vrfs_differ {
         let declared = step.intents.as_ref().unwrap_or(&plane.intents.declared);
         plane.intents = Intents::new(plane, declared.clone());
     }
     if !plane.intents.is_empty() {
         let mut ranges = std::mem::take(&mut plane.intents.ranges);
-        ranges.renew(plane, fans);
+        ranges.renew(plane, ecmp_sets);
         plane.intents.ranges = ranges;
     }
 }

@@ -137,7 +137,7 @@ fn goals(
             add(share == Share::Whole, Goal { vertex, set, end: Some(end), port: None });
         }
     }
-    // A fan has forgotten its ports, so these deliveries are taken one vertex earlier.
+    // An ECMP set has forgotten its ports, so these deliveries are taken one vertex earlier.
     for (vertex, switch) in switches.filter(|it| by_port && watched.to.share(it.1) == Share::Ports)
     {
         let doubted =

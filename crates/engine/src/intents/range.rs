@@ -9,8 +9,8 @@ use hopcheck_model::{Must, Name, SwitchId};
 use super::places::Share;
 use super::set::Watched;
 use crate::area::Area;
-use crate::store::{Acl, Dest, Door, Plane, Rule, Side, View};
-use crate::walk::{Class, FanId, Fans, Target};
+use crate::store::{Acl, Dest, Ingress, Plane, Rule, Side, View};
+use crate::walk::{Class, EcmpSetId, EcmpSets, Target};
 
 /// Up to this many routes, it pays to list a prefix's before visiting many switches.
 const MOST_LISTED: usize = 1 << 19;
@@ -38,9 +38,9 @@ pub(super) struct Range {
 }
 
 impl Range {
-    pub fn new(plane: &Plane, fans: &mut Fans, watched: &Watched) -> Self {
+    pub fn new(plane: &Plane, ecmp_sets: &mut EcmpSets, watched: &Watched) -> Self {
         let mut range = Self::default();
-        let mut growth = Growth::new(plane, fans, watched, &mut range);
+        let mut growth = Growth::new(plane, ecmp_sets, watched, &mut range);
         if watched.from.switches().len() > MOST_GUARDED {
             growth.entered = watched.from.switches().len();
         }
@@ -65,7 +65,7 @@ impl Range {
     pub fn follow(
         &mut self,
         plane: &Plane,
-        fans: &mut Fans,
+        ecmp_sets: &mut EcmpSets,
         watched: &Watched,
         dest: Dest,
         openings: &[Opening],
@@ -84,7 +84,7 @@ impl Range {
         if known.is_empty() && picked().next().is_none() {
             return;
         }
-        let mut growth = Growth::new(plane, fans, watched, self);
+        let mut growth = Growth::new(plane, ecmp_sets, watched, self);
         picked().for_each(|&switch| growth.enter_from(switch));
         let routes = Routes::new(plane, dest, watched);
         known.into_iter().for_each(|switch| growth.expand(switch, std::slice::from_ref(&routes)));
@@ -136,26 +136,26 @@ impl<'a> Routes<'a> {
 
 struct Growth<'a> {
     view: View<'a>,
-    fans: &'a mut Fans,
+    ecmp_sets: &'a mut EcmpSets,
     watched: &'a Watched,
     range: &'a mut Range,
     /// In the range, and not yet followed on from.
     open: Vec<SwitchId>,
-    taken: foldhash::HashSet<FanId>,
+    taken: foldhash::HashSet<EcmpSetId>,
     entered: usize,
 }
 
 impl<'a> Growth<'a> {
     fn new(
         plane: &'a Plane,
-        fans: &'a mut Fans,
+        ecmp_sets: &'a mut EcmpSets,
         watched: &'a Watched,
         range: &'a mut Range,
     ) -> Self {
         range.switches.resize(plane.network().switch_slots().div_ceil(64), 0);
         Self {
             view: plane.view(Side::After),
-            fans,
+            ecmp_sets,
             watched,
             range,
             open: Vec::new(),
@@ -189,15 +189,15 @@ impl<'a> Growth<'a> {
                 .config(switch)
                 .entries
                 .iter()
-                .for_each(|&(index, _)| self.enter(Door { switch, index }));
+                .for_each(|&(index, _)| self.enter(Ingress { switch, index }));
         }
         let picked =
             view.entry_ports(switch).filter(|&port| from.holds(view.network, switch, port));
-        picked.for_each(|port: Option<&Name>| self.enter(view.door(switch, port)));
+        picked.for_each(|port: Option<&Name>| self.enter(view.ingress(switch, port)));
     }
 
-    fn enter(&mut self, door: Door) {
-        let (switch, watched) = (door.switch, self.watched);
+    fn enter(&mut self, ingress: Ingress) {
+        let (switch, watched) = (ingress.switch, self.watched);
         if self.range.has(switch) {
             return;
         }
@@ -207,7 +207,9 @@ impl<'a> Growth<'a> {
                 return;
             }
         }
-        if self.entered > MOST_GUARDED || !self.stops_at(self.view.doorway(door).acl.as_ref()) {
+        if self.entered > MOST_GUARDED
+            || !self.stops_at(self.view.ingress_acl(ingress).acl.as_ref())
+        {
             self.entered += 1;
             self.range.switches[switch.index() / 64] |= 1 << (switch.index() % 64);
             self.open.push(switch);
@@ -220,32 +222,32 @@ impl<'a> Growth<'a> {
         actions.sort_unstable();
         actions.dedup();
         for action in actions {
-            let fan = self.fans.of_route(view, Some(action));
-            self.take(switch, fan);
+            let ecmp_set = self.ecmp_sets.of_route(view, Some(action));
+            self.take(switch, ecmp_set);
         }
         for filter in view.steering(switch, &self.watched.intent.matching) {
-            let fan = self.fans.of_route(view, Some(filter.rule));
-            self.take(switch, fan);
+            let ecmp_set = self.ecmp_sets.of_route(view, Some(filter.rule));
+            self.take(switch, ecmp_set);
         }
     }
 
-    fn take(&mut self, switch: SwitchId, fan: FanId) {
-        if fan.end() == Some(hopcheck_model::End::Delivered) {
+    fn take(&mut self, switch: SwitchId, ecmp_set: EcmpSetId) {
+        if ecmp_set.end() == Some(hopcheck_model::End::Delivered) {
             self.deliver(switch);
         }
-        if !self.taken.insert(fan) {
+        if !self.taken.insert(ecmp_set) {
             return;
         }
-        for spoke in self.fans.spokes(fan) {
-            if matches!(spoke.to, Target::Door(door) if self.range.has(door.switch)) {
+        for next_hop in self.ecmp_sets.next_hops(ecmp_set) {
+            if matches!(next_hop.to, Target::Ingress(ingress) if self.range.has(ingress.switch)) {
                 continue;
             }
-            let way = spoke
+            let way = next_hop
                 .departure
                 .map(|it| &self.view.config(switch).departures.ways[it.index as usize]);
-            match spoke.to {
+            match next_hop.to {
                 _ if self.stops_at(way.and_then(|way| way.acl.as_ref())) => {}
-                Target::Door(door) => self.enter(door),
+                Target::Ingress(ingress) => self.enter(ingress),
                 Target::Edge(switch) => self.deliver(switch),
                 Target::Unlinked(_) => {}
             }

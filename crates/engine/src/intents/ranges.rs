@@ -9,7 +9,7 @@ use super::range::{Opening, Range};
 use super::set::Watched;
 use crate::area::{Area, areas};
 use crate::store::{Dest, Plane, Side, Sided};
-use crate::walk::Fans;
+use crate::walk::EcmpSets;
 
 /// A step with more route edits than this isn't searched for those that deliver.
 const MOST_EDITS: usize = 64;
@@ -31,7 +31,7 @@ impl Ranges {
     }
 
     /// Call it once a step is open.
-    pub fn follow(&mut self, plane: &Plane, fans: &mut Fans) {
+    pub fn follow(&mut self, plane: &Plane, ecmp_sets: &mut EcmpSets) {
         if !plane.rewrites.is_empty() || self.ranges.len() != plane.intents.watched.len() {
             *self = Self::default();
         }
@@ -45,7 +45,7 @@ impl Ranges {
             let openings = Vec::from_iter(acting.into_iter().filter_map(|it| opening(plane, it)));
             for (watched, part) in overlapping.filter(|it| it.0.intent.must != Must::Spread) {
                 let range = &mut self.ranges[watched.number];
-                range.follow(plane, fans, watched, part.dest, &openings);
+                range.follow(plane, ecmp_sets, watched, part.dest, &openings);
                 if !range.is_doubted && !proves_enough(range, watched) {
                     range.is_doubted = true;
                     self.doubted.push_back(watched.number);
@@ -55,11 +55,11 @@ impl Ranges {
     }
 
     /// Call it between steps.
-    pub fn renew(&mut self, plane: &Plane, fans: &mut Fans) {
+    pub fn renew(&mut self, plane: &Plane, ecmp_sets: &mut EcmpSets) {
         let watched = &plane.intents.watched;
         let mut make = |watched: &Watched| match watched.intent.must {
             Must::Spread => Shared::default(),
-            _ => Range::new(plane, fans, watched).into(),
+            _ => Range::new(plane, ecmp_sets, watched).into(),
         };
         if self.ranges.len() != watched.len()
             && plane.rewrites.is_empty()
@@ -84,7 +84,7 @@ fn proves_enough(range: &Range, watched: &Watched) -> bool {
     }
 }
 
-/// The switches whose actions for the area may lead elsewhere than they did, or to doors that let
+/// The switches whose actions for the area may lead elsewhere than they did, or to ingresses that let
 /// more through.
 pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
     let (delta, view) = (plane.delta(), plane.view(Side::After));

@@ -8,7 +8,7 @@ use super::findings::{Case, Choice, Found, Sought};
 use super::set::Watched;
 use crate::area::Area;
 use crate::sets::Set;
-use crate::store::{Door, Plane, Side};
+use crate::store::{Ingress, Plane, Side};
 use crate::walk::{Analysis, Class, Graph, State, Target, Tracer, Vertex, Walker};
 
 /// A witness of a finding at one of these switches.
@@ -93,9 +93,9 @@ pub(super) fn too_few(case: Case, walker: &mut Walker, side: Side, switch: Switc
         return vec![Set::NONE; most];
     }
     let (mut ports, mut excused) = (BTreeMap::<Name, Set>::new(), Set::NONE);
-    let door = Vertex::Door(Door { switch, index: 0 });
-    let graph = Graph::explore_one_switch(walker, view, class, door);
-    let arriving = graph.forward(&mut walker.bdd, [(graph.id(door), Set::ALL)], |_| true);
+    let ingress = Vertex::Ingress(Ingress { switch, index: 0 });
+    let graph = Graph::explore_one_switch(walker, view, class, ingress);
+    let arriving = graph.forward(&mut walker.bdd, [(graph.id(ingress), Set::ALL)], |_| true);
     for ending in graph.endings().iter().filter(|it| matches!(it.end, End::Delivered | End::Denied))
     {
         let set = walker.bdd.and(arriving[ending.vertex], ending.set);

@@ -11,7 +11,7 @@ use crate::area::{Area, clip};
 use crate::audit::unfinished;
 use crate::budget::Job;
 use crate::sets::Set;
-use crate::store::{Door, Plane, Side};
+use crate::store::{Ingress, Plane, Side};
 use crate::walk::{Class, Vertex, Walker};
 use crate::{Audit, Excuses};
 
@@ -96,7 +96,7 @@ fn in_part(
         // intent holds on those routes for the whole prefix, only the paths from there can break it.
         if class.id != head.id
             && *holds_by_head.get_or_insert_with(|| holds_on_routes_of(walker, &head, watched))
-            && is_kept_from(walker, &class, watched, own_doors(&class, head.levels.len()))
+            && is_kept_from(walker, &class, watched, own_ingresses(&class, head.levels.len()))
         {
             walker.hits.intent_held_as_around += 1;
             return None;
@@ -114,7 +114,7 @@ fn holds_on_routes_of(walker: &mut Walker, head: &Class, watched: &Watched) -> b
     let (plane, view) = (head.plane, head.plane.view(Side::After));
     let switches = watched.from.switches().filter(|&it| view.network.has_switch(it));
     let entries = switches.flat_map(|switch| {
-        view.config(switch).entries.iter().map(move |&(index, _)| Door { switch, index })
+        view.config(switch).entries.iter().map(move |&(index, _)| Ingress { switch, index })
     });
     plane.settings.shortcuts
         && plane.rewrites.is_empty()
@@ -122,31 +122,32 @@ fn holds_on_routes_of(walker: &mut Walker, head: &Class, watched: &Watched) -> b
         && is_kept_from(walker, &Class { is_whole_prefix: true, ..head.clone() }, watched, entries)
 }
 
-/// The doors of the switches that have a route in the class's levels before the last `shared`.
-fn own_doors(class: &Class, shared: usize) -> impl Iterator<Item = Door> {
+/// The ingresses of the switches that have a route in the class's levels before the last `shared`.
+fn own_ingresses(class: &Class, shared: usize) -> impl Iterator<Item = Ingress> {
     let view = class.plane.view(Side::After);
     let own = class.levels[..class.levels.len() - shared].iter().flat_map(|it| it.rules());
     let switches = own.map(|rule| rule.switch).filter(move |&it| view.network.has_switch(it));
     switches.flat_map(move |switch| {
         let indexes = 0..view.config(switch).arrivals.ways.len();
-        indexes.map(move |index| Door { switch, index: index as _ })
+        indexes.map(move |index| Ingress { switch, index: index as _ })
     })
 }
 
-/// Whether no path from these doors breaks the intent, for any address of the class's prefix.
+/// Whether no path from these ingresses breaks the intent, for any address of the class's prefix.
 fn is_kept_from(
     walker: &mut Walker,
     class: &Class,
     watched: &Watched,
-    doors: impl Iterator<Item = Door>,
+    ingresses: impl Iterator<Item = Ingress>,
 ) -> bool {
     let headers = begin(walker, class, watched, class.plane.settings.work_limit);
-    let doors: Vec<Vertex> = doors.take_while(|_| !headers.is_empty()).map(Vertex::Door).collect();
+    let ingresses: Vec<Vertex> =
+        ingresses.take_while(|_| !headers.is_empty()).map(Vertex::Ingress).collect();
     let case = Case { class, watched, only_new: false, rules: None };
-    let paths = Paths::new(walker, Side::After, case, doors.iter().copied());
+    let paths = Paths::new(walker, Side::After, case, ingresses.iter().copied());
     let failing = if watched.intent.must == Must::Reach { &paths.strays } else { &paths.hits };
     let bdd = &mut walker.bdd;
-    doors.iter().all(|&door| bdd.and(failing[paths.id(door)], headers).is_empty())
+    ingresses.iter().all(|&ingress| bdd.and(failing[paths.id(ingress)], headers).is_empty())
         && !bdd.exhausted()
 }
 

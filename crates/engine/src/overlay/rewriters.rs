@@ -4,7 +4,7 @@ use hopcheck_model::{Match, Rewrite, SwitchId};
 use smallvec::SmallVec;
 
 use crate::store::{Dest, Side, end_of, is_mark, only_tunnels};
-use crate::walk::{Class, Fans, Target};
+use crate::walk::{Class, EcmpSets, Target};
 
 type Switches = SmallVec<[SwitchId; 16]>;
 
@@ -49,7 +49,7 @@ fn route_rewrite<'p>(class: &Class<'p>, side: Side, switch: SwitchId) -> Option<
 /// come twice.
 pub(crate) fn reappearing<'a>(
     class: &'a Class,
-    fans: &'a mut Fans,
+    ecmp_sets: &'a mut EcmpSets,
     at: &'a [SwitchId],
 ) -> impl Iterator<Item = SwitchId> {
     let (plane, view) = (class.plane, class.plane.view(Side::After));
@@ -86,8 +86,8 @@ pub(crate) fn reappearing<'a>(
         _ if !view.network.has_switch(switch) => false,
         None => rewrite.set.vrf.is_some() || rewrite.set.dst.is_some() || !rewrite.encap.is_empty(),
         Some(then) => {
-            let fan = fans.of_action(view, switch, then, None);
-            fans.spokes(fan).any(|spoke| matches!(spoke.to, Target::Door(_)))
+            let ecmp_set = ecmp_sets.of_action(view, switch, then, None);
+            ecmp_sets.next_hops(ecmp_set).any(|next_hop| matches!(next_hop.to, Target::Ingress(_)))
         }
     };
     routes.chain(filters).filter(goes_on).map(|it| it.0)

@@ -33,7 +33,7 @@ pub(crate) struct Delta {
     pub refiltered: Vec<SwitchId>,
     /// The switches whose groups, live ports or links changed, at either end.
     pub replugged: Vec<SwitchId>,
-    /// The switches whose actions may lead to other doors: both of those, and the peers of the first.
+    /// The switches whose actions may lead to other ingresses: both of those, and the peers of the first.
     pub rewired: Vec<SwitchId>,
     /// Whether ports or groups changed for more than the routes and filters that were written.
     pub everywhere: bool,
@@ -105,7 +105,7 @@ impl Delta {
     }
 }
 
-/// The switches whose doors may differ between the sides. One may come twice.
+/// The switches whose ingresses may differ between the sides. One may come twice.
 pub(super) fn refiltered<'a>(
     tables: &'a Tables,
     unmodelled: &'a UnmodelledRules,

@@ -5,7 +5,7 @@ use hopcheck_tables::Wiring;
 use smallvec::SmallVec;
 
 use super::config::entry_ports;
-use super::{Config, Door, Doorway, Plane, Side};
+use super::{Config, Ingress, IngressAcl, Plane, Side};
 
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
@@ -40,14 +40,14 @@ impl<'a> View<'a> {
             .is_some_and(|it| self.wiring(switch).down.has(it))
     }
 
-    /// The door of a state.
-    pub fn door(self, switch: SwitchId, arrival: Option<&Name>) -> Door {
-        Door { switch, index: self.config(switch).arrivals.index_of(arrival) }
+    /// The ingress of a state.
+    pub fn ingress(self, switch: SwitchId, arrival: Option<&Name>) -> Ingress {
+        Ingress { switch, index: self.config(switch).arrivals.index_of(arrival) }
     }
 
     #[inline]
-    pub fn doorway(self, door: Door) -> &'a Doorway {
-        &self.config(door.switch).arrivals.ways[door.index as usize]
+    pub fn ingress_acl(self, ingress: Ingress) -> &'a IngressAcl {
+        &self.config(ingress.switch).arrivals.ways[ingress.index as usize]
     }
 
     /// The arrival ports of all of a switch's entries.

@@ -4,7 +4,7 @@ use hopcheck_model::{Action, Name, Stage};
 use smallvec::SmallVec;
 
 use super::rewrite::{Effect, Packet};
-use super::{Class, Spoke, Spot, Target, Vertex, Walker};
+use super::{Class, NextHop, Spot, Target, Vertex, Walker};
 use crate::sets::Set;
 use crate::store::{StackId, View};
 
@@ -32,14 +32,14 @@ impl Walker {
         view: View,
         class: &Class,
         packet: Option<&Packet>,
-        spoke: Spoke,
+        next_hop: NextHop,
     ) -> Set {
-        let Some(door) = spoke.departure else { return Set::ALL };
-        let guard = self.guard_for(view, class, packet, Stage::Out, door);
+        let Some(ingress) = next_hop.departure else { return Set::ALL };
+        let guard = self.guard_for(view, class, packet, Stage::Out, ingress);
         !self.guards.split(&mut self.bdd, guard, view.plane.settings.work_limit).acted_on
     }
 
-    /// The actions that act at a vertex of a switch, and the headers left over. A door hands those
+    /// The actions that act at a vertex of a switch, and the headers left over. An ingress hands those
     /// on to its `Routes`, unless it bars a port: then it looks the route up itself.
     pub fn actions_at(
         &mut self,
@@ -65,13 +65,13 @@ impl Walker {
     ) -> Acting {
         let (switch, mut actions, rest, routes) = match spot {
             Spot::Routes(switch) => (switch, SmallVec::new(), Set::ALL, true),
-            Spot::Door(door) => {
-                let guard = self.guard_for(view, class, packet, Stage::In, door);
+            Spot::Ingress(ingress) => {
+                let guard = self.guard_for(view, class, packet, Stage::In, ingress);
                 let split = self.guards.split(&mut self.bdd, guard, view.plane.settings.work_limit);
-                let is_barred = view.doorway(door).barred.is_some();
-                (door.switch, split.actions.clone(), !split.acted_on, is_barred)
+                let is_barred = view.ingress_acl(ingress).barred.is_some();
+                (ingress.switch, split.actions.clone(), !split.acted_on, is_barred)
             }
-            Spot::Fan(_) | Spot::Inside(_) => return Acting::default(),
+            Spot::EcmpSet(_) | Spot::Inside(_) => return Acting::default(),
         };
         let filters = actions.len();
         let routes = match packet {
@@ -90,22 +90,25 @@ impl Walker {
         Acting { actions, filters, rest: unrouted }
     }
 
-    /// The ports behind a vertex's arcs to fans. A port comes once for each action that uses it.
+    /// The ports behind a vertex's arcs to ECMP sets. A port comes once for each action that uses it.
     pub fn port_steps(&mut self, view: View, class: &Class, vertex: Vertex) -> Vec<PortStep> {
         let Some(switch) = vertex.switch() else { return Vec::new() };
         let (stack, spot) = vertex.parts();
-        let barred =
-            if let Spot::Door(door) = spot { view.doorway(door).barred.as_ref() } else { None };
+        let barred = if let Spot::Ingress(ingress) = spot {
+            view.ingress_acl(ingress).barred.as_ref()
+        } else {
+            None
+        };
         let mut steps = Vec::new();
         for (action, set) in self.actions_at(view, class, vertex).0 {
             for (effect, set) in self.effects(class, stack, &action, set) {
                 let Effect::Act(stack, action) = effect else { continue };
                 let packet = Packet::of(class, stack);
                 for (port, _) in view.live_ports(switch, action, barred) {
-                    let spoke = Spoke::of(view, switch, port);
-                    let permitted = self.permitted(view, class, packet.as_ref(), spoke);
+                    let next_hop = NextHop::of(view, switch, port);
+                    let permitted = self.permitted(view, class, packet.as_ref(), next_hop);
                     let set = self.bdd.and(set, permitted);
-                    let step = || PortStep { port: port.into(), to: spoke.to, stack, set };
+                    let step = || PortStep { port: port.into(), to: next_hop.to, stack, set };
                     steps.extend((!set.is_empty()).then(step));
                 }
             }

@@ -17,7 +17,7 @@ pub(crate) struct State {
 
 impl State {
     pub fn vertex(&self, view: View) -> Vertex {
-        Vertex::Door(view.door(self.switch, self.arrival.as_ref()))
+        Vertex::Ingress(view.ingress(self.switch, self.arrival.as_ref()))
     }
 }
 
@@ -102,7 +102,7 @@ impl Ending {
 /// The headers that come to each vertex from some roots.
 pub(crate) struct Reach {
     pub any: Vec<Set>,
-    /// By way of a link. At a fan, by any way, since its unlinked ports are dead ends at once.
+    /// By way of a link. At an ECMP set, by any way, since its unlinked ports are dead ends at once.
     pub crossed: Vec<Set>,
 }
 
@@ -160,9 +160,10 @@ impl<'a> Analysis<'a> {
     pub fn reach(&self, bdd: &mut Bdd, roots: &[VertexId]) -> Reach {
         let any = self.graph.forward(bdd, roots.iter().map(|&root| (root, Set::ALL)), |_| true);
         let needed = self.graph.endings().iter().any(Ending::is_stuck);
-        let fans = (0..self.graph.len())
+        let ecmp_sets = (0..self.graph.len())
             .filter(|&vertex| needed && self.graph.vertex(vertex).switch().is_none());
-        let crossed = self.graph.forward(bdd, fans.map(|fan| (fan, any[fan])), |_| true);
+        let crossed =
+            self.graph.forward(bdd, ecmp_sets.map(|ecmp_set| (ecmp_set, any[ecmp_set])), |_| true);
         Reach { any, crossed }
     }
 
@@ -225,8 +226,8 @@ impl<'a> Analysis<'a> {
         let Some(switch) = vertex.switch() else { return Vec::new() };
         let links =
             walker.port_steps(self.view, self.class, vertex).into_iter().filter_map(|step| {
-                let Target::Door(door) = step.to else { return None };
-                let to = graph.find(Vertex::at(step.stack, Spot::Door(door)))?;
+                let Target::Ingress(ingress) = step.to else { return None };
+                let to = graph.find(Vertex::at(step.stack, Spot::Ingress(ingress)))?;
                 Some((Finding::On(switch, step.port), to, step.set))
             });
         let inside = graph

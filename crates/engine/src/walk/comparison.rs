@@ -3,12 +3,12 @@
 use hopcheck_model::{Kind, SwitchId, Violation};
 
 use super::{
-    Analysis, Class, Fate, Finding, State, Tracer, Vertex, VertexId, Walker, entry_doors, gains,
+    Analysis, Class, Fate, Finding, State, Tracer, Vertex, VertexId, Walker, entry_ingresses, gains,
 };
 use crate::sets::{Bdd, Set};
-use crate::store::{Door, Side, Sided};
+use crate::store::{Ingress, Side, Sided};
 
-/// An entry that stands for all that share its doors, and its vertex on each side where it exists.
+/// An entry that stands for all that share its ingresses, and its vertex on each side where it exists.
 pub(crate) struct Entry {
     pub state: State,
     pub vertices: Sided<Option<VertexId>>,
@@ -30,13 +30,13 @@ impl<'a> Comparison<'a> {
     pub fn new(walker: &mut Walker, class: &'a Class<'a>, switches: &'a [SwitchId]) -> Self {
         let views = Sided::from_fn(|side| class.plane.view(side));
         let exists = Sided::from_fn(|side| views[side].network.has_vrf(class.dest.vrf));
-        let mut doors: Vec<(State, Sided<Option<Door>>)> = Vec::new();
-        switches.iter().for_each(|&switch| entry_doors(class.plane, switch, &mut doors));
+        let mut ingresses: Vec<(State, Sided<Option<Ingress>>)> = Vec::new();
+        switches.iter().for_each(|&switch| entry_ingresses(class.plane, switch, &mut ingresses));
         let roots = Sided::from_fn(|side| {
-            let entries = doors.iter().filter_map(|(_, doors)| doors[side]);
+            let entries = ingresses.iter().filter_map(|(_, ingresses)| ingresses[side]);
             let present = switches.iter().filter(|&&switch| views[side].network.has_switch(switch));
-            let starts = entries.chain(present.map(|&switch| Door { switch, index: 0 }));
-            starts.filter(|_| exists[side]).map(Vertex::Door).collect::<Vec<_>>()
+            let starts = entries.chain(present.map(|&switch| Ingress { switch, index: 0 }));
+            starts.filter(|_| exists[side]).map(Vertex::Ingress).collect::<Vec<_>>()
         });
         let sides = Sided::from_fn(|side| {
             Analysis::new(walker, views[side], class, roots[side].iter().copied())
@@ -45,9 +45,9 @@ impl<'a> Comparison<'a> {
             roots[side].iter().map(|&root| sides[side].graph.id(root)).collect::<Vec<_>>()
         });
         let mut entry_counts = Sided::<usize>::default();
-        let entries = doors.into_iter().map(|(state, doors)| {
+        let entries = ingresses.into_iter().map(|(state, ingresses)| {
             let vertices = Sided::from_fn(|side| {
-                doors[side].filter(|_| exists[side])?;
+                ingresses[side].filter(|_| exists[side])?;
                 entry_counts[side] += 1;
                 Some(starts[side][entry_counts[side] - 1])
             });

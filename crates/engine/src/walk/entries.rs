@@ -3,34 +3,34 @@
 use hopcheck_model::SwitchId;
 
 use super::State;
-use crate::store::{Door, Plane, Sided};
+use crate::store::{Ingress, Plane, Sided};
 
 /// Adds one entry for each way in which the switch's entries can fare.
-pub(crate) fn entry_doors(
+pub(crate) fn entry_ingresses(
     plane: &Plane,
     switch: SwitchId,
-    doors: &mut Vec<(State, Sided<Option<Door>>)>,
+    ingresses: &mut Vec<(State, Sided<Option<Ingress>>)>,
 ) {
     let views = Sided::from_fn(|side| plane.view(side));
     if !plane.delta().is_refiltered(switch) {
-        doors.extend(views.after.config(switch).leading_entries().iter().map(
+        ingresses.extend(views.after.config(switch).leading_entries().iter().map(
             |(index, arrival)| {
                 (
                     State { switch, arrival: arrival.clone() },
-                    Sided::from_fn(|_| Some(Door { switch, index: *index })),
+                    Sided::from_fn(|_| Some(Ingress { switch, index: *index })),
                 )
             },
         ));
         return;
     }
-    let first = doors.len();
+    let first = ingresses.len();
     let ports = Sided::from_fn(|side| views[side].entry_ports(switch).collect::<Vec<_>>());
     for &arrival in ports.after.iter().chain(&ports.before) {
         let own = Sided::from_fn(|side| {
-            ports[side].binary_search(&arrival).ok().map(|_| views[side].door(switch, arrival))
+            ports[side].binary_search(&arrival).ok().map(|_| views[side].ingress(switch, arrival))
         });
-        if doors[first..].iter().all(|(_, known)| *known != own) {
-            doors.push((State { switch, arrival: arrival.cloned() }, own));
+        if ingresses[first..].iter().all(|(_, known)| *known != own) {
+            ingresses.push((State { switch, arrival: arrival.cloned() }, own));
         }
     }
 }

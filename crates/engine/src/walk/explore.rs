@@ -11,10 +11,10 @@ use super::cycles::Components;
 use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
 use super::sample::Sample;
-use super::{Class, Ending, FanId, Graph, GuardId, STACK_WORK, Spot, Target, Vertex, Walker};
+use super::{Class, EcmpSetId, Ending, Graph, GuardId, STACK_WORK, Spot, Target, Vertex, Walker};
 use crate::budget::{STACK_SIZE, is_near};
 use crate::sets::Set;
-use crate::store::{Door, Rule, StackId, View};
+use crate::store::{Ingress, Rule, StackId, View};
 
 /// What a vertex, an ending or a guard's clause counts for, in arcs.
 const ITEM_SIZE: usize = 4;
@@ -30,7 +30,7 @@ impl Graph {
         Self::explore_where(walker, view, class, roots, |_| true)
     }
 
-    /// Stops at the fans.
+    /// Stops at the ECMP sets.
     pub fn explore_one_switch<'p>(
         walker: &mut Walker,
         view: View<'p>,
@@ -127,8 +127,8 @@ impl<'p> Builder<'_, 'p> {
             return id;
         }
         let id = match vertex.parts() {
-            (stack, Spot::Door(door)) if self.just_permits(stack, door) => {
-                self.enter(Vertex::at(stack, Spot::Routes(door.switch)))
+            (stack, Spot::Ingress(ingress)) if self.just_permits(stack, ingress) => {
+                self.enter(Vertex::at(stack, Spot::Routes(ingress.switch)))
             }
             _ => {
                 self.graph.vertices.push(vertex);
@@ -139,13 +139,13 @@ impl<'p> Builder<'_, 'p> {
         id
     }
 
-    fn just_permits(&mut self, stack: StackId, door: Door) -> bool {
-        let (view, class, doorway) = (self.view, self.class, self.view.doorway(door));
-        doorway.barred.is_none()
-            && !view.config(door.switch).arrivals.has_unmodelled
-            && (doorway.acl.is_none() || {
+    fn just_permits(&mut self, stack: StackId, ingress: Ingress) -> bool {
+        let (view, class, ingress_acl) = (self.view, self.class, self.view.ingress_acl(ingress));
+        ingress_acl.barred.is_none()
+            && !view.config(ingress.switch).arrivals.has_unmodelled
+            && (ingress_acl.acl.is_none() || {
                 let packet = self.packet(stack);
-                self.walker.guard_for(view, class, packet.as_deref(), Stage::In, door)
+                self.walker.guard_for(view, class, packet.as_deref(), Stage::In, ingress)
                     == GuardId::PERMIT
             })
     }
@@ -169,10 +169,10 @@ impl<'p> Builder<'_, 'p> {
         }));
     }
 
-    fn fan_out(&mut self, stack: StackId, switch: SwitchId, fan: FanId, set: Set) {
-        match fan.end() {
+    fn fan_out(&mut self, stack: StackId, switch: SwitchId, ecmp_set: EcmpSetId, set: Set) {
+        match ecmp_set.end() {
             Some(end) => self.end(switch, end, set),
-            None => self.arc(stack, Spot::Fan(fan), set),
+            None => self.arc(stack, Spot::EcmpSet(ecmp_set), set),
         }
     }
 
@@ -195,8 +195,9 @@ impl<'p> Builder<'_, 'p> {
             match effect {
                 Effect::Inside(stack) => self.arc(stack, Spot::Inside(switch), set),
                 Effect::Act(stack, action) => {
-                    let fan = self.walker.fans.of_action(self.view, switch, action, barred);
-                    self.fan_out(stack, switch, fan, set);
+                    let ecmp_set =
+                        self.walker.ecmp_sets.of_action(self.view, switch, action, barred);
+                    self.fan_out(stack, switch, ecmp_set, set);
                 }
             }
         }
@@ -205,12 +206,12 @@ impl<'p> Builder<'_, 'p> {
     #[inline]
     fn route(&mut self, stack: StackId, switch: SwitchId, route: Option<Rule>, set: Set) {
         let plane = self.view.plane;
-        let fan = self.walker.fans.of_route(self.view, route);
-        // To a fan, a rewrite looks like `deliver`.
-        let may_rewrite = !plane.rewrites.is_empty() && fan.end() == Some(End::Delivered);
+        let ecmp_set = self.walker.ecmp_sets.of_route(self.view, route);
+        // To an ECMP set, a rewrite looks like `deliver`.
+        let may_rewrite = !plane.rewrites.is_empty() && ecmp_set.end() == Some(End::Delivered);
         match route.filter(|_| may_rewrite) {
             Some(route) => self.act(stack, switch, &plane.action(route), None, set),
-            None => self.fan_out(stack, switch, fan, set),
+            None => self.fan_out(stack, switch, ecmp_set, set),
         }
     }
 
@@ -231,37 +232,39 @@ impl<'p> Builder<'_, 'p> {
                     self.route(stack, switch, route, set);
                 }
             }
-            (Spot::Door(door), _) => {
-                let barred = view.doorway(door).barred.as_ref();
+            (Spot::Ingress(ingress), _) => {
+                let barred = view.ingress_acl(ingress).barred.as_ref();
                 let Acting { actions, filters, rest } =
                     self.walker.acting(view, class, packet, spot);
                 for (place, (action, set)) in actions.iter().enumerate() {
                     let known = self.graph.endings.len();
-                    self.act(stack, door.switch, action, barred, *set);
+                    self.act(stack, ingress.switch, action, barred, *set);
                     self.graph.endings[known..]
                         .iter_mut()
                         .for_each(|it| it.by_filter = place < filters);
                 }
                 match barred {
-                    Some(_) => self.end(door.switch, End::NoRoute, rest),
-                    None => self.arc(stack, Spot::Routes(door.switch), rest),
+                    Some(_) => self.end(ingress.switch, End::NoRoute, rest),
+                    None => self.arc(stack, Spot::Routes(ingress.switch), rest),
                 }
             }
-            (Spot::Fan(fan), _) => {
-                let spokes = Vec::from_iter(self.walker.fans.spokes(fan));
+            (Spot::EcmpSet(ecmp_set), _) => {
+                let next_hops = Vec::from_iter(self.walker.ecmp_sets.next_hops(ecmp_set));
                 let nesting = &mut self.walker.nesting;
                 let sample = self.sample.as_mut().filter(|_| packet.is_some());
-                let ways = match sample.is_none_or(|it| it.is_first_at(fan)) {
-                    true => nesting.ways(stack.depth(), spokes.len()),
-                    false => nesting.one_of(spokes.len()),
+                let ways = match sample.is_none_or(|it| it.is_first_at(ecmp_set)) {
+                    true => nesting.ways(stack.depth(), next_hops.len()),
+                    false => nesting.one_of(next_hops.len()),
                 };
-                for spoke in spokes.into_iter().take(ways) {
-                    let permitted = self.walker.permitted(view, class, packet, spoke);
-                    if let Some(departure) = spoke.departure {
+                for next_hop in next_hops.into_iter().take(ways) {
+                    let permitted = self.walker.permitted(view, class, packet, next_hop);
+                    if let Some(departure) = next_hop.departure {
                         self.end(departure.switch, End::Denied, !permitted);
                     }
-                    match spoke.to {
-                        Target::Door(door) => self.arc(stack, Spot::Door(door), permitted),
+                    match next_hop.to {
+                        Target::Ingress(ingress) => {
+                            self.arc(stack, Spot::Ingress(ingress), permitted)
+                        }
                         Target::Edge(switch) => self.end(switch, End::Delivered, permitted),
                         Target::Unlinked(switch) => self.end(switch, End::UnlinkedPort, permitted),
                     }

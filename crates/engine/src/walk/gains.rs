@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::area::changed_switches;
 use crate::sets::{Bdd, Set};
-use crate::store::{Door, Side, Sided};
+use crate::store::{Ingress, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Fate, Finding, Vertex, VertexId, Walker};
 
 /// A changed state, or a switch's route lookup, as it is known on each side.
@@ -55,7 +55,7 @@ pub(crate) fn changed_pairs(
                                 views[side],
                                 class,
                                 Stage::Out,
-                                Door { switch, index: indexes[side] },
+                                Ingress { switch, index: indexes[side] },
                             )
                         });
                         guards.before != guards.after
@@ -65,19 +65,19 @@ pub(crate) fn changed_pairs(
         if forwards_otherwise {
             pairs.push(Sided::from_fn(|_| Vertex::Routes(switch)));
         }
-        if !refiltered && configs.after.plain_doors {
+        if !refiltered && configs.after.plain_ingresses {
             continue;
         }
         for indexes in configs.before.arrivals.pairs(&configs.after.arrivals) {
-            let doors = Sided::from_fn(|side| Door { switch, index: indexes[side] });
+            let ingresses = Sided::from_fn(|side| Ingress { switch, index: indexes[side] });
             let guards =
-                Sided::from_fn(|side| walker.guard(views[side], class, Stage::In, doors[side]));
-            let barred = views.after.doorway(doors.after).barred.is_some();
+                Sided::from_fn(|side| walker.guard(views[side], class, Stage::In, ingresses[side]));
+            let barred = views.after.ingress_acl(ingresses.after).barred.is_some();
             if guards.before != guards.after
                 || barred && forwards_otherwise
                 || leaves_otherwise && !walker.guards.only_denies(guards.after)
             {
-                pairs.push(Sided::from_fn(|side| Vertex::Door(doors[side])));
+                pairs.push(Sided::from_fn(|side| Vertex::Ingress(ingresses[side])));
             }
         }
     }

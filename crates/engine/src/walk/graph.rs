@@ -7,21 +7,21 @@ use foldhash::HashMap;
 use hopcheck_model::{End, SwitchId};
 use smallvec::SmallVec;
 
-use super::FanId;
+use super::EcmpSetId;
 use super::cycles::Components;
 use crate::sets::{Bdd, Set};
-use crate::store::{Door, StackId};
+use crate::store::{Ingress, StackId};
 
 pub(crate) type VertexId = usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Vertex {
-    /// The states behind an arrival door. One that just permits the class is its `Routes` instead.
-    Door(Door),
+    /// The states behind an arrival ingress. One that just permits the class is its `Routes` instead.
+    Ingress(Ingress),
     /// A switch's route lookup.
     Routes(SwitchId),
     /// The ports of an action, perhaps of many switches. Each arc from it crosses a link.
-    Fan(FanId),
+    EcmpSet(EcmpSetId),
     /// Any of those for a packet that has other headers than it started with, or a step inside.
     Rewritten(StackId, Spot),
 }
@@ -29,9 +29,9 @@ pub(crate) enum Vertex {
 /// A vertex, less the packet's headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Spot {
-    Door(Door),
+    Ingress(Ingress),
     Routes(SwitchId),
-    Fan(FanId),
+    EcmpSet(EcmpSetId),
     /// The step from a rewrite to the switch's `Routes`.
     Inside(SwitchId),
 }
@@ -40,9 +40,9 @@ impl Vertex {
     #[inline]
     pub fn at(stack: StackId, spot: Spot) -> Self {
         match (stack, spot) {
-            (StackId::PLAIN, Spot::Door(door)) => Vertex::Door(door),
+            (StackId::PLAIN, Spot::Ingress(ingress)) => Vertex::Ingress(ingress),
             (StackId::PLAIN, Spot::Routes(switch)) => Vertex::Routes(switch),
-            (StackId::PLAIN, Spot::Fan(fan)) => Vertex::Fan(fan),
+            (StackId::PLAIN, Spot::EcmpSet(ecmp_set)) => Vertex::EcmpSet(ecmp_set),
             _ => Vertex::Rewritten(stack, spot),
         }
     }
@@ -50,26 +50,26 @@ impl Vertex {
     #[inline]
     pub fn parts(self) -> (StackId, Spot) {
         match self {
-            Vertex::Door(door) => (StackId::PLAIN, Spot::Door(door)),
+            Vertex::Ingress(ingress) => (StackId::PLAIN, Spot::Ingress(ingress)),
             Vertex::Routes(switch) => (StackId::PLAIN, Spot::Routes(switch)),
-            Vertex::Fan(fan) => (StackId::PLAIN, Spot::Fan(fan)),
+            Vertex::EcmpSet(ecmp_set) => (StackId::PLAIN, Spot::EcmpSet(ecmp_set)),
             Vertex::Rewritten(stack, spot) => (stack, spot),
         }
     }
 
-    /// `None` for a fan.
+    /// `None` for an ECMP set.
     pub fn switch(self) -> Option<SwitchId> {
         match self.parts().1 {
-            Spot::Door(Door { switch, .. }) | Spot::Routes(switch) | Spot::Inside(switch) => {
+            Spot::Ingress(Ingress { switch, .. }) | Spot::Routes(switch) | Spot::Inside(switch) => {
                 Some(switch)
             }
-            Spot::Fan(_) => None,
+            Spot::EcmpSet(_) => None,
         }
     }
 
     /// Whether a hop ends by coming here. Every cycle has such a vertex, and one that isn't.
     pub fn ends_a_hop(self) -> bool {
-        matches!(self.parts().1, Spot::Fan(_) | Spot::Inside(_))
+        matches!(self.parts().1, Spot::EcmpSet(_) | Spot::Inside(_))
     }
 
     /// How many outer headers the packet has.

@@ -5,7 +5,7 @@ use hopcheck_model::{Hook, Match, PortSet, Stage, SwitchId};
 use super::rewrite::{Effect, Packet};
 use super::{Class, Spot, Vertex, Walker};
 use crate::sets::Set;
-use crate::store::{Doorway, StackId, View};
+use crate::store::{IngressAcl, StackId, View};
 
 impl Walker {
     /// The headers that come to the rule at one of its switch's vertices, with the stack that they have there.
@@ -17,19 +17,28 @@ impl Walker {
     ) -> Vec<(StackId, Set)> {
         let (stack, spot) = vertex.parts();
         let switch = vertex.switch().expect("only a switch has rules");
-        let barred =
-            if let Spot::Door(door) = spot { view.doorway(door).barred.as_ref() } else { None };
+        let barred = if let Spot::Ingress(ingress) = spot {
+            view.ingress_acl(ingress).barred.as_ref()
+        } else {
+            None
+        };
         match (hook, spot) {
-            (Hook::Filter { stage: Stage::In, priority, ports }, Spot::Door(door)) => {
+            (Hook::Filter { stage: Stage::In, priority, ports }, Spot::Ingress(ingress)) => {
                 let arrivals = &view.config(switch).arrivals;
                 let own = &view.network.switch(switch).ports;
                 let is_behind = |it: &PortSet| {
                     it.iter().any(|port| {
-                        arrivals.index_of(Some(port)) == door.index && own.contains_key(port)
+                        arrivals.index_of(Some(port)) == ingress.index && own.contains_key(port)
                     })
                 };
                 let met = ports.as_ref().is_none_or(is_behind).then(|| {
-                    self.unfiltered((view, class), stack, view.doorway(door), matching, *priority)
+                    self.unfiltered(
+                        (view, class),
+                        stack,
+                        view.ingress_acl(ingress),
+                        matching,
+                        *priority,
+                    )
                 });
                 Vec::from_iter(met.map(|set| (stack, set)))
             }
@@ -40,14 +49,16 @@ impl Walker {
                         let Effect::Act(leaving, action) = effect else { continue };
                         let live = view.live_ports(switch, action, barred).map(|it| it.0);
                         let named = live.filter(|it| ports.as_ref().is_none_or(|p| p.contains(it)));
-                        let mut doors =
+                        let mut ingresses =
                             Vec::from_iter(named.map(|it| departures.index_of(Some(it))));
-                        doors.dedup();
-                        for doorway in doors.into_iter().map(|it| &departures.ways[it as usize]) {
+                        ingresses.dedup();
+                        for ingress_acl in
+                            ingresses.into_iter().map(|it| &departures.ways[it as usize])
+                        {
                             let own = self.unfiltered(
                                 (view, class),
                                 leaving,
-                                doorway,
+                                ingress_acl,
                                 matching,
                                 *priority,
                             );
@@ -60,10 +71,10 @@ impl Walker {
             (&Hook::Route { length }, Spot::Routes(_)) => {
                 vec![(stack, self.unrouted((view, class), switch, stack, matching, length))]
             }
-            // A door that bars a port looks the route up itself.
-            (&Hook::Route { length }, Spot::Door(door)) if barred.is_some() => {
+            // An ingress that bars a port looks the route up itself.
+            (&Hook::Route { length }, Spot::Ingress(ingress)) if barred.is_some() => {
                 let packet = Packet::of(class, stack);
-                let guard = self.guard_for(view, class, packet.as_ref(), Stage::In, door);
+                let guard = self.guard_for(view, class, packet.as_ref(), Stage::In, ingress);
                 let limit = view.plane.settings.work_limit;
                 let filtered = self.guards.split(&mut self.bdd, guard, limit).acted_on;
                 let own = self.unrouted((view, class), switch, stack, matching, length);
@@ -73,17 +84,17 @@ impl Walker {
         }
     }
 
-    /// The headers that meet the match, and no filter of the doorway above this priority.
+    /// The headers that meet the match, and no filter of the ingress ACL above this priority.
     fn unfiltered(
         &mut self,
         (view, class): (View, &Class),
         stack: StackId,
-        doorway: &Doorway,
+        ingress_acl: &IngressAcl,
         matching: &Match,
         priority: i64,
     ) -> Set {
         let matched = class.outermost_in(&mut self.bdd, stack, [matching]);
-        let Some(acl) = doorway.acl.as_ref().filter(|_| !matched.is_empty()) else {
+        let Some(acl) = ingress_acl.acl.as_ref().filter(|_| !matched.is_empty()) else {
             return matched;
         };
         let headers = Packet::of(class, stack).map_or_else(|| class.cube(), |it| it.seen.cube());

@@ -163,20 +163,22 @@ impl<'a> Analysis<'a> {
         sent
     }
 
-    /// An `out` filter denies only on a live link. If a fan has one on a link that is in doubt, these
+    /// An `out` filter denies only on a live link. If an ECMP set has one on a link that is in doubt, these
     /// are its other denials.
     fn firm_denials(&self, walker: &mut Walker, id: VertexId, mask: &Mask) -> Option<Vec<Ending>> {
-        let (stack, Spot::Fan(fan)) = self.graph.vertex(id).parts() else { return None };
-        let is_doubted = |to| matches!(to, Target::Door(door) if mask.has_ports_of(door.switch));
-        let filtered = walker.fans.spokes(fan).filter(|spoke| spoke.departure.is_some());
-        filtered.clone().find(|spoke| is_doubted(spoke.to))?;
-        let firm: Vec<_> = filtered.filter(|spoke| !is_doubted(spoke.to)).collect();
+        let (stack, Spot::EcmpSet(ecmp_set)) = self.graph.vertex(id).parts() else { return None };
+        let is_doubted =
+            |to| matches!(to, Target::Ingress(ingress) if mask.has_ports_of(ingress.switch));
+        let filtered =
+            walker.ecmp_sets.next_hops(ecmp_set).filter(|next_hop| next_hop.departure.is_some());
+        filtered.clone().find(|next_hop| is_doubted(next_hop.to))?;
+        let firm: Vec<_> = filtered.filter(|next_hop| !is_doubted(next_hop.to)).collect();
         let packet = Packet::of(self.class, stack);
-        let denials = firm.into_iter().filter_map(|spoke| {
-            let set = !walker.permitted(self.view, self.class, packet.as_ref(), spoke);
+        let denials = firm.into_iter().filter_map(|next_hop| {
+            let set = !walker.permitted(self.view, self.class, packet.as_ref(), next_hop);
             Some(Ending {
                 vertex: id,
-                switch: spoke.departure?.switch,
+                switch: next_hop.departure?.switch,
                 end: End::Denied,
                 by_filter: false,
                 set,

@@ -3,7 +3,7 @@
 //! It takes no shortcuts and draws no verdicts. From the bottom up:
 //!
 //! - a [`Class`] says which route acts at each switch;
-//! - a [`Walker`] turns filter lists into sets of headers, and actions into next doors, and caches both;
+//! - a [`Walker`] turns filter lists into sets of headers, and actions into next ingresses, and caches both;
 //! - a [`Graph`] holds all that can be reached from some roots, with a set of headers on each arc,
 //!   and carries sets forward and backward along them;
 //! - an [`Analysis`] adds each vertex's fate, and derives [`Finding`]s;
@@ -18,9 +18,9 @@ mod analysis;
 mod class;
 mod comparison;
 mod cycles;
+mod ecmp_set;
 mod entries;
 mod explore;
-mod fan;
 pub(crate) mod gains;
 mod graph;
 mod guard;
@@ -42,8 +42,8 @@ use hopcheck_tables::Budget;
 pub(crate) use analysis::{Analysis, Fate, Finding, State};
 pub(crate) use class::{Class, Level};
 pub(crate) use comparison::Comparison;
-pub(crate) use entries::entry_doors;
-pub(crate) use fan::{FanId, Fans, Spoke, Target};
+pub(crate) use ecmp_set::{EcmpSetId, EcmpSets, NextHop, Target};
+pub(crate) use entries::entry_ingresses;
 pub(crate) use gains::{changed_pairs, gaining, may_gain};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
@@ -56,7 +56,7 @@ pub(crate) use upstream::Upstream;
 
 use crate::hurry::UNHURRIED;
 use crate::sets::Bdd;
-use crate::store::{Door, Plane, View};
+use crate::store::{Ingress, Plane, View};
 use crate::{Hits, Settings};
 
 /// Scratch space and caches. Emptying it changes no answer.
@@ -64,7 +64,7 @@ pub(crate) struct Walker {
     pub core: hopcheck_core::Core,
     pub bdd: Bdd,
     pub guards: Guards,
-    pub fans: Fans,
+    pub ecmp_sets: EcmpSets,
     pub nesting: Nesting,
     /// What a hurried step has left.
     pub budget: Budget,
@@ -112,7 +112,7 @@ impl Walker {
             core: Default::default(),
             bdd: Bdd::on(budget.clone()),
             guards: Guards::new(),
-            fans: Fans::default(),
+            ecmp_sets: EcmpSets::default(),
             budget: UNHURRIED,
             stirred: 0,
             nesting: Nesting::default(),
@@ -128,12 +128,12 @@ impl Walker {
         self.bdd.exhausted() || self.nesting.omissions > 0 || self.has_stopped()
     }
 
-    /// What the filters at a door of this stage do within the class.
+    /// What the filters at an ingress of this stage do within the class.
     #[inline]
-    pub fn guard(&mut self, view: View, class: &Class, stage: Stage, door: Door) -> GuardId {
-        let config = view.config(door.switch);
-        let doors = if stage == Stage::In { &config.arrivals } else { &config.departures };
-        doors.ways[door.index as usize]
+    pub fn guard(&mut self, view: View, class: &Class, stage: Stage, ingress: Ingress) -> GuardId {
+        let config = view.config(ingress.switch);
+        let ingresses = if stage == Stage::In { &config.arrivals } else { &config.departures };
+        ingresses.ways[ingress.index as usize]
             .acl
             .as_ref()
             .map_or(GuardId::PERMIT, |acl| self.guards.within(view, acl, class))
@@ -142,12 +142,12 @@ impl Walker {
     /// Drops what the open step makes invalid. Call it just before that is closed.
     pub fn forget(&mut self, plane: &Plane) {
         self.guards.forget_classes();
-        self.fans.forget(plane);
+        self.ecmp_sets.forget(plane);
         self.nesting = Nesting::default();
         self.room.note_step();
     }
 
-    /// Empties the caches that have grown too large. No set, guard or fan may be held across it.
+    /// Empties the caches that have grown too large. No set, guard or ECMP set may be held across it.
     pub fn tidy(&mut self, settings: &Settings) {
         let room = self.room.items(settings);
         let (has_many_sets, has_many_guards) =
@@ -162,8 +162,8 @@ impl Walker {
         if has_many_guards {
             self.guards = Guards::new();
         }
-        if self.fans.items() > settings.cache_items * 2 {
-            self.fans = Fans::default();
+        if self.ecmp_sets.items() > settings.cache_items * 2 {
+            self.ecmp_sets = EcmpSets::default();
         }
     }
 }

@@ -14,7 +14,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{Class, GuardId, Level, Walker};
 use crate::area::Area;
 use crate::sets::{Bdd, Set};
-use crate::store::{Dest, Door, Plane, Rule, Side, Stack, StackId, View};
+use crate::store::{Dest, Ingress, Plane, Rule, Side, Stack, StackId, View};
 
 /// What it costs to look a stack up.
 const EFFECT_WORK: usize = 8;
@@ -159,7 +159,7 @@ pub(crate) enum Effect<'a> {
 }
 
 impl Walker {
-    /// What the filters at a door do to the class's packets, as they start or as `packet`.
+    /// What the filters at an ingress do to the class's packets, as they start or as `packet`.
     #[inline]
     pub(crate) fn guard_for(
         &mut self,
@@ -167,9 +167,9 @@ impl Walker {
         class: &Class,
         packet: Option<&Packet>,
         stage: Stage,
-        door: Door,
+        ingress: Ingress,
     ) -> GuardId {
-        let guard = self.guard(view, packet.map_or(class, |it| &it.seen), stage, door);
+        let guard = self.guard(view, packet.map_or(class, |it| &it.seen), stage, ingress);
         match packet.and_then(|it| it.fixed.as_ref()) {
             Some(fixed) if guard != GuardId::PERMIT => {
                 class.plane.budget.charge(self.guards.len_of(guard));

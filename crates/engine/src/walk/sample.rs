@@ -1,12 +1,12 @@
 //! Some of the paths of a class whose rewrites multiply its packets past any limit.
 //!
-//! Only the first rewritten packet to come to a fan takes all its ways, and later ones take one. So
+//! Only the first rewritten packet to come to an ECMP set takes all its ways, and later ones take one. So
 //! the graph still crosses each link, and follows some packet from there to its end, but doesn't
 //! multiply. Its paths are true ones. No finding is known to be absent.
 
 use foldhash::HashSet;
 
-use super::{FanId, Nesting, Vertex, VertexId, Walker};
+use super::{EcmpSetId, Nesting, Vertex, VertexId, Walker};
 use crate::store::View;
 
 impl Walker {
@@ -29,7 +29,7 @@ pub(super) struct Sample {
     /// have a first turn of their own.
     is_from_entry: Vec<bool>,
     at: VertexId,
-    visited: HashSet<(FanId, bool)>,
+    visited: HashSet<(EcmpSetId, bool)>,
 }
 
 impl Sample {
@@ -46,7 +46,7 @@ impl Sample {
     }
 
     /// For the packet at hand.
-    pub fn is_first_at(&mut self, fan: FanId) -> bool {
-        self.visited.insert((fan, self.is_from_entry[self.at]))
+    pub fn is_first_at(&mut self, ecmp_set: EcmpSetId) -> bool {
+        self.visited.insert((ecmp_set, self.is_from_entry[self.at]))
     }
 }

@@ -8,10 +8,10 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Action, End, Header, Hop, Key, Name, Path, Port, SwitchId};
 use hopcheck_tables::ActionId;
 
-use super::fan::Spoke;
+use super::ecmp_set::NextHop;
 use super::{Analysis, Class, Ending, Spot, State, Target, Vertex, VertexId};
 use crate::sets::Bdd;
-use crate::store::{Acl, Dest, Door, StackId};
+use crate::store::{Acl, Dest, Ingress, StackId};
 
 /// What a state does with the header.
 struct Choice<'a> {
@@ -32,7 +32,7 @@ impl Exit<'_> {
     fn end(&self) -> Option<End> {
         match self.to {
             _ if self.denied_by.is_some() => Some(End::Denied),
-            Target::Door(_) => None,
+            Target::Ingress(_) => None,
             Target::Edge(_) => Some(End::Delivered),
             Target::Unlinked(_) => Some(End::UnlinkedPort),
         }
@@ -68,7 +68,7 @@ impl<'a> Tracer<'a> {
     }
 
     /// A shortest way from any of the sources to a vertex that `is_goal`, which is also told whether
-    /// the way has come to a fan.
+    /// the way has come to an ECMP set.
     pub fn way(
         &self,
         sources: impl IntoIterator<Item = VertexId>,
@@ -127,9 +127,9 @@ impl<'a> Tracer<'a> {
         while seen.insert((state.clone(), stack, is_inside, crossed)) {
             let place = turns.next();
             let turn = place.map(|place| graph.vertex(way[place]).parts());
-            let door = (!is_inside).then(|| view.door(state.switch, state.arrival.as_ref()));
+            let ingress = (!is_inside).then(|| view.ingress(state.switch, state.arrival.as_ref()));
             let Choice { rule, exits } =
-                self.choice(state.switch, door, [stack, turn.map_or(stack, |it| it.0)]);
+                self.choice(state.switch, ingress, [stack, turn.map_or(stack, |it| it.0)]);
             let Some((place, (next_stack, spot))) = place.zip(turn) else {
                 hops.push(self.hop(&state, stack, None, rule));
                 return Path { end, hops };
@@ -145,15 +145,19 @@ impl<'a> Tracer<'a> {
             }
             let port = forced.filter(|&(from, _)| from == way[place - 1]).map(|(_, port)| port);
             let fits = |exit: &&Exit| match (way.get(place + 1), exit.end(), exit.to) {
-                (Some(&next), None, Target::Door(door)) => {
-                    graph.find(Vertex::at(next_stack, Spot::Door(door))) == Some(next)
+                (Some(&next), None, Target::Ingress(ingress)) => {
+                    graph.find(Vertex::at(next_stack, Spot::Ingress(ingress))) == Some(next)
                         && port.is_none_or(|port| port == exit.port)
                 }
-                (_, _, Target::Door(door)) if !(self.allowed)(Vertex::Door(door)) => false,
+                (_, _, Target::Ingress(ingress)) if !(self.allowed)(Vertex::Ingress(ingress)) => {
+                    false
+                }
                 (next, own_end, _) => next.is_none() && own_end == Some(end),
             };
-            let exit =
-                exits.iter().find(fits).expect("a port lies behind each arc and ending of a fan");
+            let exit = exits
+                .iter()
+                .find(fits)
+                .expect("a port lies behind each arc and ending of a ecmp_set");
             let rule = exit.denied_by.map(|id| format!("out filter {id}: deny")).or(rule);
             hops.push(self.hop(&state, stack, Some(&exit.port), rule));
             let Some(Port::Link { peer, peer_port }) = exit.faces.filter(|_| exit.end().is_none())
@@ -183,27 +187,32 @@ impl<'a> Tracer<'a> {
         }
     }
 
-    /// The vertex that a permitted port leads to, on the way from a vertex of a switch to a fan.
-    pub fn beyond(&self, from: VertexId, fan: VertexId, port: &str) -> Option<VertexId> {
+    /// The vertex that a permitted port leads to, on the way from a vertex of a switch to an ECMP set.
+    pub fn beyond(&self, from: VertexId, ecmp_set: VertexId, port: &str) -> Option<VertexId> {
         let graph = &self.analysis.graph;
-        let [(stack, spot), (next_stack, _)] = [from, fan].map(|id| graph.vertex(id).parts());
-        let door = if let Spot::Door(door) = spot { Some(door) } else { None };
-        let exits = self.choice(graph.vertex(from).switch()?, door, [stack, next_stack]).exits;
+        let [(stack, spot), (next_stack, _)] = [from, ecmp_set].map(|id| graph.vertex(id).parts());
+        let ingress = if let Spot::Ingress(ingress) = spot { Some(ingress) } else { None };
+        let exits = self.choice(graph.vertex(from).switch()?, ingress, [stack, next_stack]).exits;
         let exit = exits.iter().find(|exit| exit.port == port && exit.end().is_none())?;
-        let Target::Door(door) = exit.to else { return None };
-        graph.find(Vertex::at(next_stack, Spot::Door(door)))
+        let Target::Ingress(ingress) = exit.to else { return None };
+        graph.find(Vertex::at(next_stack, Spot::Ingress(ingress)))
     }
 
-    /// With no `door`, only the routes act. `stacks` are the packet's as it comes and as it leaves.
-    fn choice(&self, switch: SwitchId, door: Option<Door>, stacks: [StackId; 2]) -> Choice<'a> {
+    /// With no `ingress`, only the routes act. `stacks` are the packet's as it comes and as it leaves.
+    fn choice(
+        &self,
+        switch: SwitchId,
+        ingress: Option<Ingress>,
+        stacks: [StackId; 2],
+    ) -> Choice<'a> {
         let view = self.analysis.view;
         let [header, leaving] = stacks.map(|id| match id {
             StackId::PLAIN => self.header,
             _ => view.plane.stacks.get(id).outermost(&self.header),
         });
-        let doorway = door.map(|door| view.doorway(door));
+        let ingress_acl = ingress.map(|ingress| view.ingress_acl(ingress));
         let acting = |acl: &Acl, header: &Header| view.ranked(acl, &header.into()).first().copied();
-        let filter = doorway.and_then(|it| acting(it.acl.as_ref()?, &header));
+        let filter = ingress_acl.and_then(|it| acting(it.acl.as_ref()?, &header));
         let elsewhere = (stacks[0] != StackId::PLAIN)
             .then(|| Class::over(view.plane, Dest::host(Key::of(&header))));
         let route = elsewhere.as_ref().unwrap_or(self.analysis.class).route(view.side, switch);
@@ -216,7 +225,7 @@ impl<'a> Tracer<'a> {
             }
             (_, None) => return Choice { rule: None, exits: Vec::new() },
         };
-        let barred = doorway.and_then(|it| it.barred.as_ref());
+        let barred = ingress_acl.and_then(|it| it.barred.as_ref());
         let exits = view.live_ports(switch, action.forwarding(), barred).map(|(port, faces)| {
             let acl = view.config(switch).departures.way_of(Some(port)).acl.as_ref();
             let denying = acl
@@ -225,7 +234,7 @@ impl<'a> Tracer<'a> {
             Exit {
                 port: port.into(),
                 faces,
-                to: Spoke::of(view, switch, port).to,
+                to: NextHop::of(view, switch, port).to,
                 denied_by: denying.map(|filter| filter.id),
             }
         });

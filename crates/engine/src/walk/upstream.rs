@@ -30,7 +30,7 @@ impl Upstream {
 
     /// Adds up to so many switches whose rewrites may bring packets to one that is known.
     fn add_rewriters(&mut self, walker: &mut Walker, class: &Class, most: usize) {
-        let found = overlay::reappearing(class, &mut walker.fans, &self.switches);
+        let found = overlay::reappearing(class, &mut walker.ecmp_sets, &self.switches);
         let new: Vec<_> = found.filter(|&it| self.known.insert(it)).take(most).collect();
         self.open.extend(new.iter().map(|&switch| (switch, 0)));
         self.switches.extend(new);
@@ -56,11 +56,11 @@ impl Upstream {
                 continue;
             }
             class.plane.budget.charge(1);
-            let fan = walker.fans.of_route(view, class.action(Side::After, peer));
-            let mut spokes = walker.fans.spokes(fan);
+            let ecmp_set = walker.ecmp_sets.of_route(view, class.action(Side::After, peer));
+            let mut next_hops = walker.ecmp_sets.next_hops(ecmp_set);
             let sends_here = class.may_be_steered(view, peer)
-                || spokes
-                    .any(|spoke| matches!(spoke.to, Target::Door(door) if door.switch == switch));
+                || next_hops
+                    .any(|next_hop| matches!(next_hop.to, Target::Ingress(ingress) if ingress.switch == switch));
             if sends_here && self.known.insert(peer) {
                 self.switches.push(peer);
                 self.open.push((peer, 0));

@@ -63,7 +63,7 @@ impl Tracer<'_> {
                 continue;
             };
             match on_path.get(&to) {
-                // An arc never joins two fans.
+                // An arc never joins two ECMP sets.
                 Some(true) => {
                     return [to, vertex]
                         .into_iter()
@@ -92,7 +92,7 @@ impl Tracer<'_> {
         let mut steps = acting.flat_map(|from| self.next(from).map(move |turn| (from, turn)));
         steps.find_map(|(from, turn)| {
             let beyond = match (graph.vertex(turn).parts().1, port) {
-                (Spot::Fan(_), Some(port)) => self.beyond(from, turn, port)?,
+                (Spot::EcmpSet(_), Some(port)) => self.beyond(from, turn, port)?,
                 (Spot::Inside(_), None) => self.next(turn).next()?,
                 _ => return None,
             };

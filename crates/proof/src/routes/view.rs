@@ -16,7 +16,7 @@ use crate::rewrites::Access;
 pub(crate) struct Part {
     /// The filter that acts, if the routes don't.
     pub steer: Option<Slot>,
-    /// [`ActionId::GHOST`] if there is no route.
+    /// [`ActionId::PLACEHOLDER`] if there is no route.
     pub action: ActionId,
     pub label: Label,
     /// The links by which packets come to it. `None` is all.
@@ -61,7 +61,10 @@ impl<'a> View<'a> {
 
     #[inline]
     pub fn route(&self, switch: SwitchId) -> ActionId {
-        self.layers.iter().find_map(|layer| layer.get(switch)?.route()).unwrap_or(ActionId::GHOST)
+        self.layers
+            .iter()
+            .find_map(|layer| layer.get(switch)?.route())
+            .unwrap_or(ActionId::PLACEHOLDER)
     }
 
     /// The label of the states in which a switch's routes act.
@@ -184,7 +187,8 @@ impl<'a> View<'a> {
 
 /// Every layer that has a member at a switch.
 pub(crate) fn members_at(tables: &Tables, switch: SwitchId) -> Vec<LayerId> {
-    let actions = tables.switch(switch).actions.iter().map(|it| it.0).chain([ActionId::GHOST]);
+    let actions =
+        tables.switch(switch).actions.iter().map(|it| it.0).chain([ActionId::PLACEHOLDER]);
     actions.flat_map(|action| tables.layers_with(switch, action)).collect()
 }
 
@@ -194,25 +198,25 @@ pub(crate) fn inner_members(
     tables: &Tables,
     (dest, over): (Dest, LayerId),
     switch: SwitchId,
-    only_ghosts: bool,
+    only_placeholders: bool,
 ) -> Vec<LayerId> {
     let (layers, actions) = (&tables.layers, &tables.switch(switch).actions);
-    let ghosts = actions.get(ActionId::GHOST).user_bound();
-    if layers[over].inner == 0 || dest.is_host() || only_ghosts && ghosts == 0 {
+    let placeholders = actions.get(ActionId::PLACEHOLDER).user_bound();
+    if layers[over].inner == 0 || dest.is_host() || only_placeholders && placeholders == 0 {
         return Vec::new();
     }
-    let most = if only_ghosts { ghosts } else { actions.rule_count() };
+    let most = if only_placeholders { placeholders } else { actions.rule_count() };
     if layers.count_inside(dest, over, most) < most {
         let mut inside = Vec::new();
         layers.find_members(layers.inside(dest).map(|it| it.1), switch, |id, member| {
-            if !only_ghosts || member.route().is_none() {
+            if !only_placeholders || member.route().is_none() {
                 inside.push(id);
             }
         });
         return inside;
     }
-    let mut inside = if only_ghosts {
-        tables.layers_with(switch, ActionId::GHOST).collect()
+    let mut inside = if only_placeholders {
+        tables.layers_with(switch, ActionId::PLACEHOLDER).collect()
     } else {
         members_at(tables, switch)
     };

@@ -1,6 +1,6 @@
 //! A cable from a switch to itself that only its entries use, as for a firewall, is a part of those entries.
 //!
-//! The ACL at its far end, the *porch*, comes before any fork. A packet that then finds no route is lost at
+//! The ACL at its far end, the *hairpin*, comes before any fork. A packet that then finds no route is lost at
 //! its entry, but has crossed a link.
 //!
 //! So it denies on all of an entry's paths or on none, and needs no zone. That holds only while each
@@ -13,16 +13,16 @@ use hopcheck_tables::{ActionId, Cube, Does, PortMask, Side, Tables, User};
 use super::Upkeep;
 
 /// To lose one is dear, so a cable that nothing uses yet has none.
-pub(crate) fn porches_in_use(tables: &Tables, id: SwitchId) -> PortMask {
+pub(crate) fn hairpins_in_use(tables: &Tables, id: SwitchId) -> PortMask {
     let switch = tables.switch(id);
     let ports =
         switch.filters.forwarding_actions().filter_map(|it| switch.actions.get(it).ports.first());
     let ends = ports.filter_map(|it| switch.wiring(Side::After).face(it).peer());
-    porches_among(tables, id, &ends.filter(|it| it.0 == id).map(|it| it.1).collect())
+    hairpins_among(tables, id, &ends.filter(|it| it.0 == id).map(|it| it.1).collect())
 }
 
-/// Those of some links that are porches.
-fn porches_among(tables: &Tables, id: SwitchId, links: &PortMask) -> PortMask {
+/// Those of some links that are hairpins.
+fn hairpins_among(tables: &Tables, id: SwitchId, links: &PortMask) -> PortMask {
     let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
     let is_for_entries = |user| match user {
         User::Route(_) => false,
@@ -31,7 +31,7 @@ fn porches_among(tables: &Tables, id: SwitchId, links: &PortMask) -> PortMask {
             list.ports.is_some() && !list.binds_any(&wiring.links)
         }
     };
-    let is_porch = |&port: &_| {
+    let is_hairpin = |&port: &_| {
         let end = wiring.face(port).peer().filter(|it| it.0 == id && wiring.u_turns);
         end.is_some_and(|(_, near)| {
             switch.actions.iter().filter(|it| it.1.ports.has(near)).all(|(action, act)| {
@@ -41,34 +41,35 @@ fn porches_among(tables: &Tables, id: SwitchId, links: &PortMask) -> PortMask {
             })
         })
     };
-    links.iter().filter(is_porch).collect()
+    links.iter().filter(is_hairpin).collect()
 }
 
 impl Upkeep<'_> {
-    /// Takes away the porches that the step has opened to others. None is added but in a load.
-    pub(super) fn note_lost_porches(&mut self) {
+    /// Takes away the hairpins that the step has opened to others. None is added but in a load.
+    pub(super) fn note_lost_hairpins(&mut self) {
         for place in 0..self.prover.tables.delta.switches.len() {
             let (tables, id) = (&*self.prover.tables, self.prover.tables.delta.switches[place]);
-            let old = &tables.switch(id).porches;
-            let new = porches_among(tables, id, old);
+            let old = &tables.switch(id).hairpins;
+            let new = hairpins_among(tables, id, old);
             if new != *old {
-                self.prover.tables.set_porches(id, new);
+                self.prover.tables.set_hairpins(id, new);
                 (self.touches.is_steady, self.touches.only_narrows) = (false, false);
                 self.note_edited(id);
             }
         }
     }
 
-    /// The step may have let more packets through a porch, to routes that aren't there.
-    pub(super) fn bare_the_routes_beyond_porches(&mut self) {
+    /// The step may have let more packets through a hairpin, to routes that aren't there.
+    pub(super) fn bare_the_routes_beyond_hairpins(&mut self) {
         let tables = &*self.prover.tables;
-        for &id in tables.delta.switches.iter().filter(|&&it| !tables.switch(it).porches.is_empty())
+        for &id in
+            tables.delta.switches.iter().filter(|&&it| !tables.switch(it).hairpins.is_empty())
         {
             let (switch, delta) = (tables.switch(id), &tables.delta);
             let [before, after] = Side::BOTH.map(|side| &switch.wiring(side).dead);
             let is_refed =
-                delta.groups_of(id).iter().any(|it| feeds_a_porch(tables, id, it.action));
-            if is_refed || before.differing(after).meets(&switch.porches) {
+                delta.groups_of(id).iter().any(|it| feeds_a_hairpin(tables, id, it.action));
+            if is_refed || before.differing(after).meets(&switch.hairpins) {
                 self.touches.bare_the_routes(tables, id, Cube::ALL);
             }
             for edit in delta.filters_of(id) {
@@ -80,8 +81,8 @@ impl Upkeep<'_> {
     }
 }
 
-pub(crate) fn feeds_a_porch(tables: &Tables, id: SwitchId, action: ActionId) -> bool {
+pub(crate) fn feeds_a_hairpin(tables: &Tables, id: SwitchId, action: ActionId) -> bool {
     let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
     let end = switch.actions.get(action).ports.first().and_then(|it| wiring.face(it).peer());
-    end.is_some_and(|(peer, far)| peer == id && switch.porches.has(far))
+    end.is_some_and(|(peer, far)| peer == id && switch.hairpins.has(far))
 }

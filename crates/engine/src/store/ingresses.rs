@@ -1,5 +1,5 @@
-//! Ports that the same filters apply to share a *door*. All states behind one arrival door take the
-//! same steps, so walks go from door to door instead of from port to port.
+//! Ports that the same filters apply to share an *ingress*. All states behind one arrival ingress take the
+//! same steps, so walks go from ingress to ingress instead of from port to port.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,45 +12,45 @@ use smallvec::SmallVec;
 use super::acl::STEERING;
 use super::{Acl, Sided, View};
 
-/// Door 0 is for the ports that no filter names, and for packets with no arrival port.
+/// Ingress 0 is for the ports that no filter names, and for packets with no arrival port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Door {
+pub(crate) struct Ingress {
     pub switch: SwitchId,
     pub index: u32,
 }
 
 #[derive(Debug)]
-pub(crate) struct Doorway {
+pub(crate) struct IngressAcl {
     pub acl: Option<Acl>,
     /// On a switch without U-turns, the arrival port.
     pub barred: Option<Name>,
 }
 
-impl Doorway {
+impl IngressAcl {
     /// Whether it only permits and denies, and hands the rest to the routes.
     pub fn is_plain(&self) -> bool {
         self.barred.is_none() && self.acl.as_ref().is_none_or(|acl| acl.only_denies)
     }
 }
 
-/// The doors of one stage.
+/// The ingresses of one stage.
 #[derive(Debug)]
-pub(crate) struct Doors {
-    pub ways: Vec<Doorway>,
-    /// The ports that aren't behind door 0.
+pub(crate) struct Ingresses {
+    pub ways: Vec<IngressAcl>,
+    /// The ports that aren't behind ingress 0.
     named: BTreeMap<Name, u32>,
     /// Whether an unmodelled rule stands among the filters.
     pub has_unmodelled: bool,
 }
 
-/// What names a port. An unmodelled rule tells doors apart as a filter does.
+/// What names a port. An unmodelled rule tells ingresses apart as a filter does.
 #[derive(PartialEq, Eq, Hash)]
 enum Binding {
     List(ListId),
     Unmodelled(usize),
 }
 
-impl Doors {
+impl Ingresses {
     pub(super) fn new(view: View, switch: SwitchId, stage: Stage, serials: &AtomicU64) -> Self {
         let (own, filters) = (view.plane.tables.switch(switch), view.filters(switch));
         let first_of = |list: &List, shelves: &[Shelf]| {
@@ -89,7 +89,7 @@ impl Doors {
                 lists.iter().all(|&id| first_of(filters.list(id), &STEERING).is_none());
             let serial = serials.fetch_add(1, Relaxed);
             let acl = (!lists.is_empty()).then_some(Acl { serial, switch, lists, only_denies });
-            Doorway { acl, barred: None }
+            IngressAcl { acl, barred: None }
         };
         let (mut ways, mut indexes) = (vec![way_for(&[])], HashMap::default());
         let named = bindings.iter().map(|(&port, bindings)| {
@@ -102,12 +102,12 @@ impl Doors {
         Self { named: named.collect(), ways, has_unmodelled }
     }
 
-    /// Gives every port of the switch a door of its own.
+    /// Gives every port of the switch an ingress of its own.
     pub(super) fn bar_u_turns(&mut self, switch: &Switch) {
         for port in switch.ports.keys() {
             let acl = self.way_of(Some(port)).acl.clone();
             self.named.insert(port.clone(), self.ways.len() as u32);
-            self.ways.push(Doorway { acl, barred: Some(port.clone()) });
+            self.ways.push(IngressAcl { acl, barred: Some(port.clone()) });
         }
     }
 
@@ -115,11 +115,11 @@ impl Doors {
         port.and_then(|port| self.named.get(port.as_ref())).copied().unwrap_or(0)
     }
 
-    pub fn way_of(&self, port: Option<&(impl AsRef<str> + ?Sized)>) -> &Doorway {
+    pub fn way_of(&self, port: Option<&(impl AsRef<str> + ?Sized)>) -> &IngressAcl {
         &self.ways[self.index_of(port) as usize]
     }
 
-    /// Each distinct pair of doors that a port, or none, is behind here and in `after`.
+    /// Each distinct pair of ingresses that a port, or none, is behind here and in `after`.
     pub fn pairs(&self, after: &Self) -> SmallVec<[Sided<u32>; 4]> {
         if std::ptr::eq(self, after) {
             return (0..self.ways.len() as u32).map(|index| Sided::from_fn(|_| index)).collect();

@@ -25,7 +25,7 @@ pub struct Question<'a> {
     pub sweeping: Option<Sweeping>,
 }
 
-pub struct Inquest {
+pub struct StepSearch {
     /// By kind.
     pub(crate) expected: [Expectations; 3],
     /// The kinds that matter, and may have an unexpected finding.
@@ -68,19 +68,19 @@ impl Shown {
     }
 }
 
-impl Inquest {
+impl StepSearch {
     /// Returns its first part too. Past `limit` steps of work in all parts together, the judgement is
     /// `too_complex`.
     pub fn open(step: &Step, kinds: Kinds, limit: u64) -> (Self, Part) {
         let is_expected_everywhere =
             |kind| step.expectations().any(|it| it.kind == kind && it.matching == Match::ANY);
-        let inquest = Self {
+        let step_search = Self {
             expected: KINDS.map(|kind| Expectations::of(step, kind)),
             may_surprise: kinds.those(|kind| !is_expected_everywhere(kind)),
             limit,
             findings: Mutex::default(),
         };
-        (inquest, Part::whole(Sought { kinds, only_unexpected: false }))
+        (step_search, Part::whole(Sought { kinds, only_unexpected: false }))
     }
 
     /// Takes up witnesses that the caller has. Returns the search for an unexpected finding, if that is

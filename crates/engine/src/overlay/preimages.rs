@@ -1,4 +1,4 @@
-//! The *riders* of a step: destinations whose packets may be rewritten into what it touches.
+//! The *preimages* of a step: destinations whose packets may be rewritten into what it touches.
 
 use std::collections::BTreeSet;
 
@@ -48,13 +48,13 @@ pub(crate) fn is_entangled(plane: &Plane) -> bool {
     !plane.rewrites.is_empty() && *plane.delta().entangled.get_or_init(work_out)
 }
 
-/// Areas of the scope that hold all of the open step's riders.
-pub(crate) fn rider_areas(plane: &Plane) -> impl Iterator<Item = Area> {
+/// Areas of the scope that hold all of the open step's preimages.
+pub(crate) fn preimage_areas(plane: &Plane) -> impl Iterator<Item = Area> {
     in_scope(plane, close_over(plane, touched(plane)))
 }
 
-/// The open step's riders, less those that meet it only in tunnels to ends that don't count.
-pub(crate) fn riders_through(
+/// The open step's preimages, less those that meet it only in tunnels to ends that don't count.
+pub(crate) fn preimages_through(
     plane: &Plane,
     mut counts: impl FnMut(Dest) -> bool,
 ) -> impl Iterator<Item = Dest> {
@@ -74,14 +74,14 @@ pub(crate) fn riding_on(plane: &Plane, matching: &Match) -> impl Iterator<Item =
     in_scope(plane, close_over(plane, areas.collect()))
 }
 
-fn in_scope(plane: &Plane, riders: BTreeSet<Dest>) -> impl Iterator<Item = Area> {
-    let dests = riders.into_iter().filter(|dest| plane.scope().touches(dest.vrf, dest.prefix));
+fn in_scope(plane: &Plane, preimages: BTreeSet<Dest>) -> impl Iterator<Item = Area> {
+    let dests = preimages.into_iter().filter(|dest| plane.scope().touches(dest.vrf, dest.prefix));
     dests.map(|dest| Area { dest, focus: None })
 }
 
 /// The destinations that may be rewritten into these areas, at once or by way of others.
 fn close_over(plane: &Plane, mut pending: Vec<Area>) -> BTreeSet<Dest> {
-    let (rewrites, mut riders) = (&plane.rewrites, BTreeSet::new());
+    let (rewrites, mut preimages) = (&plane.rewrites, BTreeSet::new());
     while let Some(area) = pending.pop() {
         let ends = may_hold_outer(plane, &area).then(|| rewrites.ends_in(area.dest));
         let tunnelled = ends.into_iter().flatten().flat_map(|(_, sources)| sources);
@@ -94,8 +94,9 @@ fn close_over(plane: &Plane, mut pending: Vec<Area>) -> BTreeSet<Dest> {
             })
         });
         let found = tunnelled.chain(tied).flat_map(|source| dests(plane, source));
-        pending
-            .extend(found.filter(|&it| riders.insert(it)).map(|dest| Area { dest, focus: None }));
+        pending.extend(
+            found.filter(|&it| preimages.insert(it)).map(|dest| Area { dest, focus: None }),
+        );
     }
-    riders
+    preimages
 }
