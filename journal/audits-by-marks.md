@@ -118,3 +118,25 @@ The diff of a dead aggregation switch takes 31 s, and is complete: no entry lose
 | A sweep for paging | It loads a copy of its shard, which takes ten times its audit | Audit a snapshot of the replica |
 
 Fault histories are still `unsure` above 250,000 rules. The tracker runs on the leader, which holds no large tables. Exact ones need each shard to audit what a step touched, on its snapshot, whenever the step changes a mark.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### What an audit lists
+
+An audit searches the proof's marks, and lists every root cause with one witness.
+
+| kind | one line for each |
+|---|---|
+| `loop` | Set of switches that a packet can go round among |
+| `black_hole` | Switch and reason, and for a null route its prefix |
+| `inconsistent` | Switch and stage (`in` filters, routes, `out` filters) that denies what another path delivers |
+
+A fault's `addresses` name every prefix in which some header has it, up to 32 in each shard. If there are more, `prefixes` counts the routed prefixes.
+That count is exact for about the first 50 ms of an audit's work. After that it takes in each prefix for which the faulty rule acts, even if no packet comes to it.
+
+An ACL that lies on every path by which an entry delivers can't be a cause. One sweep shows that for most ACLs and hundreds of classes, so only the others are searched.
+
+An audit's work is limited, which mostly ends it within a minute. It takes loops and losses first, and gives each mark a little work before any gets more.
+The destinations that it couldn't finish are listed as too complex, and may have further faults.

@@ -81,3 +81,41 @@ The random test has no rewrites and no intents. An alarm still takes a header fo
 - **An `expect` speaks of a packet as it comes to the change, and a blind switch doesn't translate an intent's addresses.** Otherwise no narrow `expect` would ever count, and any change would bear on any intent.
 
 The walk from all entries wasn't timed at full size. It runs only for a class whose ends differ and that no blind link leads to.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### What the gate walks
+
+Finding out whether a [blind switch](../docs/blind-spots.md#what-passes-beside-a-blind-switch) matters to a change takes a walk of the paths that the change affects. If some packets can end otherwise
+from a changed switch, it takes another from the blind switches' links, and then one from all entries.
+
+- **For a stalled switch,** those walks get a fifth of the gate's time. A change that doesn't get its turn waits until the stalls from before it
+  was asked are over, whether they matter or not. In a network of over 500 switches, so does every change to a filter, a group, a port, or a prefix of /8 or shorter.
+- **While a switch stays blind,** every gated change is walked. For a broad step in a large network that can take many seconds, and the gate waits meanwhile.
+- **A step is taken to meet every switch** if it adds or removes a VRF, or if it touches over 512 equivalence classes of one shard and their altered paths have over 50,000 states in all.
+
+The list of blind spots is logged after the step that ends one, and ahead of that step's verdict. It names its position, and a new leader applies the later steps to it.
+
+### What depends on a blind switch
+
+| question | depends on a blind switch if | and then gets |
+|---|---|---|
+| A gated change, or a dry run | It would pass, but [might not with other tables](../docs/blind-spots.md#what-passes-beside-a-blind-switch) on that switch. Or it wouldn't pass, and it changes only blind switches or each witness rests on one: it goes through that switch, or shows an old loss or denial that is news only by what that switch last delivered | `unknown`, with the reason `blind_spot`, the switch in `detail`, and any witnesses under `suspected` |
+| A plan | All its changes as one step do, or no order was found in which none does | `{"plan": "unknown", "verdict": ...}` |
+| A trace | It lies on a path, or not all paths are listed | `blind_spots` beside the paths |
+| `audit`, `faults`, a diff | There is one | A last line, `{"incomplete": true, "blind_spots": [...], "blind_count": N}`. A fault that is listed still makes the exit status 1 |
+
+Each question first waits for the switches that may recover by themselves. Only `faults --quick` doesn't. A gated change that was held counts as asked when its hold ends.
+
+| the switch | is waited for |
+|---|---|
+| Is stale | Until it has reported past the moment of asking, even if it is then still stale. One that is 15 s behind is given up, but gets a second |
+| Has a held report, or its agent's report has met a gated change | For a second |
+| Any other cause | Not at all |
+
+### Its ports
+
+A change passes only if it is safe whatever tables the blind switches have. Such a switch may forward, deliver or drop any packet, and its ports may be up or down.
+So a rule that names a link to one leads there, unless the known end is down, and a `no_live_port` at such a link is only suspected.

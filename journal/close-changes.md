@@ -70,3 +70,51 @@ Trying the time of every change in the cut would be complete, and would cost a w
 Reading found a second way, which no seed had shown. `after` gives a change the stamp of the one that it follows, which can be up to 2 ms later than its own clock. Its own clock still bounds when it went in, and is now used for that.
 
 The probe is now part of the random tests of time. In 4,000 more traces, with changes 3 and 0.7 ms apart, each of 1,408 `clock` verdicts had a close change, and there was no phantom and no miss.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Why none is missed
+
+Take a finding that was new at the change `s` in true order, and stood for more than 4e, where e is the clock error.
+
+1. The true cut before `s` has every change that the clocks put more than 2e earlier, and some of those within 2e. Once
+   the reports up to 6e past `s` are in, `s` is judged with each choice of those that touch the same headers. It is
+   judged so again whenever a later report falls before that time. One of the choices is the true one.
+2. Let m be the latest clock time in that cut. Then `s` was installed no earlier than m − e, so every change up to
+   m + 2e went in while the finding stood. The shard follows all of `s`'s new findings, for all headers, along each
+   allowed order of those changes. One of the orders is the true one.
+3. If the finding rests on a stale switch, all this is done again when that switch has caught up.
+
+*Inert* changes, which are nearly all, are left out of both searches. A change is inert if it left every packet's
+possible ends as they were, the same holds for the changes in question at the switches that its packets can come to, and
+no two of those switches can send the packets to each other, whichever of their rules are in place. Then it can go
+anywhere in the order without altering any finding. No change is taken to be inert if an intent is about its headers, or for
+the destinations that a rule rewrites, nor is a change of filters, but for a permit that overrides nothing. Intents and rewrites cost other changes nothing.
+
+### Limits on close changes
+
+Whether some order of k changes makes a finding new is as hard as satisfiability, so the work has limits. Few changes count toward them:
+
+- Whether a change alters any packet's ends turns only on the close changes that its packets can come to. If it alters none with each
+  choice of those, the others aren't tried.
+- A close change that alters none in any order is left where the clocks put it.
+
+Up to 256 cuts are tried for the rest: eight changes in any order, and more if `seq` or the clocks order some. On a small network
+it is up to 8,192. Past that, the change is tried first, last, and with each close one moved alone, and `watch` shows it as [`unchecked`](../docs/time.md#crowds).
+That also happens when:
+
+- rewinds have fallen 30 s more than the rewind window behind, and a million changes. Giving those up bounds their memory;
+- one rewind has taken that long, not counting time in which a shard had no replica;
+- a rewind has used up its cuts. Each change is sure of 32, and they share 1,024 more, plus one for every four changes. Under 500 switches
+  there are up to 32 times as many;
+- the search for an order in which a finding lasts is given up. Each change is sure of 32 walks over the network, and of more on a small one;
+- a finding of the witness's header passes, and the step has too many other headers to follow: over 1,024 classes, or any at all in a
+  shard with over 5,000 filters;
+- a change may bear on rewritten headers, and has too many close ones that may too. It is then moved only past those whose rules overlap its own.
+
+An edit of the topology, a set of intents or an untimed change has no clock. It counts as made after the changes that are stamped before it, and before the others. If the clocks may have swapped
+two of those on the same headers, there is no such moment, and it may have come after both. So it is also judged with the later change, whose rules bear on its witnesses, and that change
+is also judged without it, unless it needs a switch or a VRF that an edit adds. A later edit counts toward how long a finding stood, and is in place once any change that is stamped after it is.
+A gated change's verdict stays that of its cut, but it can get a late finding in this way.

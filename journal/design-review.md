@@ -166,7 +166,7 @@ Most costly first.
   the same. A dozen places in `chart`, `sketch`, `judge` and `doubt` must remember to raise it, and a new shortcut that forgets can hide
   a late finding or spoil a plan. A test holds it against the exact core. Judging should return it, with "stirred" as the default.
 - **The gate's blind spots look only downstream**, as unmodelled rules did. A blind switch upstream could be all that sends packets to a change. That is
-  [documented](../docs/gate.md#blind-spots), and counting it would close the gate whenever any switch is stale.
+  [documented](../docs/blind-spots.md), and counting it would close the gate whenever any switch is stale.
 - **The simulation has no restore or recovery**, so lineages are tested only by scripts.
 - **Waivers go by the destinations that a fault lists.** A list has one prefix for each class. So a waiver for that prefix also silences the same cause
   for other parts of a class that filters cut up.

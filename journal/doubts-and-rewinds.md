@@ -115,3 +115,84 @@ verifier dead, some shards have one replica, and their verdicts wait for its rew
 What is left is mostly broad steps. A rewind of one address takes back every default route, port and wide filter since
 the late report's time, and the engine keeps all its prefixes' charts in step with that. One rewind with 41 steps to judge
 took 1.6 s, over 8.5 s of the log. [What rewinds cost](rewind-costs.md) goes on from there.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### The parts
+
+| part | job |
+|---|---|
+| `order::Sequencer` | Holds changes for `seq`, `after` and time, and logs each with a stamp: its time, and how late it is |
+| `order::review::Reviewer` | On the leader. Decides when to weigh an alarm and when to rewind, and turns the replies into verdicts and notices |
+| `rewind::History` | In each replica. Keeps what takes each stamped step back, and replays a scope in time order and in the other allowed orders |
+| `engine::doubt` | Finds the witnesses that hold whatever the doubted tables really say, follows findings from state to state, and says where packets can go in any mix of changes |
+| `truth` | Counts phantoms and misses against the true order, for the tests and for `bench --timed` |
+
+Shards judge each step as if its cut were the truth, so safe changes pay for none of this.
+
+- **Weighing an alarm** means looking for a witness that [nothing bears on](../docs/time.md#verdicts). It tries the first witnesses in their own shards, and asks
+  the others only if those are doubtful. The result depends on which reports have come by then, so that verdict is logged before it is given out.
+- **Rewinds** start five times a second. In a busy log, narrow suspicions have rewinds of their own.
+- **Both run in the verifier's [pool](off-the-line.md#reference),** on a snapshot of the replica's tables and history. So the replica goes on applying steps, and nothing has to be redone afterwards.
+- **For a failover,** the leader logs the roster of sources and how far its reviews have got, each with its format. Its successor reads the window back from the ledger,
+  with the time of the last step before it. It knows a source whose resync skipped numbers, or may have replaced a lost report, only up to its last change before that.
+  The log doesn't say when a switch became a source, so that goes for any switch that has been one since its resync.
+
+### What makes a witness doubtful
+
+| what | bears on a witness if |
+|---|---|
+| A stale switch | it made the change; or the witness's paths use its rules or ports; or every path that makes the header [wanted](../docs/verdicts.md#findings) does; or, for `cuts off`, any path from the entry does |
+| A change within twice the clock error | it touches the witness's header at such a switch, and the finding could be absent in some order that the clocks, `seq` and `after` allow |
+
+A late report's cut also has changes that were installed after it. Its witness is sure if nothing bears on it as of that whole cut, or as of an earlier time after which those changes leave it alone.
+
+### How a doubt ends
+
+Every suspicion ends in one of these lines. A rewind that takes 30 s longer than the rewind window is given up, and its changes are `unchecked`.
+
+A line about an edit or new intents has their position in `edit`, and no switch. These lines are durable, and may repeat. A new leader gives the sources that it hasn't heard a whole rewind window before it lets a suspicion expire.
+
+Changes are kept for rewinds only while some switch is a source, and for the rewind window after that. A report that is dated before a change which isn't kept
+is judged on its cut, and gets an `unchecked` line. That takes an untimed change from before the first source, or a window that has just been widened.
+To avoid it, have a switch report its progress before the untimed changes begin.
+
+A report older than the rewind window is placed and judged like any other, but the past isn't judged again for it. Its
+verdict has `"unchecked": true`, which counts as unknown in an exit status and in JUnit.
+
+Such a report is followed by an audit, and so is each change with an `unchecked` line or an expired suspicion. Once its switch has caught up, the headers that it touches are audited, and a fault
+that stands among them is shown as a late finding with `"audit": true`. It may have another cause, so it pages only as a
+[root cause](../docs/faults.md#alerts) does. It is `expected` if the report's `expect` holds all of it.
+
+### Other limits
+
+- If a change's first witnesses are doubtful, the search for others stops after 1,024 of the equivalence classes that
+  [the engine](../docs/engine.md) can't rule out, and sooner on a large network. With more than 5,000 filters in a shard it tries
+  one header of each class. Of an intent, only the first witness is tried. The change is then `unknown`, and a late
+  finding follows.
+- A suspicion is looked at again when a switch that its first witnesses rest on has caught up. Once 2,000 changes have followed it, other
+  witnesses are sought twice a second. For a change as wide as a /8 it is only after 6 s, each time that it is twice as old, and as the rewind window ends, so its late finding can be overdue.
+- Audits of unchecked changes get only a twentieth of the time.
+- Verdicts come first. While they are over 250 ms behind, rewinds get a quarter of the time. While over 2,000 late reports come a second, the next rewind waits up to 2 s for the rest.
+  Late findings are then later.
+- Sorting a backlog spares it rewinds for lateness, but its close changes are still tried in every order, in one long rewind. Other late findings wait for that.
+- A change that would close a cycle of held changes costs a search of that cycle each time that it is sent.
+- Each replica keeps the timed steps of the rewind window in memory, at about 200 bytes each. Of the last 65,536, those that a rewind has read take
+  about a kilobyte. A new replica replays them all before it answers.
+
+### When late findings are overdue
+
+- All changes for a shard's rewritten addresses, and for their targets, are taken to bear on each other. In a fast wave on an overlay many are then [unchecked](../docs/time.md#crowds). Past 2,048 ranges of such addresses
+  the narrowest gaps between them count too, and past 65,536 prefixes, counting those of recent changes, all addresses do. An audit lists what stands for wanted headers in every case.
+- **Under a heavy load, a late finding can be overdue.** It is due within a second of the last report that it needs. One that confirms a suspicion about
+  a narrow change has a queue of its own, and takes a few hundred milliseconds. Any other waits for the rewind under way and then for its own, and at full size
+  a busy shard's can take a second each, until the shard is split. [Performance](../docs/performance.md) has the delays.
+- **On cores that are too few for the load, any late finding can be overdue.** Rewinds give way to verdicts, and `watch` shows a finding only after the verdicts of the changes before it.
+- An untimed change during a backlog makes late reports of the changes in it.
+- After a change of leader, late reports are placed only once the rewind window has been read back.
+- If many switches really are silent for a while, their changes come back as late reports. After half of a full-size wave's switches were silent for 7 s, the rewind took 14 s.
+- A rewrite with a new target has its shard [built again](tunnels.md#on-a-cluster), so that it can still rewind. At full size that holds the wave up for over ten seconds, once.
+- With clocks 100 ms apart, 4,000 changes of a full-size wave are close to each one. The busiest shards' rewinds then need about a core each, so late findings
+  can take seconds. About one change in 700 is [unchecked](../docs/time.md#crowds).

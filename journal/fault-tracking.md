@@ -170,3 +170,27 @@ there for 16 aggregation switches only.
 | An aggregation switch loses its uplinks | 17 s | 300 misfits were too many to judge apart, and their family left 13,000 hosts to a sketch each | 0.06 to 0.15 s, with 4 misfits allowed for each block |
 | One of them gets them back | over 25 s | The sketches of 27 hosts gave up, and each was cut into 20 pieces | 1.5 s, with ten times the room for a host's precise sketch |
 | Two racks, for IPv6 | 0.8 and 1.8 s | Hundreds of hosts were left to a sketch each | Not measured again |
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### When a fault opened and cleared
+
+The log's leader replays the log behind the verdicts, and keeps what it learns in the log. That survives a new leader, a restart and
+any change of shards. It uses one thread, and after each round it rests four times as long as it computed. So it takes a fifth of a core at most,
+whatever happens, and falls behind instead. [Alerts](samples-and-alerts.md#reference) don't wait for it. It keeps a history for 10,000 open faults.
+
+**Tables of up to 250,000 rules** are audited after every step, so the history is exact. The tracker works in rounds, and one round does that for two seconds of processor time at most, and not at all if it is 20,000 steps behind.
+
+Past those limits, and **in larger tables**, it follows **probes**: the headers of unsafe verdicts' witnesses, and up to eight for each open fault. It loads
+only their rules. A fault opens with the change that first broke a probe, and clears with the one that last mended one. Other headers may have had it
+earlier or later, so those moments are marked `unsure`, and printed with "perhaps". A busy round dates a clearing only within 50,000 steps of the opening, and after some seconds' work it dates nothing.
+Under a heavy load, rounds are 10 to 20 s apart.
+
+An audit by the shards corrects what probes can't know. It runs on each `faults`, after a minute of under 200 changes a second
+(a second, if the tables are small), and every ten minutes. Apart from `faults`, audits take a tenth of the time at most. A new base is audited at once if alerts are on or its faults are asked for. Until then:
+
+- A fault that a safe change opened isn't known, as when a null route becomes a dead port.
+- A fault may seem to clear while other headers still have it. The audit takes that back. If the fault has opened again
+  by then, its history may show two lives where there was one.

@@ -91,3 +91,62 @@ A random step has up to four changes of up to four operations, on a network that
 engine misses in one class is often hidden by one that it finds in another. `--probing` starts from sound networks and tries
 four single operations, as dry runs, in each state. On the build with the charts' first two bugs it failed after 47, 128, 334
 and 519 seeds, or 6 to 41 s of one core. The plain comparison took about 5,000 seeds for each failure.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### How it decides
+
+1. It leaves out the headers that no changed rule can match, as they start or after a rewrite.
+2. It cuts the rest into blocks by destination, and judges the blocks on all cores.
+3. In each block it works out every finding of the whole network, before the step and after it, as formulas over the
+   headers, and subtracts.
+
+In a network of over 100 switches, it first compares only the paths from the states whose moves differ, and clears the
+block if they have nothing new. That covers intents, and rewrites that only put on or take off an outer header. An unsafe
+broad change still needs the whole network in each block that it harms, which at full size can pass the limit on work.
+
+`hopcheck bench` therefore asks in two parts. A witness that is confirmed settles its kind. The other kinds are then ruled
+out over all headers, kind by kind.
+
+| at full size, on one core | `larkspur` | `mesh` |
+|---|---|---|
+| a safe narrow change | 1 to 60 ms | 1 to 260 ms |
+| ruling out the other kinds of an unsafe narrow one | up to 0.7 s | up to 0.2 s |
+| a broad one | up to two minutes | 5 to 11 s |
+
+### The random comparison
+
+`crates/compare` makes a small network from each seed, with 30 steps, and runs it through the checker and through the engine
+in several set-ups: with no proof, with the default settings, with thresholds so low that every shortcut is taken, with a random mix
+of the two, on snapshots, and cut into shards at random.
+
+| it checks | how |
+|---|---|
+| verdicts | the same kinds, intents and `expected` |
+| witnesses | each is walked again hop by hop, and must show a finding that is new, in the row that it names |
+| audits | the same kinds and intents stand, each witness is true, and the causes are those that the checker lists |
+| the proof | every few steps, each state of each class is looked at, and each flaw must have a mark |
+| dry runs | a step is judged and taken back, and later verdicts must still agree |
+| its own reach | the test fails if one of the engine's shortcuts was never taken |
+
+The networks range from routed fabrics with a few mistakes to rules drawn blindly. They have hairpins, standing faults,
+nested prefixes, masks with gaps, both families, VRFs, groups, downed ports, switches without U-turns, steps over several
+switches, topology edits, intents, tunnels and other rewrites. `--tiers` and `--probing` start from networks that work,
+where one missed fault isn't hidden by another that is found. Soak with those too after a change to the engine, and with
+`--handovers`, which moves one address back and forth in such a network. `--tenants` adds VRFs with tunnels, gateways, leaks and NAT as
+operators have them, and `--marks` sets the DSCP at edge ports. Those two and `--few-u-turns` go with any of the others.
+
+`--around FOLDER` is the quickest. It varies the cases in a folder, such as the kept ones, each of which turns on one of the engine's arguments.
+`--dense` has a few switches whose rules set the fields that filters match.
+
+`--rollouts` starts from a small network that works, and rolls out jobs on it change by change: ACLs that a tier shares,
+pinned flows, service chains, detours, longer prefixes. Jobs are interleaved, left unfinished and taken back, with dry runs in between.
+
+`--large` makes networks of 200 to 500 switches, with 60 steps: Clos fabrics with missing and parallel links, grids, and irregular
+graphs. They have hundreds of prefixes, ACLs and standing faults, and half of the changes fall in three neighbourhoods, so that faults meet.
+The engine runs with the default settings, whole and in shards. Most seeds take seconds, and some minutes.
+
+`--waves SCALE` needs no checker. Two engines judge a [generated wave](../docs/workloads.md) and spoilt copies of its rules, one with the proof and one
+without. At the end, the proof that was kept up may have at most twice the marks and ghosts of a fresh one, and 200 more.

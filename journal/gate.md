@@ -183,3 +183,45 @@ goes to one replica of each shard, and is taken back only after it has been answ
 
 With 300 short ones a second the wave's p99 was 10.5 ms, against 10.2 ms without, and their own was 11.1 ms. Another run had 97 ms, and so did its commits. A base
 was being written to the same disk at about that time, which may be why.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Judging at the change's own position
+
+A gated change must be safe on the very cut that it is recorded after, although other changes keep coming while it is judged.
+Gated changes are judged side by side, each on top of those before it, and decided in order. When one drops out, those behind it whose destinations
+overlap its own are judged afresh, and unnumbered ones are numbered anew. A filter, group or port counts for every destination, here and in a reservation.
+
+The only changes that are overtaken are those that wait for something else: for another change, a blind switch, an agent, a reading of their ports, or as in the first row.
+
+| when | the gate |
+|---|---|
+| A broad change takes more than 20 ms | Sets it aside. Narrow changes go ahead of it, and only other broad ones and its own switch's wait. It is then judged again for the destinations that those touched |
+| The same, but the network has rewrites or a blind spot, 32 broad changes wait already, or ungated changes have got in the way within the last second | Lets it hold up all the gated changes behind it |
+| An unnumbered change seems unsafe, or any that was judged on top of one that has dropped out | Decides no other until it has that one's verdict |
+| Ungated changes get in the way of a gated one | Reserves the destinations that it is judging. Ungated changes for those wait, for 100 ms at a time unless a gated step needs longer, and all others go on |
+
+A timed change that waits holds up the timed ones behind it.
+
+### Retries
+
+Attempts for one `seq` are judged one at a time, and hold up no other change. Those with the same line share a verdict.
+
+`"recorded": false` must be final, although a paused gateway may deliver a copy of the attempt later. So the log remembers the
+attempts that it turned down, each with the number of its verdict in the [history](../docs/history.md), and a copy gets that verdict. If retention has dropped it, the copy is refused.
+
+To tell whether a change that is sent again has been undone, the leader reads its switch's later changes from the ledger. Every retry first waits for an entry of the log,
+since a deposed leader would lack the latest. The log remembers which line of which submission each gated step was, since a later line of the same one may not count.
+
+The refusal of an edit is remembered by its `attempt`. So is the outcome of an administrator's other calls: intents, waivers, `undo`, alert settings, a word on switches,
+a verifier's retirement and a revocation. The leader looks the attempt up before it checks anything, logs the outcome in one entry with what the call did, and only then answers.
+So a call that was rejected and then corrected needs a new `attempt`.
+
+A dry run's refusal also waits for an entry of the log, since a deposed leader would lack the latest edits.
+
+The leader has the latest 65,000 of each kind in memory. Older ones go to the ledger's **shelves**, 512 at a time, and last as long as the segment that they land in.
+Each log node keeps a Bloom filter over each shelf, so a new line needs no reading. For one that a filter lets through, the leader reads a block of each segment until it finds the attempt,
+and takes nothing from any gateway meanwhile, which keeps all lines in order. A filter takes 2 to 64 MiB. It lets through about one new line in 50,000 with up to 16 million attempts retained,
+and one in a hundred with 50 million.

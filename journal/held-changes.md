@@ -71,3 +71,51 @@ Two things to try: forward only a few lines of a call that has some held, or put
 The promise check once had a client get `seq` 68, a resync, and 69 before 65 to 67, though all were recorded in order. A resend lets a resync pass its switch's
 held lines, and nothing tells a client that a line has been released. So the client now keeps each switch's last answered `seq`, and a hold counts only
 while the line still lacks something. The cause was read from the record, and a unit test shows it. A gap that another client filled still looks open.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### A gateway's limits
+
+| what | limit | past it |
+|---|---|---|
+| One line | see [formats](../docs/formats.md#malformed-input) | the line is refused |
+| One gRPC message to a gateway | 80 MiB, and 1,000,000 entries in all its lists | the call fails. Its reports make their switches [blind](../docs/blind-spots.md) |
+| One gRPC message of lines, verdicts or tables from a gateway | 4 MiB, which a stock client accepts | it has `continues` set, and the next message has the rest |
+| One of verdicts | about 128 KiB, and one verdict more | the next has the rest. In `Watch`, each has its own `resume`, also inside a step |
+| An answer of `Inverse` | 4 MiB | the call fails. `InverseInPieces` takes any size |
+| An HTTP body, a dry run or an atomic step | 256 MiB, 1,000,000 lines, 6,000,000 JSON objects. At those limits it takes a gateway and the leader 1 to 2 GB each | the call fails. Its reports make their switches [blind](../docs/blind-spots.md). It is read until a GiB has had no new one |
+| A waiver, a vouch, a trace, a search or the alerts' settings | 4 MiB | the call fails |
+| Changes of one call that are unanswered or unread, held ones apart | 16,384, or 32 MiB | the call isn't read |
+| The same for all the calls of a gateway's thread | 65,536, or 64 MiB | each call may have 4 |
+| Held changes of a gateway's thread | 500,000, or 244 MiB | [their senders are slowed](../docs/api.md#held-changes) |
+| Held changes of the cluster, not counting copies | 2,000,000, or 10,000,000 operations, or 200,000 gated ones | the same |
+| Verdicts unread, for all the calls of a gateway's thread | 262,144 | each call may have 256 changes |
+| Data sent ahead of the gateway's reading | 1 MiB a call, 64 MiB a connection | the sender waits |
+| The same for a whole gateway, beyond 16 KiB a connection | 128 MiB | connections with more than that aren't read |
+| Messages and files that a gateway has in hand, unpacked, beyond 64 KiB each. Past 1,024 lines, each counts for 256 bytes more | 512 MiB | a larger one fails with `UNAVAILABLE` or 503, and clients try again |
+| Connections to a gateway | its hard limit on open files, less up to 1,024 | they wait to be accepted |
+| The wait for a new connection's first byte | 30 s | it is closed |
+| A question with no gateway or no leader | 10 s for the command, 5 s over HTTP | it fails |
+
+No change is dropped under load while its sender waits for it. Calls take turns towards the leader, so a flood or a slow reader holds up its own call
+most. A gateway has a thread for each four cores, up to four, unless `threads` in the cluster file says otherwise. A
+gRPC connection takes about 45 KB. Under overload a gateway needs the limits above, and room for the one request
+that each call may always have, which from the Rust client is about 16 KiB. The rest waits in the sockets and the clients.
+
+### Held changes
+
+No change is refused because too much is held. Past either limit above, which scale with [`held_changes`](../docs/configuration.md#the-cluster), a gateway
+stops reading each call that has 4 held changes or 4 KiB of them. Other calls are read, with up to 256 changes unanswered. So if every sender
+sends a change only after those that it waits for, the awaited change always gets in.
+
+- If a call goes unread and none of its held changes is released for 5 to 10 s, the gateway ends it, and all others that are as stuck, with `UNAVAILABLE` or 503.
+  Send the unanswered changes again, the awaited ones first. A call that itself holds half a gateway thread's limit would only end the same way again, so it gets `FAILED_PRECONDITION` or 409, the first change that it waits for, and over gRPC the trailer `hopcheck-reorder`. The Rust client sorts its changes, and reads further ahead in its input each time.
+- A call that has set `give_up_held` isn't ended: from then on its held changes get `unknown` (`held`), and it is read on. So do its later changes
+  with no `seq`, of a switch that has had one given up. The Rust client sets that
+  once it has its whole input in order, if a line was refused or not recorded.
+- An HTTP request is read to its end instead, the first time, since the gateway has its whole body.
+- A held report whose sender has gone stays held, as one copy, and is recorded in its turn. It isn't acknowledged: a failover loses it, and so may the
+  cluster's limit, starting with the last of the switch that has most. Its switch is a [blind spot](../docs/blind-spots.md) until it is sent again.
+- A backlog with an `after` in every change drains slowly, since each held change is searched for cycles: 13,000 a second with a million held, on a cluster that shared three cores.

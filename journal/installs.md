@@ -33,3 +33,13 @@ a leader, and a sender can renew them, which closes the cases of a failover and 
 
 In the dev profile on a busy machine, 700,000 changes that nobody confirms, with their expiry and checkpoints, took 4.2 s: 6 µs each. They logged under 8 bytes each.
 With one install in 12 failing and nearly all changes overlapping, 1,066 installs needed 691 further gatings, since each undo fails all those behind it. In 300 seeds, 38,349 installs made no fault, against 4,024 faults without the waits.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Pending changes
+
+The leader indexes the [pending changes](../docs/gate.md#installs) by prefix. A wait stands behind the latest earlier one that overlaps it, and looks again when that ends.
+The positions of the pending changes are logged every 200 ms, or within 20 ms of a confirmation, which is answered only then. A new leader reads those changes back from the ledger
+while it goes on gating, and gives each its 30 s anew.

@@ -81,3 +81,21 @@ full size hadn't finished after 77 s of CPU.
 
 With the first two, the same run took 33 s of CPU, load included. Checking ICMP first, which rules out the costlier `reach` drafts
 where it fails, made that 12 s, with the same output.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Which classes are walked
+
+Without intents, nothing. With them, a step looks only at those whose `dst` and other fields it touches, and then:
+
+1. Each intent has a **range**: the switches that its packets can reach by any route for any of its destinations, exceptions apart. A
+   change outside it is passed over. So is every change, if no forbidden place lies in it.
+2. If every delivery in the range arrives, `reach`, `not_reach` and `agree` ask only what is delivered. That can change only where
+   [the engine](../docs/engine.md)'s proof has a mark in the range, or the step edits a filter or an end of a path there.
+3. `spread` is tried once for each distinct route of a changed switch.
+4. Only the equivalence classes that are left, and whose forwarding changes on a switch in the range, are walked in full. One that takes too
+   much work is cut in two.
+
+An audit checks an intent once for its whole prefix, and for each route inside only from the switches that have that route.

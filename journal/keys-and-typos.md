@@ -53,3 +53,30 @@ In an intent or a waiver, a match that nothing can meet has no use, and is malfo
 
 The check of a turned-down change's retry is as it was before it was narrowed, and a new one holds that an undone change's retry is refused, and no other.
 Seeds 7, 9 and 12, one for each mix, ran for 45 s each on loopback, with debug builds on three cores. Every promise held. There were 1,424 retries, and 154 refusals of undone changes.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Retries under a key
+
+With no `seq`, only a **key** can tell a retry from a new change. It is any text that is unique to the submission. Send the same lines again, the same way and under the same key, through any gateway and after any failover:
+
+| the line was | its retry |
+|---|---|
+| Recorded | Gets its first verdict, and isn't recorded twice |
+| Recorded, and a later change has since undone or replaced something that it wrote | Is refused, since installing it again is a change that nobody has judged. Later lines of the same submission don't count, unless they have been undone themselves. A retry must send those too, unaltered |
+| Turned down | Gets its first verdict, even if it would pass now |
+| Refused for a name that the network lacked, for want of a base, or for an `expect` or local prefix too broad for its credential | Is refused again, if its text is the same |
+| Refused because its credential may not change the switch | Is judged afresh, since such a credential mustn't use up another's key. The switch's other lines were refused too |
+
+A key does the same for lines that have a `seq`. A line is known by its place among the submission's changes, so blank lines make no difference.
+Use a new key to have a change judged afresh. The log remembers each outcome for at least as long as it [retains](../docs/storage.md#retention) the history of that time.
+After that a retry is refused at first, and later counts as a new change.
+
+### Undo
+
+- A rule that a later change has written stays as it is, even if it has the same value again, and so does one that names a removed VRF. A resync counts only for the rules that it alters.
+- The inverse has the `meta` `{"undoes": SEQ, "overtaken": N}`, where `N` counts the rules that stay. A change that has been undone no longer counts as later, so
+  `undo` of 2 and then of 1 takes both back. So does the other order: no rule goes back to a value that an undone change gave it. If 1 is no longer retained by then, the value before it isn't known, and `undo` of 2 is refused. A controller that sends the inverse itself must keep the `meta` for that.
+- `undo` is refused while a report of the switch is [refused or held](../docs/blind-spots.md), since the next `seq` is that report's. Its own refusal makes no blind spot.

@@ -86,3 +86,85 @@ The leader's window holds 200,000 steps and is stored as a prefix. So a shard th
 hot prefix, fills it in the end, and then every sender is pushed back. Holding back only the changes for that shard
 would have to happen before they get positions, where it would also hold their switches' later changes and make timed
 ones stale. It wasn't built.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### The path of a change
+
+1. A gateway parses the change, encodes it as the log will hold it, and passes it to the leader.
+2. The leader holds it for `seq`, `after` and time, and then gives it a position. Whatever has been
+   placed while the log was busy goes into the next entry, which follows the commit, or
+   after 1 ms if that takes longer. Above 60,000 changes a second, entries are up to 5 ms apart, and
+   [at the highest rates](leader-cost.md#reference) 15 ms.
+3. Once the entry is durable on a quorum, the change counts as acknowledged, and is fed to the replicas of
+   each shard that it touches. A route goes to the shards that its prefix overlaps. Groups, ports and edits
+   go to all, and [filters](#where-a-filter-goes) to some or all. Every replica applies it. If it is [slow](off-the-line.md#reference), one judges it.
+4. A replica answers for a span of positions: "all safe, except these". The first answer of each
+   shard counts. When every shard has answered, the leader gives the verdict. It doesn't wait for
+   earlier positions, so a slow step holds up only its own switch's later verdicts.
+5. Every few milliseconds the leader logs the verdicts, as a mark and a list of exceptions. `watch`
+   and repeats read them from there.
+
+A verdict stands for the acknowledgement too, which is sent by itself only if the verdict takes over 2 ms,
+or up to 50 ms on a busy cluster.
+
+A verdict is given before it is stored, because it follows from the log alone. The exception is one that is `too_complex`, used
+over a quarter of a [limit on work](../docs/engine.md#the-budget), or had help from another shard's witness. That could depend on caches, on timing and on where shards are cut.
+So it is stored first, like a [timed alarm](../docs/time.md#verdicts), and for that it waits for no earlier step.
+
+### Where a filter goes
+
+A filter replaces whatever had its id, so the leader keeps a table of every filter's VRF and `dst`. It sends a filter only to the
+shards in which it, or the one that it replaces, can match. It goes to all of them if:
+
+- either leaves the VRF or `dst` open;
+- the change is timed or gated, or the network has [rewrites](../docs/tunnels.md);
+- the leader has yet to read the table from the ledger, which it does in the background after its first 32 changes of filters.
+
+### Switches that every shard follows
+
+A route that breaks a [premise](../docs/formats.md#premises) about sources, or about another prefix, casts doubt on packets for other shards' destinations.
+`import` and the agent write those for `rp_filter`, `arp_filter` and destination NAT. Every shard keeps all the routes of such a switch, beside its own, at about 60 bytes each.
+
+- Each change to those routes goes to every shard, and the gate treats it as conflicting with any other change.
+- To build a replica, a log node reads all of its routes once more.
+- If a switch gets its first such premise other than by the base or a resync, verdicts wait while each replica has that read.
+
+### What each failure sets off
+
+- **The leader.** Gateways and verifiers hold a link to every log node, so they hear the new leader
+  at once. It reads the steps whose verdicts aren't stored, verifiers repeat their answers for those,
+  and gateways send what is unanswered again. A change that was already placed gets its old answer.
+- **A slow or paused verifier.** The other replica answers. The leader keeps up to 8 MiB of each
+  shard's steps, and up to 104 MiB for one that lags or is being built, out of 384 MiB more in all. Past that, it catches up from a log node, or is rebuilt.
+- **Every replica of a shard.** Changes are still acknowledged, and those that touch other shards
+  are answered, until the leader's limits below are reached. The rest wait for a new replica.
+- **A slow or paused gateway.** Its answers queue apart from other gateways'. If 32,768 messages
+  pile up, the leader closes its link.
+- **Everything.** The map is in the log, so verifiers rebuild the same shards, side by side.
+
+### Limits
+
+Past any of the first four, or while it places changes that another has released, the leader stops reading from gateways, which then stop reading from
+their clients. Nothing is dropped, and `status`, `cut` and `watch` use links of their own.
+
+| What | Limit |
+|---|---|
+| steps placed but not committed | 32,000 |
+| steps since the first that has no verdict | 1,000,000, at about 130 bytes each |
+| size of the steps that aren't committed, and of timed ones since the first that has no verdict | 64 MiB |
+| repeats being looked up in the ledger | 100,000 |
+| feed sent to one replica and not yet answered | 2 MiB, or 256 chunks |
+
+A shard that falls behind delays the verdicts of the changes that touch it, their switches' later ones, and [the gate](gate.md#reference) while it judges one of them. Its backlog is in the ledger, from which the leader feeds it
+once that is over 8 MiB. `watch` and pages go by position, so they wait for the slowest step, and a new leader has every shard answer again
+from that one's place. Senders are slowed once it is a million steps behind, or their gateway's [limits](../docs/api.md#limits) are reached.
+
+[Held changes](../docs/api.md#held-changes) never stop the leader reading, since any link may bring the change that they wait for. It tells the gateways to slow their senders.
+
+A refusal whose ground may pass, such as a switch that the network lacks or a cycle, is logged before it is given. So is every refusal that makes a blind spot, in one entry with that. While that history is retained, it holds for copies
+that a paused gateway delivers late.
+
+Changes that arrive during a `load`, or after a failed one, are refused, since a verdict on half a base would be wrong.

@@ -53,3 +53,21 @@ In a local overloaded run before the changes, all nine such were overdue late fi
   On the idle machine that gained 5% timed and 8% untimed, for 130 lines in a dozen files that must mirror the real path. It is left out.
 - Resting 2 or 4 ms between batches at 20,000 a second, and not waking the main thread at each commit. The machine was too loaded to show any difference, so neither is in.
 - The rig first ran until the wave's 10 s silence was over, and so counted several times too many progress reports. The second table is from then.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Under a heavy load
+
+The leader doesn't decode a change that has only routes. It reads its switch, `seq` and prefixes, gives it a position, and copies its bytes to the
+log and the feeds. Others are decoded: those with `after`, `expect` or other operations, those that meet a waiver or a
+rewrite's target, and all while there are timed sources or the gate is judging. The ledger decodes steps only when it writes a segment, on
+threads that no commit waits for. With up to six gateways and verifiers, the leader's thread serves its first 12 links itself. Other links share
+a thread for each two cores. Links with TLS compress large messages.
+
+From 240,000 changes a second, batches and chunks are twice their usual size, and from 360,000 three times. If the verifiers' machines
+are over 87% busy, that begins at 80,000 and 120,000. A standby then waits for 8 or 12 ms, in place of 4, and messages
+to and from a gateway are 3 or 6 ms apart.
+
+A gateway thread that gets over 8,000 messages a second serves its connections in rounds, up to 5 ms apart.

@@ -97,3 +97,87 @@ Three costs remain:
 The comparison with a plain model passed 1,500 seeds. The damage test found that a file overwritten by another whole
 ledger file passed the check before a snapshot, which trusted the file's own trailer. It now uses the root that was
 written. On a 60 MB file system that was enlarged after 12 s, the apply waited 8.3 s, went on, and the final checks passed.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### The ledger's files
+
+Files are written once and never changed. They are in `DATA_DIR/ledger`, and the log's latest snapshot has hard links to
+them, so keep the whole data folder on one file system. `du` counts them once.
+
+| file | holds |
+|---|---|
+| `N-HASH.segment` | A stretch of the log, of about 32 MiB in memory: its steps with their times and senders, the steps that the gate turned down, an index of both for [searches](../docs/history.md), the verdicts other than `safe`, late findings, the gate's [shelved attempts](gate.md#retries), the cut at its start, each change's position and hash by (switch, `seq`), and its last write to each rule, in key order |
+| `N-HASH.checkpoint` | The network, the intents and all tables after segment N, in key order |
+| `manifest`, in snapshots only | The latest cut, how far verdicts are stored, small named values such as the shard map, the list of files, and whether any rule has had `decap`. If an older one doesn't say, the tables are read for that at the start |
+
+The tables at a position are the checkpoint before it, the segments since, and the steps of the last part of a segment,
+merged as they are read. A shard reads only the blocks of routes that its range and the prefixes covering it lie in. A
+checkpoint is written, in the background, after 64 segments, or sooner if they hold a quarter as many rules as the last
+checkpoint or a quarter of `max_mib`.
+
+Memory doesn't grow with rules or history. It holds the open segment, at most six that wait to be written, a cache of
+24 MiB of blocks, up to 64 MiB of filter for each of four kinds of shelved attempt, and for each running read one block of each file that it merges.
+
+### Format
+
+A file is a run of LZ4 blocks of [postcard](https://postcard.jamesmunns.com/wire-format) data, the last of which is the
+root, and then a trailer of seven little-endian 64-bit words:
+
+| word | meaning |
+|---|---|
+| 0-3 | The root's offset, stored size, plain size and XXH3 checksum |
+| 4 | The format version, 3 |
+| 5 | `hcledger` |
+| 6 | The XXH3 checksum of words 0-5 |
+
+The root lists every other block in the same four numbers, so its checksum, the `HASH` in the name, covers the whole file.
+Format 1 lacks times, senders, turned-down steps and the index, which format 2 adds at the end of each step's record and of the root.
+Format 3 adds the shelves at the end of the root. Both earlier ones are read as they are.
+
+Rules and steps are stored in the model's binary form. A release may add variants at the end of an enum. Any other change
+to those types needs a new format version, and a reader for the old one.
+
+### Versions
+
+Every stored format begins with a version, which is checked when it is read.
+
+| what | its version is | one that is unknown |
+|---|---|---|
+| The log's segments and snapshots, and backups | In each file's first frame | Keeps the node from starting |
+| The ledger's files | In the trailer | Keeps the node from starting |
+| A log entry | Its first byte | Stops the node |
+| A small named value, such as the waivers, the time state or a revocation | Its first byte, or its third in the gate's values that 0.4.0 stored with none | Stops the node that reads it |
+| The shard map | Its first byte | Is dropped, and the ranges are cut afresh |
+
+### Failures
+
+| what happens | what the node does |
+|---|---|
+| A crash or a power loss | Empties `DATA_DIR/ledger`, links the snapshot's files into it, and applies the log's entries since. Only the log and its snapshots need to be durable |
+| A block fails its checksum, or a file is missing or unreadable | Fails that read, so nothing damaged is served, and stops. When it is started again it rebuilds the file from the log, or takes a snapshot from a peer |
+| The disk is full | Logs a warning and tries the write again until there is room. Once six segments wait, it applies no more entries. Nothing is lost. Free some space, or lower `max_mib` and restart the node |
+
+A file is read back and checked in full before it first joins a snapshot, and the log checks the snapshot at each start.
+Once a day each log node also reads all its files, at 32 MiB/s or less. If it finds damage it logs an error, waits until
+all the other log nodes are whole, and stops, so that its next start mends it. A sole log node only logs the error: replace it with a backup.
+
+### Timing it alone
+
+```sh
+cargo build --release -p hopcheck-ledger --example time_ledger
+target/release/examples/time_ledger /tmp/ledger   # records larkspur and 20 million changes (1 GB)
+target/release/examples/time_ledger /tmp/ledger   # applies them, reads them back and prints the times
+cargo run --release -p hopcheck-ledger --example time_search /tmp/search   # searches 50 million changes (5 GB)
+```
+
+### Timing it alone
+
+```sh
+cargo build --release -p hopcheck-ledger --example time_ledger
+target/release/examples/time_ledger /tmp/ledger   # records larkspur and 20 million changes (1 GB)
+target/release/examples/time_ledger /tmp/ledger   # applies them, reads them back and prints the times
+cargo run --release -p hopcheck-ledger --example time_search /tmp/search   # searches 50 million changes (5 GB)
+```

@@ -37,3 +37,13 @@ justified 600 lines. What decided it:
 - At a start, the last segment is synced before it is sealed. After a SIGKILL its tail may be only in the page cache, and
   a power loss would otherwise leave a sealed segment with a hole.
 - Damage to the very last write looks like a torn one. That is safe only because every start asks the peers anyway.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+A segment is about 8 MiB, and is only appended to. A snapshot's manifest has the size and CRC-32 of each file.
+Segments and manifests are made of frames: four little-endian 32-bit words and a postcard payload. The words are the
+payload's length, the offset at which its write began, the payload's CRC-32, and a CRC-32 of those three and the frame's
+own offset. Each file's first frame begins with the format version, 1. A segment's first frame ends with the log's identity, unless
+release 0.5.0 or an earlier one wrote it. Those releases can't open a folder that a later one has run on.

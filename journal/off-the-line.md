@@ -72,3 +72,50 @@ Now a replica leaves a step after 20 ms in its own pool. That hasn't been run at
 
 **That the pool makes walks cheap enough.** They cost the same on any thread, and more on a snapshot, which has none of the engine's compiled ACLs. While a round is out, its reservation holds ungated changes too.
 So the ration stays, and those walks are back on the replica's own thread. They must get cheap first, by way of the proof.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Slow steps
+
+A replica's own thread only applies steps, and answers those that [the proof](../docs/engine.md) clears, which is nearly all. Any other step stays **open**:
+the replica takes a snapshot of its tables, in microseconds, and goes on with the next. Each verifier has one **pool** of `threads` threads, which
+judges open steps on their snapshots. It splits a step over the idle threads, and serves short steps and those of busy switches first.
+
+One replica of each shard is its **judge**, and starts on open steps at once. Every 2 ms the leader picks the one that keeps up best and whose pool has least to do.
+The others **stand by**: they keep their snapshots until the leader tells them the answer, or to start. The first answer counts, and cancels the rest.
+
+| A standby starts on a step when the judge | after |
+|---|---|
+| hasn't come to the step | 4 ms |
+| has lost its link | no wait |
+| is silent, or trails the standby by that much | 40 ms |
+| is still at it, and the standby's pool is idle | 500 ms |
+
+**Shards share witnesses.** To show that a shard has no loop can take far longer than to find one in another. So the leader passes each
+witness of a broad step on to the shards that are still at it, and they stop searching for that kind.
+
+**Snapshots have a bound.** Those of one replica may hold 256 MiB, and twice the size of its tables. At that bound it takes no more steps until some have ended.
+
+### Questions
+
+A question travels in the feed. One replica of each shard takes a snapshot at the same position, and its pool answers on that, so no verdict waits for a question.
+Only the gate's [walks for blind switches](blind-switches.md#reference) take the replica's own thread, while its partner answers.
+The pool serves verdicts first, and then these in their order. None of them can take all of its threads, and each is sure of one.
+
+| question | is answered by | its share |
+|---|---|---|
+| The gate's rounds, and dry runs of up to 16 changes | The pools | Three quarters of the threads |
+| A [rewind](doubts-and-rewinds.md#reference) | The same | Half |
+| A longer dry run, a plan's trials | The same | Half. Three of about one size are out at a time, so a short one never waits for long ones |
+| An audit | The same | Half. All who ask while one is out share the next |
+| A [sweep](pages-from-what-is-owed.md#reference) | A copy of each shard, which its verifier builds from a log node, since a sweep replays past steps | One at a time, at a low priority |
+| A diff | The leading log node, from its ledger | Two at a time, at a low priority |
+| A trace, a search | The same | Two at a time |
+
+Equal diffs, traces and searches that wait at one gateway share an answer. Its watchers share one feed from the leader once they have caught up,
+unless they have an `until`. With many watchers, verdicts come up to 25 ms later.
+
+If a replica falls silent, the gate's rounds and small dry runs are put again after 40 ms, rewinds after 200 ms, and the others after a second. But an older question
+sits out a silence as long as its age, up to 4 s.

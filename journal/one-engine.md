@@ -1,6 +1,6 @@
 # One engine for any network
 
-**State: built, joined to the cluster, measured, and then taken out of service again.** [The next steps](#next-steps) say how to put it back.
+**State: in service since [the join](the-join.md).** When this was written, it had been joined to the cluster, measured, and taken out again.
 
 ## The problem
 

@@ -81,6 +81,8 @@ close together still hold both replicas of a shard.
 verifiers, each ran a gateway and a share of the switches on six connections. All had TLS, and traffic between machines went through user-space tunnels on their own cores. The machines
 are virtual, and their speeds vary by two times. After 30 s at lower rates, the rate rose every 5 s. The figure is the highest, in thousands a second, that had a p99 of 100 ms or less for its 5 s.
 
+![The rate held against the number of verifier machines](scaling.svg)
+
 | verifier machines | runs | best, as a share of linear | lower rates that missed, while shards were cut |
 |---|---|---|---|
 | 4 | 160, 140, 160 | | up to 568 ms |

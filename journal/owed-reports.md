@@ -66,3 +66,29 @@ The other seven are the stated price of R46 and R47: lines with no `seq` and no 
 
 A report whose `seq` is older than the history is compared with the tables. If a later change has altered its rules, it can't be told from the report of a renumbered switch, so it is
 refused and owed. Keeping a digest for every `seq` would settle it, at 8 bytes a change without bound. Its expected failure is now a plain test of this.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### What makes up for a refused report
+
+A switch owes each of its refused reports, in the order that they came. `status` says what it needs next.
+One cure always works: a resync (a full table download) with a new `seq` and the present time as its `time_us`. An agent sends that by itself.
+
+| the refused report's `seq` | it is also made up for by |
+|---|---|
+| Is still free. One in quotes, such as `"7"`, counts | A report with that `seq`, or a resync with at least that `seq` |
+| Is used up, or too old to compare while the tables differ from the report | The same `ops` under a new `seq`, or a resync |
+| Is missing or unreadable | The same `ops` and `time_us` under a `seq`. With no `time_us`, nothing shows that a report isn't an earlier one |
+
+- A resync that was refused and is sent again makes up only for the reports before it. If its `ops` were unreadable, the next resync is taken for it.
+- If a later report for the same rule is recorded first, the resent one would undo it. So the switch then owes the later one again too.
+- Once a report is sent again under another `seq`, or the gate numbers a change under a vouch, the `seq`s of the other refused reports count as used up.
+- A report that is tried again and again is owed once. If it has no readable `seq`, or takes the next one each time, that holds only while nothing else is owed.
+- Past 96 reports whose `seq`s aren't free, it takes a resync.
+
+A refusal outlasts a failover, and a late copy of the report doesn't make the switch blind again. Of switches that the network lacks, the last 1,024 names are kept.
+These leave a switch known: a refused dry run or gated change, a report that a resync skipped, a credential that may not change the switch, and a line that names none.
+A line that isn't one change, such as one with a `NaN`, a piece of a report or several joined, makes blind every switch that it has a `switch` field for, unless braces close round that with no `ops`.
+Of a line that is too long, the first 64 MiB and the last 128 KiB are read.

@@ -70,3 +70,44 @@ One function, `LocalPrefixes::overruling`, now says which declarations hold agai
 - **L52.** A link's subnet that both ends declare holds against any route.
 - **L67 and R57.** A link's declaration is void while its switch routes that subnet out of an edge port. R57 asked for more: that it count only while a linked port has the subnet. But a removed link's port is just a port that the network lacks,
   and so is a container bridge, which the agent declares in the same way (R58). Tables can't tell them apart, and no hosts of the network are on either.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Sweeps
+
+A sweep is an audit that knows two things more: what is owed, and what was expected. A verifier makes it for each shard, on a copy, and gives way to verdicts. It learns both from the steps since the last sweep,
+which [retention](../docs/storage.md#retention) keeps for it unless they pass `max_mib`.
+
+### What is owed
+
+An audit takes an address that nothing delivers for unused space. A switch **claims** an address if its longest route for it, or a filter that names it, delivers it or leaves by a live edge port.
+When the last switch stops claiming it, the address is **owed**. A sweep counts its losses as if something delivered it, and gives all that one change lost one alert of each kind.
+
+| | |
+|---|---|
+| Also owed | What was translated, tunnelled or leaked to another VRF, if the verdict of the change that ended that shows a loss. The witness of any such verdict. A switch's lost route to a declared loopback |
+| Not owed | What the change expected to lose, or replaced by a `deny`. A link's subnet. A route that only stood in for an unmodelled one |
+| Paid | When a switch claims it, or it is delivered and none of its packets is lost. A filter that brings back some ports pays only for those. What is denied everywhere is silent, but still owed |
+| Retired by a waiver | If that is granted after the page, while the loss stands, and names no more than the lost prefix |
+| Retired by a later `expect` | If its change withdraws the route on the switch that lost it. On another switch the `expect` must name no more than the route that was lost. It is owed again once those switches send it on as before |
+
+A sweep also counts addresses that are translated or tunnelled now, or that a filter keeps their own switch from delivering. If no verdict has reported such a loss, it may never have worked, so it is only a `warning`.
+A loss goes on counting if the address's own switch comes to deny it by a filter. For that a sweep remembers where losses stand, or assumes that they do everywhere if one has too many prefixes to list.
+So during an outage, a new deny can also bring a `warning` for packets that were lost and denied all along.
+
+### What was expected
+
+An `expect` covers the root causes that its change brings, for the headers that the change moves. Each is **accepted** until it ends for that header, so the same fault pages if it comes back.
+
+- An accepted cause hands that on to one that takes its place with no new finding, as when a dead route is withdrawn.
+- A [blanket `expect`](../docs/security.md#blanket-expects) doesn't cover an older fault that its change only gives another cause.
+- A change that sends more traffic into an accepted fault, or enlarges an accepted loop, and doesn't expect that, suspends the acceptance until all that it added is gone.
+- A change that only enlarges or shrinks a loop which nobody expected doesn't excuse it. What it added is accepted once the unexpected loop is gone.
+- A null route stays accepted while its prefix is down. A missing route stays so only while it counts.
+
+A sweep works this out by replaying one header for each group of addresses that all rules treat alike. It replays 20,000 groups divided by the number of switches, and at least 16. Past that, one header speaks for all that the same `expect` covered and the same
+change moved.
+
+Some of those headers may have had the same root cause before the change. So the sweep audits the tables as they were then, and leaves those headers out. It has audits for some thousands of such prefixes in each shard, and fewer if many filters divide them. What it hasn't cleared by then isn't accepted, and pages.

@@ -37,3 +37,19 @@ An agent at the near end confirms the shut, but a slow far end can still report 
 so the unshut waited the whole 30 s. Now one rule holds for every switch: a shut stands unfollowed until the link's other end is recorded as down, by anyone.
 
 `cluster/tests/fleet/pending.rs` has the tests. All nine failed with the checks switched off, and the random one passed 1,500 seeds.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Taking turns with an agent
+
+The record of a switch with an agent is the router's tables, plus at most one pending value for each route, each port, and the filters as a whole.
+The agent's progress reports carry two promises, which stay true however late they arrive:
+
+| field | promise | the gate |
+|---|---|---|
+| `installed` | No change up to this `seq` is pending | Remembers what the later ones write, and passes no second write of it |
+| `is_quiet` | The first report after this one's `seq` goes alone, until the leader has it | Takes a `seq` only if no such report has come. So only a lone report can collide with a gated change, and the agent sends that again |
+
+The leader keeps this in memory only. A new one takes the switch's whole history to be pending, until `installed` has reached the `seq` that it inherited.

@@ -44,3 +44,22 @@ sends traffic to that spine.
 Greedy packing can walk into a dead end although an order exists, since safety isn't monotone. A depth-first search over
 single steps then takes over, and remembers dead subsets. It says "none exists" only if it ran to the end and no step was
 `unknown`.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Limits on a round
+
+A file of up to 256 lines and 1 MiB is planned on the shards, as is a plan asked for [through the API](../docs/api.md). Each of its trials sees the latest cut.
+For a larger file the command fetches the tables, or if all changes are routes, only the routes that overlap them.
+
+A round has at most 8 changes for one destination, since every order of them is tried. It can have any number of route changes if either holds:
+
+- each leaves its switch's packets with the same ends, as in a drain;
+- each is on a switch to which no other sends that traffic yet, as for a new prefix.
+
+Those exceptions don't apply to filters, groups and ports, with intents or rewrites, or when the classes touched, times the switches, come to over 10 million.
+
+Each trial is held against the blind switches, as a gated change is. If that leaves no plan, one is made without them, with one change of a destination in each round, and
+that one order gets a dry run.

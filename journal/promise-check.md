@@ -469,3 +469,90 @@ The whole suite ran on four cores that also held a build and other tests.
 | A dry run of 50,000 lines had no answer in 170 s | Its shard had judged it 27 times. By reading: the file silences its gateway, so the client takes it to the other | The client now waits, by the file's size |
 | `OnlyTime`: `faults` never answered | The tracker held its lock at low priority, and got 2.5% of a core | It runs at the usual priority. The cost to the wave's waits wasn't measured |
 | A fault inside a waiver paged | A safe change opened it with 2,100 prefixes. Only 32 are listed, so no waiver for a prefix is known to cover it | **Open.** An audit must say what holds all of a fault's destinations |
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Traffic and faults
+
+`run` starts a cluster of nine processes on loopback, or eleven with `--log-nodes 5`. Two dozen clients use its public API and record all that they send
+and get, while faults are dealt from a shuffled deck. Then one fault is made and mended on the idle cluster, a loop and two black holes are left standing, every node is killed, and the **history** is read back from
+the disks with `watch`. The record must agree with the history, and the history with the from-scratch checker. The
+command counts what it checked, and exits with 1 if a promise is broken, naming lines of `record.jsonl`.
+
+`run` then plays the [set scenes](promise-check.md#the-set-scenes) on a new cluster. `--only load` or `--only scenes` leaves the other part out.
+
+`tamper` falsifies a sound record in one way at a time, and fails unless each lie is caught by its own check. The tests
+run both, on one pass through the deck. If the record then lacks something that a lie needs, as on a starved machine, the load goes on until it
+has it, for 20 minutes at most, and one more fault follows. A seed fixes the changes and the order of faults, but not their timing. The
+clients send about 700 changes a second, and `--haste N` multiplies the untimed ones. The relays that cut links need
+127.0.0.2 to be a loopback address, as on Linux.
+
+Rewrites, intents and ungated changes each turn some shortcuts off. So `--mix plain` has no tunnels, leaks or intents, and
+`--mix gated` has no tunnels or leaks and sends every change through the gate. `tamper` needs a record that isn't `gated`.
+
+| | |
+|---|---|
+| Clients | In order, out of order, in floods of more than a gateway holds, with `after`, deadlines, malformed lines, resyncs and repeats; gated, racing and without waiting, atomic, dry runs; with no `seq`, under keys that are retried; timed, with `after`, skewed clocks, delays and stalls, or a day late; before the base; edits, intents, and waivers that last or are withdrawn; `watch`, `cut`, `history`, tables, audits, and open and cleared faults |
+| Late copies | Answered calls are made again at either gateway, at once or much later: atomic steps that were recorded, or turned down under a key; edits, intents, waivers and vouches |
+| Connections | Shared ones, and a session's own without HTTP/2; with acknowledgements and without; progress reports on the stream, and as datagrams that are held up, lost and overtaken |
+| Incidents | A spine dies and returns. A bad ACL or default route is rolled out and back |
+| Blind spots | One switch has a report refused, clashing or held, or falls silent. It may then be retired, or vouched for and no longer |
+| Network | 23 switches, 4 VRFs, IPv4 and IPv6, groups, filters, a leak and VXLAN, in 3 to 7 shards |
+| Faults | A node of each role killed, paused or cut off; one-way cuts; one link cut; SIGTERM to the leader; three at once; an empty disk; an old disk while the only other copy is down; all verifiers killed; all nodes killed; ranges split, and moved while a node fails |
+
+### The set scenes
+
+Random clients seldom meet a paused gateway's copy or a fault in the middle of an answer, and the Rust client makes up for an answer that is missing.
+So each scene is a script of plain gRPC calls, in which every line has one right answer. They take about ten seconds.
+
+| | |
+|---|---|
+| Late copies | Of loads, reports, gated changes, atomic steps, edits, `undo`, intents, waivers, vouches and webhooks. A paused gateway delivers them once the state has moved on, and again after every node has been killed |
+| Edits | A switch and a VRF are removed and added again, among calls that name them |
+| Large steps | A safe atomic step, an unsafe one and a dry run, of 13,000 lines each. The leader dies when the gateway has a part of the answers |
+| Deadlines | They pass while the verifiers are paused, or while a line with no `seq` waits for its `after` |
+| Lines with no `seq` | Behind one that is turned down, `after` their own switch, and racing with `undo` |
+
+The scenes have no timed changes, no TLS and only one client at a time for each switch, but for `undo`. `remote` leaves them out.
+
+### When each check fails
+
+| check | it fails when |
+|---|---|
+| `Durable` | The history lacks it at the position that a client was given |
+| `Counts` | A change, dry run or gate answer has an earlier position than one that any client already knew |
+| `NothingElse` | The history has a line that nobody sent, a malformed one or a dry run's |
+| `Exact` | A result, kind, intent or `expected` differs in any answer to anyone. A waiver counts from its grant until its withdrawal |
+| `Witness` | Walking it again gives another path, or no new finding |
+| `SwitchOrder` | The history has a gap that no resync made |
+| `After` | It stands before one that it names |
+| `ClientOrder` | One goes back, repeats aside |
+| `Repeat` | Two answers for one change differ, or it has two positions |
+| `Refusal` | One is accepted, or a refusal has no such ground |
+| `Unrecorded` | The history has a line that was answered `refused` |
+| `Unknown` | `deadline` comes without one, or `stale` or `clock` for a safe change or one that nothing timed bears on |
+| `Gate` | An unsafe one is recorded, a safe one is turned down, or a turned-down attempt is in the history |
+| `Atomic` | The history has a part of it |
+| `Key` | It has another `seq` or two positions, a recorded one's retry gets another verdict, an undone one's passes, or a turned-down one's is recorded |
+| `Retry` | It gets a later cut's, or a refusal |
+| `Base` | A change, dry run or audit is answered then |
+| `Blind` | A gated change or dry run through it is judged on a cut that lacks the missing report, or an audit or `faults` doesn't name the switch |
+| `Unchecked` | Any copy of a verdict says otherwise |
+| `Watch` | A watch differs from the history |
+| `Cut` | `cut` differs from the history |
+| `Tables` | They differ |
+| `Search` | Its pages differ from what `watch` and the gate's answers show |
+| `Audit` | No cut of its time has its witnesses, just its kinds, and a line for each switch that is on a loop or loses packets |
+| `Faults` | As for `Audit`, or `opened` names a change that isn't at its position, or after which no fault of that kind stood |
+| `Lives` | The fault is absent on both sides of such a step, or there on both. Or it is absent after an unsure opening. Or the idle cluster's fault lacks its exact dates |
+| `NoPhantom` | No true state has its finding, or a late finding is false on its `seqs` |
+| `NoneMissed` | No alarm of its kind blames its change |
+| `Suspicion` | `watch` has neither |
+| `OnlyTime` | Something still waits two minutes after the last fault, a call fails outside an outage, or a node stops by itself |
+| `OneAnswer` | In a scene, a line has none, or two |
+| `DueAnswer` | It isn't the one in the scene's script |
+| `LateCopy` | It gets another, or in a scene the position, network, tables, intents, waivers, vouches, blind spots or webhooks differ after it |
+| `Turn` | A later one stands before an earlier one |
+| `Undo` | The tables aren't those from before the change |

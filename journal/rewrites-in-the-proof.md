@@ -53,3 +53,20 @@ A leaked default route is the hard case. The core shares work among longer prefi
 are searched one by one: 15,000 cubes for one broad change. Going back from the changed switch spares most changes that, but not one
 that sends packets to the leak. `overlay` is still slower than in 0.5.0: a cleared route takes 40 µs, and a broad fault
 makes a suspect of each tenant that can come to it. Tunnels with two ends need a proof that both ends deny the same.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### How they are judged
+
+To [the proof](../docs/engine.md) of its own class, a rule that rewrites is an exit. What becomes of the new header is looked up only when a
+step touches the old one or the new.
+
+1. **Forward.** A touched header is followed through the rules that rewrite it, and takes on the marks that its new headers meet. A
+   tunnel is followed to the switch that ends it, and the inner header from there. If nothing is marked, the step is safe.
+2. **Backward.** A step's *preimages* are the headers that are rewritten into touched ones. They are looked at if the new header meets a
+   mark or may end otherwise than it did, and can come to a changed switch.
+3. **Apart.** A rule that no link leads to comes before any fork, so its packets fare just as the new header does. That holds for a
+   mark at edge ports, and for a tunnel from a rack to one other that delivers. Such a rule costs nothing until its own switch changes,
+   its tunnel's end does, or its packets meet a mark.

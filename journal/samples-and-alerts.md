@@ -107,3 +107,16 @@ Until a switch resyncs, the restored cluster has the same facts whether its outa
 
 The reading did find that the end of the wait was no reason to store the outbox. If nothing was posted and a switch had yet to resync, each new leader waited again, and held up real pages. It is now stored.
 A leader that is replaced before the wait is over still makes the next begin it again.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### What pages
+
+An alert depends on the present tables, the waivers and one record in the log.
+
+- A **sample** is one witness, from a verdict, a late finding or a sweep. Once it is as old as `--after`, the leader replays the steps for its header. It pages if its finding has had no break.
+- A **sweep** lists every fault that should page. Only a sweep ends an alert, by not listing it.
+- An alert with more destinations than it can name goes on under a new root cause that may have one of them.
+- Whatever a sweep lists that doesn't page yet becomes a sample. So in a storm the leader keeps only the newest 10,000 samples, and the rest page later.

@@ -83,3 +83,36 @@ out, since a load of 119 had made the batches half a second long.
 
 What every replica copies is the other cost. A verifier with two replicas had 161 to 215 MiB among 32, and 506 MiB
 among 2. So about 70 MiB of each replica is not its range, at that scale.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Placing and levelling
+
+There are as many shards as the verifiers have threads for, but none lighter than 100,000, where a rule weighs 1 and an equivalence class 16,
+unless a verifier would be left idle or the load needs more. `shards` in the cluster file sets the number instead. A verifier's
+`threads` defaults to its share of the machine's cores, and at most 10.
+
+**Placing** gives every verifier as many replicas for each thread, and keeps a shard's replicas on different `machine`s. The
+replicas of a verifier that has been silent for 4 s are built on the others.
+
+**Levelling** decides where the addresses are cut. Twice a second each replica reports for how much of the time it was busy, and
+samples of where its changes and its rules lie. Waiting for a core counts as busy, so an old processor, a CPU quota and a noisy
+neighbour all show as a slower verifier. A shard's **cost** is its busy time against the average, which counts as at least 22%, or its weight against 2.5 times the
+average if that is more. The leader works out the lowest cost that all shards could stay under, each sized for its own verifiers.
+That cuts a new base by weight, and follows the load from then on.
+
+- It acts once a shard has cost 1.2 times that for 3 s, if the shard is over 30% busy or too heavy, or more shards are wanted. Right after a cut it takes
+  1.45 times, which wears off in a minute. It merges once there have been too many shards for a minute. It waits while the verifiers' machines are over 87% busy, since building would only add to the work.
+- It rebuilds the costly shards, and as few of the idlest as will make room for their parts. So the number of shards, and their memory, stay the same.
+- No cut can share out one prefix. A prefix with more than a shard's share of the work gets a shard of its own.
+
+A verifier that is at work builds new replicas at a low priority, one at a time for every ten threads. They are fed like any other until they take
+over, so on machines with little to spare, waits rise to several hundred milliseconds for 5 to 10 s.
+
+Nothing is changed in place. A new replica streams its range from a log node, preferably a follower,
+catches up, and follows the leader. Only then is an old one dropped. New shards are built beside the
+ones that they replace, and take over between two positions. So a move needs memory for both copies
+for a moment, and a death in the middle of one leaves the old replicas serving. Under overload, a
+replica that still lags 3 s after it was built is accepted, if another of its shard has caught up.

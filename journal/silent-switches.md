@@ -39,3 +39,24 @@ On a loopback cluster, with 2,000 such changes a second for 55 s, the old build 
 A loop's finding can last while its cycle changes, and the first cycle may turn on the order of two close changes. Reporting only cycles that last, or that every order has, was
 tried on the four seeds known to show it. It had no phantom, but missed a real loop in seed 23002701: the order in question may be the true one. So such a witness is
 used only if no cut has a better one, and the finding then says `unsure_cycle`. Three of the four seeds still show a cycle that never was, and each says so.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Progress and signing off
+
+A **progress report** is a source's keepalive. It gives a time and a `seq`: up to that time, the switch installed no change with a higher `seq`. Agents
+and `replay` send one every 10 to 20 ms. A broken connection is not a sign-off. A stream that sends timed changes and no
+progress, as `submit` does, signs off those of its switches that have sent none either, when its input ends. A progress report that a sign-off has overtaken,
+as one from a paused gateway may be, is dropped. A timed change says as much as a progress report for the moment before it, unless it only deletes
+unmodelled rules and its source reports progress: an agent sends the tables that lay under its rule in the next change.
+
+### Untimed changes and resyncs
+
+Timed changes take positions in time order, each once every source has got past its time. `seq`, `after` and
+acknowledgements already given win over time. An untimed change, an edit or a set of intents waits for no other switch, and counts as installed
+from its position: after the timed changes before it, and at most `--max-wait-ms` plus the clock error before it was placed, even if every source is silent or in a backlog.
+
+A resync that skips numbers, or may have taken the `seq` of a lost report since progress had told of one or had broken off, leaves its source's tables unknown from its last report until the resync has its position. Alarms that rest on
+them stay suspicions, and end as `expired`. A stall alone leaves nothing unknown, if the last progress report from before the resync is sent ahead of it, as agents, `replay` and the Rust client do.

@@ -78,3 +78,75 @@ The engine of 8139b30 on one core, at scale 0.01 (600 switches), seeds 1 to 8, o
 - A switch that dies in an incident keeps reporting, and no routes are recomputed around it. Its prefixes are withdrawn.
 - `unknown` for an unmodelled rule is only tested against the changed routes' prefixes. A result where it should have been
   `unknown` passes.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### What a seed draws
+
+The seed draws each of these independently, and draws the same at any scale. Only the number of VRFs and of standing faults is cut down
+to fit a small one.
+
+| | drawn from |
+|---|---|
+| cabling | three-tier Clos, dragonfly, random regular, scale-free, torus in two or three dimensions, rings of rings, campus. Diameters run from 3 to about 100. Up to 10% of links are missing, and up to 30% are bundles of two to four. U-turns or none. One to four borders |
+| routes | shortest paths, with ECMP cut to 1 to 64. Each site's prefixes are on all switches, or on the nearest 30% or 3% and on the way there. Packed, aggregated over null routes, or scattered. IPv4, IPv6 or both. 1 to 1,000 VRFs with overlapping addresses. Groups on no switch, half or all. One draw in five has full tables around the borders |
+| longer prefixes | 1.3 to 2.4 million hosts or subnets, up to 70% of them under the default alone. They follow the covering route, leave it or run against it: for a few hops, all the way, or on 1% to 100% of the switches |
+| ACLs | none, the same everywhere, the same in meaning, or different on each switch. On edges, transit or both; bound to ports or not; default permit or deny. 0.3% to 33% of all rules, of which up to half forward by destination and up to 40% by source alone |
+| state | 0 to 3,000 standing faults, at the last hop or anywhere. Up to 1% of the switches dead, and as many drained. Up to 24 rewrites (NAT, leak, tunnel, DSCP mark) and 6 unmodelled rules |
+| changes | mostly routes, filters or groups. One operation, up to 8, or one change in a thousand with up to 4,000 entries. 0%, 5% or 70% with `after`, beside those that need it. 0.1% to 20% unsafe, with `expect` or without |
+
+A draw's wave has the usual rate, Zipf laws and share of broad changes. Addresses are also rerouted and move, one switch at a time,
+in steps that `after` or install times order. About once a second a broad fault strikes a switch on a real path for 20 to 100 ms: a
+default is deleted or turned round, a trunk or all links go down, one path denies a port, or a single flow is lost.
+
+`--respell` splits, merges, reorders and shadows the entries of each ACL, otherwise on each switch. Every packet is forwarded as before,
+and the wave is the same.
+
+### Operators' shapes
+
+These are built like a draw, and the seed draws what the row leaves unsaid. Each has something that no draw has.
+
+| shape | what is special |
+|---|---|
+| `campus` | Each of an access switch's 48 ports has the ACL of its user's role, and takes one source address. Host routes follow roaming clients |
+| `isp` | 80 points of presence in two planes, with full tables in the core. Some prefixes leave at the nearest of several of 16 peering cities. 300 VRFs |
+| `gpu-rails` | Servers route, each with a link to each of 8 rails, and carry no traffic of others. Filters pin flows to paths |
+| `dragonfly` | Every longer prefix takes a non-minimal path. No U-turns, and groups change in bulk |
+| `anycast` | Half of the routes are for service addresses, each announced by 2 to 12 racks |
+| `firewalled` | A filter sends all that a rack's hosts send round a cable, at whose end is a default-deny ACL |
+
+### Shapes with a control plane
+
+These follow published designs, and their wave is what those networks' protocols and automation do. Changes that bear on each other are
+tied by `after`. Many are unsafe whatever `--faults` says. They have no storms, incidents, intents or dry runs.
+
+| shape | network | wave | unsafe |
+|---|---|---|---|
+| `backhaul` | Access rings on aggregation rings on a backbone of 50 metros, in one link-state area with weighted shortest paths. Every router has every other's prefixes, and 40 anycast ones | Links fail or are drained, and return. Routers reconverge prefix by prefix, in order (RFC 6976) or with micro-loops (RFC 8541). Subscribers' routes come and go | 16% |
+| `cdn` | 150 points of presence on a weighted backbone, with 6,700 anycast services (RFC 4786). Each of 48 peering ports a router and 32 server ports a rack has its own filters, some of which forward | Racks and sites announce and withdraw services, some with no drain. Flow rules come and go on single ports, and service policies are rolled out | 4% |
+| `acl-tiers` | Four Clos data centres (RFC 7938) under a regional tier. Each of five tiers has an ACL of 200 to 3,000 entries, rendered from a template as Capirca does | Terms are rolled out switch by switch, moved up a tier, and retired. ACLs are recompiled, and next hops change | 2% |
+
+`backhaul` and `cdn` label a route by following it from the changed switch. Where it cuts that switch off, a kind that could show only
+further upstream is [left open](workload-labels.md#labels-that-leave-kinds-open). So is `inconsistent` for the first change of a term that overlaps others.
+
+### Incidents
+
+`--incident` works on any other shape, in `gen`, `bench` and `bench --job engine`, and goes with `--timed`, `--if-safe` and `--kill`. The wave runs
+alone for 3 s, the incident breaks for 4 s and is mended for 4 s, and the wave runs on for 3 s. `--seconds` stretches all four.
+
+| incident | what happens |
+|---|---|
+| `rack`, `pod` | Its neighbours' ports go down, and every switch withdraws its prefixes, nearest first. Then all comes back |
+| `spine`, `plane` | Its neighbours' ports go down, and come up again |
+| `reboots` | One switch in 500 loses its links and is cleared. Its links come up before it has learnt its tables again |
+| `bad-acl`, `bad-default` | A deny of TCP 443, or a default to a random neighbour, reaches half of the aggregation switches and is rolled back |
+| `bad-deploy` | 200 routes a second discard, deny or misroute a sixteenth of a prefix, and are rolled back |
+| `cables` | Four spare links and four empty racks are added, one each second |
+| `nat`, `leak`, `unmodelled` | One static NAT address or one leaked default on a border, or one unmodelled rule for TCP 179 on a rack. It stays |
+
+Racks, pods and planes are told from the cabling. Without tiers, a pod is a neighbourhood of 0.5% to 2% of the switches, and a plane
+is the best connected 1%. A switch that has died still sends its share of the wave.
+
+`bench` gives the incident's own changes a row, and leaves them out of `all`.

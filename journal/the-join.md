@@ -70,3 +70,68 @@ Sampled on `larkspur` 11, in four shards that shared no witnesses, before the ch
 - **Four guesses at the shards' marks:** that ACLs spelled otherwise differ outside the shard, that unlike pods were joined, that short ACLs weren't tried, and that the limit on differences was too low.
   Three were built, and none gained. Printing the marked switches' names showed the cause at once.
 - **That a small budget makes a fair profile.** It made naming suspects give up, so that all headers were suspect, and a whole round of runs measured only that.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### The tables
+
+Each prefix that any switch routes is a **layer**, in one tree. A layer stores only its own routes, at 12 bytes each, and other switches fall
+back on the layers around it. Its **class** is its addresses, less those of the layers inside it. A switch keeps each ECMP set once, with a
+list of the rules that use it. Filters are kept by stage, ports and effect, each with 16 bytes of hash that rule out most matches in a scan.
+
+A **cube** is a set of headers that one match could name. An **ingress** is the ports of one switch that the same `in` filters bind.
+
+### The proof
+
+| part | shows | and else marks |
+|---|---|---|
+| Heights | Each next hop is lower, so no path loops. A longer prefix inherits heights, and may only lower them, so each rule is checked once, alone | The rule |
+| Ends | Each path ends in a delivery, and all of a class's exits deny the same | The rule that loses packets, or the headers on which two exits differ |
+| Zones and colours | ACLs that mean the same form a zone, however they are written. A colour is the zones that a path passes, and all of a rule's next hops have the same | The rule, or the headers on which an ACL differs from its zone |
+| The fence | What nearly every edge port denies is never delivered, so a deny inside it can't make paths differ | An exit that lets some of it through |
+| Flows | A filter that forwards leads downhill too, or only to others of its own match, which come to an end | The filter, and any that overrides one on the way |
+
+A step is applied, the proof is mended where the step touched it, and the touched headers are held against the marks. A rule that isn't
+downhill first has what lies beyond it lowered. A layer is proved afresh once its marks have cost about as much as that does.
+Every limit on the proof's work errs towards a mark, and no number of marks turns it off.
+
+A rule that rewrites is a mark too, and [the headers that it turns into suspects](../docs/tunnels.md) become suspects themselves.
+
+An outage brings a mark for each route that it breaks, so two rules keep most steps from reading those. A part of the network that no live link
+joins to the rest matters only to a step that changes it. And a step with many suspects first has a few searched for a black hole: one witness spares all that can have nothing else.
+
+### The sweep
+
+A broad change beside a broad fault makes millions of classes suspect. The sweep walks 512 of them at once, as the bits of a mask, and
+takes each ACL for a symbol without reading its entries. It stops at switches that lie too low to reach a fault, and skips the classes that have no route
+at any switch that it read. It raises no alarm: the classes that it can't clear go to the search.
+
+### The exact core
+
+The core walks one packet that stands for a whole cube, on both sides of the step. Only the rules that cover all of the cube act on it.
+If the packet has no new finding, the walk leaves **claims** about single switches, such as "it sends the packet to this port". Each
+narrower filter or longer prefix that would break a claim gets a search of its own. The others are never looked at.
+
+So the cost depends on which argument is used, and the core tries those with few claims first:
+
+| argument | is used when |
+|---|---|
+| The changed switch isn't among those that lead to a fault | Few switches lead to the fault |
+| It has a way past all faults, so it delivers what it did | The step changes no ACL and no exit. Only the faults' neighbours need claims |
+| No entry that leads to the change reaches a fault | Few switches lead to the change |
+| Each switch upstream had the end that the change gained | Otherwise |
+
+One witness settles a kind, unless all that has been found is expected. Hops are kept from one cube to the next.
+
+`Settings::tiny` lowers every threshold for the [random comparison](../docs/from-scratch.md), and `proof: None` leaves only the core.
+
+### The walk
+
+[Intents](../docs/intents.md), `diff` and the weighing of unmodelled rules build one class's graph with a set of headers on each arc, as a binary
+decision diagram (BDD). The proof picks the classes:
+
+- Intents look only at headers that meet a mark, on either side of the step, or an edited filter or end. For `reach` and `agree`, that must lie in the intent's range.
+- `diff` walks the classes in which a sweep finds that some entry may deliver otherwise. Where a rule rewrites, or the step edits the network, it walks all that the step touches.
+- Beside an unmodelled rule, only those classes are weighed that may lead to its switch, or that a changed state may end otherwise.

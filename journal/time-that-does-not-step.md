@@ -47,3 +47,42 @@ To doubt that would make every late report `unchecked` beside one slow link and 
 
 The check refused any audit of an untimed change. The manual is right: such a change can be `unchecked`, in a crowd or beside a lagging report, and then only its audit shows a fault that still stands.
 The check now wants a line that says so, witnesses that stand on a cut of the log with the audit's `seqs`, and a true state for each fault in the ring. Three new lies test it, each made from an audit that it must first accept.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Sources that don't measure
+
+Sources that don't measure are held against the cluster's time:
+
+| most of them are | what happens |
+|---|---|
+| ahead | Delay can't make a clock look fast, so the cluster's time moves up to theirs. It comes down when their clocks step back, or after ten minutes level with the nodes' |
+| behind | It may be a backlog, so they are stale for as long as it lasts, and the [gate](../docs/blind-spots.md) waits for them or answers `unknown`. Timed changes are still put in order |
+| behind, and have never been level | It may also be that the nodes are fast, however many other sources measure. So a change that is untimed or from a source that measures is `unchecked`, with the reports about the same packets that are dated inside the lag |
+
+### When most machines' clocks are set
+
+While any source measures, the cluster's time doesn't jump with them. It runs on at the same rate, through changes of leader too, so those sources lose nothing.
+`status` shows the difference, which ends once they have all signed off, or all log nodes have restarted together. Sources that don't measure are affected meanwhile:
+
+| the clocks were set | a source that agrees with them |
+|---|---|
+| back | It is stale. Its changes are `unchecked` where another source's changes to the same packets fall inside the difference |
+| forward | It makes the time jump after all, and agents follow within 10 s. Until a source has, its changes are `unchecked` in the same way. `replay` never does, so start it again |
+
+### After a restart of all log nodes
+
+The time then starts afresh from the machines' clocks, which may have come back fast. If no source measures, late reports wait until most sources have caught up, for 30 s at most, after which the sources count as never level.
+A source that measures could catch up just by measuring again, so with such sources nothing waits. Until a source has caught up, its changes are `unchecked` if they are overtaken by others to the same packets.
+
+### Wrong clocks
+
+A single switch whose clock is plainly wrong holds up nobody, and `status` names it:
+
+| its clock | what happens |
+|---|---|
+| is ahead by more than `--max-wait-ms` plus twice the clock error | Its changes count as installed when they arrive. Alarms that rest on it are `unknown` at first, and then confirmed by late findings |
+| steps back | Likewise, for the changes that it dates before its own earlier reports. It is waited for once, as in a stall, and is then stale |
+| is behind | It is stale. If by more than the rewind window, its changes are `unchecked` too, and alarms that rest on it stay unconfirmed |

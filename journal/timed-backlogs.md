@@ -65,3 +65,14 @@ A header that no rule rewrites never leaves its destination, so for it nothing h
 the old, wide reading holds, and the rest are judged as if there were no rewrites. Following each rewrite to its own targets would be finer, and
 would help overlays, which still take the wide reading. It wasn't built. A wave at that scale now has none unchecked. At full size the new rule still stops the wave for 16 s, most likely while its shard is built
 again with the target's tables. Loading those into the running replica would be quick, but its history lacks the earlier steps that wrote them, and doing a `clear` again would lose them.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### When a backlog is waited for
+
+Switches stall one by one. So when many fall behind together (one in 16 of those that report progress, and at least 32),
+it is the service that is taken to be late, as after frozen gateways or a paused leader, or on a busy host. Changes then wait while they
+catch up, and the **backlog** is sorted and judged once, with no rewinds. If they get no further for 200 ms, plus a quarter of how far behind they are (up to 2 s), they are stale after all.
+So they are if they are still behind after 90 s or a million waiting changes.

@@ -118,3 +118,82 @@ Tunnel ends are few and seldom new, and the leader's list of targets follows fro
 
 Two of the four were in the abridgement. After the fixes, 10,000
 seeds with rewrites agreed, on one shard and on many, and so did about 38 simulated clusters with tunnels and faults.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### The definition
+
+A packet has a **stack** of headers. It starts with one, and filters and routes see only the outermost. Its **state** is
+(switch, arrival, stack), where the arrival is a port, none, or **inside**: the switch has just rewritten the packet.
+Being inside before the packet has crossed any link is another state than being inside after it has.
+
+When a rewrite acts, these happen in order:
+
+1. `decap` takes off the outermost header. If that is the only one, the packet was meant for the tunnel end itself, and it
+   is **delivered** instead.
+2. `lookup` and `set` change the header that is now outermost.
+3. `encap` puts on an outer header, with a path for each one listed. A packet carries at most 4 outer headers. A path that
+   would put on a fifth **loops**: that is encapsulation without end.
+4. With `ports` or `group`, the packet leaves as by that plain action, and the `out` filters see its new outermost header.
+   Otherwise it goes to the state (switch, inside, new stack).
+
+In a state that is inside, `in` filters aren't consulted, and the longest route acts. The packet has no arrival port there,
+so it may leave by the port that it came in on, even on a switch with `"u_turns": false`.
+To filter it, send it over a link from the switch to itself, [as `import` does](../docs/import-reference.md#out-of-a-tunnel).
+
+`deliver` and edge ports deliver a packet whatever its stack, since a tunnel may end on a host or in another network.
+
+A path loops when it comes to a state a second time. So a packet that passes a switch twice under different headers doesn't
+loop, and two VRFs that leak a prefix to each other do.
+
+### Findings
+
+Every finding keeps its definition, and its header h is the one that the packet **starts** with. A tenant's packet that is
+lost on a spine is a black hole `at` that spine for the tenant's header. There is one more row:
+
+| kind | finding | holds when |
+|---|---|---|
+| `loop` | on (switch, inside, h) | from some start, h reaches a cycle of states that holds a step to (switch, inside), or a rewrite on the switch that would put on a fifth outer header |
+
+- A step of a cycle, by a port or inside, counts for `on` only if the stack gets no lower anywhere on that cycle than it is
+  before the step. So a loop between tunnel ends is `on` the switches that encapsulate, and rerouting the underlay
+  beneath it makes no new loop. A loop within a tunnel is `on` the underlay's ports.
+- `expect` and an intent's `match` select by the starting header too.
+- Going inside isn't crossing a link, so a leak into a VRF with no route is a `dead end` only if the packet crossed one earlier.
+- For `pass` and `avoid`, a path visits the switches that it crosses inside a tunnel.
+- `spread` counts the distinct ports by which the packet leaves the switch, after all of that switch's rewrites. It holds
+  only if no path is delivered there, or denied there by an action.
+
+### Witnesses
+
+A hop whose stack is anything but the starting header alone has `headers`, the stack on arrival, outermost first. A state
+that is inside is a hop of its own: its `in` is null, and so is the `out` of the hop before it.
+
+```json
+{"end": "no_route", "hops": [
+  {"switch": "leaf1", "seq": 4, "in": "h1", "out": null, "rule": "route 192.168.2.0/24"},
+  {"switch": "leaf1", "seq": 4, "in": null, "out": "up1", "rule": "route 0.0.0.0/0", "headers": [
+    {"vrf": "default", "dst": "10.255.0.2", "src": "10.255.0.1", "proto": 17, "sport": 0, "dport": 4789, "dscp": 0},
+    {"vrf": "red", "dst": "192.168.2.0", "src": "0.0.0.0", "proto": 0, "sport": 0, "dport": 0, "dscp": 0}]},
+  {"switch": "spine1", "seq": 9, "in": "d1", "out": null, "rule": null, "headers": [
+    {"vrf": "default", "dst": "10.255.0.2", "src": "10.255.0.1", "proto": 17, "sport": 0, "dport": 4789, "dscp": 0},
+    {"vrf": "red", "dst": "192.168.2.0", "src": "0.0.0.0", "proto": 0, "sport": 0, "dport": 0, "dscp": 0}]}]}
+```
+
+In plain text, a line that begins with `now` gives the stack wherever it has changed. A path that loops by encapsulation ends at the hop that would put on the fifth header.
+
+### On a cluster
+
+Nothing needs setting up. A shard **mirrors** the tables for the destinations that its rewrites send packets to, and so
+follows its own packets to their ends without asking another shard. A change to a route for such a destination goes to
+every shard, and the gate treats it as conflicting with any other change.
+
+| when | what it costs |
+|---|---|
+| A rule names a tunnel end, NAT address or leaked prefix that no rule of its shard has named before | that shard's verdicts wait while it fetches those tables from a log node. With timed changes it is built again instead, so that it can still rewind |
+| Tunnel ends have routes on every switch | each shard that holds tenant routes holds all of those routes too |
+| A group or a port changes where a switch leads | each shard with tenants holds its tunnel ends against the marks, for a few microseconds each |
+| A default route is leaked into another VRF | each shard that holds the leak holds that whole VRF too |
+| A late report comes to a shard with rewrites | it takes back and judges again all of its steps since then, not only the related ones |

@@ -72,3 +72,16 @@ stood before, so that the search goes on from class to class. That would take ho
 - The search through classes that have no firm finding at all has no limit, nor has the look for a hidden finding. Neither uses the charts.
 - When stale switches or close changes are weighed, only an intent's first witness is tried, and it must avoid unmodelled rules to its end.
 - The real rule of the tests only forwards, delivers or drops. One that rewrites is outside the claim.
+
+## Reference
+
+The details that the manual leaves out, as of 413c3f24.
+
+### Limits on work
+
+The result doesn't depend on how a cluster splits the addresses into shards, with two limits on work. A [class](../docs/glossary.md#the-network) of destinations that is too complex to weigh counts as doubtful.
+And a shard stops looking for a fault that is surely new after a million classes with doubtful ones, divided by the number of switches,
+which takes a few seconds. Past either limit, one split may say `unknown` where another has a result. All of it counts against the step's [budget](../docs/engine.md#the-budget).
+
+A broad change is slow if many of the classes that a rule matches are rewritten, or are named by an intent with `to` or `via`, since each of
+those is looked at on its own.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a premise doubts packets for every destination, and a shard was sent only the routes in its range. The same held for `arp_filter` and for a mapped address.
 
-**Fix.** Every shard [follows](../../docs/cluster.md#switches-that-every-shard-follows) the switches that have such a premise. It keeps their routes in a table that only premises read, and that rewinds leave alone. The leader marks their steps as it does those for a tunnel's end.
+**Fix.** Every shard [follows](../leader-as-hub.md#switches-that-every-shard-follows) the switches that have such a premise. It keeps their routes in a table that only premises read, and that rewinds leave alone. The leader marks their steps as it does those for a tunnel's end.
 A ledger finds those switches in its tables when it starts, so no stored format has changed.
 
 **Considered**, on paper only.

@@ -1,0 +1,99 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry is true of its day, and this index says which still stand.
+Where one ends with a section called **Reference**, that has internals and rare cases which [the manual](../README.md#manual) leaves out.
+
+[bugs/](bugs) has a note on each mended bug, named by its symptom, and [experiments/](../experiments) has the code of the designs that lost.
+
+## The engine
+
+- [published-verifiers](published-verifiers.md): how others group packets into classes, and what we took.
+- [one-engine](one-engine.md): a standing proof and an exact search, for any network. [trials-before-the-join](trials-before-the-join.md) made it fast, and [the-join](the-join.md) put it into service.
+- [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
+- [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks.
+- [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
+- [tunnels](tunnels.md), [rewrites-in-the-proof](rewrites-in-the-proof.md): what a rewrite means, and how it is checked.
+- [intents](intents.md), [moved](moved.md): which classes an intent has to look at.
+- [unmodelled-and-shards](unmodelled-and-shards.md), [sifting-for-unmodelled-rules](sifting-for-unmodelled-rules.md): doubts that don't depend on sharding.
+
+**Superseded** by [one-engine](one-engine.md):
+
+- The first engine: [class-structure](class-structure.md), [narrow-changes](narrow-changes.md), [broad-changes](broad-changes.md), [charts](charts.md), [standing-faults](standing-faults.md), [stalls](stalls.md), [unrelated-lists](unrelated-lists.md), [full-tables](full-tables.md), [overlays](overlays.md), [audits](audits.md), [memory](memory.md). Of [filter-lists](filter-lists.md), our own BDDs remain.
+- A second, which was never released: [summaries](summaries.md), [rewrites-by-outcome](rewrites-by-outcome.md).
+
+## The log and storage
+
+- [single-log](single-log.md), [one-order](one-order.md): one Raft log for all switches.
+- [log-segments](log-segments.md), [ledger-storage](ledger-storage.md): our own files, in place of a key-value store.
+- [history-search](history-search.md): an index in each segment.
+- [election-timers](election-timers.md), [log-outages](log-outages.md): quick failovers, and five log nodes.
+- [old-disk](old-disk.md): a node asks its peers before it trusts its disk.
+- [the-file-names-the-log](the-file-names-the-log.md), [restores](restores.md): which log wins after a restore, and what clients are told.
+
+## The cluster and its speed
+
+- [leader-as-hub](leader-as-hub.md): the leader routes every change.
+- [shard-map](shard-map.md): shards move by building new ones beside the old.
+- [off-the-line](off-the-line.md): slow steps and questions run in a pool.
+- [commit-path](commit-path.md), [leader-cost](leader-cost.md), [high-rates](high-rates.md): what a change costs the leader and the shards.
+- [gateway-path](gateway-path.md), [gateways-in-rounds](gateways-in-rounds.md), [one-feed-for-watchers](one-feed-for-watchers.md): what it costs a gateway.
+- [client-failover](client-failover.md): leaving a failed gateway.
+- [held-changes](held-changes.md), [limits-while-reading](limits-while-reading.md): back-pressure, and limits on input.
+
+**Superseded** by [off-the-line](off-the-line.md): [slow-steps](slow-steps.md), [dealing](dealing.md), [question-lanes](question-lanes.md).
+
+## The gate
+
+- [gate](gate.md), [gate-and-stalls](gate-and-stalls.md): how gated changes are scheduled.
+- [installs](installs.md): waiting until a change is clear to install.
+- [keys-and-typos](keys-and-typos.md): retries, undo and typos.
+- [planning](planning.md): safe orders.
+- [blind-switches](blind-switches.md), [owed-reports](owed-reports.md), [silent-switches](silent-switches.md): what makes a blind spot, and what passes beside one.
+- [pending-at-the-gate](pending-at-the-gate.md), [pending-values](pending-values.md): the gate beside an agent.
+- [proxy](proxy.md): P4Runtime.
+
+## Time
+
+- [time-order](time-order.md), [timed-backlogs](timed-backlogs.md): changes are put in time order before they are checked.
+- [one-measured-time](one-measured-time.md), [time-that-does-not-step](time-that-does-not-step.md): one measured clock.
+- [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
+- [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
+- [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md): keeping rewinds cheap.
+
+**Superseded:** the guesses about wrong clocks in [time-order](time-order.md), by [one-measured-time](one-measured-time.md). Pausing rewinds on the replica's own thread, in [rewinds-in-slices](rewinds-in-slices.md), by [off-the-line](off-the-line.md).
+
+## Faults and alerts
+
+- [pages-from-what-is-owed](pages-from-what-is-owed.md), [samples-and-alerts](samples-and-alerts.md): what pages. [denies-and-overlaps](denies-and-overlaps.md) and [past-the-bounds-of-a-sweep](past-the-bounds-of-a-sweep.md) complete it.
+- [alerts-follow-destinations](alerts-follow-destinations.md), [alert-delivery](alert-delivery.md): what one alert is, and how it is posted.
+- [fault-tracking](fault-tracking.md): when a fault opened and cleared.
+- [local-prefixes](local-prefixes.md): a healthy network is quiet.
+- [one-standing](one-standing.md): one colour for a change, in every view.
+
+**Superseded** by [pages-from-what-is-owed](pages-from-what-is-owed.md): [paging](paging.md), which had replaced the survey in [fault-tracking](fault-tracking.md).
+
+## Import and the agent
+
+- [real-feeds](real-feeds.md), [agent-and-import](agent-and-import.md): one translation for every format.
+- [reading-dumps-exactly](reading-dumps-exactly.md), [vendor-dumps](vendor-dumps.md), [rules-that-do-less-than-they-say](rules-that-do-less-than-they-say.md), [packets-that-no-question-names](packets-that-no-question-names.md): what isn't understood is unmodelled.
+- [lowered-filters](lowered-filters.md): imported filters can't be edited.
+- [one-step-between-dumps](one-step-between-dumps.md), [agent-small-fixes](agent-small-fixes.md): smaller decisions.
+
+## Security
+
+- [credentials](credentials.md), [revocations](revocations.md), [access-by-role](access-by-role.md): what a credential may do, and for how long.
+
+## Testing
+
+- [from-scratch-checker](from-scratch-checker.md), [black-box-check](black-box-check.md): independent judges.
+- [checking-the-proof](checking-the-proof.md), [exactness](exactness.md): the random comparison, and planted bugs.
+- [simulation](simulation.md), [promise-check](promise-check.md), [promises-under-slow-steps](promises-under-slow-steps.md), [live-fabric](live-fabric.md): failures, simulated and real.
+- [workload-labels](workload-labels.md), [the-family](the-family.md): generated networks with known answers.
+
+## Records
+
+These decide nothing.
+
+- Measurements: [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
+- Reviews, all by models: [design-review](design-review.md), [changed-tests](changed-tests.md), [known-rows](known-rows.md), [promises-settled](promises-settled.md).
+- Rounds of work: [last-round](last-round.md), [this-round](this-round.md).
