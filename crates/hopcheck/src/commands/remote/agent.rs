@@ -20,6 +20,8 @@ pub struct Args {
     #[arg(long, value_name = "NAME", env = "HOPCHECK_SWITCH")]
     switch: String,
     /// Take routes from FRR instead of the kernel: listen here, such as on 127.0.0.1:2620
+    // Off, since zebra can be wrong about what the kernel holds. Turn it on where the kernel isn't the
+    // forwarding plane. See journal/agent-and-import.md.
     #[arg(long, value_name = "ADDRESS")]
     fpm: Option<SocketAddr>,
     /// The name or number of the user that zebra runs as. Only it and root may send routes [default: frr]
@@ -39,9 +41,13 @@ pub struct Args {
     #[arg(long, value_name = "S", default_value_t = 30)]
     install_within_s: u32,
     /// When stopped, have the tables taken to be as last reported. Otherwise the switch is then a blind spot
+    // That keeps the gate open, and pages nobody. Off, since the gate would pass a fault if the router
+    // changed meanwhile. Turn it on where nothing changes while no agent runs. See journal/silent-switches.md.
     #[arg(long)]
     sign_off: bool,
     /// Start although this router's addresses aren't those that the cluster has for the switch
+    // Off, since a wrong --switch would then replace another switch's tables. Turn it on for one start,
+    // after a renumbering. See journal/bugs/two-agents-for-a-switch.md.
     #[arg(long)]
     renumbered: bool,
     /// Report nothing, and print the change that installing the edited dumps in this folder would be,

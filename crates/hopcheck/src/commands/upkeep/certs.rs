@@ -43,6 +43,8 @@ pub struct Args {
     )]
     switches: Option<Vec<String>>,
     /// With --switches, its changes may have an `expect` with no `match`, or a very broad one
+    // Off, since that takes any change through the gate and keeps it from paging. Turn it on for a client
+    // whose intended faults are that broad. See journal/credentials.md.
     #[arg(long, requires = "switches")]
     expect_anything: bool,
     /// With --switches, it can't read the rules of other switches
