@@ -81,6 +81,32 @@ fn an_undo_is_told_to_those_who_counted_on_the_change_however_late_they_ask() {
     }
 }
 
+/// The end of the first change may or may not have reached the log when the leader goes.
+#[test]
+fn a_gated_inverse_is_waited_for_whatever_became_of_the_change_that_it_takes_back() {
+    let ends: [fn(&mut World); 3] = [
+        |world| _ = world.ask_about_install("s0", Seq(1), InstallStage::Installed),
+        |world| world.ticks(30 * SECOND - 12),
+        |_| {},
+    ];
+    for (end, pause) in (0..ends.len()).flat_map(|end| (0..12).map(move |it| (end, it))) {
+        let mut world = ring_world();
+        world.pass("s0", "10.0.8.1");
+        world.ticks(pause);
+        ends[end](&mut world);
+        let delete = r#"{"op": "delete_route", "dst": "10.0.8.1"}"#;
+        let inverse = world.gate("s0", r#""meta": {"undoes": 1},"#, &[delete]);
+        world.pass("s3", "10.0.8.3");
+        world.fate(inverse).unwrap();
+        world.replace_leader_after(0);
+        world.pass("s1", "10.0.8.1");
+        let behind = world.wait("s1", 1);
+        assert!(world.still_waits(behind), "end {end}, pause {pause}");
+        world.confirm("s0", 2);
+        assert_eq!(world.told(behind), InstallAnswer::Clear);
+    }
+}
+
 #[test]
 fn time_runs_only_once_a_sender_has_been_told_and_starts_anew_when_it_asks_again() {
     let mut world = ring_world();

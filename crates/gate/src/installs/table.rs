@@ -145,8 +145,10 @@ impl InstallTable {
         is_pending: impl Fn(u32) -> bool,
     ) {
         for (change, index) in step.changes.iter().zip(0..) {
-            // What takes back a change that was never installed needs no install either.
-            if !self.undo_by(change) && is_pending(index) {
+            // A gated inverse is pending like any other change. What it takes back may have been
+            // installed, with a confirmation that is on its way or that a failover has lost.
+            self.undo_by(change);
+            if is_pending(index) {
                 let footprint = match narrowed.filter(|_| step.changes.len() == 1) {
                     Some(narrowed) => narrowed.clone(),
                     None if step.entangled => Footprint::Everything,
@@ -239,18 +241,17 @@ impl InstallTable {
         (footprint, install)
     }
 
-    /// Says whether the change is the inverse of a pending one.
-    fn undo_by(&mut self, inverse: &Change) -> bool {
+    /// Ends the pending change that this is the inverse of, if there is one.
+    fn undo_by(&mut self, inverse: &Change) {
         let note = inverse.meta.as_ref().and_then(UndoNote::of);
         let Some(id) = note.and_then(|it| self.id_of(inverse.switch, it.undoes)) else {
-            return false;
+            return;
         };
         let (footprint, PendingInstall { switch, seq, .. }) = self.remove(id);
         let setback = Setback::Undone { switch, seq };
         self.end_wait(id, Clearance::Denied(setback));
         self.set_back(id, &footprint, setback);
         self.wake_behind(id);
-        true
     }
 
     /// It counts as installed from now on, so only those who wait for it already have anything to learn.
