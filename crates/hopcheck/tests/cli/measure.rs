@@ -65,8 +65,7 @@ fn bench_checks_every_answer_through_the_loss_of_the_leader() {
 
 #[test]
 fn bench_gives_each_roles_costs_and_the_waits_of_gated_changes_and_watchers_apart() {
-    // A planted fault ties switches together, and an ungated one would install ahead of a gated one.
-    let extras = "--faults 0 --roofline --watchers 3 --if-safe --gate-one-in 2 --recheck 0";
+    let extras = "--roofline --watchers 3 --if-safe --gate-one-in 2 --recheck 0";
     let lines = with_cluster(&format!("bench {SMALL} {extras}")).exits(0).json();
     let count = |row: &str| part(&lines, "wave")[row]["count"].as_u64().unwrap();
     assert!(count("gated") > 0 && count("not_gated") > 0);
@@ -78,6 +77,15 @@ fn bench_gives_each_roles_costs_and_the_waits_of_gated_changes_and_watchers_apar
     for figure in ["floor_us", "cpu_us", "allocations", "link_bytes"] {
         assert!(roles.iter().all(|role| role[figure].as_f64() > Some(0.0)), "{roles:?}");
     }
+}
+
+/// Planted faults tie ungated switches' changes to gated ones that are first turned down.
+#[test]
+fn a_partly_gated_wave_makes_no_switch_blind() {
+    let wave = "--scale 0 --seed 1 --seconds 1 --rate 2000 --broad 0.01 --faults 0.05";
+    let args = format!("bench {wave} --if-safe --gate-one-in 2 --recheck 40 --patience-s 180");
+    let lines = with_cluster(&args).exits(0).json();
+    assert!(part(&lines, "check")["unsafe"].as_u64() > Some(100));
 }
 
 #[test]

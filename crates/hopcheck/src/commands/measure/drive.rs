@@ -4,7 +4,7 @@ use super::generate::json_lines;
 use crate::output::progress;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use hopcheck_client::replay::{Replay, ReplayOptions, Trace};
+use hopcheck_client::replay::{RecordedSeqs, Replay, ReplayOptions, Trace};
 use hopcheck_client::{Client, Target};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::Json;
@@ -54,7 +54,10 @@ pub async fn load_text(client: &Client, base: Input) -> anyhow::Result<u64> {
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
     pub result: Outcome,
+    /// Its own, if it was recorded.
     pub position: Option<Position>,
+    /// The cut that it was judged on top of, if the gate turned it down.
+    pub judged_on: Option<Position>,
     pub acked_us: Option<u64>,
     pub answered_us: Option<u64>,
     /// Whether its report was too old for the past to be judged again.
@@ -62,8 +65,7 @@ pub struct Answer {
     pub is_gated: bool,
     /// Left out of plain safe ones, which are nearly all.
     pub verdict: Option<Box<Verdict>>,
-    /// What the gate said before the change was sent again. Its position is the cut that it was
-    /// judged on top of.
+    /// What the gate said before the change was sent again.
     pub turned_down: Option<Box<Answer>>,
 }
 
@@ -104,12 +106,14 @@ pub fn labels(events: &[Event], answers: &[Answer]) -> Vec<Label> {
 
 impl From<Verdict> for Answer {
     fn from(verdict: Verdict) -> Answer {
-        let Verdict { result, position, acked_us, answered_us, unchecked, .. } = verdict;
+        let Verdict { result, mut position, acked_us, answered_us, unchecked, .. } = verdict;
         let is_gated = verdict.recorded.is_some();
+        let judged_on = position.take_if(|_| verdict.recorded == Some(false));
         let verdict = (result != Outcome::Safe).then(|| Box::new(verdict));
         Answer {
             result,
             position,
+            judged_on,
             acked_us,
             answered_us,
             unchecked,
@@ -180,6 +184,7 @@ impl Driver {
         let limit = HEAD_START + Duration::from_micros(span_us) + self.patience;
         let (start, started) = watch::channel(None);
         let (tell, notes) = mpsc::channel();
+        let recorded = &RecordedSeqs::default();
         let shares = std::thread::scope(|scope| {
             let spawn = move |share| {
                 let (tell, started) = (tell.clone(), started.clone());
@@ -187,7 +192,13 @@ impl Driver {
                     let trace = self.trace(network, events, share)?;
                     let runtime =
                         tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                    runtime.block_on(self.replay_share(trace, limit, &tell, started))
+                    runtime.block_on(self.replay_share(
+                        trace,
+                        recorded.clone(),
+                        limit,
+                        &tell,
+                        started,
+                    ))
                 })
             };
             let threads: Vec<_> = (0..self.threads).map(spawn).collect();
@@ -244,13 +255,14 @@ impl Driver {
     async fn replay_share(
         &self,
         trace: Trace,
+        recorded: RecordedSeqs,
         limit: Duration,
         tell: &Sender<Note>,
         mut started: watch::Receiver<Option<i64>>,
     ) -> anyhow::Result<Vec<(usize, Answer)>> {
         let mut answers = Vec::<(usize, Answer)>::with_capacity(trace.len());
         let client = Client::new(&self.target);
-        let replay = Replay::connect(&client, trace, self.options).await?;
+        let replay = Replay::connect(&client, trace, self.options).await?.sharing(recorded);
         // A note is lost only if the listener has failed, and its error is the one to report.
         _ = tell.send(Note::Connected {
             service_time_us: replay.service_time_us(),

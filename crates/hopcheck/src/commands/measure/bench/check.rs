@@ -124,7 +124,7 @@ impl Checked {
                 self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
             }
             let Some(first) = &answer.turned_down else { continue };
-            let label = upsets.label(event, first.position.map(|it| it.next().0));
+            let label = upsets.label(event, first.judged_on.map(|it| it.next().0));
             if !first.agrees_with(event, label) {
                 self.wrong.add(network, event, first, format_args!("its label was {label:?}"));
             } else if answer.position.is_some_and(|at| first_upset.is_none_or(|it| at < it))
@@ -219,6 +219,11 @@ mod tests {
         assert_eq!(wrong(&answers), faults + 1);
         answers[2].position = answers[1].position;
         assert_eq!(wrong(&answers), faults + 2);
+        // The cut that a change was turned down on is another's position.
+        let (result, position) = (Outcome::Unknown, answers[1].position);
+        answers[2] =
+            Verdict { result, position, recorded: Some(false), ..Verdict::default() }.into();
+        assert_eq!(wrong(&answers), faults + 1);
 
         let verdict = Verdict {
             result: Outcome::Unknown,
@@ -253,8 +258,9 @@ mod tests {
         };
         let is_wrong_on = |cut| {
             let mut answers = Vec::from_iter((1..=8).map(|at| answer(Outcome::Safe, at, vec![])));
-            answers[7].turned_down =
-                Some(answer(Outcome::Unsafe, cut, vec![witness.clone()]).into());
+            let mut first = answer(Outcome::Unsafe, cut, vec![witness.clone()]);
+            first.judged_on = first.position.take();
+            answers[7].turned_down = Some(first.into());
             let mut checked = Checked::default();
             checked.add_labels(workload.network(), &events, &answers);
             checked.wrong.count > 0

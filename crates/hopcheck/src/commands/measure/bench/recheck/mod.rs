@@ -255,7 +255,7 @@ fn draw_turned_down<'a>(
 ) -> Vec<(usize, &'a Event, &'a Answer)> {
     let all = order.iter().filter(|it| it.1.has_wavered()).filter_map(|&(event, answer, ..)| {
         let first = answer.turned_down.as_deref()?;
-        let place = order.partition_point(|it| it.1.position <= first.position);
+        let place = order.partition_point(|it| it.1.position <= first.judged_on);
         stretches.contains(&(place / STRETCH)).then_some((place, event, first))
     });
     let mut drawn = all.choose_multiple(&mut rand::rng(), (count * EXTRA_SHARE).div_ceil(100));
