@@ -21,6 +21,11 @@ pub struct Listing {
     pub counting_work: u64,
 }
 
+impl Listing {
+    /// It counts every class one by one, and so finds them all.
+    pub const ALL_CLASSES: Self = Self { most_addresses: 0, counting_work: u64::MAX };
+}
+
 impl Default for Listing {
     fn default() -> Self {
         Self { most_addresses: 32, counting_work: 2_000_000 }
@@ -108,6 +113,12 @@ impl Causes {
             self.noted += 1;
         }
         has_enough
+    }
+
+    /// The classes in which some of the causes have been found.
+    pub fn classes(&self, is_sought: impl Fn(&Cause) -> bool) -> impl Iterator<Item = Dest> {
+        let sought = self.found.iter().filter(move |(cause, _)| is_sought(cause));
+        sought.flat_map(|(_, found)| found.parts.keys().copied())
     }
 
     pub fn into_faults(self, tables: &Tables) -> impl Iterator<Item = Fault> {

@@ -3,6 +3,7 @@
 mod causes;
 mod classes;
 mod excuses;
+mod extents;
 mod header;
 mod local;
 mod search;
@@ -18,6 +19,7 @@ use crate::walk::Walker;
 use causes::Standing;
 use classes::Auditor;
 pub use excuses::Excuses;
+pub use extents::{Deliveries, Extent};
 
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;

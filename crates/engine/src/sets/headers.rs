@@ -1,5 +1,7 @@
 //! How a header's fields map to variables, and what turns matches and headers into sets and back.
 
+use std::ops::RangeInclusive;
+
 use hopcheck_model::{Header, Interval, Masked, Match, Prefix};
 
 use super::bdd::{Bdd, Level, Set};
@@ -141,6 +143,74 @@ impl Bdd {
             dscp: dscp as u8,
             ..like
         }
+    }
+
+    /// Disjoint matches of the other fields, each with its destinations in the prefix, that make up
+    /// the set. `None` if that takes more than `most`.
+    pub fn matches(
+        &self,
+        set: Set,
+        prefix: Prefix,
+        most: usize,
+    ) -> Option<Vec<(RangeInclusive<u128>, Match)>> {
+        let (length, mut runs, mut parts) = (prefix.length().into(), Vec::new(), Vec::new());
+        let inside = self.follow(set, DST, prefix.bits(), length).0;
+        self.runs(inside, (DST, length), prefix.bits(), most, &mut runs)?;
+        for (dsts, rest) in runs {
+            let mut open = vec![(Masked::new(prefix.family(), 0, 0), rest)];
+            while let Some((src, rest)) = open.pop() {
+                let level = self.level(rest);
+                if level < SRC.end() {
+                    let ((low, high), bit) = (self.branches(rest, level), SRC.bit(level));
+                    let src = Masked { mask: src.mask | bit, ..src };
+                    open.extend([(src, low), (Masked { bits: src.bits | bit, ..src }, high)]);
+                } else if !rest.is_empty() {
+                    let src = Some(src).filter(|it| it.mask != 0);
+                    parts.push((dsts.clone(), Match { src, ..Match::ANY }, rest));
+                    (parts.len() <= most).then_some(())?;
+                }
+            }
+        }
+        let numbers: [fn(&mut Match) -> &mut Interval; 4] =
+            [|it| &mut it.proto, |it| &mut it.dport, |it| &mut it.sport, |it| &mut it.dscp];
+        for (field, number) in [PROTO, DPORT, SPORT, DSCP].into_iter().zip(numbers) {
+            for (dsts, mut matching, set) in std::mem::take(&mut parts) {
+                let mut runs = Vec::new();
+                self.runs(set, (field, field.top), 0, most.checked_sub(parts.len())?, &mut runs)?;
+                for (values, rest) in runs {
+                    *number(&mut matching) =
+                        Interval::new(*values.start() as u16, *values.end() as u16);
+                    parts.push((dsts.clone(), matching, rest));
+                }
+            }
+        }
+        Some(parts.into_iter().map(|(dsts, matching, _)| (dsts, matching)).collect())
+    }
+
+    /// Adds the ranges of a field's values, each with what is left of the set for it. The values
+    /// have the bits of `first` before `level`. `None` if there are more than `most`.
+    fn runs(
+        &self,
+        set: Set,
+        (field, level): (Field, Level),
+        first: u128,
+        most: usize,
+        runs: &mut Vec<(RangeInclusive<u128>, Set)>,
+    ) -> Option<()> {
+        if self.level(set) < field.end() {
+            let (low, high) = self.branches(set, level);
+            self.runs(low, (field, level + 1), first, most, runs)?;
+            return self.runs(high, (field, level + 1), first | field.bit(level), most, runs);
+        }
+        let last = first | u128::MAX.checked_shr(128 - (field.end() - level)).unwrap_or(0);
+        match runs.last_mut() {
+            _ if set.is_empty() => {}
+            Some((run, rest)) if *rest == set && run.end() + 1 == first => {
+                *run = *run.start()..=last
+            }
+            _ => runs.push((first..=last, set)),
+        }
+        (runs.len() <= most).then_some(())
     }
 
     /// The least `dst` in the prefix, at or after `from`, that a header of the set has. `from` must

@@ -62,8 +62,6 @@ pub(super) struct Acceptances<'a> {
     witnesses: &'a [Witnessed],
     /// What counts as wanted, even if nothing delivers it.
     wanted: Scope,
-    /// The first keys of all classes that the steps may have brought into or out of an acceptance.
-    cuts: BTreeSet<Key>,
     /// The first keys of classes that have been replayed, with their last keys.
     decided: BTreeMap<Key, KeyRange>,
     /// What the steps may have brought into or out of an acceptance, less those classes.
@@ -90,7 +88,7 @@ impl<'a> Acceptances<'a> {
         wanted: Scope,
     ) -> Self {
         let old = accepted.iter().map(|it| (it.cause.clone(), Arc::new(it.headers.clone())));
-        let (cuts, decided, undecided, replayed, refused, suspended) = Default::default();
+        let (decided, undecided, replayed, refused, suspended) = Default::default();
         let old = old.collect();
         Self {
             window,
@@ -100,7 +98,6 @@ impl<'a> Acceptances<'a> {
             expectations,
             witnesses,
             wanted,
-            cuts,
             decided,
             undecided,
             replayed,
@@ -172,7 +169,6 @@ impl<'a> Acceptances<'a> {
                 headers.insert(Header { dst, ..*header });
             }
         }
-        self.cuts = classes.into_keys().collect();
         self.replay(source, headers).await
     }
 
@@ -248,7 +244,7 @@ impl<'a> Acceptances<'a> {
         self.replayed.extend(headers);
 
         let (rulings, mut candidates): (Vec<_>, Vec<_>) = self.conclude(trails).into_iter().unzip();
-        older::exclude(source, (self.window, self.from), &self.cuts, &mut candidates).await?;
+        older::exclude(source, (self.window, self.from), &mut candidates).await?;
         for (ruling, Candidate { header, parts, .. }) in rulings.into_iter().zip(candidates) {
             let mut parts = parts.into_iter();
             match ruling {

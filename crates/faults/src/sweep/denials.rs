@@ -2,12 +2,13 @@
 //!
 //! Nothing delivers such a header any more, so an audit takes it for unused. Yet its address is still
 //! claimed, so it isn't owed. Counting all that is claimed would page for each subnet that is fenced
-//! off on purpose. So a sweep counts what a switch may have begun to deny where a loss stood, until
-//! no loss is left there. Where it doesn't know either set exactly, it takes a wider one.
+//! off on purpose. So a sweep counts the headers that a switch ceased to deliver while their class had
+//! a loss, until no loss is left there. A step's rules tell which those may be, and a replay which are.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hopcheck_engine::Deliveries;
 use hopcheck_model::{
     Action, Fault, Footprint, KeyRange, Kind, Match, Moment, Network, Position, Scope, SwitchId,
 };
@@ -16,10 +17,12 @@ use super::claims::{Claims, Handling};
 use super::debts::{Debts, Headers, fields_of};
 use super::moves::{FilterMove, Moves, Route};
 use super::ranges::{RangeMap, destinations, difference, intersection, prefixes, union};
+use super::stand_in;
+use super::supply::{Source, Supplier, Unsupplied, Window};
 use crate::probes::listed_prefixes;
 
 /// Past so many sets of other fields, their destinations count as a whole.
-const MOST_SETS: usize = 256;
+const MOST_SETS: usize = 4096;
 
 /// Follows the steps since the last sweep.
 #[derive(Default)]
@@ -74,34 +77,87 @@ impl Denials {
     }
 
     /// What counts now, with what did at the last sweep. `gained` says when addresses came to be claimed.
-    pub fn close(
-        self,
-        old: &[Headers],
+    pub async fn close(
+        mut self,
+        source: &mut Source<'_, impl Supplier>,
+        (window, last): (&Window, &Debts),
         (claims, claimed): (&Claims, &Scope),
         gained: &RangeMap<Arc<Moment>>,
-    ) -> Vec<Headers> {
-        let nothing = Scope::default();
-        let new = self.new.into_iter().map(|Denial { position, switch, headers, has_left }| {
-            let own = claims.by_switch.get(&switch).unwrap_or(&nothing);
-            let cut = if has_left { difference } else { intersection };
-            let within = cut(&headers.within, own);
-            let gains = within.ranges().iter().flat_map(|&it| gained.within(it));
-            let later =
-                gains.filter(|(_, since)| since.position >= position).map(|(range, _)| range);
-            let routes = within.ranges().iter().copied().flat_map(prefixes);
-            let local = routes.flat_map(|(vrf, dst)| claims.local.overlapping(vrf, dst));
-            let holes = later.chain(local.map(|it| KeyRange::of(it.vrf, it.dst))).collect();
-            Headers { within: difference(&within, &holes), ..headers }
-        });
+    ) -> Result<Vec<Headers>, Unsupplied> {
+        for denial in &mut self.new {
+            denial.headers.within = intersection(&denial.still_claimed(claims, gained), claimed);
+        }
+        self.new.retain(|it| !it.headers.within.ranges().is_empty());
+        let new = replay(source, (window, last.swept), &self.new).await?;
+        let all = new.into_iter().chain(last.denied.iter().cloned());
         let mut alike = BTreeMap::<Match, Vec<Scope>>::new();
-        for Headers { matching, within } in within(new.chain(old.iter().cloned()), claimed) {
+        for Headers { matching, within } in within(all, claimed) {
             alike.entry(fields_of(&matching)).or_default().push(within);
         }
         if alike.len() > MOST_SETS {
-            return vec![Headers { matching: Match::ANY, within: union(alike.values().flatten()) }];
+            alike = [(Match::ANY, alike.into_values().flatten().collect())].into();
         }
-        alike.into_iter().map(|(matching, all)| Headers { matching, within: union(&all) }).collect()
+        Ok(alike
+            .into_iter()
+            .map(|(matching, all)| Headers { matching, within: union(&all) })
+            .collect())
     }
+}
+
+impl Denial {
+    /// Its destinations, less those that have changed hands since, and local prefixes.
+    fn still_claimed(&self, claims: &Claims, gained: &RangeMap<Arc<Moment>>) -> Scope {
+        let nothing = Scope::default();
+        let own = claims.by_switch.get(&self.switch).unwrap_or(&nothing);
+        let cut = if self.has_left { difference } else { intersection };
+        let within = cut(&self.headers.within, own);
+        let gains = within.ranges().iter().flat_map(|&it| gained.within(it));
+        let later =
+            gains.filter(|(_, since)| since.position >= self.position).map(|(range, _)| range);
+        let routes = within.ranges().iter().copied().flat_map(prefixes);
+        let local = routes.flat_map(|(vrf, dst)| claims.local.overlapping(vrf, dst));
+        let holes = later.chain(local.map(|it| KeyRange::of(it.vrf, it.dst))).collect();
+        difference(&within, &holes)
+    }
+}
+
+/// Those of the denials' headers that their switches did cease to deliver, in classes with a loss.
+async fn replay(
+    source: &mut Source<'_, impl Supplier>,
+    (window, from): (&Window, Position),
+    mut denials: &[Denial],
+) -> Result<Vec<Headers>, Unsupplied> {
+    let mut denied = Vec::new();
+    if denials.is_empty() {
+        return Ok(denied);
+    }
+    let scope = union(denials.iter().map(|it| &it.headers.within));
+    let mut engine = source.engine(scope.clone(), from, window).await?;
+    for placed in window.steps() {
+        let own;
+        (own, denials) =
+            denials.split_at(denials.partition_point(|it| it.position <= placed.position));
+        let watched = own
+            .iter()
+            .map(|it| Deliveries { switch: it.switch, matches: it.headers.matches_in(&scope) });
+        stand_in::make_way_for(&mut engine, &placed.step);
+        let ended =
+            engine.apply_watching(&placed.step, &Vec::from_iter(watched)).into_iter().flatten();
+        let ended = Vec::from_iter(ended.map(|(matching, within)| Headers { matching, within }));
+        if !ended.is_empty() {
+            let part = union(ended.iter().map(|it| &it.within));
+            stand_in::want(&mut engine, ended.iter().flat_map(|it| it.matches_in(&part)));
+            denied.extend(within(
+                ended,
+                &engine.classes_with(&part, |kind, _| kind == Kind::BlackHole),
+            ));
+            stand_in::want(&mut engine, []);
+        }
+        if denials.is_empty() {
+            break;
+        }
+    }
+    Ok(denied)
 }
 
 /// The match of a new deny, and that of a filter which no longer lets packets pass the denies below it.

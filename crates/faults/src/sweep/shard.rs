@@ -70,7 +70,10 @@ pub(super) async fn sweep(
     past.account.settle(&claimed, &leak_claims, &scope);
     let gains = past.gains(&claims, &claimed, network);
     let owed = past.account.close();
-    let denied = past.denials.close(&sweep.debts.denied, (&claims, &claimed), &past.gained);
+    let denied = past
+        .denials
+        .close(source, (&window, &sweep.debts), (&claims, &claimed), &past.gained)
+        .await?;
     claims.fragile_matches.extend(denied.iter().flat_map(|it| it.matches_in(&scope)));
 
     let (mut accepted, mut suspended) =

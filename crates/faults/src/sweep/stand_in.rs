@@ -60,12 +60,17 @@ fn install(engine: &mut Engine, transit: bool, rules: impl Iterator<Item = Op>) 
     engine.apply(&Step { edits, entangled: true, ..Change::new(id, Seq(0), ops).into() });
 }
 
-/// Applies a step of the log. An edit may give the stand-in's id to a real switch, so it makes way.
+/// Applies a step of the log.
 pub(super) fn apply(engine: &mut Engine, step: &Step) {
+    make_way_for(engine, step);
+    engine.apply(step);
+}
+
+/// An edit may give the stand-in's id to a real switch.
+pub(super) fn make_way_for(engine: &mut Engine, step: &Step) {
     if !step.edits.is_empty() {
         remove(engine);
     }
-    engine.apply(step);
 }
 
 pub(super) fn remove(engine: &mut Engine) {

@@ -117,6 +117,20 @@ impl<S: Supplier> Source<'_, S> {
         }
     }
 
+    /// An engine for a scope that is ready to take the steps of a window, which begins `at` a position.
+    pub async fn engine(
+        &mut self,
+        scope: Scope,
+        at: Position,
+        window: &Window,
+    ) -> Result<Engine, Unsupplied> {
+        let setup = self.open(scope.clone(), at).await?;
+        let mut engine = Engine::new(setup.network.clone(), scope);
+        self.rules(|switch, op| engine.load(switch, std::slice::from_ref(op))).await?;
+        self.finish_load(&mut engine, (at, &setup), window, |_, _| {}).await?;
+        Ok(engine)
+    }
+
     /// Completes an engine that has the rules of its own scope. It gets those of every target that
     /// its rewrites, or those of the `later` steps, send packets to. `also` sees them too.
     pub async fn finish_load(

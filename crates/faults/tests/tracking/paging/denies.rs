@@ -64,3 +64,50 @@ fn one_delivered_port_does_not_pay_for_the_denied_rest_of_a_lost_prefix() {
         assert_eq!(Vec::from_iter(scene.leader.paged("severity")), ["critical"], "by {switch}");
     }
 }
+
+#[test]
+fn packets_that_were_lost_and_denied_all_along_stay_silent_under_a_new_deny() {
+    let subnets = subnets(2);
+    let (lost, fenced) = (subnets[0].as_str(), subnets[1].as_str());
+    let moved = vec![route(lost, json!({"ports": ["h"]}))];
+    for (unused, news) in [
+        (json!({"dst": lost, "dport": 23}), deny(json!({"dst": ALL}))),
+        (json!({"dst": lost, "dport": 23}), moved),
+        (json!({"dst": fenced}), deny(json!({"dst": ALL}))),
+    ] {
+        let mut scene = with_subnets(&subnets);
+        scene.world.submit("tor2", vec![filter("unused", unused.clone(), "deny".into())]);
+        scene.world.submit("tor1", vec![filter("unused", unused.clone(), "discard".into())]);
+        assert_eq!(scene.settle(), 0);
+        let dead = filter("dead", json!({"dst": lost, "dport": 80}), json!({"ports": []}));
+        scene.world.submit("tor1", vec![dead]);
+        scene.world.submit("tor2", news);
+        assert_ne!(scene.settle(), 0, "port 80 is lost");
+        scene.world.submit("tor1", vec![unfilter("dead")]);
+        assert_eq!(scene.settle(), 0, "{unused} was never delivered");
+    }
+}
+
+#[test]
+fn a_subnet_that_is_fenced_off_and_then_unrouted_is_silent_during_an_outage_of_many_others() {
+    let subnets = subnets(41);
+    let (fenced, lost) = subnets.split_last().unwrap();
+    let mut scene = with_subnets(&subnets);
+    scene.world.submit("tor1", lost.iter().map(|it| route(it, json!({"ports": []}))).collect());
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", deny(json!({"dst": fenced})));
+    scene.world.submit("tor1", vec![route(fenced, "discard".into())]);
+    assert_eq!(scene.settle(), 1);
+}
+
+#[test]
+fn a_loss_goes_on_paging_behind_a_deny_that_came_while_its_host_port_was_down() {
+    let subnets = subnets(1);
+    let mut scene = with_subnets(&subnets);
+    scene.lead("tor1", &subnets[0], &[]);
+    assert_eq!(scene.settle(), 1);
+    for ops in [port("h2", false), deny(json!({"dst": subnets[0]})), port("h2", true)] {
+        scene.world.submit("tor2", ops);
+    }
+    assert_eq!(scene.settle(), 1);
+}

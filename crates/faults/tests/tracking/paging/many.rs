@@ -75,3 +75,43 @@ fn an_expected_fault_is_silent_although_its_change_covers_a_thousand_scattered_o
     scene.world.submit("tor1", vec![unfilter(&all[5000])]);
     assert_eq!(scene.settle(), 1, "nor is one that comes back");
 }
+
+#[test]
+fn so_it_is_if_many_filters_pick_the_older_ones_by_their_ports() {
+    let mut scene = with_subnets(&subnets(2));
+    let picked = |way: &str, number: u16| {
+        let matching = json!({"dst": ALL, "dport": 10 + 2 * number, "sport": 10 + 2 * number});
+        filter(&number.to_string(), matching, json!({"ports": [way]}))
+    };
+    scene.world.submit("tor1", (0..400).map(|it| picked("up1", it)).collect());
+    assert_eq!(scene.settle(), 1);
+    let moved = vec![route(ALL, json!({"ports": ["up1"]}))];
+    scene.world.submit_expecting("tor1", moved, json!({"dst": ALL}));
+    assert_ne!(scene.settle(), 0, "the older ones weren't expected");
+    scene.world.submit("tor1", (1..400).map(|it| picked("up2", it)).collect());
+    assert_ne!(scene.settle(), 0, "one of them is left");
+    scene.world.submit("tor1", vec![picked("up2", 0)]);
+    assert_eq!(scene.settle(), 0);
+}
+
+/// Returns how many alerts fire once a mistake has come to an expected null route, and gone.
+fn alerts_after_an_overlap(prefixes: usize) -> usize {
+    let mut scene = with_subnets(&subnets(prefixes));
+    scene.world.submit("spine1", vec![route(ALL, "discard".into())]);
+    let astray = filter("web", json!({"dst": ALL}), json!({"ports": ["up1"]}));
+    let mut from_one_port = astray.clone();
+    from_one_port["ports"] = json!(["h"]);
+    scene.world.submit_expecting("tor1", vec![from_one_port.clone()], json!({"dst": ALL}));
+    assert_eq!(scene.settle(), 0);
+    scene.world.submit("tor1", vec![astray]);
+    assert_ne!(scene.settle(), 0);
+    scene.world.submit("tor1", vec![from_one_port]);
+    scene.settle()
+}
+
+#[test]
+#[should_panic = "it was expected"]
+fn known_issue_an_overlap_ends_an_acceptance_for_more_prefixes_than_a_sweep_replays() {
+    assert_eq!(alerts_after_an_overlap(20), 0);
+    assert_eq!(alerts_after_an_overlap(2600), 0, "it was expected");
+}

@@ -1,0 +1,171 @@
+//! Says for which headers a fault stands, where an audit shows only one of them.
+//!
+//! The search finds the classes, and a walk of each tells its headers apart. Each answer is exact
+//! unless that is too complex, and says to which side it errs then.
+
+use std::collections::BTreeMap;
+use std::iter::zip;
+use std::ops::RangeInclusive;
+
+use hopcheck_core::{Causes, Listing};
+use hopcheck_model::{Fault, Key, KeyRange, Kind, Match, Network, Scope, Step, SwitchId};
+
+use super::{Standing, search};
+use crate::Engine;
+use crate::area::{Area, clip};
+use crate::budget::Job;
+use crate::intents::Breaches;
+use crate::sets::Set;
+use crate::store::{Dest, Plane, Side};
+use crate::walk::{Analysis, Class, State, Walker};
+
+/// A set of headers: for each match of the other fields, the destinations that go with it.
+pub type Extent = BTreeMap<Match, Scope>;
+
+/// A class whose part of an extent takes more matches than this is too complex.
+const MOST_MATCHES: usize = 4096;
+
+/// Headers of which a step may make a switch deliver fewer.
+pub struct Deliveries {
+    pub switch: SwitchId,
+    pub matches: Vec<Match>,
+}
+
+impl Engine {
+    /// The classes of a part of the scope in which some header has a root cause that `is_sought`, and
+    /// those that are too complex. Broken intents aren't sought.
+    pub fn classes_with(&mut self, part: &Scope, is_sought: impl Fn(Kind, &str) -> bool) -> Scope {
+        self.auditing(part, |plane, walker| {
+            let mut known = Causes::new(Listing::ALL_CLASSES);
+            let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+            let left = search::search(plane, &mut walker.core, (&areas, None), &mut known);
+            let sought = known.classes(|it| is_sought(it.kind(), &it.describe(plane.network())));
+            let ranges = sought.flat_map(|dest| own_ranges(plane, dest));
+            let ranges = ranges.chain(left.iter().map(|it| it.dest.range()));
+            ranges.flat_map(|it| part.within(it)).collect()
+        })
+    }
+
+    /// The headers in a part of the scope that don't have a fault's root cause. It leaves out the
+    /// classes that are too complex. Each other takes one of the `visits` for every switch.
+    pub fn headers_without(&mut self, fault: &Fault, part: &Scope, visits: &mut usize) -> Extent {
+        self.auditing(part, |plane, walker| {
+            let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+            let all = areas.iter().map(|it| Match::route(it.dest.vrf, it.dest.prefix));
+            extent(plane, walker, all, Set::NONE, |walker, class| match &fault.witness.intent {
+                Some(id) => {
+                    let found = Breaches::of(class, id, &[]).map(|it| it.on(walker, Side::After));
+                    let sets = Vec::from_iter(found.into_iter().flatten().map(|(_, set)| set));
+                    Some(!walker.bdd.union(&sets))
+                }
+                None => {
+                    *visits = visits.checked_sub(plane.network().switch_slots())?;
+                    let mut causes = Standing::new(walker, class).causes(walker).into_iter();
+                    let own = causes.find(|(it, _)| it.describe(plane.network()) == fault.cause);
+                    Some(own.map_or(Set::ALL, |(_, set)| !set))
+                }
+            })
+        })
+    }
+
+    /// Applies a step. For each of `watched`, it returns the headers that were delivered from that
+    /// switch and no longer are, for some arrival port. Those that it was losing anyway count too, since
+    /// they may not come back. So does all of a class that is too complex.
+    pub fn apply_watching(&mut self, step: &Step, watched: &[Deliveries]) -> Vec<Extent> {
+        self.across(step, |plane, walker| {
+            let ended = |Deliveries { switch, matches }: &Deliveries| {
+                extent(plane, walker, matches.iter().copied(), Set::ALL, |walker, class| {
+                    no_longer_delivered(walker, class, *switch)
+                })
+            };
+            watched.iter().map(ended).collect()
+        })
+    }
+
+    fn auditing<T>(&mut self, part: &Scope, work: impl FnOnce(&Plane, &mut Walker) -> T) -> T {
+        self.across_within(&Step::default(), Some(part), |plane, walker| {
+            Job::Audit.run(plane, walker, work)
+        })
+    }
+}
+
+/// `None` if the open step adds or removes the switch.
+fn no_longer_delivered(walker: &mut Walker, class: &Class, switch: SwitchId) -> Option<Set> {
+    let views = [Side::Before, Side::After].map(|side| class.plane.view(side));
+    let has_both = |it: &Network| it.has_switch(switch) && it.has_vrf(class.dest.vrf);
+    views.iter().all(|it| has_both(it.network)).then_some(())?;
+    let ports = views[0].network.switch(switch).ports.keys().cloned();
+    let states =
+        Vec::from_iter(ports.map(Some).chain([None]).map(|arrival| State { switch, arrival }));
+    let [before, after] = views.map(|view| {
+        let roots = || states.iter().map(|it| it.vertex(view));
+        let analysis = Analysis::new(walker, view, class, roots());
+        Vec::from_iter(roots().map(|root| analysis.fate(analysis.graph.id(root))))
+    });
+    let own = (before.last()?.lost, after.last()?.delivered);
+    let pairs = zip(before, after).map(|(old, new)| (old.delivered, new.delivered)).chain([own]);
+    let ended = Vec::from_iter(pairs.map(|(old, new)| walker.bdd.minus(old, new)));
+    Some(walker.bdd.union(&ended))
+}
+
+/// Those headers of some matches that are in the `set_of` their class, or in `fallback` if it has none.
+fn extent(
+    plane: &Plane,
+    walker: &mut Walker,
+    matches: impl Iterator<Item = Match>,
+    fallback: Set,
+    mut set_of: impl FnMut(&mut Walker, &Class) -> Option<Set>,
+) -> Extent {
+    let mut all = BTreeMap::<Match, Vec<KeyRange>>::new();
+    for matching in matches {
+        for class in Area::of(plane, &matching).flat_map(|area| area.classes(plane)) {
+            let own = own_ranges(plane, class.dest).into_iter();
+            let own = Scope::from_iter(own.flat_map(|it| plane.scope().within(it)));
+            if own.ranges().is_empty() {
+                continue;
+            }
+            let whole = (class.focus.unwrap_or_default(), class.dest.range());
+            let parts = parts(walker, &class, &mut set_of);
+            let parts = parts.unwrap_or(Vec::from_iter((fallback == Set::ALL).then_some(whole)));
+            for (fields, range) in parts {
+                own.within(range).for_each(|it| all.entry(fields).or_default().push(it));
+            }
+        }
+    }
+    all.into_iter().map(|(fields, ranges)| (fields, ranges.into_iter().collect())).collect()
+}
+
+/// The `set_of` a class, whose ranges may take in longer classes. `None` if that is too complex.
+fn parts(
+    walker: &mut Walker,
+    class: &Class,
+    set_of: &mut impl FnMut(&mut Walker, &Class) -> Option<Set>,
+) -> Option<Vec<(Match, KeyRange)>> {
+    let (plane, omissions) = (class.plane, walker.nesting.omissions);
+    (!plane.budget.is_spent()).then_some(())?;
+    plane.forget_many_stacks();
+    walker.tidy(&plane.settings);
+    walker.bdd.allow(plane.settings.work_limit);
+    let set = set_of(walker, class)?;
+    let set = class.focused(&mut walker.bdd, set);
+    (!walker.bdd.exhausted() && walker.nesting.omissions == omissions).then_some(())?;
+    let key = |dst| Key { dst, ..class.dest.first() };
+    let parts = walker.bdd.matches(set, class.dest.prefix, MOST_MATCHES)?.into_iter();
+    let keys =
+        |dsts: RangeInclusive<u128>| KeyRange { first: key(*dsts.start()), last: key(*dsts.end()) };
+    Some(parts.map(|(dsts, fields)| (fields, keys(dsts))).collect())
+}
+
+/// A prefix, less the classes inside it.
+fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
+    let (mut ranges, mut next) = (Vec::new(), Some(dest.first()));
+    for inner in plane.classes_inside(dest).map(|id| plane.dest_of(id)) {
+        if next.is_some_and(|it| it <= inner.first()) {
+            ranges.extend(next.zip(inner.first().previous()));
+            next = inner.last().next();
+        }
+    }
+    ranges.extend(next.zip(Some(dest.last())));
+    let ranges = ranges.into_iter().map(|(first, last)| KeyRange { first, last });
+    ranges.filter(|it| it.first <= it.last).collect()
+}
