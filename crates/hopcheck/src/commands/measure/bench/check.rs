@@ -13,7 +13,7 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
-const EXAMPLES: usize = 5;
+pub const EXAMPLES: usize = 5;
 
 #[derive(Default, Serialize)]
 pub struct Checked {
@@ -59,6 +59,11 @@ impl Display for Wrong {
 }
 
 impl Checked {
+    /// Whether an answer was wrong, or a late finding didn't come in time.
+    pub fn has_failed(&self) -> bool {
+        self.wrong.count > 0 || self.timed.as_ref().is_some_and(|it| it.overdue_unexcused > 0)
+    }
+
     pub fn undecided(&self) -> usize {
         self.unanswered + self.unchecked + self.unknown.values().sum::<usize>()
     }
