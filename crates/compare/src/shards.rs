@@ -73,8 +73,8 @@ impl Shards {
             return self.deferring.insert(deferring).finish();
         }
         let mut judgement = Judgement::default();
-        let hurries = self.engines.len() > 1 && step.edits.is_empty() && step.intents.is_none();
-        let judge = if hurries { judge_in_a_hurry } else { Engine::judge };
+        let is_gated = self.engines.len() > 1 && step.edits.is_empty() && step.intents.is_none();
+        let judge = if is_gated { judge_as_for_the_gate } else { Engine::judge };
         self.send(step, take_back, |engine| judgement.merge(judge(engine, step)));
         judgement
     }
@@ -153,20 +153,13 @@ impl Shards {
     }
 }
 
-/// As a replica does that leaves slow steps, and then has to go back for them. It also screens
-/// the step first, as for the gate.
-fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
+/// It also screens the step, and judges it in parts.
+fn judge_as_for_the_gate(engine: &mut Engine, step: &Step) -> Judgement {
     let inverse = engine.inverse(step);
-    let screened = engine.judge_unless_slow(step, Depth::Alarm).unwrap_or_else(|| {
-        engine.apply(&inverse);
-        engine.judge_and_meet(step, Depth::Alarm, &Default::default()).0
-    });
+    let screened = engine.judge_and_meet(step, Depth::Alarm, &Default::default()).0;
     engine.apply(&inverse);
     let pieced = judge_in_two_parts(engine, step, &inverse);
-    let judgement = engine.judge_if_quick(step).unwrap_or_else(|| {
-        engine.apply(&inverse);
-        engine.judge(step)
-    });
+    let judgement = engine.judge(step);
     let is_decided = screened.doubt.is_none() && judgement.doubt.is_none();
     assert!(!is_decided || screened.unexpected == judgement.unexpected, "screening differs");
     let gist = |it: &Judgement| (it.kinds(), it.unexpected);

@@ -54,7 +54,6 @@ pub(crate) use rewrite::{Effect, Packet};
 pub(crate) use trace::Tracer;
 pub(crate) use upstream::Upstream;
 
-use crate::hurry::UNHURRIED;
 use crate::sets::Bdd;
 use crate::store::{Ingress, Plane, View};
 use crate::{Hits, Settings};
@@ -66,7 +65,7 @@ pub(crate) struct Walker {
     pub guards: Guards,
     pub ecmp_sets: EcmpSets,
     pub nesting: Nesting,
-    /// What a hurried step has left.
+    /// The thread that keeps order allows next to no work. Once that is spent, its judgement means nothing.
     pub budget: Budget,
     /// How many of the steps that were judged may not be idle.
     pub stirred: u64,
@@ -107,13 +106,25 @@ impl Room {
 }
 
 impl Walker {
+    pub const UNLIMITED: Budget = Budget(u64::MAX);
+
+    /// Whether the step has been broken off, and is left to a snapshot.
+    pub fn is_left(&self) -> bool {
+        self.budget.0 == 0
+    }
+
+    /// Whether searches are broken off, for that reason or because the step's budget is spent.
+    pub fn has_stopped(&self) -> bool {
+        self.is_left() || self.bdd.is_spent()
+    }
+
     pub fn new(budget: &crate::budget::Budget) -> Self {
         Self {
             core: Default::default(),
             bdd: Bdd::on(budget.clone()),
             guards: Guards::new(),
             ecmp_sets: EcmpSets::default(),
-            budget: UNHURRIED,
+            budget: Self::UNLIMITED,
             stirred: 0,
             nesting: Nesting::default(),
             hits: Hits::default(),

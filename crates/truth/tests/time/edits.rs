@@ -52,8 +52,8 @@ fn nor_among_many() {
 }
 
 #[test]
-fn nor_while_deep_rewinds_are_put_off() {
-    check(|seed| Trace { short_handed_us: seed % 7 * 50_000..700_000, ..edited(seed, 3000) });
+fn nor_while_the_shards_are_away() {
+    check(|seed| Trace { away_us: seed % 7 * 50_000..700_000, ..edited(seed, 3000) });
 }
 
 #[test]

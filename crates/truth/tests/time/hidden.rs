@@ -157,15 +157,14 @@ fn a_deferred_report_outlives_the_last_source() {
             ("x", deliver, 120, 121),
         ],
     );
-    (trace.short_handed_us, trace.sign_off_us) = (0..8_000_000, Some(1_000_000));
+    (trace.away_us, trace.sign_off_us) = (500_000..8_000_000, Some(1_000_000));
     none_missed(&trace, Settings::new(1000, 50, 2));
     // Any untimed step will do.
     trace.edits = vec![(Step::default(), 6_000_000)];
-    none_missed(&Trace { short_handed_us: 0..0, ..trace.clone() }, Settings::new(1000, 50, 2));
+    none_missed(&Trace { away_us: 0..0, ..trace.clone() }, Settings::new(1000, 50, 2));
     none_missed(&trace, Settings::new(1000, 50, 2));
 }
 
-/// Only a close step's other order is put off.
 #[test]
 fn so_does_a_deferred_close_step() {
     let does = |action| route("default", "10.0.0.0/8", action);
@@ -179,7 +178,7 @@ fn so_does_a_deferred_close_step() {
     }
     trace.sign_off_us = Some(1_000_000);
     none_missed(&trace, Settings::new(1000, 50, 2));
-    trace.short_handed_us = 0..8_000_000;
+    trace.away_us = 0..8_000_000;
     none_missed(&trace, Settings::new(1000, 50, 2));
 }
 

@@ -253,17 +253,6 @@ fn nor_when_many_are() {
 }
 
 #[test]
-fn nor_when_suspicions_are_reviewed_before_the_late_reports() {
-    let short_handed_us = |seed| seed % 7 * 50_000..700_000;
-    let counts = run_traces(seeds(150), 1000, |seed| Trace {
-        short_handed_us: short_handed_us(seed),
-        ..trace(seed, 3000, 1000)
-    });
-    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
-    assert!(counts.late > 0 && counts.withdrawn > 0);
-}
-
-#[test]
 fn nor_when_a_second_look_only_follows_the_leads_of_the_first() {
     let trace = |seed| Trace { is_busy: true, ..trace(seed, 3000 + seed % 3 * 15_000, 1000) };
     let counts = run_traces(seeds(150), 1000, trace);

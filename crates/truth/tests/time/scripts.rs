@@ -147,31 +147,21 @@ fn a_loop_of_20_ms_is_found_although_its_reports_hide_it() {
 }
 
 #[test]
-fn without_a_second_replica_only_suspicions_are_reviewed() {
-    let at_ms = |changes: &[_], until_us| {
-        let trace = Trace { short_handed_us: 0..until_us, ..trace(&[], changes) };
-        let log = trace.run(Settings::default());
-        (told(&trace, &log), log.notices[0].1 / 1000)
-    };
-    let hidden = [("b", "a", 100.0, 900.0), ("a", "out", 120.0, 121.0)];
-    assert_eq!(at_ms(&hidden, 1_500_000).0, "safe safe late:b1:loop");
-    assert!(at_ms(&hidden, 1_500_000).1 >= 1500);
-    let suspected = at_ms(&[("a", "out", 100.0, 900.0), ("b", "a", 110.0, 111.0)], 1_500_000);
-    assert!(suspected.0 == "safe stale withdrawn:b1" && suspected.1 < 1200, "{suspected:?}");
-    // The limit lapses, if the replica never comes.
-    let long = [&hidden[..], &[("idle", "deny", 61_000.0, 61_001.0)]].concat();
-    assert!((60_000..61_000).contains(&at_ms(&long, 100_000_000).1));
-}
-
-#[test]
 fn a_late_report_that_no_rewind_gets_to_is_called_unchecked_and_let_go() {
+    // The first one's rewind is stuck, and isn't given up while the shards are away.
     let changes = [
+        ("idle", "deny", 50.0, 600.0),
         ("b", "a", 100.0, 900.0),
         ("a", "out", 120.0, 121.0),
         ("idle", "deny", 1000.0, 1001.0),
         ("idle", "deny", 33_000.0, 33_001.0),
     ];
-    let trace = Trace { short_handed_us: 0..u64::MAX, is_busy: true, ..trace(&[], &changes) };
+    let trace = Trace {
+        stuck_us: 0..800_000,
+        away_us: 2_000_000..20_000_000,
+        is_busy: true,
+        ..trace(&[], &changes)
+    };
     let log = trace.run(Settings::new(1000, 50, 1));
     assert!(
         log.notices

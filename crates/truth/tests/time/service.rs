@@ -45,8 +45,6 @@ pub struct Trace {
     pub restarts: bool,
     /// Rewinds go in pieces of so many steps, on snapshots that wait while more steps come.
     pub piece_steps: Option<usize>,
-    /// In this time, rewinds that go back over any step are put off, as for a lost replica.
-    pub short_handed_us: Range<u64>,
     /// In this time the shards judge and answer nothing.
     pub away_us: Range<u64>,
     /// A rewind that begins in this time never ends.
@@ -293,8 +291,6 @@ impl<'a> Service<'a> {
             }
         }
         log.spent[0] += start.elapsed();
-        let is_short_handed = self.trace.short_handed_us.contains(&now_us.wrapping_sub(START_US));
-        self.reviewer.limit_depth(is_short_handed.then_some(0), &self.sequencer);
         self.go_on_rewinding();
         if !self.trace.unstored_us.contains(&now_us.wrapping_sub(START_US)) {
             self.stored = Position(self.fed as u64);
@@ -438,7 +434,7 @@ impl Trace {
         }
         let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
         if self.sign_off_us.is_some() {
-            end_us = end_us.max(START_US + self.short_handed_us.end + 1_200_000);
+            end_us = end_us.max(START_US + self.away_us.end + 1_200_000);
         }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
@@ -613,7 +609,7 @@ impl Trace {
             let (_, true_us) = self.changes.iter().find(|it| (it.0.switch, it.0.seq) == id)?;
             let needed = self.changes.iter().filter(|it| it.1 <= true_us + 8 * clock_error_us);
             let failovers = self.failovers_us.iter().copied().filter(|it| it <= told_us);
-            let outages = failovers.chain([self.away_us.end, self.short_handed_us.end]);
+            let outages = failovers.chain([self.away_us.end]);
             Some(told_us.saturating_sub(needed.filter_map(|it| it.0.at_us).chain(outages).max()?))
         });
         delays.max().unwrap_or(0)
