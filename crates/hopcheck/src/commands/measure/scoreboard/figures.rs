@@ -90,7 +90,9 @@ impl Figures {
             numbers.insert("recovery_s", number(&report["recovery"]["recovered_after_s"]));
         }
         let example = [check, recheck].into_iter().find_map(|it| it["examples"][0].as_str());
-        let ended = example.map(|it| format!("wrong: {it}")).or(ended.clone());
+        let overdue =
+            check["timed"]["overdue_examples"][0].as_str().map(|it| format!("overdue {it}"));
+        let ended = example.map(|it| format!("wrong: {it}")).or(overdue).or(ended.clone());
         let ended = ended.or_else(|| parts["ended"].as_str().map(String::from));
         let exit = if example.is_some() { Exit::Failure } else { *exit };
         let description = parts["draw"].as_str().map(String::from);
