@@ -12,15 +12,15 @@ use smallvec::SmallVec;
 /// So few that it is quickest to look at each.
 const FEW_ENTRIES: usize = 48;
 
-/// The filters of one stage that bind a port.
+/// Where an ACL is bound: one stage of one port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Gate {
+pub(crate) struct Binding {
     pub switch: SwitchId,
     pub stage: Stage,
     pub port: PortId,
 }
 
-impl Gate {
+impl Binding {
     /// Sorts ports into those that the same lists bind, counting only the lists that `matters`.
     pub fn classes(
         switch: &Switch,
@@ -41,35 +41,41 @@ impl Gate {
     }
 }
 
-/// The entries of a gate that overlap some cube after the step, in the order in which they act.
+/// The entries of a binding that overlap some cube after the step, in the order in which they act.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Sieve {
+pub(crate) struct Acl {
     /// Each with whether it denies. A filter that forwards counts as a permit.
     entries: Vec<(Cube, bool)>,
     /// Made by the first search of a long one.
     slices: OnceLock<Slices>,
 }
 
-impl PartialEq for Sieve {
+impl PartialEq for Acl {
     fn eq(&self, other: &Self) -> bool {
         self.entries == other.entries
     }
 }
 
-impl Sieve {
+impl Acl {
     /// `denies` are the shelves whose denies count.
-    pub fn of(tables: &Tables, gate: Gate, probe: &Probe, denies: &[Shelf]) -> Self {
-        Self::on(Side::After, tables, gate, probe, denies)
+    pub fn of(tables: &Tables, binding: Binding, probe: &Probe, denies: &[Shelf]) -> Self {
+        Self::on(Side::After, tables, binding, probe, denies)
     }
 
     /// Likewise on either side of the step.
-    pub fn on(side: Side, tables: &Tables, gate: Gate, probe: &Probe, denies: &[Shelf]) -> Self {
-        let filters = &tables.switch(gate.switch).filters;
+    pub fn on(
+        side: Side,
+        tables: &Tables,
+        binding: Binding,
+        probe: &Probe,
+        denies: &[Shelf],
+    ) -> Self {
+        let filters = &tables.switch(binding.switch).filters;
         let mut found = Vec::new();
         for (shelves, is_deny) in
             [(denies, true), (&[Shelf::Permit, Shelf::Steer, Shelf::Closed], false)]
         {
-            for list in filters.lists(gate.stage).filter(|list| list.binds(Some(gate.port))) {
+            for list in filters.lists(binding.stage).filter(|list| list.binds(Some(binding.port))) {
                 for &shelf in shelves {
                     filters.overlapping((list, shelf), probe, |slot, cube| {
                         let entry = filters.entry(slot);
@@ -111,14 +117,14 @@ impl Sieve {
     }
 }
 
-impl FromIterator<(Cube, bool)> for Sieve {
+impl FromIterator<(Cube, bool)> for Acl {
     fn from_iter<I: IntoIterator<Item = (Cube, bool)>>(entries: I) -> Self {
         Self { entries: entries.into_iter().collect(), slices: OnceLock::new() }
     }
 }
 
-/// That an entry of a sieve acts, or with its length that none does.
-type Choice<'a> = (&'a Sieve, usize);
+/// That an entry of an ACL acts, or with its length that none does.
+type Choice<'a> = (&'a Acl, usize);
 
 struct Comparison {
     budget: Budget,
@@ -126,35 +132,34 @@ struct Comparison {
 }
 
 impl Comparison {
-    /// Finds the parts of a cube on which the choices hold, and the other sieves permit.
+    /// Finds the parts of a cube on which the choices hold, and the other ACLs permit.
     fn permitted<'s>(
         &mut self,
         cube: Cube,
         choices: &mut Vec<Choice<'s>>,
-        others: &[&'s Sieve],
+        others: &[&'s Acl],
     ) -> Result<(), Spent> {
-        let Some((&sieve, others)) = others.split_first() else {
+        let Some((&acl, others)) = others.split_first() else {
             let mut holes = Vec::new();
-            for &(sieve, chosen) in choices.iter() {
-                let denies = sieve.entries.get(chosen).is_some_and(|it| it.1);
+            for &(acl, chosen) in choices.iter() {
+                let denies = acl.entries.get(chosen).is_some_and(|it| it.1);
                 let unlike = |place: usize| {
-                    holes.extend(
-                        Some(sieve.entries[place]).filter(|it| it.1 != denies).map(|it| it.0),
-                    )
+                    holes
+                        .extend(Some(acl.entries[place]).filter(|it| it.1 != denies).map(|it| it.0))
                 };
-                sieve.overlapping(&cube, chosen, unlike);
+                acl.overlapping(&cube, chosen, unlike);
             }
             self.found.extend(header_outside(&cube, &mut holes, &mut self.budget)?.map(|_| cube));
             return Ok(());
         };
         let mut places = Vec::new();
-        sieve.overlapping(&cube, sieve.entries.len(), |place| places.push(place));
-        let covering = places.iter().position(|&place| sieve.entries[place].0.covers(&cube));
+        acl.overlapping(&cube, acl.entries.len(), |place| places.push(place));
+        let covering = places.iter().position(|&place| acl.entries[place].0.covers(&cube));
         places.truncate(covering.map_or(places.len(), |place| place + 1));
-        let permits = places.into_iter().filter(|&place| !sieve.entries[place].1);
-        for place in permits.chain(covering.is_none().then_some(sieve.entries.len())) {
-            let own = sieve.entries.get(place).map_or(Some(cube), |it| it.0.and(&cube));
-            choices.push((sieve, place));
+        let permits = places.into_iter().filter(|&place| !acl.entries[place].1);
+        for place in permits.chain(covering.is_none().then_some(acl.entries.len())) {
+            let own = acl.entries.get(place).map_or(Some(cube), |it| it.0.and(&cube));
+            choices.push((acl, place));
             self.permitted(own.expect("they overlap"), choices, others)?;
             choices.pop();
         }
@@ -163,22 +168,22 @@ impl Comparison {
 }
 
 /// Cubes that hold all the headers of `within` that a packet can pass all the
-/// sieves of one side with and not all those of the other. It stops once it has more than `most`.
+/// ACLs of one side with and not all those of the other. It stops once it has more than `most`.
 pub(crate) fn differences(
-    sides: [&[&Sieve]; 2],
+    sides: [&[&Acl]; 2],
     within: &Cube,
     (work, most): (u64, usize),
 ) -> Vec<Cube> {
     let mut comparison = Comparison { budget: Budget(0), found: Vec::new() };
     for [own, others] in [sides, [sides[1], sides[0]]] {
-        for &sieve in own.iter().filter(|sieve| !others.contains(sieve)) {
-            for (place, _) in sieve.entries.iter().enumerate().filter(|it| it.1.1) {
-                let Some(cube) = sieve.entries[place].0.and(within) else { continue };
+        for &acl in own.iter().filter(|acl| !others.contains(acl)) {
+            for (place, _) in acl.entries.iter().enumerate().filter(|it| it.1.1) {
+                let Some(cube) = acl.entries[place].0.and(within) else { continue };
                 let known = comparison.found.len();
                 comparison.budget = Budget(
                     work * (1 + others.iter().map(|it| it.entries.len() as u64 / 64).sum::<u64>()),
                 );
-                if comparison.permitted(cube, &mut vec![(sieve, place)], others).is_err() {
+                if comparison.permitted(cube, &mut vec![(acl, place)], others).is_err() {
                     comparison.found.truncate(known);
                     comparison.found.push(cube);
                 }
