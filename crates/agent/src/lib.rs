@@ -5,7 +5,6 @@
 //! cluster's record needs of those, and the `reporter` numbers and sends that.
 
 mod bpf;
-mod clock;
 mod cut_off;
 mod doubts;
 mod dumps;
@@ -36,7 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use hopcheck_client::{Client, Event, Mark, SessionOptions};
+use hopcheck_client::{Client, ClusterClock, Event, Mark, SessionOptions};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Name, Network, Op, Outcome, Port, Prefix, Seq, Switch, Verdict};
 use record::Fetched;
@@ -44,7 +43,6 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::clock::{Clock, MEASURE_EVERY};
 pub use self::fpm::Settings as Fpm;
 use self::inputs::{Input, Inputs};
 use self::mirror::Mirror;
@@ -351,13 +349,16 @@ fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
 }
 
 /// The network, the switch's last `seq`, all switches' interfaces, and the cluster's clock.
-async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, Answer, Clock)> {
+async fn meet(
+    client: &Client,
+    switch: &str,
+) -> anyhow::Result<(Arc<Network>, Seq, Answer, ClusterClock)> {
     client.working().await?;
     let last_seq = client.changes(switch, None).await?.0;
     // Its cursor tells of any edit that the network lacks.
     let interfaces = interfaces(client).await;
     let network = json::parse_network(client.network().await?.as_bytes())?;
-    Ok((Arc::new(network), last_seq, interfaces, Clock::measure(client).await?))
+    Ok((Arc::new(network), last_seq, interfaces, ClusterClock::measure(client).await?))
 }
 
 /// Waits until nothing else reports for the switch, since a resync would replace its tables.
@@ -393,9 +394,9 @@ async fn interfaces(client: &Client) -> Answer {
     }
 }
 
-async fn measure_later(client: &Client) -> Option<Clock> {
-    tokio::time::sleep(MEASURE_EVERY).await;
-    Clock::measure(client).await.ok()
+async fn measure_later(client: &Client) -> Option<ClusterClock> {
+    tokio::time::sleep(ClusterClock::MEASURE_EVERY).await;
+    ClusterClock::measure(client).await.ok()
 }
 
 /// The switch's last `seq`, and the one that it `had` before that was read.

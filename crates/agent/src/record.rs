@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hopcheck_api::{AgentClaim, Destination, HistoryRequest, TablesRequest, TablesResponse};
-use hopcheck_client::{Client, Error, Stub};
+use hopcheck_client::{Client, ClusterClock, Error, Stub};
 use hopcheck_model::{Change, Network, Seq, Tables, json};
 use serde_json::Value;
 
 use crate::RETRY;
-use crate::clock::Clock;
 use crate::reporter::Reading;
 
 pub struct Fetched {
@@ -48,7 +47,7 @@ async fn status(client: &Client) -> Value {
 }
 
 /// For a stale switch, when its tables were last known, as far back as the past is judged again.
-pub async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option<i64> {
+pub async fn unseen_since_us(client: &Client, switch: &str, clock: &ClusterClock) -> Option<i64> {
     let asked_us = clock.time_us(Instant::now());
     let status = status(client).await;
     last_known_us(&status, switch, [asked_us, clock.time_us(Instant::now())])

@@ -22,7 +22,7 @@ mod target;
 
 use std::sync::Arc;
 
-pub use clock::ClockOffset;
+pub use clock::{ClockOffset, ClusterClock};
 pub use error::Error;
 pub use gateways::Stub;
 pub use hopcheck_api::Key;

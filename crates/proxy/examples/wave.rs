@@ -88,7 +88,7 @@ impl Wave {
         socket.set_reuseaddr(true)?;
         socket.bind(direct.parse()?)?;
         let listener = socket.listen(self.leaves as u32)?.into_std()?;
-        tokio::spawn(Switches::new(0, Box::new(|_, _| {})).serve(listener)?);
+        tokio::spawn(Switches::new(0, Box::new(|_, _| {})).serve(listener, None)?);
         let connection = Connection::new(&direct, None)?;
         let primaries = stream::iter(0..self.leaves).map(|it| take_over(&connection, it));
         let _streams: Vec<_> = primaries.buffered(64).try_collect().await?;

@@ -8,18 +8,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use hopcheck_api::Numbered;
-use hopcheck_client::{Client, Event, Installer, Session, SessionOptions};
+use hopcheck_client::{Client, ClusterClock, Event, Installer, Mark, Session, SessionOptions};
 use hopcheck_model::{Name, Network, Outcome, Seq, Verdict, json};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
 
 use crate::Console;
 use crate::record::Record;
 
 /// Each takes a connection from a gateway to the leader.
 const QUESTIONS_AT_ONCE: usize = 32;
+/// Well within the 50 ms after which a cluster, by default, takes a source to be stale.
+const PROGRESS_EVERY: Duration = Duration::from_millis(20);
 const STATUS_EVERY: Duration = Duration::from_secs(5);
 /// The network may be large, and its VRFs seldom change.
 const STATUSES_A_NETWORK: u64 = 6;
@@ -46,6 +49,7 @@ struct Status {
 #[derive(PartialEq, Eq, Hash, Deserialize)]
 struct BlindSpot {
     switch: Name,
+    cause: String,
     since_us: Option<u64>,
 }
 
@@ -113,15 +117,46 @@ impl Cluster {
         if is_gated { &self.gate } else { &self.reports }.send(id, line);
     }
 
-    /// Has a switch resync when it becomes a blind spot, as after a restore, and all when the VRFs change.
-    pub async fn find_outdated<'a>(&self, records: impl Iterator<Item = &'a Record>) {
-        let records = HashMap::from_iter(records.map(|it| (&it.switch, it)));
+    /// Tells the cluster, again and again, up to when each record is complete.
+    pub async fn report_progress(&self, records: &[Arc<Record>]) -> anyhow::Result<()> {
+        let clock = Mutex::new(ClusterClock::measure(&self.client).await?);
+        let measure = async {
+            loop {
+                tokio::time::sleep(ClusterClock::MEASURE_EVERY).await;
+                let new = ClusterClock::measure(&self.client).await;
+                new.into_iter().for_each(|it| clock.lock().correct(it));
+            }
+        };
+        let report = async {
+            let mut ticks = tokio::time::interval(PROGRESS_EVERY);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            loop {
+                ticks.tick().await;
+                let clock = *clock.lock();
+                for record in records {
+                    if let Some((at, seq)) = record.poll_progress() {
+                        let mark = Mark::new(record.switch.clone(), clock.time_us(at), seq);
+                        self.reports.mark(Mark { is_measured: true, ..mark });
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            never = measure => never,
+            never = report => never,
+        }
+    }
+
+    /// Has a switch resync when the cluster has lost its changes, as in a restore, and all when the VRFs change.
+    pub async fn find_outdated(&self, records: &[Arc<Record>]) {
+        let records = HashMap::from_iter(records.iter().map(|it| (&it.switch, it)));
         let mut known = HashSet::default();
         for round in 1.. {
             tokio::time::sleep(STATUS_EVERY).await;
             let status =
                 self.client.status().await.ok().and_then(|it| serde_json::from_str(&it).ok());
-            if let Some(Status { blind_spots }) = status {
+            if let Some(Status { mut blind_spots }) = status {
+                blind_spots.retain(|it| it.cause != "stale");
                 let new = blind_spots.difference(&known).filter_map(|it| records.get(&it.switch));
                 new.for_each(|it| it.note_outdated());
                 known = blind_spots;

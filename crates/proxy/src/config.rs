@@ -24,6 +24,7 @@ pub struct Config {
     #[serde(default)]
     pub(crate) unknown: OnUnknown,
     deadline_ms: Option<u32>,
+    late_write_ms: Option<u32>,
     #[serde(rename = "mapping")]
     mapping_file: Option<PathBuf>,
     #[serde(skip)]
@@ -72,9 +73,9 @@ pub(crate) enum OnUnknown {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
-    pub(crate) authority: PathBuf,
-    pub(crate) certificate: PathBuf,
-    pub(crate) key: PathBuf,
+    pub authority: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
 }
 
 impl Config {
@@ -102,6 +103,11 @@ impl Config {
 
     pub(crate) fn deadline(&self) -> Duration {
         Duration::from_millis(self.deadline_ms.unwrap_or(5000).into())
+    }
+
+    /// How long a switch may go on with a write after its connection has broken.
+    pub(crate) fn late_write(&self) -> Duration {
+        Duration::from_millis(self.late_write_ms.unwrap_or(10_000).into())
     }
 }
 

@@ -19,11 +19,7 @@ pub struct Interfaces {
 
 impl Interfaces {
     pub fn request() -> SubscribeRequest {
-        let mut elems =
-            OPER_STATUS.map(|name| PathElem { name: name.into(), keys: BTreeMap::new() });
-        elems[1].keys.insert("name".into(), "*".into());
-        let subscriptions =
-            vec![Subscription { path: Some(Path { elems: elems.into() }), mode: ON_CHANGE }];
+        let subscriptions = vec![Subscription { path: Some(oper_status("*")), mode: ON_CHANGE }];
         SubscribeRequest {
             subscribe: Some(SubscriptionList { subscriptions, encoding: PROTO_ENCODING }),
         }
@@ -62,6 +58,23 @@ impl Interfaces {
             (Some(name), _) => _ = self.states.remove(name),
             (None, _) => self.states.clear(),
         }
+    }
+}
+
+fn oper_status(interface: &str) -> Path {
+    let mut elems = OPER_STATUS.map(|name| PathElem { name: name.into(), keys: BTreeMap::new() });
+    elems[1].keys.insert("name".into(), interface.into());
+    Path { elems: elems.into() }
+}
+
+impl SubscribeResponse {
+    pub const SYNCED: Self = Self { update: None, sync_response: true };
+
+    pub fn of_port(interface: &str, is_up: bool) -> Self {
+        let string = if is_up { "UP" } else { "DOWN" }.into();
+        let value = Some(TypedValue { string, ..TypedValue::default() });
+        let updates = vec![Update { path: Some(oper_status(interface)), value }];
+        Self { update: Some(Notification { updates, ..Default::default() }), sync_response: false }
     }
 }
 

@@ -34,18 +34,19 @@ pub enum Method {
     GetPipeline,
     StreamChannel,
     Capabilities,
-    /// gNMI's, which is only called, and not served.
+    /// gNMI's, which the proxy calls and doesn't relay.
     Subscribe,
 }
 
 impl Method {
-    const SERVED: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Write,
         Self::Read,
         Self::SetPipeline,
         Self::GetPipeline,
         Self::StreamChannel,
         Self::Capabilities,
+        Self::Subscribe,
     ];
 
     fn path(self) -> &'static str {
@@ -79,6 +80,10 @@ pub(crate) trait Service: Send + Sync + 'static {
 
 pub(crate) fn only(message: Bytes) -> Messages {
     stream::iter([Ok(message)]).boxed()
+}
+
+pub(crate) fn not_served() -> Status {
+    Status::unimplemented("only P4Runtime is served here")
 }
 
 pub fn encode(message: &impl Message) -> Bytes {
@@ -117,9 +122,8 @@ async fn respond<S: Service>(
     service: Arc<S>,
     request: http::Request<tonic::body::Body>,
 ) -> Result<http::Response<tonic::body::Body>, Infallible> {
-    let Some(method) = Method::SERVED.into_iter().find(|it| it.path() == request.uri().path())
-    else {
-        return Ok(Status::unimplemented("only P4Runtime is served here").into_http());
+    let Some(method) = Method::ALL.into_iter().find(|it| it.path() == request.uri().path()) else {
+        return Ok(not_served().into_http());
     };
     let answer = tower::service_fn(move |request: Request<Streaming<Bytes>>| {
         let (service, peer) = (service.clone(), request.remote_addr());

@@ -2,8 +2,8 @@
 //!
 //! The `relay` passes on every call as bytes. A `switch` takes its writes one at a time, and keeps a
 //! `mirror` of its table entries, which a `mapping` turns into hopcheck's rules. Its `record` is the
-//! cluster's copy of those. Nothing is kept on disk: whenever the mirror is in doubt, the switch is
-//! read again.
+//! cluster's copy of those, which is trusted only for as long as the proxy says that it is complete.
+//! Nothing is kept on disk: whenever the mirror is in doubt, the switch is read again.
 
 mod cluster;
 mod config;
@@ -28,7 +28,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
-pub use crate::config::Config;
+pub use crate::config::{Config, TlsFiles};
 use crate::relay::Relay;
 use crate::switch::Switch;
 
@@ -65,11 +65,12 @@ pub async fn start(
         let _following = JoinSet::from_iter(switches.iter().cloned().map(Switch::follow));
         let _following_ports =
             JoinSet::from_iter(switches.iter().cloned().map(Switch::follow_ports));
-        let records = switches.iter().map(|it| &it.record);
+        let records = Vec::from_iter(switches.iter().map(|it| it.record.clone()));
         tokio::select! {
             ended = sessions => ended,
             ended = try_join_all(servers) => ended.map(drop),
-            () = cluster.find_outdated(records) => Ok(()),
+            ended = cluster.report_progress(&records) => ended,
+            () = cluster.find_outdated(&records) => Ok(()),
         }
     })
 }

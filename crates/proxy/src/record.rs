@@ -1,28 +1,38 @@
-//! The cluster's record of one switch, and the `seq`s of its changes.
+//! The cluster's record of one switch: the `seq`s of its changes, and how long it may be trusted.
+//!
+//! The switch is a source, so the cluster trusts the record only up to the time of its last progress
+//! report. That time moves on only while [the record is complete](State::is_complete). So whatever keeps
+//! a change from the cluster, the proxy's own death included, makes the switch a blind spot.
 //!
 //! The gate numbers gated changes, and a report takes the next number. So the two are never under way
 //! together. Nobody waits for a report: one that fails leaves the record outdated, until a resync.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use hopcheck_api::InstallResult;
 use hopcheck_client::Error;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Name, Network, Op, Outcome, Seq, Verdict};
+use hopcheck_model::{Match, Name, Network, Op, Outcome, Seq, Tables, Unmodelled, Verdict};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot};
 
 use crate::cluster::Cluster;
 
 /// In a longer outage, one resync takes the place of all further reports.
 const MOST_UNANSWERED: usize = 1000;
+/// After 30 s the cluster may take a gated change to be installed, though nobody has confirmed it.
+const SURELY_PENDING: Duration = Duration::from_secs(25);
 
 pub struct Record {
     pub switch: Name,
     pub cluster: Arc<Cluster>,
-    state: watch::Sender<State>,
+    state: Mutex<State>,
+    changed: Notify,
 }
 
 #[derive(Default)]
@@ -30,9 +40,34 @@ struct State {
     last_seq: Seq,
     /// The cluster has been asked for its last `seq` since the record was last found outdated.
     is_seq_checked: bool,
+    /// It needs a resync.
     is_outdated: bool,
+    /// It says only that the switch can't be read, which is true whatever the switch does.
+    is_unmodelled: bool,
     open_reports: usize,
     open_proposals: usize,
+    /// These wait for the open reports.
+    unsent_proposals: Vec<(Bytes, oneshot::Sender<Verdict>)>,
+    /// When the oldest change was gated whose install isn't over.
+    gated_at: Option<Instant>,
+    ports: Vec<Op>,
+    /// Newer than `ports`. They wait for the open proposals.
+    unsent_ports: Option<Vec<Op>>,
+    /// The [`Lapse`]s that last.
+    lapses: usize,
+    /// How often the switch may have changed unseen, and how many of those came before the last reading.
+    doubts: u64,
+    doubts_read: u64,
+    /// The last moment at which it was complete and its `last_seq` then, unless the cluster has been told.
+    progress: Option<(Instant, Seq)>,
+}
+
+/// While this lives, the switch's tables may change ahead of the record.
+pub struct Lapse(Arc<Record>);
+
+/// A reading of the switch that has begun. It answers only the doubts from before that.
+pub struct Reading {
+    doubts: u64,
 }
 
 /// Who has asked for a change, and what faults they mean it to make.
@@ -63,80 +98,155 @@ enum Note {
     Proxy(&'static str),
 }
 
-impl Record {
-    pub fn new(switch: Name, cluster: Arc<Cluster>) -> Self {
-        Self {
-            switch,
-            cluster,
-            state: watch::Sender::new(State { is_outdated: true, ..State::default() }),
+impl State {
+    /// Whether the changes up to `last_seq` come to what the switch has now, but for pending ones.
+    fn is_complete(&self, now: Instant) -> bool {
+        let has_the_tables = self.lapses == 0
+            && self.doubts_read == self.doubts
+            && self.gated_at.is_none_or(|it| now < it + SURELY_PENDING);
+        !self.is_outdated && self.unsent_ports.is_none() && (has_the_tables || self.is_unmodelled)
+    }
+
+    fn make_progress(&mut self, now: Instant) {
+        if self.is_complete(now) {
+            self.progress = Some((now, self.last_seq));
         }
     }
 
-    pub fn note_outdated(&self) {
-        self.state.send_modify(State::note_outdated);
+    fn needs_reading(&self) -> bool {
+        self.is_outdated || self.doubts_read < self.doubts
     }
 
-    pub fn is_outdated(&self) -> bool {
-        self.state.borrow().is_outdated
+    fn can_report(&self) -> bool {
+        self.is_seq_checked && self.open_proposals == 0 && self.open_reports < MOST_UNANSWERED
     }
 
-    pub async fn outdated(&self) {
-        drop(self.state.subscribe().wait_for(|it| it.is_outdated).await);
+    fn note_outdated(&mut self) {
+        (self.is_outdated, self.is_seq_checked) = (true, false);
+    }
+}
+
+impl Record {
+    pub fn new(switch: Name, cluster: Arc<Cluster>) -> Arc<Self> {
+        let state = State { is_outdated: true, ..State::default() }.into();
+        Arc::new(Self { switch, cluster, state, changed: Notify::new() })
+    }
+
+    /// For a progress report: a moment, and the `seq` that the switch had come to by then.
+    pub fn poll_progress(&self) -> Option<(Instant, Seq)> {
+        let mut state = self.state.lock();
+        state.make_progress(Instant::now());
+        state.progress.take()
+    }
+
+    pub fn lapse(self: &Arc<Self>) -> Lapse {
+        self.update(|it| it.lapses += 1);
+        Lapse(self.clone())
+    }
+
+    pub fn has_lapse(&self) -> bool {
+        self.state.lock().lapses > 0
+    }
+
+    pub async fn lapses_over(&self) {
+        self.until(|it| it.lapses == 0 || it.is_unmodelled).await;
+    }
+
+    /// The switch may have changed unseen, so it has to be read.
+    pub fn note_doubt(self: &Arc<Self>) {
+        self.update(|it| it.doubts += 1);
+    }
+
+    /// The cluster may lack what it was sent.
+    pub fn note_outdated(self: &Arc<Self>) {
+        self.update(State::note_outdated);
+    }
+
+    pub fn needs_reading(&self) -> bool {
+        self.state.lock().needs_reading()
+    }
+
+    pub async fn reading_needed(&self) {
+        self.until(State::needs_reading).await;
     }
 
     pub fn can_report(&self) -> bool {
-        let state = self.state.borrow();
-        state.is_seq_checked && state.open_proposals == 0 && state.open_reports < MOST_UNANSWERED
+        self.state.lock().can_report()
     }
 
-    /// Waits, through any outage, until all that has been sent is answered and the last `seq` is known.
-    pub async fn settle(&self) -> Result<(), Error> {
-        drop(self.state.subscribe().wait_for(|it| it.open_reports + it.open_proposals == 0).await);
-        if !self.state.borrow().is_seq_checked {
+    /// Waits, through any outage, until all that has been sent is answered. Returns the last `seq`.
+    pub async fn settle(self: &Arc<Self>) -> Result<Seq, Error> {
+        self.until(|it| it.open_reports + it.open_proposals == 0).await;
+        if !self.state.lock().is_seq_checked {
             let last = self.cluster.last_seq(&self.switch).await?;
-            self.state
-                .send_modify(|it| (it.last_seq, it.is_seq_checked) = (it.last_seq.max(last), true));
+            self.update(|it| (it.last_seq, it.is_seq_checked) = (it.last_seq.max(last), true));
         }
-        Ok(())
+        Ok(self.state.lock().last_seq)
     }
 
-    pub fn report(&self, network: &Network, ops: &[Op], origin: &Origin) {
-        self.send_report(self.line(network, ops, origin));
+    /// Waits for the answers to the reports, and says whether the cluster has them all.
+    pub async fn is_accepted(&self) -> bool {
+        self.until(|it| it.open_reports == 0).await;
+        !self.state.lock().is_outdated
     }
 
-    pub fn report_ports(&self, ops: &[Op]) {
-        let (network, origin) = (self.cluster.network(), Origin::default());
-        self.send_report(Line { meta: Note::Proxy("gNMI"), ..self.line(&network, ops, &origin) });
+    pub fn report(self: &Arc<Self>, network: &Network, ops: &[Op], origin: &Origin) {
+        self.update(|it| self.send_report(it, self.line_from(origin, network, ops)));
     }
 
-    /// What was pending ends with it, since the record then has what the switch has.
-    pub fn resync<'a>(&self, network: &Network, rules: impl Iterator<Item = &'a Op>) {
-        let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules.cloned()));
-        let origin = Origin::default();
-        self.state.send_modify(|it| it.is_outdated = false);
-        let line =
-            Line { resync: true, meta: Note::Proxy("resync"), ..self.line(network, &ops, &origin) };
-        self.send_report(line);
+    /// Takes the rules that say which ports are up. They are reported as soon as they can be.
+    pub fn set_ports(self: &Arc<Self>, rules: Vec<Op>) {
+        self.update(|it| it.unsent_ports = Some(rules).filter(|rules| *rules != it.ports));
     }
 
-    /// Sends it at once. Call this only once the reports have [settled](Self::settle).
+    /// `None` if its outcome couldn't be reported.
+    pub fn begin_reading(&self) -> Option<Reading> {
+        let state = self.state.lock();
+        state.can_report().then_some(Reading { doubts: state.doubts })
+    }
+
+    /// Resyncs, unless the record is known to have these rules. What was pending ends with a resync,
+    /// since the record then has what the switch has.
+    pub fn finish_reading<'a>(
+        self: &Arc<Self>,
+        reading: Reading,
+        network: &Network,
+        rules: impl Iterator<Item = &'a Op>,
+        are_as_reported: bool,
+    ) {
+        self.update(|state| {
+            if state.is_outdated || !are_as_reported {
+                self.resync(state, network, rules);
+            }
+            (state.doubts_read, state.is_unmodelled) = (reading.doubts, false);
+        });
+    }
+
+    /// Records that nothing is known of the switch, and says whether that is news.
+    pub fn fail_reading(self: &Arc<Self>, _: Reading, why: String) -> bool {
+        self.update(|state| {
+            let is_news = !std::mem::replace(&mut state.is_unmodelled, true);
+            if is_news || state.is_outdated {
+                let all = Unmodelled { id: "unread".into(), matching: Match::ANY, hook: None, why };
+                self.resync(state, &self.cluster.network(), [Op::SetUnmodelled(all.into())].iter());
+            }
+            is_news
+        })
+    }
+
+    /// Call [`Self::end_installs`] once it has been confirmed, undone or put in doubt.
     pub fn gate(
-        &self,
+        self: &Arc<Self>,
         network: &Network,
         ops: &[Op],
         origin: &Origin,
     ) -> oneshot::Receiver<Verdict> {
-        let (state, (tell, verdict)) = (self.state.clone(), oneshot::channel());
-        state.send_modify(|it| it.open_proposals += 1);
-        self.cluster.send(true, self.line(network, ops, origin).encode(), move |verdict| {
-            let verdict = verdict.expect("only a report is given up");
-            state.send_modify(|it| {
-                it.open_proposals -= 1;
-                if let (Some(seq), Some(true)) = (verdict.seq, verdict.recorded) {
-                    it.last_seq = it.last_seq.max(seq);
-                }
-            });
-            drop(tell.send(verdict));
+        let (line, (tell, verdict)) =
+            (self.line_from(origin, network, ops).encode(), oneshot::channel());
+        self.update(|state| {
+            state.open_proposals += 1;
+            state.unsent_proposals.push((line, tell));
+            state.gated_at.get_or_insert_with(Instant::now);
         });
         verdict
     }
@@ -149,47 +259,129 @@ impl Record {
         drop(self.cluster.installer.confirm(&self.switch, seq));
     }
 
-    pub fn undo(&self, seq: Seq, network: &Network, inverse: &[Op]) {
-        let origin = Origin::default();
-        self.send_report(Line { meta: Note::Undoes(seq), ..self.line(network, inverse, &origin) });
+    pub fn undo(self: &Arc<Self>, seq: Seq, network: &Network, inverse: &[Op]) {
+        self.update(|it| self.send_report(it, self.line(network, inverse, Note::Undoes(seq))));
     }
 
-    fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], origin: &'a Origin) -> Line<'a> {
-        Line {
-            switch: &self.switch,
-            seq: None,
-            resync: false,
-            ops: ops.iter().map(|op| Json(network, op)).collect(),
-            expect: origin.expect.as_deref(),
-            meta: Note::Controller(origin.controller),
+    pub fn end_installs(&self) {
+        self.state.lock().gated_at = None;
+    }
+
+    /// Lines are numbered and sent under one lock, so they go out in order.
+    fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        state.make_progress(now);
+        let result = change(&mut state);
+        self.send_what_waits(&mut state);
+        state.make_progress(now);
+        drop(state);
+        self.changed.notify_waiters();
+        result
+    }
+
+    async fn until(&self, holds: impl Fn(&State) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if holds(&self.state.lock()) {
+                return;
+            }
+            changed.await;
         }
     }
 
-    fn send_report(&self, mut line: Line) {
-        self.state.send_modify(|it| {
-            (it.last_seq, it.open_reports) = (it.last_seq.next(), it.open_reports + 1);
-            line.seq = Some(it.last_seq);
-        });
-        let state = self.state.clone();
+    fn send_what_waits(self: &Arc<Self>, state: &mut State) {
+        if state.can_report()
+            && !state.is_outdated
+            && let Some(ports) = state.unsent_ports.take()
+        {
+            let ops = Tables::from_iter(&state.ports).ops_to_reach(&Tables::from_iter(&ports));
+            state.ports = ports;
+            if !ops.is_empty() {
+                let network = self.cluster.network();
+                self.send_report(state, self.line(&network, &ops, Note::Proxy("gNMI")));
+            }
+        }
+        if state.open_reports == 0 {
+            for (line, tell) in state.unsent_proposals.drain(..) {
+                self.send_proposal(line, tell);
+            }
+        }
+    }
+
+    fn resync<'a>(
+        self: &Arc<Self>,
+        state: &mut State,
+        network: &Network,
+        rules: impl Iterator<Item = &'a Op>,
+    ) {
+        state.unsent_ports.take().into_iter().for_each(|it| state.ports = it);
+        let rules = rules.cloned().chain(state.ports.iter().cloned());
+        let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules));
+        // It may have been found outdated again during the reading.
+        state.is_outdated = !state.is_seq_checked;
+        let line = Line { resync: true, ..self.line(network, &ops, Note::Proxy("resync")) };
+        self.send_report(state, line);
+    }
+
+    fn send_report(self: &Arc<Self>, state: &mut State, line: Line) {
+        (state.last_seq, state.open_reports) = (state.last_seq.next(), state.open_reports + 1);
+        let (record, line) = (self.clone(), Line { seq: Some(state.last_seq), ..line });
         self.cluster.send(false, line.encode(), move |verdict| {
-            state.send_modify(|it| {
-                it.open_reports -= 1;
+            record.update(|state| {
+                state.open_reports -= 1;
                 if verdict.is_none_or(|it| it.result == Outcome::Refused) {
-                    it.note_outdated();
+                    state.note_outdated();
                 }
             });
         });
     }
+
+    fn send_proposal(self: &Arc<Self>, line: Bytes, tell: oneshot::Sender<Verdict>) {
+        let record = self.clone();
+        self.cluster.send(true, line, move |verdict| {
+            let verdict = verdict.expect("only a report is given up");
+            record.update(|state| {
+                state.open_proposals -= 1;
+                if let (Some(seq), Some(true)) = (verdict.seq, verdict.recorded) {
+                    state.last_seq = state.last_seq.max(seq);
+                }
+            });
+            drop(tell.send(verdict));
+        });
+    }
+
+    fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], meta: Note) -> Line<'a> {
+        let ops = ops.iter().map(|op| Json(network, op)).collect();
+        Line { switch: &self.switch, seq: None, resync: false, ops, expect: None, meta }
+    }
+
+    fn line_from<'a>(
+        &'a self,
+        origin: &'a Origin,
+        network: &'a Network,
+        ops: &'a [Op],
+    ) -> Line<'a> {
+        let line = self.line(network, ops, Note::Controller(origin.controller));
+        Line { expect: origin.expect.as_deref(), ..line }
+    }
 }
 
-impl State {
-    fn note_outdated(&mut self) {
-        (self.is_outdated, self.is_seq_checked) = (true, false);
+impl Lapse {
+    /// Ends it with no word of what the switch has done meanwhile.
+    pub fn end_in_doubt(self) {
+        self.0.note_doubt();
+    }
+}
+
+impl Drop for Lapse {
+    fn drop(&mut self) {
+        self.0.update(|it| it.lapses -= 1);
     }
 }
 
 impl Line<'_> {
-    fn encode(&self) -> bytes::Bytes {
+    fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("a change is plain data").into()
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 
-use crate::grpc::{Call, Messages, Method, Service, decode, only};
+use crate::grpc::{Call, Messages, Method, Service, decode, not_served, only};
 use crate::p4::{AnyRequest, StreamMessage};
 use crate::switch::{Caller, Switch};
 
@@ -33,6 +33,7 @@ impl Relay {
                     || Status::failed_precondition("a stream must begin with an arbitration");
                 decode::<StreamMessage>(&call.first)?.arbitration.ok_or_else(unnamed)?.device_id
             }
+            Method::Subscribe => return Err(not_served()),
             _ => decode::<AnyRequest>(&call.first)?.device_id,
         };
         // Older versions ask for capabilities without naming a device.

@@ -11,21 +11,57 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Code, Status};
 
-use crate::Config;
+use crate::gnmi::SubscribeResponse;
 use crate::grpc::{self, Call, Messages, Method, Service, decode, encode, only};
 use crate::p4::*;
 use crate::pipeline::EntryKey;
+use crate::{Config, TlsFiles};
 
-/// One server, which has a device for any `device_id`. It takes each batch in a random order.
+/// One server, which has a device for any `device_id`. It takes each batch in a random order, and goes
+/// on with it if the caller leaves.
 pub struct Switches {
     devices: Mutex<BTreeMap<u64, Device>>,
     flaws: Mutex<Flaws>,
     rng: Mutex<ChaCha8Rng>,
     on_change: OnChange,
+    are_writes_stalled: watch::Sender<bool>,
+    are_reads_stalled: watch::Sender<bool>,
+    telemetry: Mutex<Telemetry>,
+}
+
+/// What gNMI tells, which is the same for all the devices.
+#[derive(Default)]
+struct Telemetry {
+    told: Vec<Bytes>,
+    subscribers: Vec<mpsc::UnboundedSender<Bytes>>,
+}
+
+/// Holds calls back until it is dropped.
+pub struct Stall(watch::Sender<bool>);
+
+impl Stall {
+    fn begin(is_stalled: &watch::Sender<bool>) -> Self {
+        is_stalled.send_replace(true);
+        Self(is_stalled.clone())
+    }
+
+    async fn outlast(is_stalled: &watch::Sender<bool>) {
+        drop(is_stalled.subscribe().wait_for(|it| !it).await);
+    }
+
+    pub fn has_caught_one(&self) -> bool {
+        self.0.receiver_count() > 0
+    }
+}
+
+impl Drop for Stall {
+    fn drop(&mut self) {
+        self.0.send_replace(false);
+    }
 }
 
 /// It is shown a device's id and entries in each state that packets could see, in their true order.
@@ -65,7 +101,7 @@ pub fn serve_for(config: &Config) -> anyhow::Result<()> {
         };
         tokio::spawn(
             Switches::new(0, Box::new(|_, _| {}))
-                .serve(grpc::listen(local.ok_or_else(problem)?)?)?,
+                .serve(grpc::listen(local.ok_or_else(problem)?)?, None)?,
         );
     }
     Ok(())
@@ -73,15 +109,48 @@ pub fn serve_for(config: &Config) -> anyhow::Result<()> {
 
 impl Switches {
     pub fn new(seed: u64, on_change: OnChange) -> Arc<Self> {
-        let (devices, flaws) = Default::default();
-        Arc::new(Self { devices, flaws, rng: ChaCha8Rng::seed_from_u64(seed).into(), on_change })
+        let (devices, flaws, are_writes_stalled, are_reads_stalled, telemetry) = Default::default();
+        let rng = ChaCha8Rng::seed_from_u64(seed).into();
+        Arc::new(Self {
+            devices,
+            flaws,
+            rng,
+            on_change,
+            are_writes_stalled,
+            are_reads_stalled,
+            telemetry,
+        })
     }
 
     pub fn serve(
         self: Arc<Self>,
         listener: TcpListener,
-    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
-        grpc::serve(listener, None, self)
+        tls: Option<&TlsFiles>,
+    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
+        grpc::serve(listener, tls, self)
+    }
+
+    pub fn stall_writes(&self) -> Stall {
+        Stall::begin(&self.are_writes_stalled)
+    }
+
+    pub fn stall_reads(&self) -> Stall {
+        Stall::begin(&self.are_reads_stalled)
+    }
+
+    pub fn set_port(&self, interface: &str, is_up: bool) {
+        let told = encode(&SubscribeResponse::of_port(interface, is_up));
+        let mut telemetry = self.telemetry.lock();
+        telemetry.subscribers.retain(|it| it.send(told.clone()).is_ok());
+        telemetry.told.push(told);
+    }
+
+    fn subscribe(&self) -> Messages {
+        let (mut telemetry, (subscriber, news)) =
+            (self.telemetry.lock(), mpsc::unbounded_channel());
+        telemetry.subscribers.push(subscriber);
+        let so_far = [&telemetry.told[..], &[encode(&SubscribeResponse::SYNCED)]].concat();
+        futures::stream::iter(so_far).chain(UnboundedReceiverStream::new(news)).map(Ok).boxed()
     }
 
     pub fn set_flaws(&self, flaws: Flaws) {
@@ -96,7 +165,7 @@ impl Switches {
         act(self.devices.lock().entry(device_id).or_default())
     }
 
-    async fn write(&self, request: WriteRequest) -> Result<Bytes, Status> {
+    async fn write(self: Arc<Self>, request: WriteRequest) -> Result<Bytes, Status> {
         let (id, flaws) = (request.device_id, *self.flaws.lock());
         self.with(id, |device| {
             device.check_primary(
@@ -105,6 +174,7 @@ impl Switches {
             )?;
             device.pipeline.as_ref().map(drop).ok_or_else(no_pipeline)
         })?;
+        Stall::outlast(&self.are_writes_stalled).await;
         let updates: Vec<Update> = request.updates.iter().map(decode).collect::<Result<_, _>>()?;
         let mut order = Vec::from_iter(0..updates.len());
         order.shuffle(&mut *self.rng.lock());
@@ -157,7 +227,8 @@ impl Switches {
         })
     }
 
-    fn read(&self, request: &ReadRequest) -> Bytes {
+    async fn read(&self, request: &ReadRequest) -> Bytes {
+        Stall::outlast(&self.are_reads_stalled).await;
         let is_wanted = |entry: &TableEntry| {
             request.entities.iter().flat_map(|it| &it.table_entry).any(|it| {
                 [0, entry.table_id].contains(&it.table_id)
@@ -191,9 +262,12 @@ impl Service for Switches {
     async fn answer(self: Arc<Self>, call: Call) -> Result<Messages, Status> {
         Ok(only(match call.method {
             Method::StreamChannel => return Ok(self.arbitrate(call)),
-            Method::Subscribe => unreachable!("it isn't served"),
-            Method::Write => self.write(decode(&call.first)?).await?,
-            Method::Read => self.read(&decode(&call.first)?),
+            Method::Subscribe => return Ok(self.subscribe()),
+            Method::Write => {
+                let written = tokio::spawn(self.write(decode(&call.first)?)).await;
+                written.map_err(|it| Status::internal(it.to_string()))??
+            }
+            Method::Read => self.read(&decode(&call.first)?).await,
             Method::SetPipeline => self.set_pipeline(decode(&call.first)?)?,
             Method::GetPipeline => {
                 let AnyRequest { device_id } = decode(&call.first)?;

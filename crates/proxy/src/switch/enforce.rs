@@ -58,6 +58,10 @@ impl Stop {
         }
     }
 
+    fn unsettled() -> Self {
+        Self::Undecided("hopcheck: an earlier write to this switch may still land".into())
+    }
+
     fn no_verdict() -> Self {
         Self::Undecided("hopcheck: the cluster hasn't answered in time".into())
     }
@@ -80,7 +84,7 @@ impl Turn<'_> {
         }
         if self.mirror().pipeline.tables.is_empty() {
             // One may have been set past the proxy.
-            self.switch.doubted.notify_one();
+            self.switch.record.note_doubt();
             return Err(Status::failed_precondition(
                 "the switch has no forwarding pipeline config",
             ));
@@ -222,10 +226,12 @@ impl Turn<'_> {
     pub(super) async fn prepare(&mut self) -> Result<(), Stop> {
         let record = &self.switch.record;
         let deadline = self.switch.shared.config.deadline();
+        record.end_installs();
         let prepare = async {
             loop {
+                record.lapses_over().await;
                 record.settle().await.map_err(|it| it.to_string())?;
-                if self.known.mirror.is_some() && !record.is_outdated() {
+                if self.known.mirror.is_some() && !record.needs_reading() {
                     return Ok(());
                 }
                 self.catch_up().await.map_err(|it| it.message().to_owned())?;
@@ -233,7 +239,7 @@ impl Turn<'_> {
         };
         let prepared = timeout(deadline, prepare).await;
         prepared
-            .map_err(|_| Stop::no_verdict())?
+            .map_err(|_| if record.has_lapse() { Stop::unsettled() } else { Stop::no_verdict() })?
             .map_err(|why: String| Stop::Undecided(format!("hopcheck: {why}")))
     }
 

@@ -3,9 +3,8 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hopcheck_model::{Match, Op, Unmodelled};
+use hopcheck_model::Seq;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 
 use super::{PATIENCE, Switch, Turn, too_slow};
@@ -19,38 +18,55 @@ use crate::pipeline::Pipeline;
 
 /// Finds what was written past the proxy.
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
-/// A write that got no answer, or an earlier proxy's, may still land after the first reading.
-const COMPARE_AFTER_DOUBT: Duration = Duration::from_secs(10);
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(4);
 
 impl Switch {
-    pub async fn follow(self: Arc<Self>) {
-        let mut pause = PAUSES.start;
-        let mut compare_after = COMPARE_AFTER_DOUBT;
-        loop {
+    /// Call this before any write is taken.
+    pub fn follow(self: Arc<Self>) -> impl Future<Output = ()> {
+        let earlier_writes = self.record.lapse();
+        async move {
             // This also keeps thousands of switches from being dialled at once.
+            let is_first_proxy = self.record.settle().await.is_ok_and(|last| last == Seq(0));
+            let outlast_earlier_writes = async {
+                if !is_first_proxy {
+                    sleep(self.shared.config.late_write()).await;
+                }
+                earlier_writes.end_in_doubt();
+            };
+            tokio::join!(outlast_earlier_writes, self.watch_connection(), self.keep_reading());
+        }
+    }
+
+    async fn keep_reading(&self) {
+        let mut pause = PAUSES.start;
+        loop {
             let is_settled = self.record.settle().await.is_ok();
-            let switch = self.clone();
-            let disconnected =
-                AbortOnDropHandle::new(tokio::spawn(async move { switch.disconnected().await }));
-            let began = Instant::now();
-            if is_settled && self.turn().await.read_again().await.is_ok() {
-                compare_after = tokio::select! {
-                                   _ = disconnected => {
-                                       self.turn().await.known.mirror = None;
-                                       COMPARE_AFTER_DOUBT
-                                   }
-                                   () = self.doubted.notified() => {
-                pause = Duration::ZERO;
-                COMPARE_AFTER_DOUBT }
-                                   () = self.record.outdated() => COMPARE_EVERY,
-                                   () = sleep(compare_after.mul_f64(rand::random_range(0.5..1.0))) => COMPARE_EVERY,
-                               };
+            // The cluster's refusal of a resync comes after the reading.
+            let has_worked = is_settled
+                && self.turn().await.read_again().await.is_ok()
+                && self.record.is_accepted().await;
+            if has_worked {
+                let compare_after = COMPARE_EVERY.mul_f64(rand::random_range(0.5..1.0));
+                drop(timeout(compare_after, self.record.reading_needed()).await);
             }
             // A switch or a cluster that keeps failing isn't pestered.
-            pause = if began.elapsed() > PAUSES.end { Duration::ZERO } else { 2 * pause };
-            pause = pause.clamp(PAUSES.start, PAUSES.end);
+            pause = if has_worked { PAUSES.start } else { PAUSES.end.min(2 * pause) };
             sleep(pause).await;
+        }
+    }
+
+    /// A switch with no connection may restart unseen.
+    async fn watch_connection(&self) {
+        let mut pause = PAUSES.start;
+        loop {
+            let began = Instant::now();
+            drop(self.disconnected().await);
+            let unwatched = self.record.lapse();
+            self.record.note_doubt();
+            let has_lasted = began.elapsed() > PAUSES.end;
+            pause = if has_lasted { PAUSES.start } else { PAUSES.end.min(2 * pause) };
+            sleep(pause).await;
+            unwatched.end_in_doubt();
         }
     }
 
@@ -116,7 +132,7 @@ impl Switch {
 impl Turn<'_> {
     /// Reads the switch if that is needed. It never waits for the cluster.
     pub(super) async fn catch_up(&mut self) -> Result<(), Status> {
-        if self.known.mirror.is_none() || self.switch.record.is_outdated() {
+        if self.known.mirror.is_none() || self.switch.record.needs_reading() {
             self.read_again().await?;
         }
         Ok(())
@@ -125,32 +141,26 @@ impl Turn<'_> {
     async fn read_again(&mut self) -> Result<(), Status> {
         let record = &self.switch.record;
         let last = self.known.mirror.take();
-        if !record.can_report() {
+        let Some(reading) = record.begin_reading() else {
             return Err(Status::unavailable("hopcheck's cluster doesn't answer"));
-        }
+        };
         let read = match self.known.is_staged {
             true => Err(Status::unavailable("a pipeline is saved, and not yet committed")),
             false => {
                 timeout(PATIENCE, self.switch.read()).await.unwrap_or_else(|_| Err(too_slow()))
             }
         };
-        let was_unmodelled = std::mem::replace(&mut self.known.is_unmodelled, read.is_err());
         match &read {
-            Ok(mirror)
-                if record.is_outdated() || last.is_none_or(|it| !it.rules().eq(mirror.rules())) =>
-            {
-                record.resync(&mirror.names.network, mirror.rules().chain(&self.known.port_rules));
+            Ok(mirror) => {
+                let is_same = last.is_some_and(|it| it.rules().eq(mirror.rules()));
+                record.finish_reading(reading, &mirror.names.network, mirror.rules(), is_same);
             }
-            Err(failure) if record.is_outdated() || !was_unmodelled => {
-                tracing::warn!(switch = %record.switch, problem = failure.message(), "can't read the switch");
+            Err(failure) => {
                 let why = format!("the proxy can't read the switch ({:?})", failure.code());
-                let all = Unmodelled { id: "unread".into(), matching: Match::ANY, hook: None, why };
-                record.resync(
-                    &record.cluster.network(),
-                    [Op::SetUnmodelled(all.into())].iter().chain(&self.known.port_rules),
-                );
+                if record.fail_reading(reading, why) {
+                    tracing::warn!(switch = %record.switch, problem = failure.message(), "can't read the switch");
+                }
             }
-            _ => {}
         }
         self.known.mirror = Some(read?);
         Ok(())

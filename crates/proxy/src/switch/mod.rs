@@ -10,15 +10,16 @@ mod follow;
 mod observe;
 mod ports;
 
+use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopcheck_model::Op;
+use futures::FutureExt;
 use serde_json::value::RawValue;
-use tokio::sync::{Mutex, MutexGuard, Notify, Semaphore};
+use tokio::sync::{Mutex, MutexGuard, Semaphore};
 use tonic::metadata::MetadataMap;
 use tonic::{Code, Status};
 
@@ -49,25 +50,19 @@ pub struct Switch {
     pub device_id: u64,
     pub connection: Connection,
     pub elections: Elections,
-    pub record: Record,
+    pub record: Arc<Record>,
     gnmi: Option<Connection>,
     mode: Mode,
     ports: Aliases,
     shared: Arc<Shared>,
     known: Mutex<Known>,
     waiting: Semaphore,
-    /// Wakes the task that reads the switch again.
-    doubted: Notify,
 }
 
 /// What the proxy knows of a switch's tables.
 #[derive(Default)]
 struct Known {
     mirror: Option<Mirror>,
-    /// The ports' states, if they are followed.
-    port_rules: Vec<Op>,
-    /// The record says that the switch can't be read.
-    is_unmodelled: bool,
     /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
     is_staged: bool,
 }
@@ -116,7 +111,7 @@ impl Switch {
     ) -> anyhow::Result<Self> {
         let connect =
             |address: &String| Connection::new(address, shared.config.switch_tls.as_ref());
-        let mut switch = Self {
+        let switch = Self {
             device_id: own.device_id,
             connection: connect(&own.address)?,
             gnmi: own.gnmi.as_ref().map(connect).transpose()?,
@@ -127,9 +122,8 @@ impl Switch {
             shared,
             known: Mutex::default(),
             waiting: Semaphore::new(MOST_WAITING),
-            doubted: Notify::new(),
         };
-        switch.known.get_mut().port_rules = switch.port_rules(&Default::default());
+        switch.record.set_ports(switch.port_rules(&Default::default()));
         Ok(switch)
     }
 
@@ -165,14 +159,28 @@ impl Switch {
         Turn { switch: self, known: self.known.lock().await }
     }
 
+    /// A call that takes too long isn't cancelled: only its answer can tell that the switch is done.
     async fn forward(
         &self,
         caller: &Caller,
         message: Bytes,
         within: Duration,
     ) -> Result<Bytes, Status> {
-        let call = self.connection.call(caller.method, caller.metadata.clone(), message);
-        tokio::time::timeout(within, call).await.unwrap_or_else(|_| Err(too_slow()))
+        let (connection, method, metadata) =
+            (self.connection.clone(), caller.method, caller.metadata.clone());
+        let call = async move { connection.call(method, metadata, message).await }.shared();
+        let answer = tokio::time::timeout(within, call.clone()).await;
+        let answer = answer.unwrap_or_else(|_| Err(too_slow()));
+        if answer.as_ref().is_err_and(is_cut_short) {
+            let (lapse, late_write) = (self.record.lapse(), self.shared.config.late_write());
+            tokio::spawn(async move {
+                if call.await.as_ref().is_err_and(is_cut_short) {
+                    tokio::time::sleep(late_write).await;
+                }
+                lapse.end_in_doubt();
+            });
+        }
+        answer
     }
 }
 
@@ -180,12 +188,23 @@ impl Turn<'_> {
     /// The record may not have what the switch has, until the switch has been read again.
     fn lose_track(&mut self) {
         self.known.mirror = None;
-        self.switch.doubted.notify_one();
+        self.switch.record.note_doubt();
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.switch.record.end_installs();
     }
 }
 
 fn too_slow() -> Status {
     Status::deadline_exceeded("the switch hasn't answered")
+}
+
+/// Whether the switch may still be at work on the call. Only the transport's failures have a source.
+fn is_cut_short(failure: &Status) -> bool {
+    failure.source().is_some() || matches!(failure.code(), Code::Cancelled | Code::DeadlineExceeded)
 }
 
 /// Whether a switch that fails a whole call so has done nothing.

@@ -16,6 +16,7 @@ impl Turn<'_> {
         request: &WriteRequest,
     ) -> Result<Bytes, Status> {
         drop(self.catch_up().await);
+        let _unreported = self.switch.record.lapse();
         let answer = self.switch.forward(caller, caller.message.clone(), PATIENCE).await;
         self.report(caller, applied(request, &answer));
         answer
@@ -26,6 +27,7 @@ impl Turn<'_> {
         caller: &Caller,
         action: PipelineAction,
     ) -> Result<Bytes, Status> {
+        let _unreported = self.switch.record.lapse();
         let answer = self.switch.forward(caller, caller.message.clone(), PATIENCE).await;
         if action != PipelineAction::Verify && !answer.as_ref().is_err_and(is_rejection) {
             let stays_staged = self.known.is_staged && answer.is_err();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use hopcheck_model::{Hook, Match, Name, Op, PortSet, Stage, Tables, Unmodelled};
+use hopcheck_model::{Hook, Match, Name, Op, PortSet, Stage, Unmodelled};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
@@ -30,7 +30,7 @@ impl Switch {
             if last_problem.replace(failure.code()) != Some(failure.code()) {
                 tracing::warn!(switch = %self.record.switch, problem = failure.message(), "no gNMI subscription");
             }
-            self.report_ports(self.port_rules(&Interfaces::default())).await;
+            self.record.set_ports(self.port_rules(&Interfaces::default()));
             sleep(RESUBSCRIBE_AFTER).await;
         }
     }
@@ -44,19 +44,7 @@ impl Switch {
                 let Some(response) = response? else { return Ok(()) };
                 interfaces.handle(decode(&response)?);
             }
-            self.report_ports(self.port_rules(&interfaces)).await;
-        }
-    }
-
-    async fn report_ports(&self, rules: Vec<Op>) {
-        let mut turn = self.turn().await;
-        let ops =
-            Tables::from_iter(&turn.known.port_rules).ops_to_reach(&Tables::from_iter(&rules));
-        turn.known.port_rules = rules;
-        match self.record.can_report() {
-            _ if ops.is_empty() => {}
-            true => self.record.report_ports(&ops),
-            false => self.record.note_outdated(),
+            self.record.set_ports(self.port_rules(&interfaces));
         }
     }
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use hopcheck_model::{Action, Family, Header, Network, Tables, VrfId, json};
 use hopcheck_proxy::grpc::{Connection, Method, encode};
-use hopcheck_proxy::p4;
 use hopcheck_proxy::p4::{
     Atomicity, Entity, PipelineAction, TableEntry, Uint128, Update, UpdateKind, UpdateStatus,
 };
 use hopcheck_proxy::simulated::{OnChange, Switches};
+use hopcheck_proxy::{TlsFiles, p4};
 use prost::bytes::Bytes;
 use tokio::runtime::Runtime;
 use tonic::metadata::MetadataMap;
@@ -29,6 +29,9 @@ pub struct Lab {
     /// Dropping it cuts the switches' power.
     pub power: Option<Runtime>,
     pub runtime: Runtime,
+    pub has_gnmi: bool,
+    /// The switches', from when they are next powered on.
+    pub tls: Option<TlsFiles>,
     ports: (u16, TcpListener),
 }
 
@@ -57,6 +60,8 @@ impl Lab {
             switches: Switches::new(0, on_change),
             power: None,
             runtime: Runtime::new().unwrap(),
+            has_gnmi: false,
+            tls: None,
             ports: free_ports(),
         };
         lab.power_on();
@@ -66,10 +71,16 @@ impl Lab {
     /// With a healthy fabric, which the controller has written through the proxy.
     pub fn programmed(settings: &str, on_change: OnChange) -> (Self, Controller) {
         let mut lab = Self::new(on_change);
-        lab.start_proxy(settings);
-        let controller = lab.controller(10);
-        (0..4)
-            .for_each(|device| lab.agrees_on(device, "no pipeline", |it| *it == Tables::default()));
+        let controller = lab.program(settings);
+        (lab, controller)
+    }
+
+    pub fn program(&mut self, settings: &str) -> Controller {
+        self.start_proxy(settings);
+        let controller = self.controller(10);
+        (0..4).for_each(|device| {
+            self.agrees_on(device, "no pipeline", |it| *it == Tables::default())
+        });
         for device in 0..4 {
             controller.set_pipeline(device).unwrap();
             let ports = ports_of(device);
@@ -82,8 +93,8 @@ impl Lab {
                 controller.insert(device, [sai::route(dst, via)]);
             }
         }
-        lab.agrees();
-        (lab, controller)
+        self.agrees();
+        controller
     }
 
     pub fn power_on(&mut self) {
@@ -91,7 +102,8 @@ impl Lab {
             TcpListener::bind(("127.0.0.1", self.ports.0 + 1)).ok()
         });
         let (power, switches) = (self.power.insert(Runtime::new().unwrap()), self.switches.clone());
-        power.spawn(async { switches.serve(listener)?.await });
+        let _entered = power.enter();
+        power.spawn(switches.serve(listener, self.tls.as_ref()).unwrap());
     }
 
     /// Kills any that runs.
@@ -103,6 +115,9 @@ impl Lab {
             file += &format!(
                 "[[switches]]\nname = '{name}'\ndevice_id = {device}\naddress = '127.0.0.1:{port}'\n"
             );
+            if self.has_gnmi {
+                file += &format!("gnmi = '127.0.0.1:{port}'\n");
+            }
         }
         let path = self.cluster.dir.path().join("proxy.toml");
         std::fs::write(&path, file).unwrap();
@@ -139,6 +154,17 @@ impl Lab {
             atomicity: Atomicity::ContinueOnError,
             runtime: self.runtime.handle().clone(),
         }
+    }
+
+    pub fn blind_spots(&self) -> Vec<String> {
+        let spots = eventually("there is a status", || {
+            self.cluster.status()["blind_spots"].as_array().cloned()
+        });
+        spots.iter().map(|it| it["switch"].as_str().unwrap().into()).collect()
+    }
+
+    pub fn await_trust(&self) {
+        eventually("no switch is blind", || self.blind_spots().is_empty().then_some(()));
     }
 
     pub fn agrees_on(&self, device: u64, what: &str, holds: impl Fn(&Tables) -> bool) {

@@ -1,9 +1,12 @@
 //! `hopcheck proxy` between P4Runtime controllers and simulated switches.
 
+mod blind;
 mod lab;
 mod random;
 mod sai;
 
+use hopcheck_net::{Authority, Config};
+use hopcheck_proxy::TlsFiles;
 use hopcheck_proxy::p4::Atomicity;
 use hopcheck_proxy::p4::UpdateKind::{Delete, Insert, Modify};
 use hopcheck_proxy::simulated::Switches;
@@ -103,7 +106,7 @@ fn what_is_not_understood_is_unmodelled_and_is_forwarded_only_if_the_operator_sa
     ];
     let updates = strange.clone().map(|it| (Insert, it));
     assert_eq!(controller.codes(TOR1, &updates), [Code::Unavailable; 3]);
-    lab.start_proxy(&format!("{ENFORCE}\nunknown = 'forward'"));
+    lab.start_proxy(&format!("{ENFORCE}\nunknown = 'forward'\nlate_write_ms = 0"));
     let controller = lab.controller(11);
     controller.insert(TOR1, strange.clone());
     lab.agrees_on(TOR1, "three unmodelled rules", |it| it.unmodelled.len() == 3);
@@ -142,7 +145,7 @@ fn among_several_vrfs_a_packet_is_filtered_and_then_looked_up_in_the_one_that_is
     controller.insert(TOR1, [acl("acl_ingress_table", 1, Some((1, 22)), "acl_drop")]);
     let edit = json!({"edits": [{"op": "add_vrf", "vrf": "blue"}]});
     lab.cluster.run("edit", &["-"], &edit.to_string()).exits(0);
-    lab.start_proxy("");
+    lab.start_proxy("late_write_ms = 0");
     lab.agrees_on(TOR1, "a lookup", |it| {
         it.filters.values().any(|it| it.action.rewrite().is_some())
     });
@@ -150,4 +153,33 @@ fn among_several_vrfs_a_packet_is_filtered_and_then_looked_up_in_the_one_that_is
         let flags = ["--from", "tor1", "--vrf", "blue", "--dst", "10.1.2.9", "--dport", dport];
         assert_eq!(lab.cluster.run("trace", &flags, "").json()[0]["paths"][0]["end"], end);
     }
+}
+
+#[test]
+fn with_tls_a_switch_is_read_only_if_each_end_trusts_the_other() {
+    let (mut lab, _controller) = lab("");
+    let folder = lab.cluster.dir.path().to_owned();
+    let node = &Config::load(&lab.cluster.folder().join("cluster.toml")).unwrap().nodes[0];
+    let [ours, theirs] = ["ours", "theirs"].map(|name| {
+        let own = Authority::open(&folder.join(name), name).unwrap().issue_to_node(node).unwrap();
+        let authority = folder.join(name).join("authority.crt");
+        TlsFiles { authority, certificate: own.clone(), key: own }
+    });
+    let settings = |trusted: &TlsFiles, shown: &TlsFiles| {
+        let (authority, own) = (&trusted.authority, &shown.key);
+        let tls = format!("{{ authority = {authority:?}, certificate = {own:?}, key = {own:?} }}");
+        format!("{ENFORCE}\nlate_write_ms = 0\nswitch_tls = {tls}")
+    };
+    let (right, wrong) =
+        (settings(&ours, &ours), [settings(&theirs, &ours), settings(&ours, &theirs)]);
+    (lab.proxy, lab.power, lab.tls) = (None, None, Some(ours));
+    lab.power_on();
+    for wrong in wrong {
+        lab.start_proxy(&wrong);
+        lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
+        lab.start_proxy(&right);
+        lab.agrees();
+    }
+    lab.await_trust();
+    assert_eq!(lab.controller(11).codes(TOR1, &[(Modify, route(RACK2, "up1"))]), [Code::Ok]);
 }

@@ -109,12 +109,13 @@ fn play(seed: u64, settings: &str) -> (usize, Vec<String>) {
             }
             match round {
                 1 => lab.cluster.change_leader(),
-                2 => lab.start_proxy(settings),
+                2 => lab.start_proxy(&format!("{settings}\nlate_write_ms = 3000")),
                 _ => {}
             }
         });
         controller = lab.controller(11 + round);
         lab.agrees();
+        lab.await_trust();
     }
     let truth = truth.lock();
     (truth.steps, truth.faults.clone())

@@ -1,0 +1,121 @@
+//! The gate passes nothing on a record that may lack what its switch has.
+//!
+//! Each test asks whether spine2 may turn rack 2's packets back to tor1. That is safe while tor1 sends
+//! them only to spine1, as the record says, and a loop once tor1 sends them to spine2.
+
+use std::thread::scope;
+
+use hopcheck_proxy::p4::UpdateKind::Modify;
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tonic::Code;
+
+use super::lab::{Controller, Lab};
+use super::sai::route;
+use super::{ENFORCE, RACK2, TOR1, lab};
+use crate::harness::{self, eventually};
+use crate::webhooks::{back_up, restore};
+
+fn lab_with_one_uplink(settings: &str) -> (Lab, Controller) {
+    let (lab, controller) = lab(settings);
+    assert_eq!(reroute(&controller, "up1"), Ok(Code::Ok));
+    assert_eq!(firm_result(&lab), "safe");
+    (lab, controller)
+}
+
+fn reroute(controller: &Controller, port: &str) -> Result<Code, Code> {
+    Ok(controller.write(TOR1, &[(Modify, route(RACK2, port))])?[0].canonical_code.into())
+}
+
+fn result(lab: &Lab) -> String {
+    let turn_back = json!({"switch": "spine2", "ops": [harness::route(RACK2, &["t1"])]});
+    let run = lab.cluster.run("submit", &["--dry-run", "-"], &turn_back.to_string());
+    run.json()[0]["result"].as_str().unwrap().into()
+}
+
+fn firm_result(lab: &Lab) -> String {
+    eventually("the answer is firm", || Some(result(lab)).filter(|it| it != "unknown"))
+}
+
+#[test]
+fn a_write_that_timed_out_may_still_land() {
+    let (lab, controller) = lab_with_one_uplink(ENFORCE);
+    let stall = lab.switches.stall_writes();
+    assert_eq!(reroute(&controller, "up2"), Err(Code::DeadlineExceeded));
+    lab.agrees();
+    assert_eq!(result(&lab), "unknown");
+    drop(stall);
+    assert_eq!(firm_result(&lab), "unsafe");
+}
+
+#[test]
+fn a_dead_proxys_switches_are_blind_until_its_last_write_can_land_no_more() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    let stall = lab.switches.stall_writes();
+    scope(|scope| {
+        scope.spawn(|| reroute(&controller, "up2").unwrap_err());
+        eventually("the write has come", || stall.has_caught_one().then_some(()));
+        lab.proxy = None;
+    });
+    eventually("all are blind", || (lab.blind_spots().len() == 4).then_some(()));
+    let last_seq =
+        |lab: &Lab| lab.cluster.run("history", &["--switch", "tor1"], "").json()[0]["seq"].as_u64();
+    let before = last_seq(&lab);
+    lab.start_proxy("late_write_ms = 600_000");
+    eventually("tor1 has resynced", || (last_seq(&lab) > before).then_some(()));
+    drop(stall);
+    assert_ne!(result(&lab), "safe");
+    lab.start_proxy("late_write_ms = 0");
+    assert_eq!(firm_result(&lab), "unsafe");
+}
+
+#[test]
+fn writes_that_an_outage_kept_from_the_record_are_missed() {
+    let (lab, controller) = lab_with_one_uplink("");
+    let signal = |signal| ["gateway1", "gateway2"].map(|it| lab.cluster.signal(it, signal));
+    signal(Signal::SIGSTOP);
+    // These are more than the proxy keeps, so only a reading can tell of the last.
+    controller.insert(TOR1, [route("10.9.0.0/16", "h")]);
+    for via in ["drop", "h"].repeat(501) {
+        controller.write(TOR1, &[(Modify, route("10.9.0.0/16", via))]).unwrap();
+    }
+    assert_eq!(reroute(&controller, "up2"), Ok(Code::Ok));
+    let stall = lab.switches.stall_reads();
+    signal(Signal::SIGCONT);
+    eventually("the switch is being read", || stall.has_caught_one().then_some(()));
+    assert_eq!(result(&lab), "unknown");
+    drop(stall);
+    assert_eq!(firm_result(&lab), "unsafe");
+}
+
+#[test]
+fn a_ports_change_waits_for_no_write_and_a_write_under_way_blinds_its_switch() {
+    let mut lab = Lab::new(Box::new(|_, _| {}));
+    lab.has_gnmi = true;
+    ["up1", "up2", "h", "t1", "t2"].into_iter().for_each(|it| lab.switches.set_port(it, true));
+    let controller = lab.program("");
+    scope(|scope| {
+        let stall = lab.switches.stall_writes();
+        scope.spawn(|| reroute(&controller, "up2").unwrap());
+        eventually("the write has come", || stall.has_caught_one().then_some(()));
+        lab.switches.set_port("up1", false);
+        lab.agrees_on(TOR1, "a port down", |it| !it.down.is_empty());
+        eventually("tor1 is blind", || (lab.blind_spots() == ["tor1"]).then_some(()));
+        lab.switches.set_port("up1", true);
+    });
+    lab.agrees();
+    assert_eq!(firm_result(&lab), "unsafe");
+}
+
+#[test]
+fn what_a_restore_has_lost_is_read_again() {
+    let (mut lab, controller) = lab_with_one_uplink(ENFORCE);
+    back_up(&lab.cluster);
+    assert_eq!(reroute(&controller, "up2"), Ok(Code::Ok));
+    restore(&mut lab.cluster, &["log1", "log2", "log3"]);
+    assert_eq!(firm_result(&lab), "unsafe");
+    lab.agrees();
+    lab.await_trust();
+    assert_eq!(reroute(&controller, "up1"), Ok(Code::Ok));
+    assert_eq!(firm_result(&lab), "safe");
+}
