@@ -21,7 +21,21 @@ Only the chosen design was built. The others were weighed on paper.
 
 `cli/proxy/random.rs` has four controllers write to switches that delay, reorder and fail updates and lose answers, while the proxy and the leader are killed. After each round the cut must
 do what the switches do, by a second reading of their entries. The from-scratch checker judges every state that they had. Observed, 22 to 43 of about 470 installs a seed made a fault, in the first two seeds.
-Enforced, none of about 400 did, in 25 seeds. The simulated switch drops a write whose caller has gone, so a write that lands after the next reading is not tested.
+Enforced, none of about 400 did, in 25 seeds.
+
+## A record that was out of date, with no blind spot
+
+Its author listed four ways: a write that timed out lands late, the proxy is down, an outage has made it drop reports, and a port's change waits behind a write. All had one cause. A proxied switch was no source,
+so the cluster took silence to mean no change. Now the proxy sends progress reports, whose time moves on only while `State::is_complete` holds. `cli/proxy/blind.rs` has the cases.
+
+| question | chosen | the others |
+|---|---|---|
+| How does the cluster learn of a doubt? | Progress stops | An unmodelled rule, which a dead proxy can't send. A lease, which is wrong for as long as it lasts |
+| When can a write that timed out land no more? | When the switch answers it, so the call stays open | After a guessed time |
+| And one whose connection broke? | After `late_write_ms`, which is an assumption: we know of no call in P4Runtime that waits for an abandoned one | Vouching only for the moments of repeated readings. It is exact, but a reading would wait for a write that waits for the gate, which waits for the reading |
+| Does an enforced write stop the progress? | Only after 25 s. Until then it is pending, and others wait for its install | At once, and the gate would wait for the very switch that asks |
+
+The cost is 50 progress reports a second for each switch, and 10 s without firm answers after a restart of the proxy. A resync after a restore and TLS towards switches were tested for the first time, and worked.
 
 ## Speed: the target is not shown to be met
 

@@ -31,6 +31,8 @@ pub struct Config {
     pub(crate) mapping: Mapping,
     #[serde(default)]
     pub(crate) vrfs: Aliases,
+    /// These two keep strangers from writing to the switches. They are off only since they need the
+    /// operator's certificates: set them beyond loopback. See journal/proxy.md.
     pub(crate) controller_tls: Option<TlsFiles>,
     pub(crate) switch_tls: Option<TlsFiles>,
     pub(crate) switches: Vec<SwitchConfig>,
@@ -55,7 +57,9 @@ pub(crate) enum Mode {
     /// Forward each write, and then report it.
     #[default]
     Observe,
-    /// Forward only what the gate has passed, once it is clear.
+    /// Forward only what the gate has passed, once it is clear. That keeps faults off the network. It is
+    /// off since writes then fail while the cluster is down: turn it on once observing shows no false
+    /// alarms. See journal/proxy.md.
     Enforce,
 }
 
@@ -65,7 +69,8 @@ pub(crate) enum Mode {
 pub(crate) enum OnUnknown {
     #[default]
     Reject,
-    /// Repairs then get through an outage, but so does a loop. See journal/proxy.md.
+    /// Repairs then get through an outage, but so does a loop. Choose it where a write that is
+    /// stopped costs more than one that is unchecked. See journal/proxy.md.
     Forward,
 }
 
