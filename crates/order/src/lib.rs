@@ -24,7 +24,7 @@ pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};
 pub use sequencer::{Event, Sequencer};
 pub use settings::Settings;
-pub use stamp::{Stamp, Timing};
+pub use stamp::{Stamp, TimeBase, Timing};
 pub use status::{
     ClockFault, ClusterTime, HeldChange, OpenCase, StaleSwitch, Status, TrustedSwitch, Wait,
     WrongClock,

@@ -39,12 +39,48 @@ pub enum Timing {
     /// The switch's own clock, which may be behind the cluster's. So the steps that are dated
     /// later, and have earlier positions, may have come before it or after.
     Lagging,
+    /// The switch's own clock, which may be behind those of other sources. By the cluster's time, the
+    /// step was installed between `at_us` and [`Stamp::as_of_us`], by when it had arrived.
+    Doubted(TimeBase),
+}
+
+/// The time that a doubted clock keeps. Two dates can be compared only if they share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeBase {
+    /// That of the sources that don't measure their offset.
+    Unmeasured,
+    /// The cluster's, under an earlier leader.
+    Earlier,
+    /// The cluster's, from before a jump or after it. It is shared with no other source.
+    Unknown,
 }
 
 impl Stamp {
     /// The moment that the step's cut is meant to show.
     pub fn as_of_us(&self) -> u64 {
         self.at_us + self.behind_us
+    }
+
+    /// The latest moment at which the step may have been installed, by the cluster's time.
+    pub fn latest_us(&self) -> u64 {
+        if self.is_doubted() { self.as_of_us() } else { self.at_us }
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        matches!(self.timing, Timing::Doubted(_))
+    }
+
+    /// Whether the steps that are dated later, and have earlier positions, may have come before it.
+    pub fn is_lagging(&self) -> bool {
+        self.is_doubted() || self.timing == Timing::Lagging
+    }
+
+    /// Whether the two dates are by clocks that agree.
+    pub fn shares_time_with(&self, other: &Stamp) -> bool {
+        match self.timing {
+            Timing::Doubted(base) => base != TimeBase::Unknown && self.timing == other.timing,
+            _ => !other.is_doubted(),
+        }
     }
 
     /// Whether steps that were installed after this one took their positions before it.

@@ -133,17 +133,19 @@ impl Stamper {
         self.begin_step(sources)?;
         let (at_us, clock) = (self.at_us(report), &sources.clock);
         let age_us = clock.reached_us().saturating_sub(report.time_us.max(0).unsigned_abs());
-        let behind_us = self.frontier_us.saturating_sub(at_us);
-        let is_overtaken = at_us <= self.frontier_us + 2 * self.settings.near_us();
-        let timing = match report.moment.timing {
+        let timing = match clock.doubted_base(report.switch.index(), at_us) {
             _ if at_us < self.history_begins_us => Timing::BeforeHistory,
-            _ if at_us < self.untimed_us && clock.may_be_fast() => Timing::Lagging,
-            _ if is_overtaken && clock.may_be_split(report.switch.index(), at_us) => {
-                Timing::Lagging
+            Some(base) => {
+                // Whatever is dated before its arrival is then late, so a rewind will see the two.
+                let arrived_us = clock.present_us() + self.settings.near_us();
+                self.frontier_us = self.frontier_us.max(arrived_us);
+                Timing::Doubted(base)
             }
-            timing => timing,
+            None if at_us < self.untimed_us && clock.may_be_fast() => Timing::Lagging,
+            None => report.moment.timing,
         };
         self.frontier_us = self.frontier_us.max(at_us);
+        let behind_us = self.frontier_us - at_us;
         self.remember(report.switch, report.seq, at_us);
         Some(Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us })
     }

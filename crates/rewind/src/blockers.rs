@@ -13,13 +13,14 @@ const WIDE_BITS: u8 = 8;
 
 impl History {
     pub(crate) fn name_blockers(&self, found: &mut [Found], review: &Review, engine: &Engine) {
-        for Found { position, judgement, blockers, is_wide, .. } in found {
+        for Found { position, judgement, blockers, is_wide, latest_us, .. } in found {
             let Some(own) = self.get(*position).map(|it| it.unpack()) else { continue };
             *is_wide = own
                 .reach
                 .iter()
                 .any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() <= WIDE_BITS));
-            let stale = review.stale_for(own.stamp.at_us);
+            *latest_us = own.stamp.latest_us();
+            let stale = review.stale_for(*latest_us);
             for witness in &judgement.suspected {
                 let named = surely_blocking(witness, &stale, engine);
                 blockers.extend(match review.task {
@@ -45,8 +46,8 @@ impl History {
         let doubted = Vec::from_iter(review.trails.iter().filter_map(|(position, trail)| {
             let (own, header) = (self.get(*position)?, trail.header.resolve(network)?);
             engine.scope().holds(Key::of(&header)).then_some(())?;
-            let mut unknown = review.stale_for(own.stamp.at_us);
-            unknown.extend(review.gaps_for(own.stamp.at_us));
+            let mut unknown = review.stale_for(own.stamp.latest_us());
+            unknown.extend(review.gaps_for(own.stamp.at_us, own.stamp.latest_us()));
             (!unknown.is_empty()).then_some((own, header, &trail.switches, unknown))
         }));
         let Some(earliest_us) = doubted.iter().map(|it| it.0.stamp.at_us).min() else {

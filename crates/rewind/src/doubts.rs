@@ -17,8 +17,8 @@ use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
 use crate::history::Past;
-use crate::reach;
 use crate::replay::Order;
+use crate::{lagging, reach};
 
 #[derive(Default)]
 pub(crate) struct Doubts {
@@ -63,7 +63,8 @@ impl Doubts {
             earlier.filter(is_timed).map(|it| it.stamp.at_us.min(time_us) + review.near_us);
         let until_us = match own {
             Some(own) if !is_timed(&own) => swapped_us.fold(time_us, u64::max),
-            _ => time_us + near_us,
+            Some(own) => time_us.max(own.stamp.latest_us()) + near_us,
+            None => time_us + near_us,
         };
         for (switch, known_us) in review.unknown_in(time_us..until_us) {
             let is_own = on_time
@@ -109,6 +110,16 @@ impl Doubts {
             if on_time.is_none_or(|own| !surely_follows(own, past, near_us)) {
                 doubts.preceding.extend(touched_by(past));
             }
+        }
+        if let Some(own) = own.filter(|own| time_us < own.stamp.as_of_us()) {
+            let known = steps.iter().filter(|it| it.position <= review.through);
+            let unordered = known.filter(|it| lagging::are_unordered(own, it, near_us));
+            doubts.stale.extend(unordered.flat_map(touched_by));
+            let may_be_later = |it: &&Past| {
+                !it.stamp.shares_time_with(&own.stamp) && it.stamp.latest_us() > time_us
+            };
+            let earlier = steps[..done].iter().filter(|it| !follows(&own.step, &it.step));
+            doubts.stale.extend(earlier.filter(may_be_later).flat_map(touched_by));
         }
         if order == Order::Positions && own.is_some_and(|own| time_us < own.stamp.as_of_us()) {
             for past in &steps[..done] {
@@ -200,7 +211,8 @@ pub(crate) fn earlier_times(
     network: &Network,
 ) -> Vec<u64> {
     let mut times = vec![own.stamp.at_us];
-    for witness in witnesses {
+    // A time in between means nothing on a doubted clock.
+    for witness in witnesses.iter().filter(|_| !own.stamp.is_doubted()) {
         let Some(header) = witness.header.resolve(network) else { continue };
         let passed: Vec<_> =
             witness.hops().filter_map(|it| network.switch_id(&it.switch)).collect();

@@ -1,11 +1,10 @@
 //! Finds the steps that can't be put in order, because the sources' lag may be their clocks'.
 //!
 //! Untimed steps, and those of sources that have measured, are dated by the cluster's time. A
-//! [lagging](Timing::Lagging) report that is dated earlier than such a step, and placed later, came
+//! [lagging](hopcheck_order::Stamp::is_lagging) report that is dated earlier than such a step, and placed later, came
 //! before it if the lag is a backlog, and after it if not. Then no state between the two is sure to have
-//! existed, for the headers that both touch.
-
-use hopcheck_order::Timing;
+//! existed, for the headers that both touch. The same goes for a stalled report on another time that is
+//! dated before a doubted one's arrival, though it is placed after it.
 
 use crate::history::Past;
 use crate::reach;
@@ -19,12 +18,27 @@ pub(crate) struct Lagging<'a> {
 
 impl<'a> Lagging<'a> {
     pub fn among(steps: &'a [Past], near_us: u64) -> Self {
-        let reports = Vec::from_iter(steps.iter().filter(|it| it.stamp.timing == Timing::Lagging));
+        let reports = Vec::from_iter(steps.iter().filter(|it| it.stamp.is_lagging()));
         Self { reports, steps, brief_us: 2 * near_us }
     }
 
     /// Whether the step is one of two such, or between them.
     pub fn blurs(&self, own: &Past) -> bool {
+        self.is_amid_overtaking(own) || !self.unordered_with(own).is_empty()
+    }
+
+    /// The reports on other times that touch the step's headers, and may have come on either side of it.
+    pub fn unordered_with(&self, own: &Past) -> Vec<&'a Past> {
+        let is_one = |it: &&Past| {
+            are_unordered(own, it, self.brief_us) && reach::overlap(&it.reach, &own.reach)
+        };
+        match own.stamp.is_doubted() {
+            true => self.steps.iter().filter(is_one).collect(),
+            false => self.reports.iter().copied().filter(is_one).collect(),
+        }
+    }
+
+    fn is_amid_overtaking(&self, own: &Past) -> bool {
         let touches = |it: &Past| reach::overlap(&it.reach, &own.reach);
         let is_by = |a: &Past, b: &Past| a.stamp.at_us <= b.stamp.at_us + self.brief_us;
         let earlier = self.reports.iter().filter(|it| is_by(it, own));
@@ -33,4 +47,16 @@ impl<'a> Lagging<'a> {
             later.filter(|it| it.position < last).any(touches)
         })
     }
+}
+
+/// Whether two switches' reports are on different times, and each may have been installed within `margin_us` of the other.
+pub(crate) fn are_unordered(a: &Past, b: &Past, margin_us: u64) -> bool {
+    let may_follow = |later: &Past, earlier: &Past| {
+        later.stamp.is_timed() && earlier.stamp.at_us <= later.stamp.latest_us() + margin_us
+    };
+    let switch = |it: &Past| it.step.changes.first().map(|it| it.switch);
+    !a.stamp.shares_time_with(&b.stamp)
+        && may_follow(a, b)
+        && may_follow(b, a)
+        && switch(a) != switch(b)
 }

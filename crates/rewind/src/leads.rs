@@ -64,7 +64,7 @@ impl History {
     ) -> Option<Reach> {
         (!review.searches(own.position) && !rewritten.rests_on(own)).then_some(())?;
         let lead = leads.get(&own.position).filter(|it| it.through <= review.through)?;
-        let until_us = own.stamp.at_us + review.look_ahead_us() + review.blur_us;
+        let until_us = own.stamp.latest_us() + review.look_ahead_us() + review.blur_us;
         let since = self.between(lead.through.next()..review.through.next());
         let earlier = since.filter(|it| it.stamp.at_us <= until_us && it.hull.is_some());
         let mut reach = lead.addresses.clone();

@@ -88,6 +88,11 @@ impl<'a> Planner<'a, '_> {
                 shared.for_each(|part| self.add(untimed, Ground::Fresh, part));
             }
         }
+        for other in self.lagging.unordered_with(own) {
+            for part in parts.iter().flat_map(|&it| reach::parts_within(&other.reach, it)) {
+                [own, other].into_iter().for_each(|it| self.add(it, Ground::Overtaker, part));
+            }
+        }
         let parts = parts.into_iter();
         if ground == Ground::Late {
             let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();

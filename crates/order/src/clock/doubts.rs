@@ -6,6 +6,7 @@
 //! they are level with any time that they are told.
 
 use super::{Clock, NEVER, Voter};
+use crate::TimeBase;
 
 /// A source that measures its offset has done so again within this time.
 const REMEASURED_US: u64 = 12_000_000;
@@ -30,14 +31,25 @@ impl Clock {
         (!self.awaits_catch_up()).then_some(is_level)
     }
 
-    /// Whether this report may be on another time than those of the sources that measure.
-    pub fn may_be_split(&self, switch: usize, at_us: u64) -> bool {
-        let voter = || self.voters.get(switch).copied().unwrap_or_default();
-        self.does_any_measure
-            && (self.may_be_fast() || !self.have_remeasured() || self.doubts(&voter(), at_us))
+    /// The time that this report keeps, if that may be behind the time of the sources that measure.
+    pub fn doubted_base(&self, switch: usize, at_us: u64) -> Option<TimeBase> {
+        if !self.does_any_measure && !self.is_any_unheard {
+            return None;
+        }
+        let voter = self.voters.get(switch).copied().unwrap_or_default();
+        if self.have_remeasured() && !self.doubts(&voter, at_us) {
+            return None;
+        }
+        // A source that has measured this leader's time gives no date from before it took over.
+        let is_earlier = self.jumped_us.is_none() && at_us < self.took_over_us;
+        Some(match voter.is_in_step.map(|_| voter.measures) {
+            Some(false) => TimeBase::Unmeasured,
+            Some(true) if is_earlier && !self.has_inherited_doubts => TimeBase::Earlier,
+            _ => TimeBase::Unknown,
+        })
     }
 
-    /// Whether that is so of any source that is reporting.
+    /// Whether any source that is reporting is doubted.
     pub(super) fn has_doubts(&self) -> bool {
         self.does_any_measure && (self.is_any_doubted || !self.have_remeasured())
     }
@@ -55,10 +67,11 @@ impl Clock {
         self.are_in_step = most_in_step(|_| true);
         self.are_unmeasured_in_step = most_in_step(|it| !it.measures);
         let may_yet_report = self.steady_us < self.inherited_us + self.settings.rewind_us;
-        let mut reporting = self
-            .voters
-            .iter()
-            .filter(|it| it.is_in_step.is_some() || may_yet_report && it.level_since_us == NEVER);
+        let is_awaited =
+            |it: &Voter| may_yet_report && it.is_in_step.is_none() && it.level_since_us == NEVER;
+        self.is_any_unheard = self.voters.iter().any(|it| is_awaited(it) && !it.has_left);
+        let mut reporting =
+            self.voters.iter().filter(|it| it.is_in_step.is_some() || is_awaited(it));
         self.is_any_doubted = reporting.any(|it| self.doubts(it, NEVER - 1));
     }
 

@@ -39,7 +39,7 @@ impl Clock {
 
     /// These sources reported to an earlier leader, whose time may have been another.
     pub fn inherit(&mut self, switches: impl Iterator<Item = usize>) {
-        self.inherited_us = self.steady_us;
+        (self.inherited_us, self.took_over_us) = (self.steady_us, self.present_us());
         switches.for_each(|switch| self.voter(switch).level_since_us = NEVER);
     }
 
@@ -63,6 +63,7 @@ impl Clock {
         self.catching_up_until_us = self.steady_us + handed.catch_up_us;
         self.counted_offsets_us = None;
         self.count_votes();
+        (self.took_over_us, self.has_inherited_doubts) = (self.present_us(), handed.has_doubts);
     }
 
     /// The sources were level with the nodes before those restarted.

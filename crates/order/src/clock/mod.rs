@@ -49,8 +49,9 @@ pub(crate) struct Clock {
     jumped_us: Option<u64>,
     /// Until this steady time, lag may be the backlog of a restart.
     catching_up_until_us: u64,
-    /// The steady time at which this leader took over.
+    /// When this leader took over, by the steady time and by the present.
     inherited_us: u64,
+    took_over_us: u64,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -64,7 +65,11 @@ pub(crate) struct Clock {
     /// The same of those that don't measure.
     are_unmeasured_in_step: Option<bool>,
     does_any_measure: bool,
+    /// A source of an earlier leader has yet to say whether it measures.
+    is_any_unheard: bool,
     is_any_doubted: bool,
+    /// The last leader's sources may have been on several times.
+    has_inherited_doubts: bool,
 }
 
 /// A source. Its vote is how far a progress report was ahead on arrival.
@@ -128,6 +133,7 @@ impl Clock {
             jumped_us: None,
             catching_up_until_us: 0,
             inherited_us: 0,
+            took_over_us: 0,
             voters: Vec::new(),
             epoch_began_us: 0,
             counted_us: 0,
@@ -137,7 +143,9 @@ impl Clock {
             are_in_step: None,
             are_unmeasured_in_step: None,
             does_any_measure: false,
+            is_any_unheard: false,
             is_any_doubted: false,
+            has_inherited_doubts: false,
         }
     }
 

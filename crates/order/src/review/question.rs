@@ -60,9 +60,9 @@ impl Review {
         all.filter(move |it| it.1 < times_us.end)
     }
 
-    /// The switches whose gaps cast doubt on the findings of a step of this time.
-    pub fn gaps_for(&self, at_us: u64) -> impl Iterator<Item = SwitchId> {
-        let until_us = at_us + settings::settled_us(self.near_us);
+    /// The switches whose gaps cast doubt on the findings of a step from between these times.
+    pub fn gaps_for(&self, at_us: u64, latest_us: u64) -> impl Iterator<Item = SwitchId> {
+        let until_us = latest_us + settings::settled_us(self.near_us);
         let gaps = self.gaps.iter().filter(move |it| it.known_us < until_us && it.until_us > at_us);
         gaps.map(|it| it.switch)
     }
@@ -163,6 +163,8 @@ pub struct Found {
     pub unheard: Vec<SwitchId>,
     /// It is suspected, and touches so many addresses that judging it again takes whole shards back.
     pub is_wide: bool,
+    /// The step's [`Stamp::latest_us`](crate::Stamp::latest_us), if it is suspected.
+    pub latest_us: u64,
 }
 
 /// The cut of the steps up to `last` in time order, less those `without` and their switches' later ones.
@@ -176,8 +178,8 @@ pub struct Swap {
 
 impl Found {
     pub fn new(position: Position, judgement: Judgement) -> Self {
-        let (swap, is_crowded, blockers, unheard, is_wide) = Default::default();
-        Self { position, judgement, swap, is_crowded, blockers, unheard, is_wide }
+        let (swap, is_crowded, blockers, unheard, is_wide, latest_us) = Default::default();
+        Self { position, judgement, swap, is_crowded, blockers, unheard, is_wide, latest_us }
     }
 
     /// Joins the shards' replies into one entry for each position and cut.
@@ -190,6 +192,7 @@ impl Found {
                 kept.blockers.append(&mut later.blockers);
                 kept.unheard.append(&mut later.unheard);
                 kept.is_wide |= later.is_wide;
+                kept.latest_us = kept.latest_us.max(later.latest_us);
                 kept.is_crowded |= later.is_crowded;
                 kept.judgement.merge(std::mem::take(&mut later.judgement));
             }

@@ -88,8 +88,8 @@ impl Recall {
     ) {
         stamp.inspect(|it| self.take_back(it.as_of_us()));
         // A lagging stamp has no room to say whether there was a gap.
-        let marks = [Timing::AfterGap, Timing::UntimedAfterGap, Timing::Lagging];
-        let is_marked = stamp.is_some_and(|it| marks.contains(&it.timing));
+        let marks = [Timing::AfterGap, Timing::UntimedAfterGap];
+        let is_marked = stamp.is_some_and(|it| it.is_lagging() || marks.contains(&it.timing));
         let resyncs = step.changes.iter().filter(|it| it.resync);
         let resyncs = Vec::from_iter(resyncs.filter(|it| is_marked || self.timeline.skips(it)));
         self.timeline.push(position, step, stamp);

@@ -25,7 +25,8 @@ impl Window<'_> {
     /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle goes to [`Self::unsure`].
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = self.steps[self.own];
-        let until_us = self.steps[last_of(cut)].stamp.at_us + self.review.near_us;
+        let last_us = self.steps[last_of(cut)].stamp.at_us.max(own.stamp.latest_us());
+        let until_us = last_us + self.review.near_us;
         let unsure = self.review.unknown_in(own.stamp.at_us..until_us);
         let stale: Vec<Doubt> = unsure.map(|(switch, _)| Doubt::all_of(switch)).collect();
         if is_by_stale_switch(own, own.stamp.at_us, self.review) {

@@ -181,6 +181,65 @@ fn nor_do_nodes_whose_clocks_are_set_wrong_or_put_right() {
     assert_proved(&stories, 40);
 }
 
+/// Every change is timed, and one switch's reports stall for longer than the changes are apart.
+fn stalled_migration(seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let base = Vec::from_iter(SWITCHES[..3].iter().map(|&it| (it, random_route(it, rng))));
+    let (stalled, from_ms) = (*["in", "a", "b"].choose(rng).unwrap(), rng.random_range(200..1200));
+    let stall_ms = from_ms..from_ms + rng.random_range(400..3000);
+    let apart_ms = *[30, 300, 300].choose(rng).unwrap();
+    let changes = Vec::from_iter((1..=6).map(|index| {
+        let switch = *["in", "a", "a", "b", "b", "out"].choose(rng).unwrap();
+        let time_ms = 300 + apart_ms * index + rng.random_range(0..apart_ms / 3);
+        let at_ms =
+            if switch == stalled && stall_ms.contains(&time_ms) { stall_ms.end } else { time_ms };
+        (switch, random_route(switch, rng), f64::from(time_ms), f64::from(at_ms + 1))
+    }));
+    let failovers_us = (0..seed % 3).map(|_| rng.random_range(250_000..4_000_000)).collect();
+    Trace { failovers_us, measures: true, ..trace(&base, &changes[..rng.random_range(2..=6)]) }
+}
+
+/// `a` measures and stalls, and `b` has a right clock. So the dates put `b`'s change first.
+#[test]
+fn a_stalled_change_is_not_taken_to_follow_a_later_one_on_another_clock() {
+    let story = |base: &[_], [first, second]: [&str; 2]| {
+        let changes = [("a", first, 300.0, 900.0), ("b", second, 600.0, 601.0)];
+        let (nodes_skews_us, unmeasured) = (vec![(0, 2_000_000)], vec![SwitchId(2)]);
+        honest_story(&Trace { nodes_skews_us, measures: true, unmeasured, ..trace(base, &changes) })
+    };
+    let safe_migration = story(&[], ["out", "a"]);
+    let passing_loop = story(&[("a", "out"), ("b", "a")], ["b", "out"]);
+    assert!(safe_migration.is_ok() && passing_loop.is_ok(), "{safe_migration:?} {passing_loop:?}");
+}
+
+#[test]
+fn fast_nodes_mislead_nobody_in_a_stall() {
+    let stories = check(|seed, rng| {
+        let unmeasured = some_sources(rng);
+        let nodes_skews_us = vec![(0, SKEWS_US.choose(rng).unwrap().abs())];
+        honest_story(&Trace { nodes_skews_us, unmeasured, ..stalled_migration(seed, rng) })
+    });
+    assert_proved(&stories, 20);
+}
+
+#[test]
+fn right_clocks_leave_all_proved_in_a_stall_whichever_sources_measure() {
+    let stories = check(|seed, rng| {
+        honest_story(&Trace { unmeasured: some_sources(rng), ..stalled_migration(seed, rng) })
+    });
+    assert_proved(&stories, 100);
+}
+
+#[test]
+fn nor_do_nodes_that_come_back_fast_in_a_stall() {
+    check_so_many(200, |seed, rng| {
+        let restart = prompt_restart(SKEWS_US.choose(rng).unwrap().abs(), seed, rng);
+        let Trace { base, changes, .. } = stalled_migration(seed, rng);
+        let stalls = changes.iter().map(|(it, true_us)| (it.switch, *true_us..it.at_us.unwrap()));
+        let silences_us = if rng.random() { stalls.collect() } else { Vec::new() };
+        honest_story(&Trace { base, changes, silences_us, without_progress: vec![], ..restart })
+    });
+}
+
 /// Every log node restarts, and comes back with its clock so far ahead.
 fn restart(skew_us: i64, seed: u64, rng: &mut ChaCha8Rng) -> Trace {
     let back_us = 1000 * rng.random_range(100..1500);

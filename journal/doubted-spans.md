@@ -1,0 +1,36 @@
+# A doubted report spans from its date to its arrival
+
+**Invariant:** two steps are ordered by their dates only if their clocks keep one time. Otherwise one must have arrived before the other's date.
+
+## The problem
+
+[A time that doesn't step](time-that-does-not-step.md) left one case, by reading. With fast nodes, a source that measures dates its changes ahead of one that doesn't. If it then stalls,
+its change is dated later *and* placed later than one that truly followed it. Neither overtakes the other, so nothing doubted the order.
+
+It is real. A safe migration of two changes was answered `unsafe`, and one with a loop of 300 ms got `safe` twice and no line. Of 400 random stalls, 14 had a phantom or a silent miss.
+By reading, the watermark's own wait of up to 50 ms is stall enough.
+
+## The design
+
+A doubted report is stamped `Doubted`, and moves the log's time up to its arrival. So whatever is dated within its span is a late report, and a rewind sees the two.
+If they touch the same packets and keep different times, both are `unchecked`. The report's own witnesses are firm only once the switches on them are known past its arrival.
+
+The stamp names the time that the clock keeps: that of sources which don't measure, an earlier leader's, or unknown. Reports that share one keep their order, so a backlog is still sorted and judged.
+
+| weighed | why not |
+|---|---|
+| Doubting a report whenever some source is stale | Every late report beside one slow link and one dead agent would be `unchecked` |
+| Dating a doubted report by its arrival | A backlog would lose its order |
+| Keeping the arrival in a field of its own, and the log's time as it is | Rewinds find steps by that time, so each would have to go back by the longest span |
+
+## Tests
+
+In `crates/truth/tests/time/clocks.rs`. With fast nodes, 48% of the stalls need an `unchecked`. With right clocks none does, whichever sources measure.
+My first version still had 3 phantoms in 400: the search through close orders asked only whether a switch was known at the report's date.
+
+## Cost
+
+- The older test of fast nodes proves 22% of its traces, where it proved 28%.
+- After a restart of all log nodes, the backlog of agents counts as late reports. A fault in it may be answered `unknown`, with a late finding after. Changes from before the restart are
+  `unchecked` where one from after it touches the same packets before they have arrived.
+- A switch counts as one that measures from its first progress report on. A change that it dated before that is taken by its date.
