@@ -42,20 +42,20 @@ pub(crate) struct Background {
     running: Option<Sender<()>>,
     threads: Vec<JoinHandle<()>>,
     ledger: Ledger,
-    /// A simulation has one thread, so there this writes each file at once.
+    /// Without threads, this writes each file at once.
     inline: Option<Worker>,
     trimmer: Worker,
 }
 
 impl Background {
-    pub fn start(ledger: &Ledger, store: &Arc<Store>) -> Result<Self, Error> {
+    pub fn start(ledger: &Ledger, store: &Arc<Store>, is_inline: bool) -> Result<Self, Error> {
         let (segments, sealed) = bounded(BACKLOG);
         let (running, stop) = bounded(0);
         let (wake, woken) = bounded(1);
         let worker = Worker { ledger: ledger.clone(), store: store.clone(), stop };
         let (running, ledger) = (Some(running), ledger.clone());
         let trimmer = worker.clone();
-        if hopcheck_net::simulation::is_active() {
+        if is_inline {
             return Ok(Self {
                 segments,
                 running,

@@ -37,6 +37,8 @@ pub struct LedgerMachine {
     ledger: Ledger,
     dir: PathBuf,
     restores: u64,
+    /// Whether each file is written, and retention applied, before `apply` returns.
+    is_inline: bool,
     /// `None` until a restore has worked.
     session: Option<Session>,
 }
@@ -48,7 +50,14 @@ impl LedgerMachine {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         // An earlier release, or a copy, may have left it readable by all.
         fs::set_permissions(dir, fs::Permissions::from_mode(0o700))?;
-        Ok(Self { ledger: Ledger::new(settings), dir: dir.to_owned(), restores: 0, session: None })
+        // A simulation has one thread.
+        let (ledger, is_inline) = (Ledger::new(settings), hopcheck_net::simulation::is_active());
+        Ok(Self { ledger, dir: dir.to_owned(), restores: 0, is_inline, session: None })
+    }
+
+    /// One without threads, for seeded tests: what retention has dropped depends only on the entries.
+    pub fn open_inline(dir: &Path, settings: Settings) -> io::Result<Self> {
+        Ok(Self { is_inline: true, ..Self::open(dir, settings)? })
     }
 
     pub fn ledger(&self) -> Ledger {
@@ -123,7 +132,7 @@ impl Machine for LedgerMachine {
         let position = self.ledger.state().head.position;
         let logged_us = self.ledger.logged_us(position)?;
         self.ledger.state().logged_us = logged_us;
-        let background = Background::start(&self.ledger, &store)?;
+        let background = Background::start(&self.ledger, &store, self.is_inline)?;
         let ledger = self.ledger.clone();
         self.session = Some(Session { ledger, store, background, open: Unsealed::default() });
         self.announce(true);

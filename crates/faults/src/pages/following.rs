@@ -6,22 +6,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_ledger::Ledger;
-use hopcheck_model::{Fault, Header, KeyRange, Name, Network, Position, Prefix, Scope};
+use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample, part_of};
 use super::{MOST_WATCHES, Pages};
-use crate::probes::{listed_headers, prefix_of};
+use crate::probes::prefix_of;
 use crate::register::{id_of, may_stand_in};
-use crate::replay::{Probe, lives};
-use crate::sweep::union;
+use crate::replay::Probe;
+use crate::sweep::{Lookback, intersection, union};
 
 /// An alert names so many destinations beside its own.
 const MOST_JOINED: usize = 64;
-/// A sweep has earlier tables read so many times. Past that, an alert that may have to go on does.
-const MOST_READINGS: usize = 64;
+/// A sweep looks back so many times. Past that, an alert that may have to go on does.
+const MOST_LOOKBACKS: usize = 1024;
 
 /// One that a witness lists.
 #[derive(Clone)]
@@ -229,7 +228,7 @@ impl Pages {
     pub(super) fn follow_outages(
         &mut self,
         listing: &Listing,
-        (ledger, earlier): (&Ledger, Position),
+        (broken, earlier): (&[Lookback], Position),
         network: &Network,
     ) -> Vec<Outage> {
         for Outage { sample, fired, .. } in &mut self.outages {
@@ -237,13 +236,16 @@ impl Pages {
             sample.steps.extend(owed.filter(|it| it.position <= *fired).map(Culprit::of));
         }
         let mut shares = self.share_out(listing);
-        self.share_out_the_unnamed(&mut shares, listing, (ledger, earlier), network);
+        let lookbacks =
+            self.share_out_the_unnamed(&mut shares, listing, (broken, earlier), network);
         let mut goes_on = Vec::new();
-        for (outage, shares) in self.outages.iter_mut().zip(&shares) {
+        for ((outage, shares), lookbacks) in self.outages.iter_mut().zip(&shares).zip(lookbacks) {
             let Sample { seen, fault, steps, probe, .. } = &mut outage.sample;
             let is_unswept = *seen > self.debts.swept();
             let may_stand = self.too_complex.iter().any(|it| may_stand_in(fault, it));
-            goes_on.push(is_unswept || may_stand || !shares.is_empty());
+            let stands = is_unswept || may_stand || !shares.is_empty();
+            outage.lookbacks = if stands { Vec::new() } else { lookbacks };
+            goes_on.push(stands || !outage.lookbacks.is_empty());
             steps.retain(|step| is_unswept || !listing.owed_by(step, probe.kind).is_empty());
             if !is_unswept && !shares.is_empty() {
                 outage.take(shares, &self.listed, network);
@@ -270,13 +272,15 @@ impl Pages {
 
     /// Before an alert ends: a root cause that has none may stand on destinations which it had, but
     /// couldn't name. That is so if the cause was its own, or has a destination that was broken before it.
+    ///
+    /// Returns what the next sweep must find out for each alert.
     fn share_out_the_unnamed<'a>(
         &self,
         all: &mut [Vec<Share<'a>>],
         listing: &'a Listing,
-        (ledger, earlier): (&Ledger, Position),
+        (broken, earlier): (&[Lookback], Position),
         network: &Network,
-    ) {
+    ) -> Vec<Vec<Lookback>> {
         let mut untold = BTreeMap::from_iter(&listing.causes);
         for share in all.iter().flatten().filter(|it| it.listed.steps.is_empty()) {
             untold.remove(&id_of(share.fault));
@@ -287,27 +291,38 @@ impl Pages {
             let known = unlisted_at.entry(id_of(&sample.fault)).or_insert(earlier);
             *known = sample.unlisted_at.min(*known);
         }
-        let mut broken = BTreeMap::new();
-        for (outage, shares) in self.outages.iter().zip(all).filter(|it| it.1.is_empty()) {
+        let mut room = MOST_LOOKBACKS;
+        let share_out = |(outage, shares): (&Outage, &mut Vec<Share<'a>>)| {
+            let mut lookbacks = Vec::new();
             let mut takes_over = |id: &Name, listed: &Sample| {
-                let before = *unlisted_at.get(id).unwrap_or(&earlier);
-                let before = outage.sample.opened.position.clamp(before, self.debts.swept());
-                let is_past_reading = broken.len() >= MOST_READINGS;
-                let read =
-                    || is_past_reading || may_have_been_broken(listed, before, ledger, network);
-                *broken.entry((id.clone(), before)).or_insert_with(read)
+                if listed.fault.prefixes.is_some() || room == 0 {
+                    return true;
+                }
+                if outage.lookbacks.is_empty() {
+                    let before = *unlisted_at.get(id).unwrap_or(&earlier);
+                    let at = outage.sample.opened.position.clamp(before, self.debts.swept());
+                    let Probe { kind, intent, .. } = listed.probe.clone();
+                    lookbacks.push(Lookback { at, within: listed.part.clone(), kind, intent });
+                    room -= 1;
+                }
+                let mut own = outage.lookbacks.iter().filter(|it| broken.contains(it));
+                own.any(|it| !intersection(&it.within, &listed.part).ranges().is_empty())
             };
-            let own = untold.extract_if(.., |id, listed| {
-                outage.causes.contains(*id)
-                    || outage.may_have_unnamed()
-                        && outage.may_go_on_as(listed)
-                        && !listing.gained.iter().any(|it| it.includes(listed, network))
-                        && takes_over(id, listed)
-            });
-            let share =
-                |it: &'a Sample| Share { listed: it, fault: &it.fault, destinations: vec![] };
-            shares.extend(own.map(|(_, listed)| share(listed)));
-        }
+            if shares.is_empty() {
+                let own = untold.extract_if(.., |id, listed| {
+                    outage.causes.contains(*id)
+                        || outage.may_have_unnamed()
+                            && outage.may_go_on_as(listed)
+                            && !listing.gained.iter().any(|it| it.includes(listed, network))
+                            && takes_over(id, listed)
+                });
+                let share =
+                    |it: &'a Sample| Share { listed: it, fault: &it.fault, destinations: vec![] };
+                shares.extend(own.map(|(_, listed)| share(listed)));
+            }
+            lookbacks
+        };
+        self.outages.iter().zip(all).map(share_out).collect()
     }
 
     /// A destination that no alert has goes to one of its root cause's: the first, unless it lies in
@@ -337,15 +352,4 @@ impl Pages {
             }
         }
     }
-}
-
-/// Whether one of a root cause's destinations already had a finding of its kind at a position. It may
-/// have, if some aren't listed or that can't be read.
-fn may_have_been_broken(cause: &Sample, at: Position, ledger: &Ledger, network: &Network) -> bool {
-    let probe =
-        |it: Header| Probe { header: it.named(network), entry: None, ..cause.probe.clone() };
-    let probes = Vec::from_iter(listed_headers(&cause.fault.witness, network).map(probe));
-    let probes = Vec::from_iter(probes.iter().map(|it| (at, it)));
-    cause.fault.prefixes.is_some()
-        || !lives(ledger, &probes, at, &|| false).is_ok_and(|all| all.iter().all(Option::is_none))
 }

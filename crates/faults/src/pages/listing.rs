@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_ledger::Ledger;
 use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
 
 use super::following::Destination;
@@ -13,7 +12,7 @@ use crate::moments::before;
 use crate::probes::listed_headers;
 use crate::register::id_of;
 use crate::replay::Probe;
-use crate::sweep::{self, Found};
+use crate::sweep::{self, Found, Lookback};
 
 /// A root cause whose witness keeps moving has this many samples at a time.
 const SAMPLES_PER_CAUSE: usize = 8;
@@ -157,12 +156,12 @@ impl Pages {
         &mut self,
         answer: (Vec<Found>, Vec<Vec<Fault>>),
         asked: &Asked,
-        (ledger, earlier): (&Ledger, Position),
+        (broken, earlier): (&[Lookback], Position),
         network: &Network,
     ) {
         let at = self.debts.swept();
         let mut listing = Listing::new(answer, asked, (earlier, at), network);
-        let ended = self.follow_outages(&listing, (ledger, earlier), network);
+        let ended = self.follow_outages(&listing, (broken, earlier), network);
         let mut gone = Vec::from_iter(ended.into_iter().map(Outage::into_sample));
         gone.extend(self.samples.extract_if(.., |it| {
             it.is_listed

@@ -29,7 +29,7 @@ pub use self::paging::Paging;
 use self::sample::Sample;
 use self::verdicts::Reading;
 use crate::register::{abridge, id_of};
-use crate::sweep::{Debts, Sweep, Swept};
+use crate::sweep::{Debts, Lookback, Sweep, Swept};
 use crate::{network_of, stored};
 
 /// Of samples, and of outages.
@@ -73,7 +73,7 @@ pub struct Pages {
     /// The witnesses that it gave for those, which are newer than the samples'.
     #[serde(skip)]
     found: BTreeMap<Name, Fault>,
-    /// A sample has fired or been dropped since the last sweep began.
+    /// A sample has fired or been dropped since the last sweep began, or an alert waits for the next.
     #[serde(skip)]
     is_stale: bool,
 }
@@ -108,6 +108,7 @@ pub struct Errand {
     asked: Asked,
     debts: Debts,
     retiring: Vec<Waiver>,
+    lookbacks: Vec<Lookback>,
 }
 
 impl Errand {
@@ -115,6 +116,7 @@ impl Errand {
         let mut sweep = Sweep::new(ledger, self.debts, self.asked.now_ms)?;
         sweep.waivers = self.asked.in_force.into_iter().map(|it| it.expect).collect();
         (sweep.retiring, sweep.watches) = (self.retiring, self.asked.watches);
+        sweep.lookbacks = self.lookbacks;
         Ok(sweep)
     }
 }
@@ -157,7 +159,9 @@ impl Pages {
         if std::mem::replace(&mut self.base, head.base) != head.base {
             // The first sweep of the new base says whether the outages go on.
             (self.reading, self.samples) = (Reading::at(Position(0), head), Vec::new());
-            self.outages.iter_mut().for_each(|it| it.sample.seen = Position(0));
+            for outage in &mut self.outages {
+                (outage.sample.seen, outage.lookbacks) = Default::default();
+            }
         }
         // A later time is by a clock that was ahead of this one.
         let outages = self.outages.iter_mut().map(|it| &mut it.sample);
@@ -260,7 +264,8 @@ impl Pages {
             is_resynced,
         };
         (self.is_stale, self.asked) = (false, Some(asked.clone()));
-        Errand { asked, debts, retiring }
+        let lookbacks = self.outages.iter().flat_map(|it| &it.lookbacks).cloned().collect();
+        Errand { asked, debts, retiring, lookbacks }
     }
 
     /// Takes in the answer to the sweep that is under way. [Look](Self::look) before telling anyone,
@@ -270,7 +275,7 @@ impl Pages {
         let Some(asked) = self.asked.take().filter(|it| it.base == self.base) else {
             return Ok(());
         };
-        let Swept { debts, found, standing, watched, too_complex, has_gap } = swept;
+        let Swept { debts, found, standing, watched, broken, too_complex, has_gap } = swept;
         let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
         (self.too_complex, self.weighed) = (too_complex, asked.weighed.clone());
         self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
@@ -282,7 +287,8 @@ impl Pages {
         }
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
-        self.take_listing((found, watched), &asked, (ledger, earlier), &network);
+        self.take_listing((found, watched), &asked, (&broken, earlier), &network);
+        self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();
         self.answered = Some(asked);
         Ok(())

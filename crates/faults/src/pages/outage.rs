@@ -11,7 +11,7 @@ use super::{MOST_KEPT, Pages};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
 use crate::replay::Probe;
-use crate::sweep::union;
+use crate::sweep::{Lookback, union};
 
 /// A root cause has this many alerts beside its first. Further outages share the last.
 const MOST_APART: usize = 16;
@@ -35,12 +35,16 @@ pub(super) struct Outage {
     /// The last sweep had room to name all its destinations.
     #[serde(default)]
     pub names_all: bool,
+    /// All that it named is mended. It ends with the next sweep, unless one of these finds a fault.
+    #[serde(skip)]
+    pub lookbacks: Vec<Lookback>,
 }
 
 impl Outage {
     pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
         let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
-        Self { sample, id, apart, causes, fired, finding, joined: Vec::new(), names_all: false }
+        let (joined, names_all, lookbacks) = Default::default();
+        Self { sample, id, apart, causes, fired, finding, joined, names_all, lookbacks }
     }
 
     pub fn tracked(&self) -> TrackedFault {

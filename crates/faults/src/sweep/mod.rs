@@ -17,6 +17,7 @@
 //! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
+//! | `lookback` | which destinations were broken before |
 //! | `supply`, `ranges` | reading the log; sets of destinations |
 
 mod acceptance;
@@ -24,6 +25,7 @@ mod audits;
 mod claims;
 mod debts;
 mod denials;
+mod lookback;
 mod moves;
 mod older;
 mod owing;
@@ -42,12 +44,13 @@ use hopcheck_cluster::{ShardId, load_of, waivers_in};
 use hopcheck_ledger::{Error, Head, Ledger};
 use hopcheck_model::{
     Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
-    Reason, Row, Scope, Step, Target, Waiver,
+    Reason, Row, Scope, Step, Target, Targets, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::debts::Debts;
-pub(crate) use self::ranges::union;
+pub use self::lookback::Lookback;
+pub(crate) use self::ranges::{intersection, union};
 pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Supplier, Unsupplied};
@@ -78,6 +81,7 @@ pub struct Sweep {
     pub retiring: Vec<Waiver>,
     /// The caller wants to know what stands in each of these.
     pub watches: Vec<Scope>,
+    pub lookbacks: Vec<Lookback>,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
@@ -119,6 +123,8 @@ pub struct Swept {
     pub standing: Vec<Fault>,
     /// Those in each of the watches.
     pub watched: Vec<Vec<Fault>>,
+    /// Those of the lookbacks that found a fault.
+    pub broken: Vec<Lookback>,
     /// The destinations that may have faults which aren't listed.
     pub too_complex: Vec<String>,
     /// Retention has dropped steps that no sweep had read. What they lost everywhere is unknown.
@@ -191,6 +197,7 @@ impl Sweep {
             waivers,
             retiring,
             watches,
+            lookbacks: Vec::new(),
             targets,
             granted,
             verdicts,
@@ -214,7 +221,8 @@ impl Sweep {
         if let Some(earlier) = sweep.earlier.take() {
             sweep.debts.accepted.extend(shard::sweep(&earlier, source).await?.debts.accepted);
         }
-        let swept = shard::sweep(&sweep, source).await?;
+        let mut swept = shard::sweep(&sweep, source).await?;
+        swept.broken = lookback::broken(&sweep, source).await;
         Ok(Response::Swept(stored::encode(&swept).into()))
     }
 
@@ -229,6 +237,12 @@ impl Sweep {
         };
         let ranges = KeyRange::cut_at(cuts.iter().copied());
         Swept::merge(ranges.into_iter().map(respond).collect::<Result<_, _>>()?)
+    }
+
+    fn targets(&self) -> Targets {
+        let mut targets = Targets::default();
+        targets.extend(self.targets.iter().copied());
+        targets
     }
 
     /// What a step expects by itself. Waivers only silence.
@@ -298,11 +312,12 @@ impl Swept {
         });
         let mut whole: Swept = parts.next().ok_or("no shard has answered")??;
         for part in parts {
-            let Swept { debts, found, standing, watched, too_complex, .. } = part?;
+            let Swept { debts, found, standing, watched, broken, too_complex, .. } = part?;
             whole.debts.merge(debts);
             whole.found.extend(found);
             whole.standing.extend(standing);
             whole.watched.iter_mut().zip(watched).for_each(|(all, own)| all.extend(own));
+            whole.broken.extend(broken);
             whole.too_complex.extend(too_complex);
         }
         whole.found = Found::merge(whole.found);

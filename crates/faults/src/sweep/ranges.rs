@@ -19,7 +19,7 @@ pub(crate) fn union<'a>(scopes: impl IntoIterator<Item = &'a Scope>) -> Scope {
     scopes.into_iter().flat_map(Scope::ranges).copied().collect()
 }
 
-pub(super) fn intersection(a: &Scope, b: &Scope) -> Scope {
+pub(crate) fn intersection(a: &Scope, b: &Scope) -> Scope {
     let (few, many) = if a.ranges().len() < b.ranges().len() { (a, b) } else { (b, a) };
     few.ranges().iter().flat_map(|&range| many.within(range)).collect()
 }

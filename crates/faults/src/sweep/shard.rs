@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, Targets, VrfId,
+    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
 };
 
 use super::acceptance::{Acceptances, Expectation};
@@ -45,9 +45,7 @@ pub(super) async fn sweep(
     source: &mut Source<'_, impl Supplier>,
 ) -> Result<Swept, Unsupplied> {
     let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
-    let mut targets = Targets::default();
-    targets.extend(sweep.targets.iter().copied());
-    let window = source.window(from, sweep.at, targets).await?;
+    let window = source.window(from, sweep.at, sweep.targets()).await?;
     let mut past = Past::read(sweep, source, &window).await?;
 
     let setup = source.open(own.clone(), sweep.at).await?;
@@ -143,6 +141,7 @@ pub(super) async fn sweep(
         found: findings.found,
         standing: findings.standing,
         watched: findings.watched,
+        broken: Vec::new(),
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
     })

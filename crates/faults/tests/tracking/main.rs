@@ -49,7 +49,7 @@ fn store(entries: Vec<Entry>) -> (TempDir, LedgerMachine) {
 
 fn store_with(entries: Vec<Entry>, settings: Settings) -> (TempDir, LedgerMachine) {
     let dir = tempfile::tempdir().unwrap();
-    let mut machine = LedgerMachine::open(dir.path(), settings).unwrap();
+    let mut machine = LedgerMachine::open_inline(dir.path(), settings).unwrap();
     machine.restore(None).unwrap();
     (1..).zip(entries).for_each(|(index, entry)| machine.apply(index, entry.encode()).unwrap());
     (dir, machine)

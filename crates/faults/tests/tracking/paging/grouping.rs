@@ -73,6 +73,9 @@ fn but_not_for_one_that_it_never_had() {
     scene.world.submit("tor1", out_of(&["up1"], &all[..39]));
     scene.lead("spine2", &all[39], &[]);
     scene.round();
+    // The sweep that looks back comes at once.
+    scene.leader.follow(&scene.world.ledger(), &[], scene.now_ms);
+    scene.leader.send(&scene.world.ledger(), &[], scene.now_ms);
     assert_eq!(scene.leader.paged.len(), 0);
     assert_eq!(scene.settle(), 1);
 }

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::cases::Scene;
 use super::overlaps::{filter, unfilter};
-use super::world::{route, unroute};
+use super::world::{null_filter, port, route, unroute};
 
 pub const ALL: &str = "10.64.0.0/10";
 
@@ -24,9 +24,10 @@ pub fn with_subnets(subnets: &[String]) -> Scene {
     scene
 }
 
-/// No time passes, so no new outage can page.
+/// And after the one that looks back. No time passes, so no new outage can page.
 fn pages_after_a_sweep(scene: &mut Scene) -> bool {
-    scene.leader.follow(&scene.world.ledger(), &[], scene.now_ms);
+    let ledger = scene.world.ledger();
+    (0..2).for_each(|_| scene.leader.follow(&ledger, &[], scene.now_ms));
     scene.leader.pages.is_paging()
 }
 
@@ -57,6 +58,42 @@ fn an_alert_lasts_while_a_destination_that_it_never_named_falls_under_a_new_outa
             .submit("spine2", mended.iter().chain([unnamed]).map(|it| unroute(it)).collect());
         assert_eq!(pages_after_a_sweep(&mut scene), is_shared, "{width}, {is_swept_between}");
     }
+}
+
+#[test]
+fn so_it_does_if_the_two_outages_share_only_some_ports_or_hosts_of_that_destination() {
+    let all = subnets(100);
+    let (unnamed, named) = all.split_last().unwrap();
+    let host = unnamed.replace("0/24", "77");
+    let (by_port, by_host) =
+        (json!({"dst": unnamed, "proto": 6, "dport": 443}), json!({"dst": host}));
+    for (shared, fails_over) in [(&by_port, false), (&by_host, false), (&by_port, true)] {
+        let mut scene = with_subnets(&all);
+        let dead = |id: &str, matching| filter(id, matching, json!({"ports": []}));
+        let old = named.iter().map(|it| dead(it, json!({"dst": it})));
+        scene.world.submit("spine2", old.chain([dead(unnamed, shared.clone())]).collect());
+        assert_eq!(scene.settle(), 1);
+        scene.lead("tor1", unnamed, &[]);
+        scene.world.submit("spine2", all.iter().map(|it| unfilter(it)).collect());
+        if fails_over {
+            scene.leader.follow(&scene.world.ledger(), &[], scene.now_ms);
+            scene.leader.fail_over();
+        }
+        assert!(pages_after_a_sweep(&mut scene), "{shared}");
+        scene.world.submit("tor1", vec![unroute(unnamed)]);
+        assert!(!pages_after_a_sweep(&mut scene), "{shared}");
+    }
+}
+
+/// Only the verdict showed that the addresses had ever worked, so without it the first alert is a warning.
+#[test]
+fn an_alert_whose_change_retention_has_dropped_lasts_into_a_graver_outage() {
+    let mut scene = Scene::forgetful();
+    scene.world.submit("tor2", vec![null_filter("10.0.0.4/31")]);
+    scene.age();
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", port("h", false));
+    assert!(pages_after_a_sweep(&mut scene));
 }
 
 #[test]
