@@ -12,7 +12,6 @@ use hopcheck_oracle::Oracle;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::losses::add_witnessed;
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample};
 use super::verdicts::Reading;
@@ -192,4 +191,21 @@ fn delivered_after(
         [dst.bits(), dst.last()].into_iter().flat_map(ends).any(|(_, end)| end == End::Delivered)
     });
     Ok(delivered.map(|(_, route)| route).collect())
+}
+
+/// Adds the destinations that a witness with this header and these `addresses` is sure to stand for.
+fn add_witnessed(
+    all: &mut BTreeSet<(VrfId, Prefix)>,
+    header: &NamedHeader,
+    addresses: &[String],
+    network: &Network,
+) {
+    let Some(header) = header.resolve(network) else { return };
+    // One that is listed less its longer routes may lack any address but the witness's.
+    let whole = addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+    all.extend(whole.map(|dst| (header.vrf, dst)));
+    let host = Prefix::host(header.family, header.dst);
+    if !all.iter().any(|&(vrf, dst)| vrf == header.vrf && dst.covers(host)) {
+        all.insert((header.vrf, host));
+    }
 }

@@ -18,6 +18,7 @@ mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hopcheck_cluster::message::Restore;
 use hopcheck_ledger::{Base, Error, Head, Ledger};
 use hopcheck_model::{Fault, Name, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ const MOST_WAIVED: usize = 1000;
 const ROUND_SAMPLES: usize = 250;
 /// A sweep audits this many outages' parts and destinations apart.
 const MOST_WATCHES: usize = 1024;
+/// For this long after a restore, and until the resyncs, sweeps allow for a copy of the lost log's debts.
+const INHERITING_S: u64 = 86_400;
 
 /// Store it before anyone hears of what it says.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -47,6 +50,8 @@ const MOST_WATCHES: usize = 1024;
 pub struct Pages {
     base: Base,
     debts: Debts,
+    /// What the switches behind the alerts have come to owe since.
+    ahead: Debts,
     reading: Reading,
     /// Oldest first.
     samples: Vec<Sample>,
@@ -85,6 +90,8 @@ pub struct Conditions {
     pub waivers: Vec<Waiver>,
     /// How long a finding must have stood. `None` while alerts are off.
     pub after_ms: Option<u64>,
+    /// The log's last.
+    pub restore: Option<Restore>,
     /// Some switch has yet to send its tables again after a restore.
     pub awaits_a_resync: bool,
     pub now_ms: u64,
@@ -151,7 +158,9 @@ impl Pages {
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
             (own.base, firing, &own.weighed, inherited, doubts)
         }
-        brief(self) != brief(older) || self.debts.has_news_for(&older.debts)
+        brief(self) != brief(older)
+            || self.debts.has_news_for(&older.debts)
+            || self.ahead.has_news_for(&older.ahead)
     }
 
     /// Notes the time of the verdicts so far. Call it often, and before anything else in a round.
@@ -162,6 +171,7 @@ impl Pages {
             for outage in &mut self.outages {
                 (outage.sample.seen, outage.lookbacks) = Default::default();
             }
+            self.ahead = Debts::default();
         }
         // A later time is by a clock that was ahead of this one.
         let outages = self.outages.iter_mut().map(|it| &mut it.sample);
@@ -247,10 +257,13 @@ impl Pages {
     pub fn begin_sweep(&mut self, head: &Head, conditions: &Conditions) -> Errand {
         self.handle_progress(head, conditions);
         let (mut debts, is_resynced) = (self.debts.clone(), !conditions.awaits_a_resync);
+        let is_recent = |it: &Restore| conditions.now_ms / 1000 < it.unix_s + INHERITING_S;
+        let restore = conditions.restore.filter(|it| is_recent(it) || !self.inherited.is_empty());
+        debts.follow_restore(restore);
         if let Some(setup) = &head.setup {
-            let due = self.inherited.iter().filter(|it| is_resynced || !it.is_adopted);
-            Inherited::add_all(due, &mut debts, &setup.network, is_resynced);
+            Inherited::add_all(self.inherited.iter(), &mut debts, &setup.network, is_resynced);
         }
+        debts.trim();
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
         let fresh = granted.clone().filter(|it| !self.weighed.contains(&it.id));
         let retiring = fresh.filter(|it| self.follows_a_page(it)).cloned().collect();
@@ -277,6 +290,7 @@ impl Pages {
         };
         let Swept { debts, found, standing, watched, broken, too_complex, has_gap } = swept;
         let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
+        self.ahead.keep_after(self.debts.swept());
         (self.too_complex, self.weighed) = (too_complex, asked.weighed.clone());
         self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
         match asked.is_resynced {

@@ -31,7 +31,7 @@ impl Pages {
     pub fn paging(&self, head: &Head) -> Paging {
         let network = head.setup.as_ref().map(|it| &it.network);
         let alerts = self.outages.iter().map(|it| Alert {
-            loss: network.and_then(|network| Loss::of(&it.sample, &self.debts, network)),
+            loss: network.and_then(|network| Loss::of(&it.sample, self, network)),
             ..it.alert()
         });
         let firing = self.outages.iter().map(|it| TrackedFault { pages: true, ..it.tracked() });

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hopcheck_cluster::message::Restore;
 use hopcheck_ledger::{Entry, Ledger};
 use hopcheck_model::{
     Fault, Header, Interval, Key, KeyRange, Kind, Masked, Match, Moment, Name, Network, Position,
@@ -11,6 +12,7 @@ use hopcheck_model::{
 use serde::{Deserialize, Serialize};
 
 use super::ranges::{as_prefixes, destinations, difference, intersection, prefixes, union};
+use super::restored::SinceRestore;
 
 /// All that a sweep needs to know of the steps before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,8 @@ pub struct Debts {
     pub(super) adopted_ms: u64,
     /// What it had accepted before that. This holds for the restored tables, until the resyncs.
     pub(super) outdated: Vec<Accepted>,
+    /// For as long as debts of a lost log may be taken over.
+    pub(super) since_restore: Option<SinceRestore>,
     /// After an upgrade: the steps from here through `swept` have yet to be read for what they expected.
     pub(super) unread: Option<Position>,
 }
@@ -136,6 +140,19 @@ impl Owed {
     pub fn scope(&self) -> Scope {
         self.parts.iter().map(Part::range).collect()
     }
+
+    pub fn is_inherited(&self) -> bool {
+        is_inherited(self.is_adopted, &self.since)
+    }
+
+    /// Whether nothing from before the last restore has retired it.
+    pub fn was_due(&self, since_restore: Option<&SinceRestore>) -> bool {
+        self.retired_by.iter().all(|it| since_restore.is_some_and(|own| own.has(it, self)))
+    }
+
+    fn holds(&self, header: &Header) -> bool {
+        self.parts.iter().any(|part| part.range().holds(Key::of(header)))
+    }
 }
 
 impl Overlap {
@@ -192,6 +209,41 @@ impl Debts {
         Self { unread: (oldest < swept).then_some(oldest), ..Self::starting_at(swept) }
     }
 
+    pub(super) fn only(owed: Vec<Owed>, swept: Position, network: &Network) -> Self {
+        let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
+        Self { owed, vrfs: vrfs.collect(), ..Self::starting_at(swept) }
+    }
+
+    /// Forgets what the steps through `swept` lost.
+    pub(crate) fn keep_after(&mut self, swept: Position) {
+        self.owed.retain(|it| it.since.position > swept);
+    }
+
+    /// Adds what later steps of the same log lost.
+    pub(crate) fn append(&mut self, later: Debts) {
+        self.owed.extend(later.owed);
+        self.vrfs.extend(later.vrfs.into_iter().skip(self.vrfs.len()));
+    }
+
+    /// Has sweeps note what is retired after this restore, or stop that.
+    pub(crate) fn follow_restore(&mut self, restore: Option<Restore>) {
+        let known = self.since_restore.take();
+        self.since_restore = restore.map(|restore| {
+            let known = known.filter(|it| it.unix_s == restore.unix_s);
+            known.unwrap_or_else(|| SinceRestore::new(restore))
+        });
+    }
+
+    /// Bounds those notes. It must have all that it inherits.
+    pub(crate) fn trim(&mut self) {
+        self.since_restore.iter_mut().for_each(SinceRestore::trim);
+    }
+
+    /// A lost log owed these.
+    pub(crate) fn note_inherited(&mut self, scope: &Scope) {
+        self.since_restore.iter_mut().for_each(|it| it.inherited = union([&it.inherited, scope]));
+    }
+
     pub fn swept(&self) -> Position {
         self.swept
     }
@@ -229,22 +281,37 @@ impl Debts {
         self.accepted.push(Accepted { cause, headers });
     }
 
-    /// Takes over the debts of a log that was given up. It knew what became of the backup's, so
-    /// those go. If the switches have yet to send their tables again, call it once more after that.
-    pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
+    /// Takes over what a log owed that was given up. It knew what became of the backup's debts, so
+    /// those go. Restored tables may still claim what it lost, so each sweep until the resyncs needs this.
+    pub(crate) fn adopt_owed(&mut self, lost: &Debts, network: &Network) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         self.owed.retain(|it| it.is_adopted || it.since.unix_ms > lost.swept_ms);
         // The backup's last steps may have been dated only now, so what they retired gives way.
-        let newer = Vec::from_iter(
-            self.owed.extract_if(.., |it| it.is_adopted || it.retired_by.is_empty()),
-        );
-        for mut owed in lost.owed {
+        let is_newer = |it: &mut Owed| it.is_adopted || it.was_due(self.since_restore.as_ref());
+        let newer = Vec::from_iter(self.owed.extract_if(.., is_newer));
+        for mut owed in lost.owed.iter().cloned() {
             let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
             owed.parts = owed.parts.iter().filter_map(renumbered).collect();
             self.owed.push(Owed { is_adopted: true, ..owed });
         }
+        let due = self.owed.iter().filter(|it| it.is_adopted && it.retired_by.is_empty());
+        self.note_inherited(&due.flat_map(|it| &it.parts).map(Part::range).collect());
+        self.owed.extend(newer);
+    }
+
+    /// The same, with what it had accepted. If the switches have yet to send their tables again, call
+    /// it once more after that.
+    pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
+        self.adopt_owed(&lost, network);
+        let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         if lost.swept_ms > self.adopted_ms {
             (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
+            // What was expected after the restore is newer still.
+            let newer =
+                self.since_restore.as_ref().map(SinceRestore::withdrawn).unwrap_or_default();
+            for Accepted { headers, .. } in &mut self.outdated {
+                headers.within = difference(&headers.within, &newer);
+            }
         }
         for Accepted { cause, headers } in self.outdated.extract_if(.., |_| is_resynced) {
             let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
@@ -274,7 +341,6 @@ impl Debts {
             self.losing = union([&self.losing, &own_scope(lost.losing)]);
             self.denied.extend(lost.denied.into_iter().map(own_headers));
         }
-        self.owed.extend(newer);
         self.accepted = tidy(self.accepted.drain(..));
     }
 
@@ -285,8 +351,12 @@ impl Debts {
 
     /// The step that lost the header's destination, if that is owed.
     pub fn owed_since(&self, header: &Header) -> Option<&Moment> {
-        let holds = |it: &&Owed| it.parts.iter().any(|part| part.range().holds(Key::of(header)));
-        self.owed.iter().filter(|it| it.retired_by.is_empty()).find(holds).map(|it| &it.since)
+        self.owed.iter().find(|it| it.retired_by.is_empty() && it.holds(header)).map(|it| &it.since)
+    }
+
+    /// Whether it is owed, or has been retired only since the last restore.
+    pub(crate) fn accounts_for(&self, header: &Header) -> bool {
+        self.owed.iter().any(|it| it.holds(header) && it.was_due(self.since_restore.as_ref()))
     }
 
     /// What is still owed of the destinations that a step lost.
@@ -309,9 +379,15 @@ impl Debts {
         self.owed = owed.into_values().collect();
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
         self.suspended.extend(other.suspended);
+        self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));
         self.losing = union([&self.losing, &other.losing]);
         self.denied.extend(other.denied);
     }
+}
+
+/// Whether a debt comes from a lost log: from its record, or from an alert, which names no step.
+pub(super) fn is_inherited(is_adopted: bool, since: &Moment) -> bool {
+    is_adopted || since.position == Position(0)
 }
 
 /// The same for any destination.

@@ -14,6 +14,7 @@
 //! | `claims` | which destinations a switch has as its own |
 //! | `moves` | what each step did on its own switches |
 //! | `owing`, `payment` | what that leaves owed, and what retires or pays it |
+//! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
@@ -21,6 +22,7 @@
 //! | `supply`, `ranges` | reading the log; sets of destinations |
 
 mod acceptance;
+mod ahead;
 mod audits;
 mod claims;
 mod debts;
@@ -31,6 +33,7 @@ mod older;
 mod owing;
 mod payment;
 mod ranges;
+mod restored;
 mod shard;
 mod stand_in;
 mod supply;
@@ -48,6 +51,7 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::ahead::debts_ahead;
 pub use self::debts::Debts;
 pub use self::lookback::Lookback;
 pub(crate) use self::ranges::{intersection, union};
@@ -275,6 +279,17 @@ impl Verdicts {
             }
         }
         Ok(verdicts)
+    }
+
+    fn may_have_lost(&self, position: Position) -> bool {
+        self.losing.binary_search(&position).is_ok()
+    }
+
+    /// A step's first witness for the loss of a header that was delivered.
+    fn loss_at(&self, position: Position) -> Option<&Witnessed> {
+        let own =
+            self.witnesses.range(self.witnesses.partition_point(|it| it.position < position)..);
+        own.take_while(|it| it.position == position).find(|it| it.lost.is_some())
     }
 
     fn note(&mut self, position: Position, judgement: &Judgement, network: &Network) {

@@ -187,6 +187,15 @@ impl Switches {
         }
     }
 
+    /// The destinations whose routes it needs, once it has all other rules.
+    pub fn wanted_routes(&mut self) -> Scope {
+        let all = Vec::from_iter(self.interests.keys().copied());
+        match all.into_iter().any(|it| self.interests[&it].0.is_whole || self.has_broad_steps(it)) {
+            true => Scope::everything(),
+            false => self.interests.values().flat_map(|it| it.1.ranges()).copied().collect(),
+        }
+    }
+
     /// Whether some step alters a port or a group that matters, and so any of its routes.
     fn has_broad_steps(&mut self, switch: SwitchId) -> bool {
         let (interest, _) = &self.interests[&switch];

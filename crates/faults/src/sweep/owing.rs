@@ -9,14 +9,19 @@ use std::sync::Arc;
 
 use hopcheck_model::{
     Expect, Filter, Header, Interval, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name,
-    Network, Prefix, Scope, SwitchId, VrfId,
+    Network, Prefix, Scope, Step, SwitchId, VrfId,
 };
 
 use super::Witnessed;
 use super::claims::{Handling, undeclared};
-use super::debts::{Demand, Names, Owed, Part, Retirement, fields_of, step_of};
+use super::debts::{
+    Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, step_of,
+};
 use super::moves::{FilterMove, Moves, Route, RouteMove};
-use super::ranges::{RangeMap, destinations, difference, host_of, intersection, outside, prefixes};
+use super::ranges::{
+    RangeMap, destinations, difference, host_of, intersection, outside, prefixes, union,
+};
+use super::restored::{SinceRestore, Withdrawal};
 
 const WHOLE: Demand = Demand::Delivery(Match::ANY);
 /// A debt remembers the first so many switches that withdrew it on purpose.
@@ -36,6 +41,7 @@ struct Debt {
 /// A step, as far as debts depend on it.
 pub(super) struct Occasion<'a> {
     pub moment: Arc<Moment>,
+    pub step: &'a Step,
     /// Its own, without the waivers.
     pub expects: &'a [Expect],
     /// What its verdict says of black holes.
@@ -48,13 +54,24 @@ pub(super) struct Occasion<'a> {
 }
 
 #[derive(Default)]
-pub(super) struct Account(BTreeMap<Demand, RangeMap<Debt>>);
+pub(super) struct Account {
+    debts: BTreeMap<Demand, RangeMap<Debt>>,
+    /// What a lost log owed. A resync that shows the same loss is no news.
+    inherited: BTreeMap<Demand, Scope>,
+    pub since_restore: Option<SinceRestore>,
+}
 
 impl Account {
     /// Of two debts for one destination, the later in the list counts.
-    pub fn open(owed: &[Owed], scope: &Scope) -> Self {
-        let mut account = Self::default();
-        for Owed { since, switch, demand, retired_by, is_adopted, parts } in owed {
+    pub fn open(debts: &Debts, scope: &Scope) -> Self {
+        let notes = debts.since_restore.as_ref();
+        let mut account =
+            Self { since_restore: notes.map(|it| it.within(scope)), ..Self::default() };
+        for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
+            if notes.is_some() && owed.is_inherited() && owed.was_due(notes) {
+                let known = account.inherited.entry(demand.clone()).or_default();
+                *known = union([&*known, &owed.scope()]);
+            }
             let since = Arc::new(since.clone());
             for part in parts {
                 let debt = Debt {
@@ -71,9 +88,45 @@ impl Account {
         account
     }
 
+    /// Applies what has been said since a restore to the debts that were inherited after that.
+    pub fn catch_up(&mut self, network: &Network) {
+        let Some(notes) = self.since_restore.take() else { return };
+        let is_older = |it: &Debt| {
+            is_inherited(it.is_adopted, &it.since)
+                || notes.losing_resyncs.contains(&it.since.position)
+        };
+        let inherited = |Headers { matching, within }: &Headers| Headers {
+            matching: *matching,
+            within: intersection(within, &notes.inherited),
+        };
+        for (switch, withdrawals) in &notes.withdrawals {
+            for Withdrawal { length, expected } in withdrawals {
+                let retirement = Retirement { switch: switch.clone(), length: *length };
+                self.retire(&inherited(expected), &retirement, is_older);
+            }
+        }
+        for Headers { matching, within } in notes.given_up.iter().map(inherited) {
+            for &range in within.ranges() {
+                self.alter(range, |demand, debt| {
+                    (is_older(debt) && is_within(demand, &matching)).then_some(None)
+                });
+            }
+        }
+        for &matching in &notes.waived {
+            let all = Headers { matching, within: destinations(&matching, network) };
+            self.waive(&inherited(&all), is_older);
+        }
+        self.since_restore = Some(notes);
+    }
+
+    /// Where to note a step, if it comes after a restore.
+    fn notes(&mut self, occasion: &Occasion) -> Option<&mut SinceRestore> {
+        self.since_restore.as_mut().filter(|it| it.kept_through < occasion.moment.position)
+    }
+
     pub fn close(self) -> Vec<Owed> {
         let mut all = BTreeMap::<_, Owed>::new();
-        for (demand, debts) in &self.0 {
+        for (demand, debts) in &self.debts {
             for (range, Debt { since, switch, names, retired_by, is_adopted, .. }) in debts.iter() {
                 let new = || Owed {
                     since: Moment::clone(since),
@@ -95,16 +148,19 @@ impl Account {
         if *demand == WHOLE {
             self.forget(range, |_| true);
         }
-        self.0.entry(demand.clone()).or_default().insert(range, debt.clone());
+        self.debts.entry(demand.clone()).or_default().insert(range, debt.clone());
     }
 
     fn forget(&mut self, range: KeyRange, is_meant: impl Fn(&Demand) -> bool) {
-        self.0.iter_mut().filter(|it| is_meant(it.0)).for_each(|(_, debts)| debts.remove(range));
+        self.debts
+            .iter_mut()
+            .filter(|it| is_meant(it.0))
+            .for_each(|(_, debts)| debts.remove(range));
     }
 
     /// Replaces each debt in a range for which `alter` has an outcome, by that if it is a debt.
     fn alter(&mut self, range: KeyRange, alter: impl Fn(&Demand, &Debt) -> Option<Option<Debt>>) {
-        for (demand, debts) in &mut self.0 {
+        for (demand, debts) in &mut self.debts {
             let altered = debts.within(range).filter_map(|(at, it)| Some((at, alter(demand, it)?)));
             for (part, debt) in Vec::from_iter(altered) {
                 match debt {
@@ -119,21 +175,38 @@ impl Account {
         let expected = Expected::of(occasion);
         for route in &moves.routes {
             self.end_retirements(occasion, route);
-            self.retire(occasion, &expected, route);
+            self.withdraw(occasion, &expected, route);
             self.follow_loopbacks(occasion, &expected.whole, route);
         }
+        let is_a_first_resync =
+            self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion.step));
+        if is_a_first_resync
+            && (occasion.may_have_lost || moves.routes.iter().any(|it| occasion.loses(it)))
+        {
+            let notes = self.notes(occasion).expect("it follows a restore");
+            notes.losing_resyncs.insert(occasion.moment.position);
+        }
+        let known = if is_a_first_resync { self.inherited.clone() } else { BTreeMap::new() };
+        let news = |demand: &Demand, range: KeyRange| {
+            let known = [&WHOLE, demand].into_iter().filter_map(|it| known.get(it));
+            outside(range, &known.flat_map(|it| it.within(range)).collect())
+        };
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
-        let given_up = Vec::from_iter(moves.routes.iter().filter(|it| occasion.loses(it)));
+        let given_up = moves.routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
+            news(&WHOLE, it.range).into_iter().map(|range| RouteMove { range, ..*it })
+        });
+        let given_up = Vec::from_iter(given_up);
         given_up.iter().for_each(|it| self.give_up(occasion, &expected.whole, it));
         given_up.iter().for_each(|it| self.lose_route(occasion, &expected.whole, it));
-        moves.filters.iter().for_each(|it| self.lose_filter(occasion, it));
+        moves.filters.iter().for_each(|it| self.lose_filter(occasion, it, news));
         if let Some(witness) = occasion.witness {
             let host = host_of(&witness.header);
             let was_unmodelled = |it: &RouteMove| {
                 it.range.covers(&host)
                     && it.before.is_some_and(|it| it.handling == Handling::Unmodelled)
             };
-            if !moves.routes.iter().any(was_unmodelled) {
+            let is_news = !news(&demand_of(&only(&witness.header)), host).is_empty();
+            if is_news && !moves.routes.iter().any(was_unmodelled) {
                 self.believe(occasion, witness);
             }
         }
@@ -148,6 +221,17 @@ impl Account {
         });
         for range in occasion.beyond_links(moved).into_iter().chain(expected.within(moved.range)) {
             self.forget(range, is_a_delivery);
+        }
+        match moved.after.is_some_and(|it| it.handling == Handling::Denies) {
+            true => self.note_given_up(occasion, Match::ANY, moved.range),
+            false => (expected.within(moved.range))
+                .for_each(|range| self.note_given_up(occasion, Match::ANY, range)),
+        }
+    }
+
+    fn note_given_up(&mut self, occasion: &Occasion, matching: Match, range: KeyRange) {
+        if let Some(notes) = self.notes(occasion) {
+            notes.given_up.push(Headers { matching, within: range.into() });
         }
     }
 
@@ -169,6 +253,7 @@ impl Account {
         &mut self,
         occasion: &Occasion,
         FilterMove { switch, before, after }: &FilterMove,
+        news: impl Fn(&Demand, KeyRange) -> Vec<KeyRange>,
     ) {
         let Some((filter, Some(handling))) = before else { return };
         let Filter { matching, .. } = **filter;
@@ -182,10 +267,13 @@ impl Account {
         let (demand, debt) =
             (demand_of(&matching), occasion.debt(Some(*switch), Names::only(dst.enclosing())));
         let is_expected = occasion.black_holes().any(|it| it.covers(&matching));
-        for &range in destinations(&matching, occasion.network).ranges() {
-            match is_expected {
-                true => self.forget(range, |it| is_within(it, &matching)),
-                false => self.owe(&demand, range, &debt),
+        let all = destinations(&matching, occasion.network);
+        for range in all.ranges().iter().flat_map(|&it| news(&demand, it)) {
+            if is_expected {
+                self.forget(range, |it| is_within(it, &matching));
+                self.note_given_up(occasion, matching, range);
+            } else {
+                self.owe(&demand, range, &debt);
             }
         }
     }
@@ -200,38 +288,60 @@ impl Account {
         };
         let is_known = occasion.black_holes().any(|it| it.holds(&header))
             || occasion.local.holding(&header).any(|it| it.is_link)
-            || self.0.iter().any(has_it);
+            || self.debts.iter().any(has_it);
         if !is_known {
             self.owe(&demand_of(&exact), host, &occasion.debt(None, Names::only(dst)));
         }
     }
 
-    /// A later `expect` retires a debt if its change withdraws the destination: on the switch that
-    /// owes it, or anywhere if it names no more than the route that was lost.
-    fn retire(&mut self, occasion: &Occasion, expected: &Expected, moved: &RouteMove) {
+    fn withdraw(&mut self, occasion: &Occasion, expected: &Expected, moved: &RouteMove) {
         let length = moved.before.map_or(0, |it| it.prefix.length());
         if !moved.is_rerouted || leads_on(moved.after, length) {
             return;
         }
         let switch = occasion.network.switch_name(moved.switch);
         let retirement = Retirement { switch: switch.clone(), length };
-        for (range, matching) in expected.within(moved.range) {
+        for (range, &matching) in expected.within(moved.range) {
+            let expected = Headers { matching, within: range.into() };
+            self.retire(&expected, &retirement, |_| true);
+            if let Some(notes) = self.notes(occasion) {
+                let own = notes.withdrawals.entry(switch.clone()).or_default();
+                own.push(Withdrawal { length, expected });
+            }
+        }
+    }
+
+    /// A later `expect` retires a debt if its change withdraws the destination: on the switch that
+    /// owes it, or anywhere if it names no more than the route that was lost.
+    fn retire(
+        &mut self,
+        expected: &Headers,
+        retirement: &Retirement,
+        is_older: impl Fn(&Debt) -> bool,
+    ) {
+        let (Headers { matching, within }, switch) = (expected, &retirement.switch);
+        for &range in within.ranges() {
             self.alter(range, |demand, debt| {
                 let is_about_it = debt.switch.as_ref() == Some(switch)
                     || matching.dst.is_some_and(|it| debt.names.claimed.covers(it.enclosing()));
                 let has_room = debt.retired_by.len() < MOST_RETIREMENTS
                     && debt.retired_by.iter().all(|it| it.switch != *switch);
-                (is_about_it && has_room && is_within(demand, matching)).then(|| {
-                    let mut debt = debt.clone();
-                    debt.retired_by.push(retirement.clone());
-                    Some(debt)
-                })
+                (is_older(debt) && is_about_it && has_room && is_within(demand, matching)).then(
+                    || {
+                        let mut debt = debt.clone();
+                        debt.retired_by.push(retirement.clone());
+                        Some(debt)
+                    },
+                )
             });
         }
     }
 
     fn end_retirements(&mut self, occasion: &Occasion, moved: &RouteMove) {
         let switch = occasion.network.switch_name(moved.switch);
+        if let Some(notes) = &mut self.since_restore {
+            notes.put_back(switch, moved.range, |length| leads_on(moved.after, length));
+        }
         self.alter(moved.range, |_, debt| {
             let is_back =
                 |it: &Retirement| it.switch == *switch && leads_on(moved.after, it.length);
@@ -246,7 +356,7 @@ impl Account {
         let switch = occasion.network.switch(moved.switch);
         let demand = Demand::RouteOn(switch.name.clone());
         if moved.after.is_some() || !switch.present {
-            return self.0.get_mut(&demand).into_iter().for_each(|it| it.remove(moved.range));
+            return self.debts.get_mut(&demand).into_iter().for_each(|it| it.remove(moved.range));
         }
         let declared =
             prefixes(moved.range).flat_map(|(vrf, dst)| occasion.local.declarations(vrf, dst));
@@ -260,25 +370,32 @@ impl Account {
     }
 
     /// A waiver for just a lost prefix says that it is meant to be gone.
-    pub fn handle_waiver(&mut self, Expect { kind, matching, .. }: &Expect, network: &Network) {
+    pub fn handle_waiver(&mut self, &Expect { kind, matching, .. }: &Expect, network: &Network) {
+        if kind == Kind::BlackHole {
+            self.waive(&Headers { matching, within: destinations(&matching, network) }, |_| true);
+            self.since_restore.iter_mut().for_each(|it| it.waived.push(matching));
+        }
+    }
+
+    fn waive(&mut self, Headers { matching, within }: &Headers, is_older: impl Fn(&Debt) -> bool) {
         let Some(dst) = matching.dst.and_then(|it| it.as_prefix()) else { return };
-        for &range in destinations(matching, network).ranges() {
+        for &range in within.ranges() {
             self.alter(range, |demand, debt| {
                 let is_just_it = debt.names.lost.covers(dst) && is_within(demand, matching);
-                (*kind == Kind::BlackHole && is_just_it).then_some(None)
+                (is_just_it && is_older(debt)).then_some(None)
             });
         }
     }
 
     /// The destinations in other VRFs whose claims [`Self::settle`] has to know.
     pub fn leak_targets(&self) -> Scope {
-        let debts = self.0.values().flat_map(RangeMap::iter);
+        let debts = self.debts.values().flat_map(RangeMap::iter);
         debts.flat_map(|(range, it)| it.leaked_to.map(|vrf| in_vrf(*range, vrf))).collect()
     }
 
     /// Drops what is `claimed` now, and what is no longer a destination of the shard.
     pub fn settle(&mut self, claimed: &Scope, leak_claims: &Scope, scope: &Scope) {
-        for (demand, debts) in &mut self.0 {
+        for (demand, debts) in &mut self.debts {
             let mut unpaid = RangeMap::default();
             for (range, debt) in debts.iter() {
                 let mut left = Scope::from_iter(scope.within(*range));

@@ -67,7 +67,7 @@ pub(super) async fn sweep(
     let leak_claims = claimed_in(source, past.account.leak_targets(), sweep.at).await?;
     past.account.settle(&claimed, &leak_claims, &scope);
     let gains = past.gains(&claims, &claimed, network);
-    let owed = past.account.close();
+    let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
     let denied = past
         .denials
         .close(source, (&window, &sweep.debts), (&claims, &claimed), &past.gained)
@@ -136,6 +136,7 @@ pub(super) async fn sweep(
             losing,
             adopted_ms: sweep.debts.adopted_ms,
             outdated: sweep.debts.outdated.clone(),
+            since_restore,
             unread: None,
         },
         found: findings.found,
@@ -168,14 +169,13 @@ impl Past {
         window: &Window,
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
-        let mut past = Past { account: Account::open(&debts.owed, &scope), ..Past::default() };
+        let mut past = Past { account: Account::open(debts, &scope), ..Past::default() };
         past.denials = Denials::after(debts);
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
         let mut switches = switches(sweep, source, window).await?;
         let mut retiring = Vec::from_iter(&sweep.retiring);
-        let mut witnesses =
-            sweep.verdicts.witnesses.iter().filter(|it| it.lost.is_some()).peekable();
+        past.account.catch_up(&switches.network);
         for placed in window.steps() {
             let (position, step) = (placed.position, &*placed.step);
             for waiver in retiring.extract_if(.., |it| it.after < position) {
@@ -183,12 +183,12 @@ impl Past {
             }
             let expects = sweep.own_expects(position, step);
             let moves = switches.apply(step, !expects.is_empty());
-            while witnesses.next_if(|it| it.position < position).is_some() {}
             let occasion = Occasion {
                 moment: moment_of(&placed, &switches.network, sweep.now_ms).into(),
+                step,
                 expects: &expects,
-                may_have_lost: sweep.verdicts.losing.binary_search(&position).is_ok(),
-                witness: witnesses.next_if(|it| it.position == position),
+                may_have_lost: sweep.verdicts.may_have_lost(position),
+                witness: sweep.verdicts.loss_at(position),
                 network: &switches.network,
                 local: &switches.local,
             };

@@ -23,6 +23,7 @@ use super::alerts::lost::Handover;
 use super::alerts::{settings, stored_outbox};
 use super::faults::{self, AUDIT_EVERY, AUDIT_PAUSE_FACTOR, Background, load};
 use super::requests::Stop;
+use super::restores::ancestry;
 use crate::process::{on_own_thread, thread_time};
 
 pub const BLOB: &str = "pages";
@@ -266,9 +267,10 @@ impl<'a> Driver<'a> {
             let mut pages = pages.lock();
             swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it))?;
             let start = thread_time();
-            pages
-                .look(&ledger, &conditions, &|| thread_time() > start + LOOK)
-                .map(|()| thread_time())
+            pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK)?;
+            // This is done once for each page, and mustn't put off the next.
+            let spent = thread_time();
+            pages.account_ahead(&ledger, conditions.now_ms).map(|()| spent)
         });
         let spent = looked.await.ok_or(Stop::Retry)??;
         self.look_at = Instant::now() + spent * LOOK_PAUSE_FACTOR;
@@ -345,9 +347,11 @@ async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
     let after_ms = (!settings.urls().is_empty()).then_some(settings.after_ms);
     // Listing the blind switches takes the leader's time, and matters only after a restore.
     let is_restored = serving.office.desk.pager.latest().is_some_and(|it| !it.has_inherited);
+    let restore = ancestry(serving.node).restores.pop();
     let conditions = serving.office.call(move |leader| Conditions {
         waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
         after_ms,
+        restore,
         awaits_a_resync: is_restored && awaits_a_resync(&leader.blind_statuses()),
         now_ms: leader.now_us() / 1000,
     });

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hopcheck_cluster::message::Restore;
 use hopcheck_cluster::reads;
 use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
@@ -32,6 +33,9 @@ pub struct Leader {
     /// Whether alerts are off.
     pub is_off: bool,
     pub after_ms: u64,
+    /// The last restore, and whether some switch has yet to resync after it.
+    pub restore: Option<Restore>,
+    pub awaits_a_resync: bool,
 }
 
 impl Leader {
@@ -50,6 +54,8 @@ impl Leader {
             is_overtaxed: false,
             is_off: false,
             after_ms: AFTER_MS,
+            restore: None,
+            awaits_a_resync: false,
         }
     }
 
@@ -159,6 +165,7 @@ impl Leader {
         self.pages.handle_progress(&ledger.head(), &conditions);
         self.swept.take().into_iter().for_each(|it| self.pages.handle_swept(ledger, it).unwrap());
         self.pages.look(ledger, &conditions, &|| false).unwrap();
+        self.pages.account_ahead(ledger, now_ms).unwrap();
         // The node stores it a few seconds after a sweep, even with no news.
         let has_moved = self.pages.debts().swept() != self.stored_pages.debts().swept();
         if has_moved || self.pages.has_news_for(&self.stored_pages) {
@@ -240,6 +247,12 @@ impl Leader {
 
     fn conditions(&self, waivers: &[Waiver], now_ms: u64) -> Conditions {
         let after_ms = (!self.is_off).then_some(self.after_ms);
-        Conditions { waivers: waivers.to_vec(), after_ms, awaits_a_resync: false, now_ms }
+        Conditions {
+            waivers: waivers.to_vec(),
+            after_ms,
+            restore: self.restore,
+            awaits_a_resync: self.awaits_a_resync,
+            now_ms,
+        }
     }
 }

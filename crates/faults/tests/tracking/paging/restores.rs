@@ -7,7 +7,7 @@ use super::cases::{HOSTS, Scene};
 use super::leader::Leader;
 use super::world::route;
 
-const NEW: &str = "10.9.0.0/24";
+pub const NEW: &str = "10.9.0.0/24";
 
 #[test]
 fn an_older_prefix_of_its_switch_does_not_take_its_alert() {
@@ -90,7 +90,7 @@ fn every_prefix_of_a_lost_alert_is_followed() {
     }
 }
 
-fn deliver(scene: &mut Scene, dst: &str) {
+pub fn deliver(scene: &mut Scene, dst: &str) {
     for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
         scene.lead(switch, dst, &[port]);
     }
