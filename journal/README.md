@@ -28,7 +28,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [history-search](history-search.md): an index in each segment.
 - [election-timers](election-timers.md), [log-outages](log-outages.md): quick failovers, and five log nodes.
 - [old-disk](old-disk.md): a node asks its peers before it trusts its disk.
-- [the-file-names-the-log](the-file-names-the-log.md), [restores](restores.md): which log wins after a restore, and what clients are told.
+- [the-file-names-the-log](the-file-names-the-log.md), [restores](restores.md), [debts-through-a-restore](debts-through-a-restore.md): which log wins after a restore, what clients are told, and what goes on paging.
 
 ## The cluster and its speed
 
