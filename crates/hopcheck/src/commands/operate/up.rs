@@ -28,6 +28,9 @@ pub struct Args {
     #[command(flatten)]
     layout: Layout,
     /// Start a node again when it dies
+    // It keeps an unattended cluster whole. It is off because `up` is where failures are tried: a
+    // node that was killed must stay down, and a crash should be seen. Turn it on for a cluster
+    // that others rely on. See journal/restarts-under-up.md.
     #[arg(long)]
     restart: bool,
     /// Run each node under a group id of its own, from this one up, so that a firewall can tell
