@@ -14,6 +14,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 
+use crate::retry::thrice;
 use crate::{bpf, netlink};
 
 const REQUIRED: [(&str, &str); 6] = [
@@ -34,8 +35,6 @@ const LEGACY_BRIDGE_TABLES: (&str, &str) = ("ebtables-legacy.txt", "ebtables-leg
 /// These can have no filters.
 const CLASSLESS: [&str; 8] = ["noqueue", "noop", "pfifo_fast", "pfifo", "bfifo", "mq", "fq", "tbf"];
 
-/// Before the second try of a dump, and before the third.
-const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
 /// A command that takes longer has failed.
 const LONGEST: Duration = Duration::from_secs(120);
 
@@ -240,18 +239,6 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
         Ok(text.map(|text| format!("{place}\n{text}")).unwrap_or_default())
     };
     places.iter().map(listing).collect()
-}
-
-/// Gives a dump three tries.
-pub fn thrice<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    for pause in PAUSES {
-        match attempt() {
-            Ok(done) => return Ok(done),
-            Err(error) => tracing::debug!("{error:#}; trying again"),
-        }
-        std::thread::sleep(pause);
-    }
-    attempt()
 }
 
 fn output(command: &str) -> anyhow::Result<String> {

@@ -7,8 +7,7 @@ use netlink_packet_core::{
 
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
 use crate::next_hops::NextHop;
-use crate::route::Route;
-use crate::routes::NextHopUse;
+use crate::route::{NextHopUse, Route};
 
 const NEW_LINK: u16 = 16;
 const DELETE_LINK: u16 = 17;

@@ -23,6 +23,7 @@ mod process;
 mod propose;
 mod record;
 mod reporter;
+mod retry;
 mod route;
 mod router;
 mod routes;

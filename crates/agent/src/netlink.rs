@@ -119,7 +119,7 @@ impl Dump {
     }
 
     fn ask(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
-        crate::dumps::thrice(|| Self::ask_once(protocol, kind, payload))
+        crate::retry::thrice(|| Self::ask_once(protocol, kind, payload))
     }
 
     fn ask_once(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {

@@ -198,3 +198,10 @@ pub struct Names {
     /// The kernel doesn't say what becomes of routes when their next-hop objects change.
     pub hides_next_hops: bool,
 }
+
+/// How a route can be seen to rest on a next-hop object. It names a group, but not the members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum NextHopUse {
+    Id(u32),
+    Target((u32, Option<IpAddr>)),
+}

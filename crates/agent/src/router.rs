@@ -11,8 +11,8 @@ use netlink_packet_route::route::RouteType;
 use crate::dumps::Dumps;
 use crate::events::RouteEvent;
 use crate::gateways::{Gateways, Neighbour};
-use crate::route::{Names, Route};
-use crate::routes::{NextHopUse, Routes, uses_of};
+use crate::route::{Names, NextHopUse, Route};
+use crate::routes::{Routes, uses_of};
 
 #[derive(Default)]
 pub struct Router {

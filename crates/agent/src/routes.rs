@@ -2,19 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
 
 use hopcheck_model::{Family, Prefix};
 
 use crate::events::{How, RouteEvent};
-use crate::route::{Hop, Route};
-
-/// How a route can be seen to rest on a next-hop object. It names a group, but not the members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum NextHopUse {
-    Id(u32),
-    Target((u32, Option<IpAddr>)),
-}
+use crate::route::{Hop, NextHopUse, Route};
 
 #[derive(Default)]
 pub struct Routes {

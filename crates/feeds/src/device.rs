@@ -16,6 +16,11 @@ pub const LOCAL_TABLE: Table = Table::Other(Name::new_static("local"));
 pub const TO: &str = " (to ";
 const DEAD: &str = " (dead)";
 
+pub type Devices = BTreeMap<Name, Device>;
+
+/// Each switch's interfaces, by its name.
+pub type Declarations = BTreeMap<Name, Arc<[hopcheck_model::Interface]>>;
+
 #[derive(Clone, Debug, Default)]
 pub struct Device {
     pub name: Name,

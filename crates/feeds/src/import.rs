@@ -9,9 +9,9 @@ use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::cabling::{self, End};
-use crate::device::{DEFAULT_VRF, Device, whole_port};
+use crate::device::{DEFAULT_VRF, Declarations, Device, Devices, whole_port};
 use crate::files::{self, Dumps};
-use crate::lower::{DECAP_LINK, Declarations, Directory, Lowered, Surroundings};
+use crate::lower::{DECAP_LINK, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
 use crate::{eos, frr, linux, missing, ovs, sonic};
@@ -106,8 +106,6 @@ fn share_answers(dumps: &mut [Devices]) {
         device.answers = all.get(&device.name).cloned().unwrap_or_default();
     }
 }
-
-pub type Devices = BTreeMap<Name, Device>;
 
 /// A device's dumps are in a folder with its name, or are files whose names begin with it.
 fn read_devices(

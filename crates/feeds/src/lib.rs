@@ -19,11 +19,13 @@ mod missing;
 mod ovs;
 mod policy;
 mod sonic;
+mod special_addresses;
 
-pub use device::{Device, Interface, InterfaceKind, Resolution};
+pub use device::{Declarations, Device, Interface, InterfaceKind, Resolution};
 pub use forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 pub use import::{Format, Import, import};
 pub use listed::ListedRules;
 pub use local::local_id;
-pub use lower::{DamagedBridges, Declarations, Directory, Lowered, Surroundings, is_forwarded};
+pub use lower::{DamagedBridges, Directory, Lowered, Surroundings};
 pub use lower::{claim_filters, keep_used_ids};
+pub use special_addresses::is_forwarded;

@@ -9,6 +9,7 @@ use hopcheck_model::{
 
 use crate::cabling::End;
 use crate::device::{Device, InterfaceKind, host};
+use crate::special_addresses::is_forwarded;
 
 impl Device {
     /// What a switch can tell by itself: its links' subnets, and its loopback and management addresses.
@@ -23,7 +24,7 @@ impl Device {
                 InterfaceKind::Management => Some(address.subnet),
                 _ => None,
             });
-            let dsts = dsts.filter(|&dst| crate::lower::is_forwarded(dst));
+            let dsts = dsts.filter(|&dst| is_forwarded(dst));
             // A /32 on a link is a loopback's address, lent to an unnumbered port.
             let is_subnet = |dst: Prefix| dst.length() < dst.family().width();
             ops.extend(dsts.map(|dst| declared(network, vrf, dst, is_link && is_subnet(dst))));
@@ -43,7 +44,7 @@ impl Device {
             let vrf = network.vrf_id(&bridge.vrf()).filter(|_| is_for_containers);
             let Some(vrf) = vrf else { continue };
             let subnets = bridge.addresses.iter().map(|it| it.subnet);
-            all.extend(subnets.filter(|&it| crate::lower::is_forwarded(it)).map(|dst| {
+            all.extend(subnets.filter(|&it| is_forwarded(it)).map(|dst| {
                 let id = format!("{CONTAINER_ID_BEGINS}{}", local_id(&bridge.vrf(), dst)).into();
                 Local { id, vrf, dst, is_link: true }
             }));

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use hopcheck_model::{Family, Match, Prefix};
 
-use crate::device::Device;
-use crate::import::{Devices, Format, note_some};
+use crate::device::{Device, Devices};
+use crate::import::{Format, note_some};
 use crate::{ovs, sonic};
 
 /// What a dump could have a say in.

@@ -4,7 +4,8 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 
 use crate::Round;
-use crate::trial::{Trial, passes};
+use crate::script::passes;
+use crate::trial::Trial;
 
 /// Of the changes that are left, some that can make the next round. None of them is applied.
 pub fn start_round(trial: &mut Trial, left: &[usize]) -> Round {

@@ -2,7 +2,8 @@
 
 use crate::Round;
 use crate::relations::Relations;
-use crate::trial::{Trial, passes};
+use crate::script::passes;
+use crate::trial::Trial;
 use std::collections::VecDeque;
 
 /// A part of n changes takes up to n * 2^(n-1) judgements: 1,024 for 8, and 24,576 for 12.

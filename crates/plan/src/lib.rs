@@ -77,7 +77,7 @@ pub fn plan(
 fn plan_parts(mut trial: Trial, judgements: u64, one_by_one: bool) -> Plan {
     let relations = trial.relations();
     let end = trial.judge_whole();
-    if !trial::passes(&end) {
+    if !script::passes(&end) {
         return Plan::BadEnd(end);
     }
     let (mut rounds, mut stuck, mut at_least) = (Vec::<Round>::new(), Vec::new(), 0);

@@ -7,7 +7,9 @@ use hopcheck_engine::{Blind, Depth, Engine};
 use hopcheck_model::{Judgement, Reason, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use crate::trial::passes;
+pub fn passes(judgement: &Judgement) -> bool {
+    judgement.is_safe() || judgement.is_expected()
+}
 
 /// Changes are named by their index in the input.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! Looks for any safe order, one step at a time, backing out of dead ends.
 
 use crate::Stuck;
-use crate::trial::{Trial, passes};
+use crate::script::passes;
+use crate::trial::Trial;
 use foldhash::HashSet;
 use hopcheck_model::Outcome;
 

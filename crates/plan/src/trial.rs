@@ -7,10 +7,6 @@ use hopcheck_model::{Change, Judgement, Step, SwitchId};
 use crate::relations::Relations;
 use crate::script::{Move, Results, Tables, left_applied};
 
-pub fn passes(judgement: &Judgement) -> bool {
-    judgement.is_safe() || judgement.is_expected()
-}
-
 pub struct Trial<'a> {
     tables: &'a mut dyn Tables,
     relations: &'a Relations,

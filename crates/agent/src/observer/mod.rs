@@ -29,8 +29,8 @@ use crate::gateways::{Forget, Neighbour};
 use crate::inputs::{Input, Queue, Timed};
 use crate::neighbours::Neighbours;
 use crate::netlink;
+use crate::route::NextHopUse;
 use crate::router::Router;
-use crate::routes::NextHopUse;
 
 const TICK: Duration = Duration::from_millis(10);
 

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Name, Network, Port, Prefix, Role};
 
 use super::End;
-use crate::device::{Address, Device, Interface, InterfaceKind, is_host, is_link_local};
-use crate::import::Devices;
-use crate::lower::Declarations;
+use crate::device::{
+    Address, Declarations, Device, Devices, Interface, InterfaceKind, is_host, is_link_local,
+};
 
 fn subnets(interface: &Interface) -> impl Iterator<Item = Prefix> {
     interface

@@ -20,8 +20,7 @@ pub use lldp::read_lldp;
 pub use management::managed_by_eth0;
 pub use segments::add_part;
 
-use crate::device::{Device, InterfaceKind, Neighbour};
-use crate::import::Devices;
+use crate::device::{Device, Devices, InterfaceKind, Neighbour};
 
 /// A device and one of its interfaces.
 pub type End = (Name, Name);

@@ -11,9 +11,10 @@ use std::net::IpAddr;
 use hopcheck_model::{Name, Prefix};
 
 use super::{End, Links};
-use crate::device::{Device, Interface, InterfaceKind, TO, Target, host, is_host, is_link_local};
-use crate::import::Devices;
-use crate::lower::UNNUMBERED;
+use crate::device::{
+    Device, Devices, Interface, InterfaceKind, TO, Target, host, is_host, is_link_local,
+};
+use crate::special_addresses::UNNUMBERED;
 
 pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: &mut Links) {
     let (mut subnets, mut owners) = (

@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Match, Name, Stage};
 
 use super::End;
-use crate::device::{Interface, is_host, is_link_local};
-use crate::import::Devices;
+use crate::device::{Devices, Interface, is_host, is_link_local};
 
 struct Subinterface<'a> {
     end: End,

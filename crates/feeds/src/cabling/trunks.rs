@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::Name;
 
 use super::End;
-use crate::device::{Device, Interface, Resolution, whole_port};
-use crate::import::Devices;
+use crate::device::{Device, Devices, Interface, Resolution, whole_port};
 
 /// What a cable's port is a member of, or else that port.
 fn carrier<'a>(device: &'a Device, port: &Name) -> Option<(&'a Name, &'a Interface)> {

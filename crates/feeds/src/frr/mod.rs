@@ -14,6 +14,7 @@ pub use self::entry::{NOT_INSTALLED, REFUSED};
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Route, RuleAction, Table, Target};
 use crate::files::{self, Dumps};
 use crate::linux::{self, Links};
+use crate::special_addresses::needs_arp;
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let links = linux::read_interfaces(device, dumps)?;
@@ -114,7 +115,7 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
         });
         let ports = BTreeSet::from_iter(target.interfaces());
         let hops = if let Target::Forward(hops) = &target { &hops[..] } else { &[] };
-        for hop in hops.iter().filter(|it| crate::lower::needs_arp(it.gateway)) {
+        for hop in hops.iter().filter(|it| needs_arp(it.gateway)) {
             let is_static = entry.is_the_kernels() || entry.protocol == "static";
             *device.daemon_hops.entry(hop.interface.clone()).or_default() +=
                 usize::from(!is_static);

@@ -8,8 +8,8 @@ use hopcheck_model::{Family, Interval, Match, Name, Prefix, Stage};
 use super::Links;
 use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Table, Target, Tunnel};
 use crate::device::{LOCAL_TABLE, dead_port, host, is_host};
-use crate::lower::needs_arp;
 use crate::policy::ranges;
+use crate::special_addresses::needs_arp;
 
 /// That of a VRF's last resort, which only stops the lookup from going on to the main table.
 const UNREACHABLE_DEFAULT_METRIC: i64 = 4_278_198_272;

@@ -5,13 +5,8 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Family, Name};
 
-use super::UNNUMBERED;
 use crate::device::{Address, DEFAULT_VRF, Device, Interface, Target, host, is_host};
-
-/// For a next hop of an IPv4 route. FRR's stand-in for an unnumbered neighbour has a static entry.
-pub(crate) fn needs_arp(gateway: Option<IpAddr>) -> bool {
-    gateway.is_none_or(|it| it.is_ipv4() && it != UNNUMBERED)
-}
+use crate::special_addresses::needs_arp;
 
 impl Device {
     /// Whether it is an unnumbered port, which sends ARP requests only if some route makes it.

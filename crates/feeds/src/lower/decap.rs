@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use hopcheck_model::{Action, Match, Name, Port, Rewrite, VrfId};
 
-use super::{Surroundings, is_forwarded};
+use super::Surroundings;
 use crate::device::{Device, InterfaceKind, Target, is_host};
 use crate::policy::list::{self, Entry, Outcomes};
 use crate::policy::{Case, Condition, TooMany};
+use crate::special_addresses::is_forwarded;
 
 /// Packets leave by the first, and arrive by the second.
 pub(crate) const DECAP_LINK: [Name; 2] =

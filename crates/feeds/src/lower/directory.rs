@@ -13,11 +13,8 @@ use hopcheck_model::{Switch, SwitchId, TunnelEnd};
 use super::DECAP_LINK;
 use super::outer_headers::OuterHeaders;
 use crate::cabling;
-use crate::device::{Arp, DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel};
+use crate::device::{Arp, DEFAULT_VRF, Declarations, Device, InterfaceKind, TO, Tunnel};
 use crate::device::{host, is_link_local, mac_in, octets};
-
-/// Each switch's interfaces, by its name.
-pub type Declarations = BTreeMap<Name, Arc<[Declared]>>;
 
 /// The other end of a link.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Action, Family, Match, Name, Prefix, Rewrite};
 
+use super::Surroundings;
 use super::next_hops::NextHops;
-use super::{Surroundings, is_forwarded};
 use crate::device::{
     DEFAULT_VRF, Device, InterfaceKind, LOCAL_TABLE, Route, RouteRule, RuleAction,
 };
 use crate::device::{Table, Target, is_host};
+use crate::special_addresses::is_forwarded;
 
 pub(super) const SELECTIVE: &str = "it selects by source or TOS";
 

@@ -19,12 +19,13 @@ use super::lookup::{CHOICE, Lookup, reverse_path_rules};
 use super::next_hops::has_spare_addresses;
 use super::outer_headers::doubt_filters;
 use super::premises::{self, Leaving};
-use super::{Surroundings, emit, is_forwarded, nat};
+use super::{Surroundings, emit, nat};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
 use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
 use crate::policy::{
     Case, Condition, Exit, Hooks, OWN, Packet, Rule, Step, TooMany, Value, Walk, Walked, both,
 };
+use crate::special_addresses::is_forwarded;
 
 /// Returns whether the filters depend on more than the routes for the device's own addresses.
 pub(super) fn install(

@@ -25,21 +25,20 @@ mod tunnel_exits;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Tables};
+use hopcheck_model::{Action, Hook, Match, Name, Op, Tables};
 use hopcheck_model::{Unmodelled, VrfId};
 
-pub(crate) use self::asking::needs_arp;
 pub use self::bridges::DamagedBridges;
 pub(crate) use self::decap::DECAP_LINK;
 use self::directory::Peer;
-pub use self::directory::{Declarations, Directory, Surroundings};
+pub use self::directory::{Directory, Surroundings};
 use self::fib::{Effect, Fibs};
-pub(crate) use self::next_hops::UNNUMBERED;
 pub use self::premises::{claim_filters, keep_used_ids};
 pub(crate) use self::premises::{
     end_premises_of_repaired_ports, restate_inner_premises, restate_lowered, watch_far_ends,
 };
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};
+use crate::special_addresses::is_forwarded;
 
 pub struct Lowered {
     pub tables: Tables,
@@ -193,16 +192,4 @@ fn add_unmodelled(tables: &mut Tables, rule: Unmodelled) {
     let mut ids = [rule.id.clone()].into_iter().chain(later);
     let id = ids.find(|id| !tables.unmodelled.contains_key(id)).expect("there is no last number");
     tables.apply(&Op::SetUnmodelled(Arc::new(Unmodelled { id, ..rule })));
-}
-
-/// Routers don't forward loopback and link-local destinations, and multicast has tables of its own.
-pub fn is_forwarded(dst: Prefix) -> bool {
-    let never = [
-        (Family::V4, 127 << 120, 8),
-        (Family::V4, 224 << 120, 4),
-        (Family::V6, 1, 128),
-        (Family::V6, 0xfe80 << 112, 10),
-        (Family::V6, 0xff << 120, 8),
-    ];
-    !never.iter().any(|&(family, bits, length)| Prefix::new(family, bits, length).covers(dst))
 }

@@ -1,7 +1,7 @@
 //! What one route does, in the model's terms. A next hop is followed only to a device that has its address.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 
 use hopcheck_model::{
     Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd, management_reaches,
@@ -15,9 +15,7 @@ use crate::device::{
     Arp, DEFAULT_VRF, Device, Interface, InterfaceKind, NextHop, Resolution, Route, Target, Tunnel,
 };
 use crate::device::{dead_port, host, is_dead, is_host, is_link_local};
-
-/// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
-pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
+use crate::special_addresses::UNNUMBERED;
 
 /// The model counts no hops. It takes a packet with this TTL to outlast any path that has no loop.
 const AMPLE_TTL: u8 = 16;

@@ -2,7 +2,7 @@
 
 use hopcheck_model::{Action, Family, Match, Name};
 
-use super::actions::{self, Actions};
+use super::actions::{self, Actions, register};
 use super::switch::Switch;
 use super::tags::Tags;
 use crate::policy::ranges::{Number, masked_number, number};
@@ -80,25 +80,6 @@ fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
         selects,
         tags,
     })
-}
-
-/// The variable that holds a register, its lowest bit there, and its mask. Each wider register is
-/// made of narrower ones, the first highest.
-pub fn register(name: &str) -> Option<(Name, u32, u128)> {
-    let part = |prefix: &str, width: u32| {
-        let (index, count) = (name.strip_prefix(prefix)?.parse::<u32>().ok()?, 128 / width);
-        Some((
-            format!("xxreg{}", index / count).into(),
-            width * (count - 1 - index % count),
-            u128::MAX >> (128 - width),
-        ))
-    };
-    // Only `ct` and `conjunction` would write some of these, and both are unmodelled.
-    let is_whole =
-        matches!(name, "metadata" | "pkt_mark" | "conj_id" | "ct_zone" | "ct_mark" | "ct_label");
-    is_whole
-        .then(|| (name.into(), 0, u128::MAX))
-        .or_else(|| part("reg", 32).or(part("xreg", 64)).or(part("xxreg", 128)))
 }
 
 /// `None` for a field that the model lacks.

@@ -18,9 +18,8 @@ use self::flow::Flow;
 use self::switch::Switch;
 use self::tags::TAGGED;
 use crate::cabling::End;
-use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Target, is_dead};
+use crate::device::{DEFAULT_VRF, Device, Devices, NextHop, Route, Target, is_dead};
 use crate::files::{self, Dumps};
-use crate::import::Devices;
 use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test, Value};
 
 /// Not zero once a packet has been changed or sent, or has actions still to come.

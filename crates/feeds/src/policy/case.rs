@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hopcheck_model::{Family, Interval, Masked, Match, Name, Prefix};
 
+use super::MOST_ENTRIES;
 use super::ranges::{Ranges, holds};
-use super::walk::MOST_ENTRIES;
 
 pub type Ports = Arc<BTreeSet<Name>>;
 

@@ -2,8 +2,7 @@
 
 use hopcheck_model::{Action, Name};
 
-use super::walk::MOST_ENTRIES;
-use super::{Condition, TooMany};
+use super::{Condition, MOST_ENTRIES, TooMany};
 
 /// How many entries are looked at, to show that another is needless.
 pub const FURTHEST: usize = 512;

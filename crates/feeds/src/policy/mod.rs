@@ -11,10 +11,15 @@ mod walk;
 use hopcheck_model::{Action, Family, Fields, Name, Prefix};
 
 pub use case::{Case, Condition, Test, both};
-pub use walk::{Exit, Packet, TooMany, Walk, Walked};
+pub use walk::{Exit, Packet, Walk, Walked};
 
 /// The arrival port of the packets that a device sends itself.
 pub const OWN: Name = Name::new_static("");
+
+const MOST_ENTRIES: usize = 200_000;
+
+/// A policy is past a limit on its entries, its depth or the work of walking it.
+pub struct TooMany;
 
 /// All that a device does to a packet, apart from looking up its route.
 #[derive(Clone, Debug, Default)]

@@ -10,14 +10,10 @@ use std::net::IpAddr;
 use hopcheck_model::{Action, Family, Fields, Interval, Masked, Match, Name, Rewrite};
 
 use super::list::{Doubt, Entry};
-use super::{Case, Condition, Field, Rule, Step, Value};
+use super::{Case, Condition, Field, MOST_ENTRIES, Rule, Step, TooMany, Value};
 
-pub const MOST_ENTRIES: usize = 200_000;
 const MOST_CASES_TRIED: usize = 200_000_000;
 const DEEPEST: usize = 200;
-
-/// A policy is past one of the limits above.
-pub struct TooMany;
 
 /// What rules have done to a packet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,11 +1,13 @@
 //! Everything that commands print, as JSON or for people, and the exit status that follows from it.
 
 mod folder;
+mod logging;
 mod plain;
 pub mod progress;
 mod report;
 
 pub use folder::Folder;
+pub use logging::start_logging;
 pub use plain::{Agentless, Escaped, Plain};
 pub use report::ReportFiles;
 

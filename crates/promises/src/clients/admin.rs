@@ -1,8 +1,8 @@
 //! The client that edits the topology, declares intents and grants waivers. It does one thing at a
 //! time, so its steps, which have no `seq`, are known in the history by their order.
 
-use super::Actor;
 use super::copies::Call;
+use super::{Actor, insist};
 use crate::record::{Event, Id, Mode, Way};
 use crate::world::{self, LEAVES, Mix, SPINES};
 use hopcheck_api::{Change, EditRequest, Grant, IntentsRequest, WaiversRequest};
@@ -120,17 +120,5 @@ impl Actor<'_> {
         let reply = insist(call).await?.concat();
         self.stage.note(Event::Replied(id, vec![reply.clone()]));
         Ok(reply)
-    }
-}
-
-/// Makes a call again for as long as the cluster is out of reach.
-pub async fn insist<T, F: Future<Output = Result<T, Error>>>(
-    call: impl Fn() -> F,
-) -> Result<T, Error> {
-    loop {
-        match call().await {
-            Err(Error::Unreachable(_)) => {}
-            ended => return ended,
-        }
     }
 }

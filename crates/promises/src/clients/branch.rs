@@ -1,9 +1,8 @@
 //! The clients that ask about what the cluster can't know: a network with no base, a switch whose
 //! tables it lacks, and a past that it has forgotten.
 
-use super::admin::insist;
 use super::copies::Call;
-use super::{Actor, Stream};
+use super::{Actor, Stream, insist};
 use crate::record::{Event, Mode, Way};
 use crate::world::{Mix, Switch, branch_route};
 use hopcheck_api::trust_request::Term;

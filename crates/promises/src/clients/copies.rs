@@ -1,7 +1,6 @@
 //! Makes others' calls again when the state has moved on, as a paused gateway would.
 
-use super::admin::insist;
-use super::{Actor, Stage};
+use super::{Actor, Stage, insist};
 use crate::record::{Event, Id, LateCopy};
 use hopcheck_api::{EditRequest, IntentsRequest, Key, TrustRequest, WaiversRequest};
 use hopcheck_client::{Client, Error, Proposal};

@@ -9,8 +9,6 @@ mod readers;
 mod streams;
 mod timed;
 
-pub use admin::insist;
-
 use crate::incident::UnderWay;
 use crate::record::{Event, Id, Mode, Record, Request, Way};
 use crate::wants::WANTS;
@@ -363,5 +361,17 @@ impl Stream {
         self.session.finish(false);
         while self.verdicts.recv().await.is_some() {}
         Ok(())
+    }
+}
+
+/// Makes a call again for as long as the cluster is out of reach.
+pub async fn insist<T, F: Future<Output = Result<T, hopcheck_client::Error>>>(
+    call: impl Fn() -> F,
+) -> Result<T, hopcheck_client::Error> {
+    loop {
+        match call().await {
+            Err(hopcheck_client::Error::Unreachable(_)) => {}
+            ended => return ended,
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! Clients that only read.
 
-use super::Actor;
-use super::admin::insist;
+use super::{Actor, insist};
 use crate::record::{Event, Id, Mode, Search, Way};
 use crate::world::{LEAVES, Switch, Switch::Leaf};
 use hopcheck_api::{AuditRequest, FaultsRequest, HistoryRequest, TablesRequest, TablesResponse};

@@ -7,8 +7,8 @@ use super::statements::{Place, Statement};
 use super::values::{self, Type, ip};
 use super::{CT_MARK, CT_STATE, MARK, NEW, Ruleset, UNTRACKED};
 use crate::device::host;
-use crate::lower::is_forwarded;
 use crate::policy::{self, Case, Field, Rule, Step, Test, both};
+use crate::special_addresses::is_forwarded;
 
 /// Not zero once a tracked packet's address or port has been set, behind the back of its connection.
 pub(super) const UNTOLD: Name = Name::new_static("untold");

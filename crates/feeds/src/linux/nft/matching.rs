@@ -8,9 +8,9 @@ use super::{
     CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Reading, Ruleset, UNTRACKED, one_or_many,
 };
 use crate::device::{Device, LOCAL_TABLE, Route, Target, host};
-use crate::lower::is_forwarded;
 use crate::policy::ranges::{self, Number, holds};
 use crate::policy::{Case, OWN, Test, both};
+use crate::special_addresses::is_forwarded;
 
 /// What the left side of a comparison reads.
 enum Field {

@@ -9,8 +9,8 @@ use serde_json::Value;
 use super::discovery::Message;
 use super::{CT_MARK, CT_STATE, CT_STATUS, MARK, Reading, Ruleset, in_order};
 use crate::device::{Device, is_host};
-use crate::lower::is_forwarded;
 use crate::policy::{Case, Condition, Exit, Packet, Rule, Walk};
+use crate::special_addresses::is_forwarded;
 
 /// The bits of `ct state`.
 const ESTABLISHED: u128 = 2;

@@ -6,8 +6,6 @@ mod strays;
 mod supervisor;
 mod up;
 
-pub use node::start_logging;
-
 use crate::output::Printer;
 
 #[derive(clap::Subcommand)]

@@ -1,12 +1,8 @@
 //! `hopcheck node`.
 
+use crate::output::start_logging;
 use hopcheck_net::{Config, Role};
-use std::io::IsTerminal;
 use std::path::PathBuf;
-use tracing_subscriber::EnvFilter;
-
-/// The Raft library reports each failed message to a dead peer, which the log sums up itself.
-const DEFAULT_FILTER: &str = "info,openraft=off";
 
 /// Run one node of a cluster, until SIGTERM or SIGINT
 ///
@@ -53,16 +49,4 @@ pub fn run(config: Config, name: &str) -> anyhow::Result<()> {
             Role::Gateway => hopcheck_gateway::run(config, name).await,
         }
     })
-}
-
-pub fn start_logging() {
-    let filter = EnvFilter::try_from_env("HOPCHECK_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // It would report a failure to write to standard error there, and panic.
-    let logger = logger.log_internal_errors(false);
-    if std::io::stderr().is_terminal() {
-        logger.init();
-    } else {
-        logger.json().flatten_event(true).init();
-    }
 }

@@ -61,7 +61,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        crate::commands::operate::start_logging();
+        crate::output::start_logging();
         let vty = match self.fpm_vty {
             Some(path) if path.as_os_str() == "none" => Vty::None,
             path => path.map_or(Vty::Found, Vty::At),

@@ -27,7 +27,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        crate::commands::operate::start_logging();
+        crate::output::start_logging();
         let config = Config::read(&self.config)?;
         let client = self.server.connect()?;
         if self.simulate {
