@@ -7,8 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use hopcheck_model::Name;
 use tokio::sync::watch;
 
-use crate::{Caller, Identity, Link, LinkError, TlsError, replace_durably};
+use crate::{Caller, Identity, Link, LinkError, TlsError, replace_privately};
 
 /// The service by which an administrator revokes. It takes a name and a time, as in [`Revoked`],
 /// and the leader answers with a `Result<(), String>` once that is logged. Other nodes hang up.
@@ -106,11 +105,7 @@ impl Revocations {
             all.extend(self.known());
             // A file that can't be read has nothing to keep.
             _ = all.load(folder);
-            replace_durably(&path, |draft| {
-                let mut file = File::create(draft)?;
-                file.set_permissions(fs::Permissions::from_mode(0o600))?;
-                file.write_all(&serde_json::to_vec_pretty(&all.known())?)
-            })
+            replace_privately(&path, &serde_json::to_vec_pretty(&all.known())?)
         };
         write().map_err(|error: io::Error| TlsError::file(&path, error))
     }

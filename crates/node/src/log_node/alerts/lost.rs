@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use hopcheck_faults::stored;
 use hopcheck_log::Leadership;
-use hopcheck_net::{Link, Transport};
+use hopcheck_net::{Link, Transport, replace_privately};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -139,14 +138,7 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     // The last copy at a stop may overlap a routine one.
     static DRAFT: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let _turn = DRAFT.lock();
-    let draft = path.with_file_name("outbox.new");
-    let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    // The new name is in the folder, which a power cut could otherwise take back.
-    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    replace_privately(path, bytes)
 }
 
 /// The files of other generations, each with its blob's name.
