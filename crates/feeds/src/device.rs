@@ -16,6 +16,19 @@ pub const LOCAL_TABLE: Table = Table::Other(Name::new_static("local"));
 pub const TO: &str = " (to ";
 const DEAD: &str = " (dead)";
 
+/// One end of a cable or a link.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkEnd {
+    pub switch: Name,
+    pub port: Name,
+}
+
+impl LinkEnd {
+    pub fn new(switch: &Name, port: &Name) -> Self {
+        Self { switch: switch.clone(), port: port.clone() }
+    }
+}
+
 pub type Devices = BTreeMap<Name, Device>;
 
 /// Each switch's interfaces, by its name.

@@ -8,8 +8,8 @@ use anyhow::{Context, ensure};
 use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
-use crate::cabling::{self, End};
-use crate::device::{DEFAULT_VRF, Declarations, Device, Devices, whole_port};
+use crate::cabling;
+use crate::device::{DEFAULT_VRF, Declarations, Device, Devices, LinkEnd, whole_port};
 use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
@@ -54,7 +54,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     }
     watch_far_ends(&mut dumps, &links);
     let network = Arc::new(build_network(format, &dumps, &links)?);
-    let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
+    let linked: BTreeSet<&Name> = links.iter().flatten().map(|end| &end.switch).collect();
     let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
     note_some(
         "switches have no link, so their cabling may be missing",
@@ -197,7 +197,7 @@ fn owner(format: Format, path: &Path) -> Option<Name> {
 fn build_network(
     format: Format,
     dumps: &[Devices],
-    links: &BTreeSet<[End; 2]>,
+    links: &BTreeSet<[LinkEnd; 2]>,
 ) -> anyhow::Result<Network> {
     let mut network = Network::default();
     let devices = || dumps.iter().flat_map(BTreeMap::values);
@@ -219,7 +219,7 @@ fn build_network(
         }
     }
     for link in links {
-        let ends = link.clone().map(|(switch, port)| (network.id_for_switch(&switch), port));
+        let ends = link.clone().map(|end| (network.id_for_switch(&end.switch), end.port));
         network.apply(&Edit::AddLink(ends)).context("the dumps disagree on the cabling")?;
     }
     for device in devices() {
@@ -250,10 +250,11 @@ fn lower(
     let declarations: Declarations = devices.values().map(declare).collect();
     let directory = Arc::new(Directory::new(network, declarations.clone()));
     let mut cut_off = BTreeMap::<Name, BTreeSet<Name>>::new();
-    for (near, far) in network.links().flat_map(|[a, b]| [(a, b), (b, a)]) {
-        let far_end = devices.get(network.switch_name(far.0));
-        if far_end.is_some_and(|it| !it.is_up(&whole_port(far.1))) {
-            cut_off.entry(network.switch_name(near.0).clone()).or_default().insert(near.1.clone());
+    for ((near, near_port), (far, far_port)) in network.links().flat_map(|[a, b]| [(a, b), (b, a)])
+    {
+        let far_end = devices.get(network.switch_name(far));
+        if far_end.is_some_and(|it| !it.is_up(&whole_port(far_port))) {
+            cut_off.entry(network.switch_name(near).clone()).or_default().insert(near_port.clone());
         }
     }
     let lower = |device: &mut Device| {

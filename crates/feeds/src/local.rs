@@ -7,8 +7,7 @@ use hopcheck_model::{
     Action, CONTAINER_ID_BEGINS, Local, Name, Network, Op, Port, Prefix, SwitchId, Tables, VrfId,
 };
 
-use crate::cabling::End;
-use crate::device::{Device, InterfaceKind, host};
+use crate::device::{Device, InterfaceKind, LinkEnd, host};
 use crate::special_addresses::is_forwarded;
 
 impl Device {
@@ -113,9 +112,10 @@ pub(crate) fn declare(
 /// spine has no route to a leaf once their link is shut, and that loses no host's packet.
 pub(crate) fn cores<'a>(
     devices: impl Iterator<Item = &'a Device>,
-    links: &BTreeSet<[End; 2]>,
+    links: &BTreeSet<[LinkEnd; 2]>,
 ) -> BTreeSet<Name> {
-    let linked: BTreeSet<(&Name, &Name)> = links.iter().flatten().map(|(a, b)| (a, b)).collect();
+    let linked: BTreeSet<(&Name, &Name)> =
+        links.iter().flatten().map(|end| (&end.switch, &end.port)).collect();
     let faces_hosts = |device: &&Device| {
         let mut ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port);
         ports.any(|(port, _)| !linked.contains(&(&device.name, port)))
@@ -123,7 +123,7 @@ pub(crate) fn cores<'a>(
     let outer: BTreeSet<&Name> = devices.filter(faces_hosts).map(|it| &it.name).collect();
     let mut neighbours = BTreeMap::<&Name, BTreeSet<&Name>>::new();
     for (own, other) in links.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
-        neighbours.entry(&own.0).or_default().insert(&other.0);
+        neighbours.entry(&own.switch).or_default().insert(&other.switch);
     }
     neighbours.retain(|name, others| outer.len() > 1 && others.len() > 1 && !outer.contains(name));
     neighbours.into_keys().cloned().collect()

@@ -94,7 +94,8 @@ pub const UPLINK_GROUP: &str = "uplinks";
 
 impl Node {
     pub fn port_set(&self, ports: &[Port]) -> PortSet {
-        let twins = self.twins.iter().filter(|(port, _)| ports.contains(port)).map(|pair| &pair.1);
+        let twins =
+            self.twins.iter().filter(|(port, _)| ports.contains(port)).map(|(_, twin)| twin);
         ports.iter().chain(twins).map(|&port| &self.ports[usize::from(port)]).collect()
     }
 
@@ -243,10 +244,14 @@ impl Layout {
         }
     }
 
-    pub fn link(&mut self, a: (usize, String), b: (usize, String)) -> (Port, Port) {
-        let ports = (self.add_port(a.0, a.1, Some(b.0)), self.add_port(b.0, b.1, Some(a.0)));
-        self.links.push([(a.0, ports.0), (b.0, ports.1)]);
-        ports
+    pub fn link(
+        &mut self,
+        (a, a_port): (usize, String),
+        (b, b_port): (usize, String),
+    ) -> (Port, Port) {
+        let (near, far) = (self.add_port(a, a_port, Some(b)), self.add_port(b, b_port, Some(a)));
+        self.links.push([(a, near), (b, far)]);
+        (near, far)
     }
 
     /// Lays a second link beside one, and returns its ports.
@@ -259,14 +264,15 @@ impl Layout {
     /// Doubles a link, so that the wave can take the first switch's new port down without harm.
     pub fn twin(&mut self, ends: [(usize, Port); 2]) {
         let (near, far) = self.parallel(ends);
-        self.nodes[ends[0].0].twins.push((ends[0].1, near));
-        self.nodes[ends[1].0].twins.push((ends[1].1, far));
-        self.nodes[ends[0].0].flapping = Some(near);
+        let [(a, a_port), (b, b_port)] = ends;
+        self.nodes[a].twins.push((a_port, near));
+        self.nodes[b].twins.push((b_port, far));
+        self.nodes[a].flapping = Some(near);
     }
 
     /// Makes the first switch of a link the site of broad faults.
     pub fn add_stub(&mut self, uplink: [(usize, Port); 2]) {
-        let switch = uplink[0].0;
+        let [(switch, _), _] = uplink;
         let (idle, _) = self.parallel(uplink);
         let (cable, _) = self.link((switch, "loop1".into()), (switch, "loop2".into()));
         self.nodes[switch].state = State::Still;

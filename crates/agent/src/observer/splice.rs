@@ -25,7 +25,7 @@ impl Observer {
     ) -> Option<&'static str> {
         batch.front()?.1.reconfiguration()?;
         let (first, interface) = bystanders.cause(batch);
-        let last = batch.iter().rposition(|it| it.1.spoils_a_reading())?;
+        let last = batch.iter().rposition(|(_, event)| event.spoils_a_reading())?;
         let mut settings = HashSet::new();
         for (place, (_, event)) in batch.range(..=last).enumerate() {
             let is_part = match (event, event.reconfiguration(), event.route()) {
@@ -53,8 +53,10 @@ impl Observer {
 
     /// The messages with which the link stops or starts working.
     fn turns(&self, batch: &Batch, bystanders: &Bystanders) -> Vec<(usize, Link)> {
-        let mut is_up = bystanders.cause(batch).1.is_some_and(|it| self.router.is_up(it));
-        let turns = |it: &(_, Link)| std::mem::replace(&mut is_up, it.1 == Link::Up) != is_up;
+        let (_, interface) = bystanders.cause(batch);
+        let mut is_up = interface.is_some_and(|it| self.router.is_up(it));
+        let turns =
+            |&(_, link): &(_, Link)| std::mem::replace(&mut is_up, link == Link::Up) != is_up;
         bystanders.links(batch).filter(turns).collect()
     }
 
@@ -67,19 +69,23 @@ impl Observer {
         bystanders: &Bystanders,
     ) -> anyhow::Result<()> {
         let (first, interface) = bystanders.cause(&batch);
-        let last =
-            batch.iter().rposition(|it| it.1.reconfiguration().is_some()).unwrap_or_default();
-        let follows =
-            |it: &&(_, Event)| it.1.route().is_some_and(|it| it.may_follow_from(interface));
+        let last = batch
+            .iter()
+            .rposition(|(_, event)| event.reconfiguration().is_some())
+            .unwrap_or_default();
+        let follows = |(_, event): &&(_, Event)| {
+            event.route().is_some_and(|it| it.may_follow_from(interface))
+        };
         let whole = last + 1 + batch.range(last + 1..earlier).take_while(follows).count();
         let turns = self.turns(&batch, bystanders);
-        let time_of = |turn: Option<&(usize, Link)>| batch[turn.map_or(first, |it| it.0)].0;
+        let time_of =
+            |turn: Option<&(usize, Link)>| batch[turn.map_or(first, |&(place, _)| place)].0;
         let (first_at, last_at) = (time_of(turns.first()), time_of(turns.last()));
         let reopened = bystanders
             .links(&batch)
-            .find(|it| turns.len() == 2 && it.1 != Link::Shut)
-            .map(|it| it.0);
-        let link = interface.zip(bystanders.links(&batch).last().map(|it| it.1));
+            .find(|&(_, link)| turns.len() == 2 && link != Link::Shut)
+            .map(|(place, _)| place);
+        let link = interface.zip(bystanders.links(&batch).last().map(|(_, state)| state));
 
         let first_part = reopened.unwrap_or(whole);
         self.gather(&mut batch, first_part)?;
@@ -139,27 +145,33 @@ fn take_back(
     // The route for a new address is announced after it, and is part of the same change.
     let is_an_addresses =
         |it: &RouteEvent| it.how != How::Deleted && it.route.is_own() && it.route.is_the_kernels();
-    for event in events.iter().filter_map(|it| it.1.route()).filter(|it| !is_an_addresses(it)) {
+    for event in
+        events.iter().filter_map(|(_, event)| event.route()).filter(|it| !is_an_addresses(it))
+    {
         firsts.entry(event.dst).or_default().entry(event.route.key()).or_insert(event.how);
     }
     // Whether a next hop with no carrier is dead is a setting, which the other routes show.
     let flags_in = |family| {
-        let (interface, _) = link.filter(|it| it.1 == Link::NoCarrier && !firsts.is_empty())?;
-        let mut hops = dump.iter().filter(|it| it.0.family() == family).flat_map(|it| &it.1.hops);
+        let (interface, _) =
+            link.filter(|&(_, state)| state == Link::NoCarrier && !firsts.is_empty())?;
+        let mut hops = dump
+            .iter()
+            .filter(|(dst, _)| dst.family() == family)
+            .flat_map(|(_, route)| &route.hops);
         hops.find(|it| it.interface == interface && it.flags & LINK_DOWN != 0)
             .map(|it| it.flags & DEAD)
     };
     let dead = [Family::V4, Family::V6].map(flags_in);
     let reflag = |dst: Prefix, mut route: Route| {
-        let flags = match link.map(|it| it.1) {
+        let flags = match link.map(|(_, state)| state) {
             Some(Link::Up) => 0,
             Some(Link::NoCarrier) if route.next_hop_id.is_none() => {
                 LINK_DOWN | dead[usize::from(dst.family() == Family::V6)].unwrap_or_default()
             }
             _ => LINK_DOWN | DEAD,
         };
-        for hop in route.hops.iter_mut().filter(|hop| link.is_some_and(|it| it.0 == hop.interface))
-        {
+        let changed = link.map(|(interface, _)| interface);
+        for hop in route.hops.iter_mut().filter(|hop| Some(hop.interface) == changed) {
             hop.flags = hop.flags & !(LINK_DOWN | DEAD) | flags;
         }
         route

@@ -6,12 +6,12 @@ use anyhow::Context;
 use hopcheck_model::Name;
 use serde::Deserialize;
 
-use super::End;
+use crate::device::LinkEnd;
 use crate::files;
 
 #[derive(Default)]
 pub struct Declared {
-    pub cables: Vec<[End; 2]>,
+    pub cables: Vec<[LinkEnd; 2]>,
     /// The names of the ports that face the management network, on whichever switch has one.
     pub management: Option<Vec<Name>>,
 }
@@ -52,7 +52,9 @@ fn own(text: &str) -> anyhow::Result<Declared> {
     }
     let Cabling { links, management } = files::json(text)?;
     anyhow::ensure!(text.contains("\"links\"") || management.is_some(), "it has no \"links\"");
-    let cables = links.into_iter().map(|[a, a_port, b, b_port]| [(a, a_port), (b, b_port)]);
+    let cables = links
+        .iter()
+        .map(|[a, a_port, b, b_port]| [LinkEnd::new(a, a_port), LinkEnd::new(b, b_port)]);
     Ok(Declared { cables: cables.collect(), management })
 }
 
@@ -73,8 +75,9 @@ fn batfish(text: &str) -> anyhow::Result<Declared> {
         interface_name: Name,
     }
     let edges = files::json::<Layer1>(text)?.edges.into_iter();
-    let cables =
-        edges.map(|edge| [edge.node1, edge.node2].map(|it| (it.hostname, it.interface_name)));
+    let cables = edges.map(|edge| {
+        [edge.node1, edge.node2].map(|it| LinkEnd { switch: it.hostname, port: it.interface_name })
+    });
     Ok(Declared { cables: cables.collect(), management: None })
 }
 
@@ -100,16 +103,18 @@ fn containerlab(text: &str) -> anyhow::Result<Declared> {
         Full { node: Name, interface: Name },
     }
     let end = |endpoint| match endpoint {
-        Endpoint::Full { node, interface } => Ok((node, interface)),
+        Endpoint::Full { node, interface } => Ok(LinkEnd { switch: node, port: interface }),
         Endpoint::Brief(text) => {
-            let end = text.split_once(':').map(|(node, port)| (node.into(), port.into()));
+            let end = text
+                .split_once(':')
+                .map(|(node, port)| LinkEnd { switch: node.into(), port: port.into() });
             end.with_context(|| format!("write the endpoint {text:?} as node:interface"))
         }
     };
     let links = serde_yaml_ng::from_str::<Lab>(text)?.topology.links.into_iter();
     let cables = links.filter_map(|link| link.endpoints).map(|[a, b]| Ok([end(a)?, end(b)?]));
-    let cables: Vec<[End; 2]> = cables.collect::<anyhow::Result<_>>()?;
+    let cables: Vec<[LinkEnd; 2]> = cables.collect::<anyhow::Result<_>>()?;
     // It keeps `eth0` for management, unless a node has no such network and a link takes the name.
-    let is_free = cables.iter().flatten().all(|(_, port)| port != "eth0");
+    let is_free = cables.iter().flatten().all(|end| end.port != "eth0");
     Ok(Declared { cables, management: is_free.then(|| vec!["eth0".into()]) })
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use hopcheck_model::{Name, Network, Port, Prefix, Role};
 
-use super::End;
 use crate::device::{
-    Address, Declarations, Device, Devices, Interface, InterfaceKind, is_host, is_link_local,
+    Address, Declarations, Device, Devices, Interface, InterfaceKind, LinkEnd, is_host,
+    is_link_local,
 };
 
 fn subnets(interface: &Interface) -> impl Iterator<Item = Prefix> {
@@ -39,8 +39,11 @@ pub fn managed_by_eth0(network: &Network, declarations: &Declarations) -> BTreeS
             }
         }
         let ports = network.switch_id(name).into_iter().flat_map(|it| &network.switch(it).ports);
-        linked
-            .extend(ports.filter(|it| *it.1 != Port::Edge).map(|it| (name.clone(), it.0.clone())));
+        linked.extend(
+            ports
+                .filter(|(_, kind)| **kind != Port::Edge)
+                .map(|(port, _)| LinkEnd::new(name, port)),
+        );
     }
     let notes = &mut BTreeSet::new();
     mark(&mut devices, None, notes);
@@ -79,13 +82,14 @@ pub(super) fn mark(devices: &mut Devices, declared: Option<&[Name]>, notes: &mut
 /// Routers in containers and virtual machines all have an `eth0` on one subnet, beside their links.
 pub(super) fn mark_unlinked(
     devices: &mut Devices,
-    linked: &BTreeSet<End>,
+    linked: &BTreeSet<LinkEnd>,
     switch_count: usize,
     notes: &mut BTreeSet<String>,
 ) {
     let subnet = |device: &Device| {
-        let ends = linked.range((device.name.clone(), Name::default())..);
-        let ports = Vec::from_iter(ends.take_while(|it| it.0 == device.name).map(|it| &it.1));
+        let ends = linked.range(LinkEnd::new(&device.name, &Name::default())..);
+        let ports =
+            Vec::from_iter(ends.take_while(|it| it.switch == device.name).map(|it| &it.port));
         let is_beside_links = !ports.is_empty() && !ports.iter().any(|it| it.starts_with("eth0"));
         subnets(
             device

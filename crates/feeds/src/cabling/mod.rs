@@ -20,21 +20,18 @@ pub use lldp::read_lldp;
 pub use management::managed_by_eth0;
 pub use segments::add_part;
 
-use crate::device::{Device, Devices, InterfaceKind, Neighbour};
-
-/// A device and one of its interfaces.
-pub type End = (Name, Name);
+use crate::device::{Device, Devices, InterfaceKind, LinkEnd, Neighbour};
 
 #[derive(Default)]
 struct Links {
-    links: BTreeSet<[End; 2]>,
-    used: BTreeSet<End>,
+    links: BTreeSet<[LinkEnd; 2]>,
+    used: BTreeSet<LinkEnd>,
     /// The pairs that share a cable but no VLAN, whatever their addresses say.
-    apart: BTreeSet<[End; 2]>,
+    apart: BTreeSet<[LinkEnd; 2]>,
 }
 
 impl Links {
-    fn add(&mut self, mut ends: [End; 2]) {
+    fn add(&mut self, mut ends: [LinkEnd; 2]) {
         ends.sort();
         if !ends.iter().any(|end| self.used.contains(end)) && !self.apart.contains(&ends) {
             self.used.extend(ends.clone());
@@ -43,8 +40,8 @@ impl Links {
     }
 
     /// An interface that leads to several others, as a bond to two switches does, is on no one link.
-    fn add_unrivalled(&mut self, pairs: BTreeSet<[End; 2]>) {
-        let mut others = BTreeMap::<&End, BTreeSet<&End>>::new();
+    fn add_unrivalled(&mut self, pairs: BTreeSet<[LinkEnd; 2]>) {
+        let mut others = BTreeMap::<&LinkEnd, BTreeSet<&LinkEnd>>::new();
         for (own, other) in pairs.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
             others.entry(own).or_default().insert(other);
         }
@@ -59,7 +56,7 @@ pub fn links(
     dir: &Path,
     devices: &mut Devices,
     notes: &mut BTreeSet<String>,
-) -> anyhow::Result<BTreeSet<[End; 2]>> {
+) -> anyhow::Result<BTreeSet<[LinkEnd; 2]>> {
     let declared = declared::read(dir)?;
     management::mark(devices, declared.management.as_deref(), notes);
     let mut heard = Vec::new();
@@ -73,8 +70,8 @@ pub fn links(
                 Name::default()
             });
             heard.push([
-                (device.name.clone(), neighbour.port.clone()),
-                (neighbour.system.clone(), far),
+                LinkEnd::new(&device.name, &neighbour.port),
+                LinkEnd::new(&neighbour.system, &far),
             ]);
         }
     }
@@ -83,7 +80,10 @@ pub fn links(
         let mut pairs = BTreeSet::new();
         for cable in cables {
             let Some([a, b]) = plug(devices, &cable, notes) else { continue };
-            adjacent.extend([(a.0.clone(), b.0.clone()), (b.0.clone(), a.0.clone())]);
+            adjacent.extend([
+                (a.switch.clone(), b.switch.clone()),
+                (b.switch.clone(), a.switch.clone()),
+            ]);
             plugged.push([a.clone(), b.clone()]);
             pairs.extend(routed_over(devices, [a, b], &mut links.apart));
         }
@@ -142,16 +142,20 @@ fn far_port(
 }
 
 /// The two physical ports of a cable, if it is one between two devices' data ports.
-fn plug(devices: &mut Devices, cable: &[End; 2], notes: &mut BTreeSet<String>) -> Option<[End; 2]> {
-    let find = |(system, port): &End| {
-        let device = find_device(devices, system)?;
-        Some((device.name.clone(), find_port(device, port).unwrap_or(port).clone()))
+fn plug(
+    devices: &mut Devices,
+    cable: &[LinkEnd; 2],
+    notes: &mut BTreeSet<String>,
+) -> Option<[LinkEnd; 2]> {
+    let find = |LinkEnd { switch, port }: &LinkEnd| {
+        let device = find_device(devices, switch)?;
+        Some(LinkEnd::new(&device.name, find_port(device, port).unwrap_or(port)))
     };
     let found = [&cable[0], &cable[1]].map(find);
     let [Some(a), Some(b)] = found.clone() else {
-        let (switch, port) = found.iter().flatten().next()?;
-        let other =
-            Some(cable[usize::from(found[0].is_some())].0.as_str()).filter(|it| !it.is_empty());
+        let LinkEnd { switch, port } = found.iter().flatten().next()?;
+        let other = Some(cable[usize::from(found[0].is_some())].switch.as_str())
+            .filter(|it| !it.is_empty());
         notes.insert(format!(
             "{} has no dump, so {switch}'s {port} is an edge port",
             other.unwrap_or("a neighbour")
@@ -159,11 +163,11 @@ fn plug(devices: &mut Devices, cable: &[End; 2], notes: &mut BTreeSet<String>) -
         lead_outside(devices.get_mut(switch).expect("it was found"), port);
         return None;
     };
-    let is_unfit = |(switch, port): &End| {
+    let is_unfit = |LinkEnd { switch, port }: &LinkEnd| {
         port.is_empty() || devices[switch].kind_of(port) == InterfaceKind::Management
     };
-    (a.0 != b.0 && !is_unfit(&a) && !is_unfit(&b)).then_some(())?;
-    for (switch, port) in [&a, &b] {
+    (a.switch != b.switch && !is_unfit(&a) && !is_unfit(&b)).then_some(())?;
+    for LinkEnd { switch, port } in [&a, &b] {
         if !devices[switch].interfaces.contains_key(port) {
             notes.insert(format!("a cable ends at {switch}'s {port}, which its dumps lack"));
             let device = devices.get_mut(switch).expect("it was found");
@@ -176,26 +180,26 @@ fn plug(devices: &mut Devices, cable: &[End; 2], notes: &mut BTreeSet<String>) -
 /// The pairs of routed interfaces that a cable joins.
 fn routed_over(
     devices: &mut Devices,
-    cable: [End; 2],
-    apart: &mut BTreeSet<[End; 2]>,
-) -> Vec<[End; 2]> {
-    let [a, b] = cable.map(|(name, port)| {
-        let master = devices[&name].interfaces[&port].master.clone();
-        (name, master.unwrap_or(port))
+    cable: [LinkEnd; 2],
+    apart: &mut BTreeSet<[LinkEnd; 2]>,
+) -> Vec<[LinkEnd; 2]> {
+    let [a, b] = cable.map(|LinkEnd { switch, port }| {
+        let master = devices[&switch].interfaces[&port].master.clone();
+        LinkEnd { switch, port: master.unwrap_or(port) }
     });
     // A bridge leads to its other members too, so only addresses show who is on it.
-    let is_routed = |(name, port): &End| {
-        let device = &devices[name];
+    let is_routed = |LinkEnd { switch, port }: &LinkEnd| {
+        let device = &devices[switch];
         let is_shared =
             |it: &crate::Interface| it.is_bridge == Some(true) && device.members(port).count() > 1;
         device.interfaces.get(port).is_some_and(|it| it.is_port() && !is_shared(it))
     };
     // Likewise, only addresses show whether a frame is for a port or for one of its macvlans.
-    let is_whole = |end: &End| {
+    let is_whole = |end: &LinkEnd| {
         let takes_some = |it: &crate::Interface| {
-            it.shares_parent && it.parent.as_ref() == Some(&end.1) && !it.addresses.is_empty()
+            it.shares_parent && it.parent.as_ref() == Some(&end.port) && !it.addresses.is_empty()
         };
-        is_routed(end) && !devices[&end.0].interfaces.values().any(takes_some)
+        is_routed(end) && !devices[&end.switch].interfaces.values().any(takes_some)
     };
     let mut pairs = Vec::from_iter((is_whole(&a) && is_whole(&b)).then(|| [a.clone(), b.clone()]));
     if is_routed(&a) && is_routed(&b) {

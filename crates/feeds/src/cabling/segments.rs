@@ -10,21 +10,21 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Name, Prefix};
 
-use super::{End, Links};
+use super::Links;
 use crate::device::{
-    Device, Devices, Interface, InterfaceKind, TO, Target, host, is_host, is_link_local,
+    Device, Devices, Interface, InterfaceKind, LinkEnd, TO, Target, host, is_host, is_link_local,
 };
 use crate::special_addresses::UNNUMBERED;
 
 pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: &mut Links) {
     let (mut subnets, mut owners) = (
-        BTreeMap::<Prefix, BTreeMap<End, IpAddr>>::new(),
-        BTreeMap::<IpAddr, BTreeSet<End>>::new(),
+        BTreeMap::<Prefix, BTreeMap<LinkEnd, IpAddr>>::new(),
+        BTreeMap::<IpAddr, BTreeSet<LinkEnd>>::new(),
     );
-    let mut gateways = BTreeMap::<End, BTreeSet<IpAddr>>::new();
+    let mut gateways = BTreeMap::<LinkEnd, BTreeSet<IpAddr>>::new();
     for device in devices.values() {
         for (name, port) in device.ports().filter(|it| may_be_cabled(device, it.0)) {
-            let end = (device.name.clone(), name.clone());
+            let end = LinkEnd::new(&device.name, name);
             for address in &port.addresses {
                 owners.entry(address.ip).or_default().insert(end.clone());
                 if !is_link_local(address.ip) && !is_host(address.subnet) {
@@ -50,12 +50,12 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
         );
         for hop in hops.filter(|it| cabled.contains(&it.interface)) {
             gateways
-                .entry((device.name.clone(), hop.interface.clone()))
+                .entry(LinkEnd::new(&device.name, &hop.interface))
                 .or_default()
                 .extend(hop.gateway);
         }
     }
-    let interface = |end: &End| &devices[&end.0].interfaces[&end.1];
+    let interface = |end: &LinkEnd| &devices[&end.switch].interfaces[&end.port];
     let lists_link_local = devices.values().all(|it| it.addresses().any(is_link_local));
     let own_addresses = BTreeSet::from_iter(devices.values().flat_map(Device::addresses));
     let (mut pairs, mut crowded) = (BTreeSet::new(), BTreeSet::new());
@@ -67,10 +67,10 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
                 && !own_addresses.contains(&ip)
                 && !members.iter().any(|it| interface(it.0).mac().as_ref() == Some(mac))
         };
-        let has_heard_a_host = |(device, port): &End| {
-            devices[device].answers.get(port).is_some_and(|it| it.iter().any(is_a_hosts))
+        let has_heard_a_host = |LinkEnd { switch, port }: &LinkEnd| {
+            devices[switch].answers.get(port).is_some_and(|it| it.iter().any(is_a_hosts))
         };
-        let shows_more = |end: &End| has_heard_a_host(end) || interface(end).leads_outside;
+        let shows_more = |end: &LinkEnd| has_heard_a_host(end) || interface(end).leads_outside;
         if !is_point_to_point && (members.len() > 2 || members.iter().any(|it| shows_more(it.0))) {
             crowded.extend(members.iter().map(|it| it.0));
         }
@@ -85,16 +85,16 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
                     && ![a, b].iter().all(|it| interface(it).is_down);
                 let belong = match members.len() {
                     2 => !is_a_lan,
-                    _ => adjacent.contains(&(a.0.clone(), b.0.clone())),
+                    _ => adjacent.contains(&(a.switch.clone(), b.switch.clone())),
                 };
-                pairs.extend((a.0 != b.0 && a_ip != b_ip && belong).then_some([*a, *b]));
+                pairs.extend((a.switch != b.switch && a_ip != b_ip && belong).then_some([*a, *b]));
             }
         }
     }
     for (end, gateway) in
         gateways.iter().flat_map(|(end, all)| all.iter().map(move |it| (end, *it)))
     {
-        let is_on_its_subnet = |other: &End| match is_link_local(gateway) {
+        let is_on_its_subnet = |other: &LinkEnd| match is_link_local(gateway) {
             // Any router may be `fe80::1`, but an address that is made from a MAC address is one port's.
             true => matches!(gateway, IpAddr::V6(it) if it.segments()[4] != 0),
             false => [(end, other), (other, end)].iter().all(|(a, b)| {
@@ -104,8 +104,9 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
                 })
             }),
         };
-        match &Vec::from_iter(owners.get(&gateway).into_iter().flatten().filter(|it| it.0 != end.0))
-            [..]
+        match &Vec::from_iter(
+            owners.get(&gateway).into_iter().flatten().filter(|it| it.switch != end.switch),
+        )[..]
         {
             // A router that has no dump, unless the dumps can't show who has such an address.
             [] if is_link_local(gateway) => crowded.extend(lists_link_local.then_some(end)),
@@ -115,12 +116,15 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
         }
     }
     pairs.retain(|ends| !ends.iter().any(|it| links.used.contains(it)));
-    let mut counts = BTreeMap::<&End, usize>::new();
+    let mut counts = BTreeMap::<&LinkEnd, usize>::new();
     pairs.iter().flatten().for_each(|it| *counts.entry(it).or_default() += 1);
     for [a, b] in pairs {
         let is_shared = [a, b].iter().any(|it| crowded.contains(it) || counts[it] > 1);
-        let port = |own: &End, other: &End| match is_shared {
-            true => (own.0.clone(), format!("{}{TO}{} {})", own.1, other.0, other.1).into()),
+        let port = |own: &LinkEnd, other: &LinkEnd| match is_shared {
+            true => LinkEnd {
+                switch: own.switch.clone(),
+                port: format!("{}{TO}{} {})", own.port, other.switch, other.port).into(),
+            },
             false => own.clone(),
         };
         links.add([port(a, b), port(b, a)]);

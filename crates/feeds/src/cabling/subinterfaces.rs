@@ -7,11 +7,10 @@ use std::collections::BTreeSet;
 
 use hopcheck_model::{Match, Name, Stage};
 
-use super::End;
-use crate::device::{Devices, Interface, is_host, is_link_local};
+use crate::device::{Devices, Interface, LinkEnd, is_host, is_link_local};
 
 struct Subinterface<'a> {
-    end: End,
+    end: LinkEnd,
     interface: &'a Interface,
     /// Its VLAN, or else what follows the dot in its name.
     number: u16,
@@ -30,11 +29,14 @@ impl Subinterface<'_> {
     }
 }
 
-fn of<'a>(devices: &'a Devices, (switch, parent): &End) -> Vec<Subinterface<'a>> {
+fn of<'a>(
+    devices: &'a Devices,
+    LinkEnd { switch, port: parent }: &LinkEnd,
+) -> Vec<Subinterface<'a>> {
     let children = devices[switch].ports().filter(|(_, it)| it.parent.as_ref() == Some(parent));
     let numbered = |(name, interface): (&Name, &'a Interface)| {
         let number = interface.vlan.or_else(|| name.rsplit_once('.')?.1.parse().ok())?;
-        Some(Subinterface { end: (switch.clone(), name.clone()), interface, number })
+        Some(Subinterface { end: LinkEnd::new(switch, name), interface, number })
     };
     children.filter_map(numbered).collect()
 }
@@ -43,12 +45,12 @@ fn of<'a>(devices: &'a Devices, (switch, parent): &End) -> Vec<Subinterface<'a>>
 /// whose far end can only be guessed is unmodelled.
 pub(super) fn pair(
     devices: &mut Devices,
-    parents: [End; 2],
-    apart: &mut BTreeSet<[End; 2]>,
-) -> Vec<[End; 2]> {
+    parents: [LinkEnd; 2],
+    apart: &mut BTreeSet<[LinkEnd; 2]>,
+) -> Vec<[LinkEnd; 2]> {
     let [ours, theirs] = parents.each_ref().map(|it| of(devices, it));
     let (mut pairs, mut guessed) = (Vec::new(), BTreeSet::new());
-    let sorted = |a: &End, b: &End| [a.min(b).clone(), a.max(b).clone()];
+    let sorted = |a: &LinkEnd, b: &LinkEnd| [a.min(b).clone(), a.max(b).clone()];
     for (a, b) in ours.iter().flat_map(|a| theirs.iter().map(move |b| (a, b))) {
         let is_known = !a.interface.has_unknown_vlan && !b.interface.has_unknown_vlan;
         let is_joined = match [a.is_told_by_subnet(&ours), b.is_told_by_subnet(&theirs)] {
@@ -70,13 +72,14 @@ pub(super) fn pair(
     }
     // Tagged frames don't come to a port that routes by itself. A bridge may have that VLAN untagged.
     for (tagged, far) in [(&ours, &parents[1]), (&theirs, &parents[0])] {
-        let is_plain = |end: &End| devices[&end.0].interfaces[&end.1].is_bridge != Some(true);
+        let is_plain =
+            |end: &LinkEnd| devices[&end.switch].interfaces[&end.port].is_bridge != Some(true);
         if parents.iter().all(is_plain) {
             let tagged = tagged.iter().filter(|it| !it.interface.shares_parent);
             apart.extend(tagged.map(|it| sorted(&it.end, far)));
         }
     }
-    for (switch, port) in guessed {
+    for LinkEnd { switch, port } in guessed {
         let device = devices.get_mut(&switch).expect("it has this subinterface");
         let why = "no dump gives its VLAN; add config.txt";
         for stage in [Stage::In, Stage::Out] {

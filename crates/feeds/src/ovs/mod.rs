@@ -17,8 +17,7 @@ use hopcheck_model::{Action, Name, Prefix};
 use self::flow::Flow;
 use self::switch::Switch;
 use self::tags::TAGGED;
-use crate::cabling::End;
-use crate::device::{DEFAULT_VRF, Device, Devices, NextHop, Route, Target, is_dead};
+use crate::device::{DEFAULT_VRF, Device, Devices, LinkEnd, NextHop, Route, Target, is_dead};
 use crate::files::{self, Dumps};
 use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test, Value};
 
@@ -107,7 +106,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 }
 
 /// Unlike a register, a VLAN tag stays with a packet over a link, and so does `pkt_mark` between bridges of one host.
-pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
+pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[LinkEnd; 2]>) {
     for (variable, value) in [(MARK, Value::Unknown), (TAGGED, Value::Constant(1))] {
         let marks = |device: &&Device| {
             let is_marking = |it: &Step| matches!(it, Step::Assign { variable: own, value, .. } if *own == variable && *value != Value::Constant(0));
@@ -119,9 +118,10 @@ pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
         let step = Step::Assign { variable, mask: u128::MAX, value };
         for device in devices.values_mut().filter(|_| !marking.is_empty()) {
             let by_another = marking.iter().any(|name| *name != device.name);
-            let own = links.iter().filter(|link| link.iter().any(|it| it.0 == device.name));
+            let own = links.iter().filter(|link| link.iter().any(|it| it.switch == device.name));
             let marked = own.filter(|link| by_another || is_in_a_cycle(link, links));
-            let linked = marked.flatten().filter(|it| it.0 == device.name).map(|it| it.1.clone());
+            let linked =
+                marked.flatten().filter(|it| it.switch == device.name).map(|it| it.port.clone());
             let rule = Rule::new("", Case::arriving(linked), [step.clone()]);
             Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
         }
@@ -129,16 +129,17 @@ pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
 }
 
 /// Only then can a packet come back by it, since no switch sends one out of the port that it came by.
-fn is_in_a_cycle(link: &[End; 2], links: &BTreeSet<[End; 2]>) -> bool {
-    let (mut reached, mut count) = (BTreeSet::from([&link[0].0]), 0);
+fn is_in_a_cycle(link: &[LinkEnd; 2], links: &BTreeSet<[LinkEnd; 2]>) -> bool {
+    let (mut reached, mut count) = (BTreeSet::from([&link[0].switch]), 0);
     while std::mem::replace(&mut count, reached.len()) < reached.len() {
-        for [(one, _), (other, _)] in links.iter().filter(|it| *it != link) {
+        for ends in links.iter().filter(|it| *it != link) {
+            let [one, other] = ends.each_ref().map(|end| &end.switch);
             if reached.contains(one) || reached.contains(other) {
                 reached.extend([one, other]);
             }
         }
     }
-    reached.contains(&link[1].0)
+    reached.contains(&link[1].switch)
 }
 
 /// `flows` come highest priority first.

@@ -21,9 +21,16 @@ pub struct Packet {
     pub set: Fields,
     /// The fields whose values are unknown, each with the rule that wrote it.
     pub scrambled: BTreeMap<Field, Name>,
-    /// Those that aren't zero: the known bits, and which are unknown.
-    variables: BTreeMap<Name, (u128, u128)>,
+    /// Those that aren't zero.
+    variables: BTreeMap<Name, Ternary>,
     copies: Vec<(Fields, Action)>,
+}
+
+/// A number, each of whose bits is 0, 1 or unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Ternary {
+    ones: u128,
+    unknown: u128,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -50,7 +57,7 @@ pub struct Walk<'a> {
 
 impl Packet {
     pub fn variable(&self, name: &str) -> u128 {
-        self.variables.get(name).map_or(0, |it| it.0)
+        self.variables.get(name).map_or(0, |it| it.ones)
     }
 
     /// What the arriving header must match, for this packet's to meet a match now. Also the rule
@@ -97,17 +104,21 @@ impl Packet {
 
     fn assign(&mut self, variable: &Name, mask: u128, value: &Value) {
         let of = |name| self.variables.get(name).copied().unwrap_or_default();
-        let (old, new) = match value {
-            Value::Constant(value) => (of(variable), (*value, 0)),
-            Value::Of(other) => (of(variable), of(other)),
+        let old = of(variable);
+        let new = match value {
+            Value::Constant(value) => Ternary { ones: *value, unknown: 0 },
+            Value::Of(other) => of(other),
             Value::Moved(other, places) => {
-                let (known, unknown) = of(other);
-                (of(variable), (known.rotate_left(*places), unknown.rotate_left(*places)))
+                let Ternary { ones, unknown } = of(other);
+                Ternary { ones: ones.rotate_left(*places), unknown: unknown.rotate_left(*places) }
             }
-            Value::Unknown => (of(variable), (0, u128::MAX)),
+            Value::Unknown => Ternary { ones: 0, unknown: u128::MAX },
         };
-        match (old.0 & !mask | new.0 & mask, old.1 & !mask | new.1 & mask) {
-            (0, 0) => self.variables.remove(variable),
+        let merge = |old: u128, new: u128| old & !mask | new & mask;
+        let merged =
+            Ternary { ones: merge(old.ones, new.ones), unknown: merge(old.unknown, new.unknown) };
+        match merged {
+            Ternary { ones: 0, unknown: 0 } => self.variables.remove(variable),
             own => self.variables.insert(variable.clone(), own),
         };
     }
@@ -198,13 +209,13 @@ impl Walk<'_> {
         packet: &Packet,
     ) -> Option<(Condition, Option<Name>)> {
         let leaves_by =
-            |ports: &BTreeSet<Name>| self.departure.is_some_and(|it| ports.contains(it.0));
+            |ports: &BTreeSet<Name>| self.departure.is_some_and(|(port, _)| ports.contains(port));
         case.departures.as_deref().is_none_or(leaves_by).then_some(())?;
         let mut why = case.doubt.clone();
         for test in &case.tests {
-            let (value, unknown) =
+            let Ternary { ones, unknown } =
                 packet.variables.get(&test.variable).copied().unwrap_or_default();
-            match test.passes(value, unknown) {
+            match test.passes(ones, unknown) {
                 Some(passes) => passes.then_some(())?,
                 None => {
                     let own = || format!("it reads the {}, which isn't known there", test.variable);
@@ -285,7 +296,7 @@ impl Walk<'_> {
                 packet.scrambled.extend(fields.iter().map(|&it| (it, id.clone())))
             }
             Step::Masquerade(family) => {
-                let addresses = self.departure.iter().flat_map(|it| it.1);
+                let addresses = self.departure.iter().flat_map(|&(_, addresses)| addresses);
                 match Vec::from_iter(addresses.filter(|it| Family::split(**it).0 == *family))[..] {
                     [&only] => packet.write(&Fields { src: Some(only), ..Fields::default() }),
                     _ => self.write(id, &Step::Scramble(&[Field::Src]), packet),

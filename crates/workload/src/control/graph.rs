@@ -19,6 +19,14 @@ pub struct Link {
     pub metric: Option<u32>,
 }
 
+/// A link that the routing protocol runs over.
+pub struct Adjacency {
+    /// Its number on its own switch.
+    pub link: usize,
+    pub peer: usize,
+    pub metric: u32,
+}
+
 pub struct Graph {
     pub network: Network,
     pub links: Vec<Vec<Link>>,
@@ -81,9 +89,11 @@ impl Graph {
             .iter()
             .map(|_| (rng.random_range(-2.0..2.0), rng.random_range(-1.0..1.0)))
             .collect();
-        places.sort_by(|a, b| a.1.atan2(a.0).total_cmp(&b.1.atan2(b.0)));
+        let bearing = |&(x, y): &(f64, f64)| y.atan2(x);
+        places.sort_by(|a, b| bearing(a).total_cmp(&bearing(b)));
         let metric = |a: usize, b: usize| {
-            10 + 10 * (8.0 * (places[a].0 - places[b].0).hypot(places[a].1 - places[b].1)) as u32
+            let [(ax, ay), (bx, by)] = [places[a], places[b]];
+            10 + 10 * (8.0 * (ax - bx).hypot(ay - by)) as u32
         };
         let mut spans = BTreeSet::new();
         for (city, pair) in cities.iter().enumerate() {
@@ -107,10 +117,9 @@ impl Graph {
         suiting.map(|(link, _)| 1 << link).sum()
     }
 
-    /// Each link that has a metric: its number, its peer and that metric.
-    pub fn routed(&self, switch: usize) -> impl Iterator<Item = (usize, usize, u32)> {
+    pub fn routed(&self, switch: usize) -> impl Iterator<Item = Adjacency> {
         let links = self.links[switch].iter().enumerate();
-        links.filter_map(|(number, link)| Some((number, link.peer, link.metric?)))
+        links.filter_map(|(link, it)| Some(Adjacency { link, peer: it.peer, metric: it.metric? }))
     }
 
     /// From each of the first `routers` switches to the nearest home. No other has a link with a metric.
@@ -120,8 +129,8 @@ impl Graph {
         while let Some(Reverse((distance, switch))) = queue.pop() {
             if distances[switch] == UNREACHED {
                 distances[switch] = distance;
-                let onward = self.routed(switch).filter(|it| distances[it.1] == UNREACHED);
-                queue.extend(onward.map(|(_, peer, metric)| Reverse((distance + metric, peer))));
+                let onward = self.routed(switch).filter(|it| distances[it.peer] == UNREACHED);
+                queue.extend(onward.map(|it| Reverse((distance + it.metric, it.peer))));
             }
         }
         distances
@@ -130,6 +139,9 @@ impl Graph {
     /// The first hops of all shortest paths. A home has none.
     pub fn next_hops(&self, switch: usize, distance: impl Fn(usize) -> u32) -> Links {
         let own = distance(switch);
-        self.routed(switch).filter(|it| distance(it.1) + it.2 == own).map(|it| 1 << it.0).sum()
+        self.routed(switch)
+            .filter(|it| distance(it.peer) + it.metric == own)
+            .map(|it| 1 << it.link)
+            .sum()
     }
 }

@@ -22,8 +22,8 @@ const FAR: u16 = u16::MAX;
 
 #[derive(Default)]
 struct Mesh {
-    /// By switch: its links, twins apart, each with the switch at the other end.
-    neighbours: Vec<Vec<(Port, usize)>>,
+    /// By switch: its links, twins apart.
+    neighbours: Vec<Vec<MeshLink>>,
     /// By owner, then by switch.
     distances: Vec<Vec<u16>>,
     /// By a pool's zone: its switches and their ports, from the owner's neighbour to the root.
@@ -155,8 +155,8 @@ impl Builder {
 
     fn link(&mut self, a: usize, out: &str, b: usize, back: &str) -> [(usize, Port); 2] {
         let (near, far) = self.layout.link((a, out.into()), (b, back.into()));
-        self.mesh.neighbours[a].push((near, b));
-        self.mesh.neighbours[b].push((far, a));
+        self.mesh.neighbours[a].push(MeshLink { port: near, peer: b });
+        self.mesh.neighbours[b].push(MeshLink { port: far, peer: a });
         [(a, near), (b, far)]
     }
 
@@ -203,21 +203,28 @@ impl Builder {
     }
 }
 
+#[derive(Clone, Copy)]
+struct MeshLink {
+    port: Port,
+    peer: usize,
+}
+
 fn has_twin(node: &Node, port: Port) -> bool {
-    node.twins.iter().any(|pair| pair.0 == port)
+    node.twins.iter().any(|&(own, _)| own == port)
 }
 
 impl Mesh {
     /// A switch's links to those in service.
-    fn live(&self, nodes: &[Node], switch: usize) -> impl Iterator<Item = (Port, usize)> {
-        self.neighbours[switch]
-            .iter()
-            .copied()
-            .filter(|&(_, peer)| nodes[peer].state == State::Busy)
+    fn live(&self, nodes: &[Node], switch: usize) -> impl Iterator<Item = MeshLink> {
+        self.neighbours[switch].iter().copied().filter(|link| nodes[link.peer].state == State::Busy)
     }
 
     fn port_to(&self, switch: usize, peer: usize) -> Port {
-        self.neighbours[switch].iter().find(|link| link.1 == peer).expect("they are neighbours").0
+        self.neighbours[switch]
+            .iter()
+            .find(|link| link.peer == peer)
+            .expect("they are neighbours")
+            .port
     }
 
     fn distances_to(&self, nodes: &[Node], owner: usize) -> Vec<u16> {
@@ -225,7 +232,7 @@ impl Mesh {
         distances[owner] = 0;
         let mut queue = VecDeque::from([owner]);
         while let Some(switch) = queue.pop_front() {
-            for (_, peer) in self.live(nodes, switch) {
+            for MeshLink { peer, .. } in self.live(nodes, switch) {
                 if distances[peer] == FAR {
                     distances[peer] = distances[switch] + 1;
                     queue.push_back(peer);
@@ -240,10 +247,11 @@ impl Mesh {
         match distances[switch] {
             0 => Hops::only(nodes[switch].edges[0]),
             // Nothing is routed through it, so any neighbour will do.
-            FAR => Hops::new(self.live(nodes, switch).map(|link| link.0), 0),
+            FAR => Hops::new(self.live(nodes, switch).map(|link| link.port), 0),
             own => {
-                let closer = self.neighbours[switch].iter().filter(|link| distances[link.1] < own);
-                Hops::new(closer.map(|link| link.0), 0)
+                let closer =
+                    self.neighbours[switch].iter().filter(|link| distances[link.peer] < own);
+                Hops::new(closer.map(|link| link.port), 0)
             }
         }
     }
@@ -269,8 +277,8 @@ impl Routing for Mesh {
         if block.dense || switch == owner_of(block) {
             return Some(self.toward(nodes, switch, owner_of(block)));
         }
-        let on_path = self.paths[block.zone].iter().find(|step| step.0 == switch);
-        on_path.map(|step| Hops::only(step.1)).or_else(|| nodes[switch].default.clone())
+        let on_path = self.paths[block.zone].iter().find(|&&(at, _)| at == switch);
+        on_path.map(|&(_, port)| Hops::only(port)).or_else(|| nodes[switch].default.clone())
     }
 
     fn carries(&self, _: usize, block: &Block) -> bool {
@@ -290,11 +298,11 @@ impl Routing for Mesh {
     ) -> Vec<(usize, Hops)> {
         let (mut rules, mut switch) = (Vec::<(usize, Hops)>::new(), owner_of(block));
         for _ in 0..rng.random_range(0..=11) {
-            let fresh = |link: &(Port, usize)| rules.iter().all(|rule| rule.0 != link.1);
+            let fresh = |link: &MeshLink| rules.iter().all(|&(visited, _)| visited != link.peer);
             let links: Vec<_> = self.live(nodes, switch).filter(fresh).collect();
-            let Some(&(port, next)) = links.choose(rng) else { break };
+            let Some(&MeshLink { port, peer }) = links.choose(rng) else { break };
             rules.push((switch, Hops::only(port)));
-            switch = next;
+            switch = peer;
         }
         while nodes[switch].transit {
             switch = rules.pop().expect("the walk began at an owner").0;
@@ -312,7 +320,7 @@ impl Routing for Mesh {
         if !block.dense {
             return self.port_to(owner, self.paths[block.zone][0].0);
         }
-        let single = self.live(nodes, owner).find(|link| !has_twin(&nodes[owner], link.0));
-        single.expect("at most half of a switch's links have twins").0
+        let single = self.live(nodes, owner).find(|link| !has_twin(&nodes[owner], link.port));
+        single.expect("at most half of a switch's links have twins").port
     }
 }

@@ -16,12 +16,11 @@ pub(crate) use self::filters::restate_lowered;
 pub use self::filters::{claim_filters, keep_used_ids};
 pub(super) use self::leaving::Leaving;
 pub(super) use self::multipath::of_multipath;
-use self::routes::each_table;
+use self::routes::{AtStake, each_table};
 use super::fib::Fibs;
 use super::next_hops::has_data_ports;
 use super::{Surroundings, arp};
-use crate::cabling::End;
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, ReversePath, host};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, LinkEnd, ReversePath, host};
 
 /// For the filters that were worked out from the routes.
 pub(super) fn of_filters(
@@ -34,7 +33,11 @@ pub(super) fn of_filters(
     for routes in each_table(device, around, fibs) {
         if fibs.is_copied_by_rules(routes.name, routes.family) {
             let why = "its policy routing was worked out from another route";
-            routes.declare((Subject::Destinations, None, why), |_| None, tables);
+            routes.declare(
+                AtStake { subject: Subject::Destinations, arrivals: None, why },
+                |_| None,
+                tables,
+            );
         } else if let Some(leaving) = leaving.get(&routes.family) {
             let is_steered = !fibs.rules(routes.family).iter().all(|it| it.is_for_all());
             let is_by_port = leaving.tells_ports_apart || !leaving.subnets.is_empty();
@@ -79,7 +82,12 @@ pub(super) fn of_management(
         for (dst, never) in Vec::from_iter([root].into_iter().chain(own)) {
             let leads = Leads::By { each: Vec::new(), never, unrouted: true };
             let why = "its route leaves by a management port, which reaches only its own subnet";
-            routes.add(dst, leads, &(Subject::Route, None, why), tables);
+            routes.add(
+                dst,
+                leads,
+                &AtStake { subject: Subject::Route, arrivals: None, why },
+                tables,
+            );
         }
     }
 }
@@ -99,15 +107,18 @@ pub(super) fn of_arp_filters(
             let own = own.filter(|it| it.has_arp_filter || it.reverse_path.is_some());
             let Some(own) = own.filter(|it| it.vrf() == *routes.name) else { continue };
             let why = "whether it answers this neighbour's ARP was worked out from another route";
-            let topic =
-                (Subject::Prefix(Prefix::all(Family::V4)), Some([port].into_iter().collect()), why);
+            let at_stake = AtStake {
+                subject: Subject::Prefix(Prefix::all(Family::V4)),
+                arrivals: Some([port].into_iter().collect()),
+                why,
+            };
             let is_loose = !own.has_arp_filter && own.reverse_path == Some(ReversePath::Loose);
             for asker in arp::askers(own, &peer.askers).map(host) {
                 let each = vec![routes.ports(|it| is_loose || it == name)];
                 let never = routes.ports(|it| own.has_arp_filter && it != name);
                 let leads = Leads::By { each, never, unrouted: false };
                 let id = format!("ARP from {asker} on {port}");
-                routes.add_if_true(id, (asker, leads), &topic, tables);
+                routes.add_if_true(id, (asker, leads), &at_stake, tables);
             }
         }
     }
@@ -125,7 +136,12 @@ pub(super) fn of_tunnel_exit(
         let (each, never) = (vec![routes.ports(|it| it == port)], PortSet::default());
         let (id, leads) =
             (format!("tunnel to {end} via {port}"), Leads::By { each, never, unrouted: true });
-        routes.add_if_true(id, (end, leads), &(Subject::Prefix(end), None, why), tables);
+        routes.add_if_true(
+            id,
+            (end, leads),
+            &AtStake { subject: Subject::Prefix(end), arrivals: None, why },
+            tables,
+        );
     }
 }
 
@@ -139,9 +155,15 @@ pub(super) fn of_second_pass(
     let why = "its NAT doesn't translate a packet that this route has sent out before";
     for routes in each_table(device, around, fibs).filter(|it| it.family == dst.family()) {
         let never = routes.ports(|it| links.contains(it));
-        let topic = (Subject::Prefix(dst), Some(never.clone()), why);
+        let at_stake =
+            AtStake { subject: Subject::Prefix(dst), arrivals: Some(never.clone()), why };
         let leads = Leads::By { each: Vec::new(), never, unrouted: true };
-        routes.add_if_true(format!("NAT for {} {dst}", routes.name), (dst, leads), &topic, tables);
+        routes.add_if_true(
+            format!("NAT for {} {dst}", routes.name),
+            (dst, leads),
+            &at_stake,
+            tables,
+        );
     }
 }
 
@@ -169,8 +191,8 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
 
 /// A port that is down gets a premise too if the far end of its link has one in any folder. That
 /// tells it from a port that was shut by hand, whose far end no dump has followed.
-pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTreeSet<[End; 2]>) {
-    let is_watched = |(switch, port): &End| {
+pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTreeSet<[LinkEnd; 2]>) {
+    let is_watched = |LinkEnd { switch, port }: &LinkEnd| {
         dumps
             .iter()
             .filter_map(|it| it.get(switch))
@@ -178,7 +200,7 @@ pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTree
     };
     let ends = Vec::from_iter(links.iter().filter(|it| it.iter().any(is_watched)).flatten());
     for devices in dumps {
-        for (switch, port) in &ends {
+        for LinkEnd { switch, port } in &ends {
             let Some(device) = devices.get_mut(switch) else { continue };
             if device.interfaces.get(port).is_some_and(|it| it.is_down) {
                 device.watched_ports.insert(port.clone());
@@ -213,8 +235,8 @@ pub(crate) fn restate_inner_premises(tables: &Tables, ops: &mut Vec<Op>) {
         Op::SetPremise(it) => place(it),
         _ => None,
     }));
-    let is_inner = |own @ (topic, dst): (_, Prefix)| {
-        let around = |length| (topic, Prefix::new(dst.family(), dst.bits(), length));
+    let is_inner = |own @ (at_stake, dst): (_, Prefix)| {
+        let around = |length| (at_stake, Prefix::new(dst.family(), dst.bits(), length));
         !set.contains(&own) && (0..dst.length()).any(|it| set.contains(&around(it)))
     };
     let all = tables.premises.by_id().values().take_while(|_| !set.is_empty());

@@ -34,8 +34,14 @@ pub(super) fn each_table<'a>(
 
 const LEAVING: &str = "its filters for leaving ports were worked out from another route";
 
-/// A premise's subject, arrivals and reason.
-type Topic = (Subject, Option<PortSet>, &'static str);
+/// What a premise puts in doubt when it is broken.
+pub struct AtStake {
+    pub subject: Subject,
+    /// `None` for packets that arrive by any port.
+    pub arrivals: Option<PortSet>,
+    pub why: &'static str,
+}
+
 /// The `each` and `never` of [`Leads::By`].
 type Ports = (Vec<PortSet>, PortSet);
 
@@ -46,7 +52,10 @@ impl Routes<'_> {
     ) -> impl Iterator<Item = (Prefix, &'t Action)> + use<'t> {
         let root = Prefix::all(self.family);
         let last = Prefix::host(self.family, root.last());
-        tables.routes.range((self.vrf, root)..=(self.vrf, last)).map(|(key, it)| (key.1, it))
+        tables
+            .routes
+            .range((self.vrf, root)..=(self.vrf, last))
+            .map(|(&(_, dst), action)| (dst, action))
     }
 
     /// The model's ports for some interfaces, which include those for the neighbours on a segment.
@@ -68,13 +77,14 @@ impl Routes<'_> {
     pub fn declare_leaving(&self, leaving: &Leaving, tables: &mut Tables) {
         let why = LEAVING;
         if leaving.marks.is_empty() {
-            let inside =
-                self.of(tables).filter(|it| leaving.subnets.iter().any(|own| own.covers(it.0)));
-            for (dst, action) in Vec::from_iter(inside.map(|it| (it.0, it.1.clone()))) {
+            let inside = self
+                .of(tables)
+                .filter(|&(dst, _)| leaving.subnets.iter().any(|own| own.covers(dst)));
+            for (dst, action) in Vec::from_iter(inside.map(|(dst, action)| (dst, action.clone()))) {
                 self.add(
                     dst,
                     Leads::Exactly(Some(action)),
-                    &(Subject::Destinations, None, why),
+                    &AtStake { subject: Subject::Destinations, arrivals: None, why },
                     tables,
                 );
             }
@@ -93,7 +103,11 @@ impl Routes<'_> {
             let each = used.iter().map(|&marks| self.ports(|it| leaving.marks.get(it) == marks));
             Some((each.collect(), self.ports(|it| !used.contains(&leaving.marks.get(it)))))
         };
-        self.declare((Subject::Destinations, self.arrivals(leaving), why), ports, tables);
+        self.declare(
+            AtStake { subject: Subject::Destinations, arrivals: self.arrivals(leaving), why },
+            ports,
+            tables,
+        );
     }
 
     fn arrivals(&self, leaving: &Leaving) -> Option<PortSet> {
@@ -117,14 +131,16 @@ impl Routes<'_> {
             _ => return,
         };
         let why = "its filters were worked out for other addresses of its own";
-        let topic = (Subject::Destinations, arrivals, why);
+        let at_stake = AtStake { subject: Subject::Destinations, arrivals, why };
         let onward = Leads::Onward { subnet: false };
         let is_inside_own =
             |all: &[(Prefix, Leads)]| matches!(all.last(), Some((_, Leads::Exactly(_))));
         let (mut all, mut outer) = (BTreeMap::new(), Vec::<(Prefix, Leads)>::new());
-        for (dst, action) in self.of(tables).filter(|it| whole.covers(it.0) || it.0.covers(whole)) {
-            while outer.pop_if(|it| !it.0.covers(dst)).is_some() {}
-            let fits = self.claim(dst, onward.clone(), &topic);
+        for (dst, action) in
+            self.of(tables).filter(|&(dst, _)| whole.covers(dst) || dst.covers(whole))
+        {
+            while outer.pop_if(|(wider, _)| !wider.covers(dst)).is_some() {}
+            let fits = self.claim(dst, onward.clone(), &at_stake);
             let fits = fits.admits(Some((dst, action)), &tables.groups);
             let is_forwarded = self.fib.routes.get(&dst).is_some_and(|it| {
                 matches!((&it.exits, &it.effect), (Exits::By(_), Effect::Act(Action::Deliver)))
@@ -142,7 +158,9 @@ impl Routes<'_> {
             all.insert(whole, onward);
         }
         if by_port.is_empty() {
-            return all.into_iter().for_each(|(dst, leads)| self.add(dst, leads, &topic, tables));
+            return all
+                .into_iter()
+                .for_each(|(dst, leads)| self.add(dst, leads, &at_stake, tables));
         }
         // A longer premise of either kind takes the place of both, so each prefix gets both.
         for dst in by_port {
@@ -151,9 +169,14 @@ impl Routes<'_> {
         let both = all.into_iter().map(|(dst, own)| (dst, self.longest(dst, tables), own));
         for (dst, by_port, own) in Vec::from_iter(both) {
             for (leads, arrivals) in by_port {
-                self.add(dst, leads, &(Subject::Destinations, arrivals, LEAVING), tables);
+                self.add(
+                    dst,
+                    leads,
+                    &AtStake { subject: Subject::Destinations, arrivals, why: LEAVING },
+                    tables,
+                );
             }
-            self.add_beside(dst, own, &topic, tables);
+            self.add_beside(dst, own, &at_stake, tables);
         }
     }
 
@@ -166,16 +189,18 @@ impl Routes<'_> {
             _ => None,
         });
         let mut first = None;
-        all.take_while(|it| *first.get_or_insert(it.0) == it.0).map(|it| it.1).collect()
+        all.take_while(|&(dst, _)| *first.get_or_insert(dst) == dst)
+            .map(|(_, claim)| claim)
+            .collect()
     }
 
     /// A filter denies a packet before it is rewritten, so the doubt about its target doesn't reach it.
     pub fn declare_mapped(&self, leaving: &Leaving, tables: &mut Tables) {
         for (&target, &mapped) in &leaving.mapped {
             let why = "its filters for a mapped address were worked out from another route";
-            let topic = (Subject::Prefix(mapped), None, why);
+            let at_stake = AtStake { subject: Subject::Prefix(mapped), arrivals: None, why };
             for (leads, _) in self.longest(target, tables) {
-                self.add_beside(target, leads, &topic, tables);
+                self.add_beside(target, leads, &at_stake, tables);
             }
         }
     }
@@ -206,14 +231,14 @@ impl Routes<'_> {
             Exits::Local | Exits::Any => None,
         };
         let why = "its `rp_filter` was worked out from another route";
-        self.declare((Subject::Sources, arrivals, why), ports, tables);
+        self.declare(AtStake { subject: Subject::Sources, arrivals, why }, ports, tables);
     }
 
     /// `ports` says what a route must keep to, if it is to be treated like one with these exits. A
     /// route for which it has no answer, or one that doesn't fit, must stay just as it is.
     pub fn declare(
         &self,
-        topic: Topic,
+        at_stake: AtStake,
         ports: impl Fn(&Exits) -> Option<Ports>,
         tables: &mut Tables,
     ) {
@@ -230,7 +255,7 @@ impl Routes<'_> {
             let unrouted = own == unrouted;
             subnet = subnet.filter(|it| it.covers(dst));
             let fits = |leads: &Leads| {
-                let claim = self.claim(dst, leads.clone(), &topic);
+                let claim = self.claim(dst, leads.clone(), &at_stake);
                 let admits = |route| claim.admits(route, &tables.groups);
                 // Without the route, its addresses would fall to the `deliver` of a subnet that a rule acts on.
                 admits(action.map(|it| (dst, it)))
@@ -242,16 +267,21 @@ impl Routes<'_> {
             (dst, Some((leads.unwrap_or_else(|| Leads::Exactly(action.cloned())), exact)))
         });
         for (dst, value) in longest_first(all, None) {
-            value.into_iter().for_each(|it| self.add(dst, it.0, &topic, tables));
+            value.into_iter().for_each(|(leads, _)| self.add(dst, leads, &at_stake, tables));
         }
     }
 
-    fn claim(&self, dst: Prefix, leads: Leads, (subject, arrivals, _): &Topic) -> Claim {
+    fn claim(
+        &self,
+        dst: Prefix,
+        leads: Leads,
+        AtStake { subject, arrivals, .. }: &AtStake,
+    ) -> Claim {
         Claim::Routes { subject: *subject, vrf: self.vrf, dst, arrivals: arrivals.clone(), leads }
     }
 
-    pub fn add(&self, dst: Prefix, leads: Leads, topic: &Topic, tables: &mut Tables) {
-        tables.apply(&Op::SetPremise(self.premise(dst, leads, topic).into()));
+    pub fn add(&self, dst: Prefix, leads: Leads, at_stake: &AtStake, tables: &mut Tables) {
+        tables.apply(&Op::SetPremise(self.premise(dst, leads, at_stake).into()));
     }
 
     /// Where the routes don't fit it, an unmodelled rule says so already.
@@ -259,35 +289,35 @@ impl Routes<'_> {
         &self,
         id: String,
         (dst, leads): (Prefix, Leads),
-        topic: &Topic,
+        at_stake: &AtStake,
         tables: &mut Tables,
     ) {
         let mut around =
             (0..=dst.length()).rev().map(|it| Prefix::new(self.family, dst.bits(), it));
         let route = around.find_map(|it| Some((it, tables.routes.get(&(self.vrf, it))?)));
-        let premise = Premise { id: id.into(), ..self.premise(dst, leads, topic) };
+        let premise = Premise { id: id.into(), ..self.premise(dst, leads, at_stake) };
         if premise.claim.admits(route, &tables.groups) {
             tables.apply(&Op::SetPremise(premise.into()));
         }
     }
 
     /// Keeps the one that the prefix may have for the same subject.
-    fn add_beside(&self, dst: Prefix, leads: Leads, topic: &Topic, tables: &mut Tables) {
-        let mut premise = self.premise(dst, leads, topic);
+    fn add_beside(&self, dst: Prefix, leads: Leads, at_stake: &AtStake, tables: &mut Tables) {
+        let mut premise = self.premise(dst, leads, at_stake);
         if tables.premises.by_id().contains_key(&premise.id) {
             premise.id = format!("{} (2)", premise.id).into();
         }
         tables.apply(&Op::SetPremise(premise.into()));
     }
 
-    fn premise(&self, dst: Prefix, leads: Leads, topic: &Topic) -> Premise {
-        let word = match topic.0 {
+    fn premise(&self, dst: Prefix, leads: Leads, at_stake: &AtStake) -> Premise {
+        let word = match at_stake.subject {
             Subject::Destinations => "to",
             Subject::Sources => "from",
             Subject::Route => "route",
             Subject::Prefix(_) => "mapped to",
         };
-        let (id, why) = (format!("{word} {} {dst}", self.name).into(), topic.2.into());
-        Premise { id, claim: self.claim(dst, leads, topic), why }
+        let (id, why) = (format!("{word} {} {dst}", self.name).into(), at_stake.why.into());
+        Premise { id, claim: self.claim(dst, leads, at_stake), why }
     }
 }

@@ -11,14 +11,14 @@ pub struct Span(pub [(usize, Links); 2]);
 
 impl Span {
     pub fn at(&self, router: usize) -> Links {
-        self.0.iter().filter(|end| end.0 == router).map(|end| end.1).sum()
+        self.0.iter().filter(|&&(end, _)| end == router).map(|(_, bit)| bit).sum()
     }
 }
 
 /// The routers whose next hops change, each with the new ones. The link must be no bridge.
 pub fn without(graph: &Graph, distances: &[u32], span: Span) -> Vec<(usize, Links)> {
     let old_hops = |router| graph.next_hops(router, |it| distances[it]);
-    let working = |router| graph.routed(router).filter(move |it| span.at(router) != 1 << it.0);
+    let working = |router| graph.routed(router).filter(move |it| span.at(router) != 1 << it.link);
 
     // Nearest first, a router gets further away if all of its next hops do.
     let users = span.0.into_iter().filter(|&(router, link)| old_hops(router) & link != 0);
@@ -28,24 +28,25 @@ pub fn without(graph: &Graph, distances: &[u32], span: Span) -> Vec<(usize, Link
     let mut further = HashMap::<usize, u32>::default();
     while let Some(Reverse((own, router))) = queue.pop() {
         touched.push(router);
-        if !working(router).any(|it| distances[it.1] + it.2 == own && !further.contains_key(&it.1))
+        if !working(router)
+            .any(|it| distances[it.peer] + it.metric == own && !further.contains_key(&it.peer))
         {
             further.insert(router, UNREACHED);
-            let upstream =
-                working(router).filter(|it| distances[it.1] == own + it.2 && seen.insert(it.1));
-            queue.extend(upstream.map(|it| Reverse((distances[it.1], it.1))));
+            let upstream = working(router)
+                .filter(|it| distances[it.peer] == own + it.metric && seen.insert(it.peer));
+            queue.extend(upstream.map(|it| Reverse((distances[it.peer], it.peer))));
         }
     }
 
     for &router in further.keys() {
-        let outside = working(router).filter(|it| !further.contains_key(&it.1));
-        queue.extend(outside.map(|it| Reverse((distances[it.1] + it.2, router))));
+        let outside = working(router).filter(|it| !further.contains_key(&it.peer));
+        queue.extend(outside.map(|it| Reverse((distances[it.peer] + it.metric, router))));
     }
     while let Some(Reverse((own, router))) = queue.pop() {
         if further[&router] == UNREACHED {
             further.insert(router, own);
-            let onward = working(router).filter(|it| further.get(&it.1) == Some(&UNREACHED));
-            queue.extend(onward.map(|it| Reverse((own + it.2, it.1))));
+            let onward = working(router).filter(|it| further.get(&it.peer) == Some(&UNREACHED));
+            queue.extend(onward.map(|it| Reverse((own + it.metric, it.peer))));
         }
     }
 

@@ -53,7 +53,7 @@ fn cone(router: usize, port: usize, family: Family) -> Prefix {
 
 impl Cdn {
     fn some_backbone_link(&self, router: usize, rng: &mut Rng) -> Action {
-        let link = self.graph.routed(router).choose(rng).expect("a router has a partner").0;
+        let link = self.graph.routed(router).choose(rng).expect("a router has a partner").link;
         Action::Ports(ports(1 << link))
     }
 

@@ -75,8 +75,14 @@ pub enum Sort {
     UnsafeBroad,
 }
 
-/// A change, its answer, and whether its label is open. One that is `unknown` has no sort.
-type Judged<'a> = (&'a Event, &'a Answer, Option<Sort>, bool);
+struct AnsweredChange<'a> {
+    event: &'a Event,
+    answer: &'a Answer,
+    /// One that is `unknown` has none.
+    sort: Option<Sort>,
+    /// Whether its label leaves some kind open.
+    is_open: bool,
+}
 
 pub struct Rechecker<'a> {
     subject: &'a Subject,
@@ -138,19 +144,21 @@ impl<'a> Rechecker<'a> {
                 (_, Outcome::Safe) => Some(Sort::Safe),
                 (_, Outcome::Unsafe) => Some(Sort::Unsafe),
             };
-            (event, answer, sort, !label.is_settled())
+            AnsweredChange { event, answer, sort, is_open: !label.is_settled() }
         };
         let labelled = events.iter().zip(answers).zip(labels(events, answers));
         let mut order: Vec<_> = labelled.map(sorted).collect();
-        order.retain(|it| it.1.position.is_some());
-        order.par_sort_unstable_by_key(|it| it.1.position);
+        order.retain(|it| it.answer.position.is_some());
+        order.par_sort_unstable_by_key(|it| it.answer.position);
         if order.len() < events.len() {
             let position = |answer: &Answer| answer.position.unwrap_or_default().0;
-            let gap = order.windows(2).position(|it| position(it[0].1) + 1 != position(it[1].1));
+            let gap = order
+                .windows(2)
+                .position(|it| position(it[0].answer) + 1 != position(it[1].answer));
             order.truncate(gap.unwrap_or(order.len()));
         }
         let mut tally = Rechecked::default();
-        for &(event, answer, ..) in &order {
+        for &AnsweredChange { event, answer, .. } in &order {
             self.cut[event.change.switch.index()] = event.change.seq;
             if !self.has_seqs_of_cut(answer) {
                 tally.wrong.add(network, event, answer, "a hop's seq is not the cut's");
@@ -191,7 +199,7 @@ impl<'a> Rechecker<'a> {
     /// Applies the whole wave, and keeps the tables before each change that is drawn.
     fn cases(
         &mut self,
-        order: &[Judged],
+        order: &[AnsweredChange],
         count: usize,
         rules: &Rules,
     ) -> anyhow::Result<Vec<Case>> {
@@ -200,10 +208,12 @@ impl<'a> Rechecker<'a> {
         let (oracle, mut cases) = (self.before_wave()?, Vec::new());
         for (number, stretch) in order.chunks(STRETCH).enumerate() {
             if !stretches.contains(&number) {
-                oracle.load_all(stretch.par_iter().map(|it| it.0.change.clone()).collect());
+                oracle.load_all(stretch.par_iter().map(|it| it.event.change.clone()).collect());
                 continue;
             }
-            for (place, &(event, answer, sort, is_open)) in (number * STRETCH..).zip(stretch) {
+            for (place, &AnsweredChange { event, answer, sort, is_open }) in
+                (number * STRETCH..).zip(stretch)
+            {
                 let case = || Case {
                     before: oracle.clone(),
                     event: event.clone(),
@@ -212,7 +222,8 @@ impl<'a> Rechecker<'a> {
                     is_open,
                 };
                 cases.extend(drawn.contains(&place).then(case));
-                while let Some((_, event, first)) = turned_down.pop_if(|it| it.0 == place) {
+                while let Some((_, event, first)) = turned_down.pop_if(|&mut (at, ..)| at == place)
+                {
                     let sort = Some(if event.broad { Sort::UnsafeBroad } else { Sort::Unsafe });
                     let (before, event, answer) = (oracle.clone(), event.clone(), first.clone());
                     cases.push(Case { before, event, answer, sort, is_open: true });
@@ -226,22 +237,22 @@ impl<'a> Rechecker<'a> {
 
 /// Some stretches, and places in them. The draw is fresh each time, has far more unsafe and broad
 /// changes than their share, and has narrow safe ones to spare.
-fn draw(order: &[Judged], count: usize, rules: &Rules) -> (Vec<usize>, HashSet<usize>) {
+fn draw(order: &[AnsweredChange], count: usize, rules: &Rules) -> (Vec<usize>, HashSet<usize>) {
     let rng = &mut rand::rng();
     let all = 0..order.len().div_ceil(STRETCH);
     let stretches = all.choose_multiple(rng, count.div_ceil(CASES_PER_STRETCH));
     let mut drawn = HashSet::default();
     let places = || stretches.iter().flat_map(|n| n * STRETCH..order.len().min((n + 1) * STRETCH));
     for (sort, percent) in SHARES {
-        let of_sort = places().filter(|&at| order[at].2 == Some(sort));
+        let of_sort = places().filter(|&at| order[at].sort == Some(sort));
         drawn.extend(of_sort.choose_multiple(rng, (count * percent).div_ceil(100)));
     }
     // Within an incident, no label is settled.
-    let rest = places().filter(|&at| order[at].2 == Some(Sort::Open) && !drawn.contains(&at));
+    let rest = places().filter(|&at| order[at].sort == Some(Sort::Open) && !drawn.contains(&at));
     let more = rest.choose_multiple(rng, (count * 6 / 5).saturating_sub(drawn.len()));
     drawn.extend(more);
     let near_a_rule =
-        places().filter(|&at| order[at].2.is_some() && rules.may_bear_on(order[at].0));
+        places().filter(|&at| order[at].sort.is_some() && rules.may_bear_on(order[at].event));
     drawn.extend(near_a_rule.choose_multiple(rng, (count * EXTRA_SHARE).div_ceil(100)));
     (stretches, drawn)
 }
@@ -249,17 +260,19 @@ fn draw(order: &[Judged], count: usize, rules: &Rules) -> (Vec<usize>, HashSet<u
 /// First verdicts of a gate that then found other kinds, each with the place just after its cut,
 /// the latest first. No label says whether both were right, if either lay in an upset.
 fn draw_turned_down<'a>(
-    order: &[Judged<'a>],
+    order: &[AnsweredChange<'a>],
     count: usize,
     stretches: &[usize],
 ) -> Vec<(usize, &'a Event, &'a Answer)> {
-    let all = order.iter().filter(|it| it.1.has_wavered()).filter_map(|&(event, answer, ..)| {
-        let first = answer.turned_down.as_deref()?;
-        let place = order.partition_point(|it| it.1.position <= first.judged_on);
-        stretches.contains(&(place / STRETCH)).then_some((place, event, first))
-    });
+    let all = order.iter().filter(|it| it.answer.has_wavered()).filter_map(
+        |&AnsweredChange { event, answer, .. }| {
+            let first = answer.turned_down.as_deref()?;
+            let place = order.partition_point(|it| it.answer.position <= first.judged_on);
+            stretches.contains(&(place / STRETCH)).then_some((place, event, first))
+        },
+    );
     let mut drawn = all.choose_multiple(&mut rand::rng(), (count * EXTRA_SHARE).div_ceil(100));
-    drawn.sort_by_key(|it| std::cmp::Reverse(it.0));
+    drawn.sort_by_key(|&(place, ..)| std::cmp::Reverse(place));
     drawn
 }
 
