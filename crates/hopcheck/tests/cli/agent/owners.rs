@@ -64,9 +64,7 @@ fn of_two_agents_that_start_together_one_stays() {
     assert!(names.iter().all(|&it| it == loser || pair.exit_code("r1", it).is_none()));
 }
 
-#[needs("root", "nft", "ping")]
-#[test]
-fn an_agent_that_was_replaced_while_it_was_paused_ends_and_speaks_for_nobody() {
+fn replaced_while_paused() -> Pair {
     let mut pair = Pair::imported("");
     pair.start_agent(&[]);
     pair.signal("r1", "agent", Signal::SIGSTOP);
@@ -75,6 +73,13 @@ fn an_agent_that_was_replaced_while_it_was_paused_ends_and_speaks_for_nobody() {
         let said = std::fs::read_to_string(pair.path("r1", "successor.out")).unwrap();
         (said.lines().count() >= 3).then_some(())
     });
+    pair
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_agent_that_was_replaced_while_it_was_paused_ends_and_speaks_for_nobody() {
+    let mut pair = replaced_while_paused();
     pair.kill("r1", "successor");
     eventually("r1 has been stale for a while", || {
         pair.cluster.status()["stale"][0]["behind_us"].as_i64().filter(|&it| it > 2_000_000)
@@ -93,14 +98,7 @@ fn an_agent_that_was_replaced_while_it_was_paused_ends_and_speaks_for_nobody() {
 #[needs("root", "nft", "ping")]
 #[test]
 fn a_replaced_agent_ends_although_its_successors_changes_are_too_many_to_read() {
-    let mut pair = Pair::imported("");
-    pair.start_agent(&[]);
-    pair.signal("r1", "agent", Signal::SIGSTOP);
-    start(&mut pair, "r1", "successor", &[]);
-    eventually("the successor has reported", || {
-        let said = std::fs::read_to_string(pair.path("r1", "successor.out")).unwrap();
-        (said.lines().count() >= 3).then_some(())
-    });
+    let mut pair = replaced_while_paused();
     let before = pair.seq();
     while pair.seq() - before <= 10_000 {
         pair.batch(&"route add blackhole 10.9.0.0/16\nroute del 10.9.0.0/16\n".repeat(510));

@@ -152,18 +152,22 @@ fn a_rolled_back_log_goes_on_with_most_current_disks_and_an_empty_one() {
     assert_eq!(history(&cluster).len(), 3);
 }
 
+fn assert_nothing_is_lost_and_log3_can_rejoin(cluster: &mut Cluster) {
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(cluster).len(), 3);
+
+    cluster.kill("log3");
+    wipe(cluster, "log3");
+    cluster.restart("log3");
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+}
+
 /// Raft alone would take the old disk's later terms for the more complete log.
 #[test]
 fn a_rolled_back_disk_that_stays_does_not_overwrite_the_current_ones() {
     let mut cluster = with_current_disks_back(2, |_| {});
     await_log_status(&cluster, "the data of log3 was rolled back");
-    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
-    assert_eq!(history(&cluster).len(), 3);
-
-    cluster.kill("log3");
-    wipe(&cluster, "log3");
-    cluster.restart("log3");
-    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    assert_nothing_is_lost_and_log3_can_rejoin(&mut cluster);
 }
 
 #[test]
@@ -210,13 +214,7 @@ fn an_old_disk_that_missed_the_halt_does_not_overwrite_the_current_ones() {
     put_back(&cluster, &LOGS[..2]);
     LOGS.iter().for_each(|name| cluster.restart(name));
     await_log_status(&cluster, "this disk contradicts the data of log1 and log2");
-    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
-    assert_eq!(history(&cluster).len(), 3);
-
-    cluster.kill("log3");
-    wipe(&cluster, "log3");
-    cluster.restart("log3");
-    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    assert_nothing_is_lost_and_log3_can_rejoin(&mut cluster);
 }
 
 #[test]
