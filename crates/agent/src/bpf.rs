@@ -7,7 +7,7 @@ use std::fs;
 use nix::errno::Errno;
 use nix::libc;
 
-pub use self::netfilter::Links;
+pub use self::netfilter::BpfLinks;
 
 const BPF_PROG_QUERY: libc::c_long = 16;
 /// The kernel's numbers for them.

@@ -90,7 +90,7 @@ impl Dumps {
     }
 
     /// Those that have to be polled. A command runs only if the kernel may have something for it to list.
-    pub fn of_unannounced(links: &mut bpf::Links) -> Dumps {
+    pub fn of_unannounced(links: &mut bpf::BpfLinks) -> Dumps {
         let mut dumps = Dumps::default();
         let file = |path| std::fs::read_to_string(path).ok().filter(|it| !it.is_empty());
         // A list that only root may read could have anything.

@@ -6,8 +6,8 @@ use netlink_packet_core::{
 };
 
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
-use crate::next_hops::NextHop;
-use crate::route::{NextHopUse, Route};
+use crate::next_hops::NextHopObject;
+use crate::route::{KernelRoute, NextHopUse};
 
 const NEW_LINK: u16 = 16;
 const DELETE_LINK: u16 = 17;
@@ -41,7 +41,7 @@ pub enum KernelEvent {
 #[derive(Clone)]
 pub struct RouteEvent {
     pub dst: Prefix,
-    pub route: Route,
+    pub route: KernelRoute,
     pub how: How,
 }
 
@@ -63,13 +63,13 @@ pub enum How {
 pub struct Reconfiguration {
     /// The index of the one that it is about. One command may bring several messages about it.
     pub interface: Option<u32>,
-    pub link: Option<Link>,
+    pub link: Option<LinkState>,
     /// Names the address, forwarding switch, qdisc or `tc` filter that was set or deleted.
     pub setting: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Link {
+pub enum LinkState {
     Shut,
     NoCarrier,
     Up,
@@ -86,7 +86,11 @@ impl RouteEvent {
             _ if has(NLM_F_CREATE) => How::Before,
             _ => How::Updated,
         };
-        Ok(netlink::route(message)?.map(|(dst, it)| Self { dst, route: Route::new(&it), how }))
+        Ok(netlink::route(message)?.map(|(dst, it)| Self {
+            dst,
+            route: KernelRoute::new(&it),
+            how,
+        }))
     }
 
     /// Whether the kernel may have done it by itself, because of what happened to this interface.
@@ -118,16 +122,16 @@ impl KernelEvent {
             // The kernel follows it with a message for each route that it alters, or those are unmodelled.
             NEW_NEXT_HOP => return Ok(None),
             DELETE_NEXT_HOP => {
-                let (id, NextHop { hop, .. }) = NextHop::parse(payload)?;
+                let (id, NextHopObject { hop, .. }) = NextHopObject::parse(payload)?;
                 let uses = [NextHopUse::Id(id), NextHopUse::Target(hop.target())];
                 return Ok(Some(Self::NextHopDeleted(uses)));
             }
             // A bridge tells of its ports in a family of its own.
             NEW_LINK if payload.first() == Some(&0) => {
                 let link = word(8).map(|flags| match (flags & UP, flags & CARRIER) {
-                    (0, _) => Link::Shut,
-                    (_, 0) if flags & LOWER_UP == 0 || !is_dormant(payload) => Link::NoCarrier,
-                    _ => Link::Up,
+                    (0, _) => LinkState::Shut,
+                    (_, 0) if flags & LOWER_UP == 0 || !is_dormant(payload) => LinkState::NoCarrier,
+                    _ => LinkState::Up,
                 });
                 (word(4), link, None)
             }

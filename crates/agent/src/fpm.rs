@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use nix::unistd::{User, geteuid};
 
 use crate::inputs::{Input, Inputs};
-use crate::process::Process;
+use crate::process::ProcEntry;
 use crate::socket_owner;
 use crate::vty::Vty;
 
@@ -16,7 +16,7 @@ const VERSION: u8 = 1;
 const NETLINK: u8 = 1;
 const HEADER_BYTES: usize = 4;
 
-pub struct Settings {
+pub struct FpmSettings {
     /// Zebra connects here.
     pub address: SocketAddr,
     /// The name or number of the user that zebra runs as. With `None`, it is `frr`.
@@ -26,22 +26,22 @@ pub struct Settings {
 
 /// The ways to tell whether the zebra that has connected is stalled.
 #[derive(Default)]
-pub struct Peer {
+pub struct ZebraProbes {
     /// If the agent can see it.
-    pub process: Option<Process>,
+    pub process: Option<ProcEntry>,
     /// Its socket for commands, unless it isn't to be asked.
     pub vty: Option<PathBuf>,
 }
 
-pub struct Server {
+pub struct FpmServer {
     listener: TcpListener,
     /// FPM has no authentication, so the kernel is asked who has connected.
     users: Vec<u32>,
     vty: Vty,
 }
 
-impl Server {
-    pub fn bind(Settings { address, user, vty }: &Settings) -> anyhow::Result<Server> {
+impl FpmServer {
+    pub fn bind(FpmSettings { address, user, vty }: &FpmSettings) -> anyhow::Result<FpmServer> {
         ensure!(address.ip().is_loopback(), "FPM has no authentication, so listen on loopback");
         let name = user.as_deref().unwrap_or("frr");
         let zebra = name.parse().ok().or_else(|| Some(User::from_name(name).ok()??.uid.as_raw()));
@@ -52,7 +52,7 @@ impl Server {
         let users = [0, geteuid().as_raw()].into_iter().chain(zebra).collect();
         let listener =
             TcpListener::bind(address).with_context(|| format!("can't listen on {address}"))?;
-        Ok(Server { listener, users, vty: vty.clone() })
+        Ok(FpmServer { listener, users, vty: vty.clone() })
     }
 
     /// Serves one zebra at a time, for ever.
@@ -64,7 +64,7 @@ impl Server {
             if let Some(owner) = owner.filter(|it| self.users.contains(&it.user)) {
                 let process = owner.process();
                 let vty = self.vty.path(process.as_ref());
-                inputs.send(Input::ZebraConnected(Peer { process, vty }));
+                inputs.send(Input::ZebraConnected(ZebraProbes { process, vty }));
                 relay(stream, inputs);
             } else if last_refused.replace(user) != Some(user) {
                 tracing::warn!(

@@ -82,7 +82,7 @@ impl Poll {
         }
     }
 
-    fn handle(&mut self, neighbours: Vec<Entry>) -> Gateways {
+    fn handle(&mut self, neighbours: Vec<NeighbourMessage>) -> Gateways {
         let (mut all, asked) = (BTreeMap::new(), std::mem::take(&mut self.unanswered));
         let (mut gone, mut failed) = (std::mem::take(&mut self.failed), BTreeSet::new());
         for entry in neighbours {
@@ -109,7 +109,7 @@ fn forwarding_entries() -> anyhow::Result<ForwardingEntries> {
     let interfaces = nix::net::if_::if_nameindex()?;
     let names = interfaces.iter().map(|it| (it.index(), Name::from(&*it.name().to_string_lossy())));
     let (names, dump) = (BTreeMap::from_iter(names), Dump::of_neighbours(BRIDGE)?);
-    let named = |Entry { index, mac, address, exit, outer, .. }| {
+    let named = |NeighbourMessage { index, mac, address, exit, outer, .. }| {
         // `ip` too calls an interface that is gone by its index.
         let name = |it| names.get(&it).cloned().unwrap_or_else(|| format!("if{it}").into());
         let (device, exit) = (names.get(&index)?.clone(), exit.map(name));
@@ -165,7 +165,7 @@ impl Gateways {
 }
 
 /// A neighbour's, or a VXLAN device's for a link-layer address, whose `address` is the tunnel's end.
-struct Entry {
+struct NeighbourMessage {
     index: u32,
     state: u16,
     /// By a routing daemon.
@@ -176,7 +176,7 @@ struct Entry {
     outer: OuterHeaders,
 }
 
-impl Entry {
+impl NeighbourMessage {
     /// The kernel's own entries for multicast, on `lo` and in tunnels are `NOARP` too.
     fn is_fixed(&self) -> bool {
         let is_unicast = self.mac.len() == 6 && self.mac[0] & 1 == 0 && self.mac != [0; 6];
@@ -189,14 +189,14 @@ fn attribute(attributes: &[u8], kind: u16) -> Option<Vec<u8>> {
     all.find(|it| it.kind() == kind).map(|it| it.value().to_vec())
 }
 
-fn entries(dump: &Dump) -> impl Iterator<Item = Entry> {
+fn entries(dump: &Dump) -> impl Iterator<Item = NeighbourMessage> {
     dump.messages().filter_map(|message| {
         let (header, attributes) = message.payload().split_at_checked(HEADER_BYTES)?;
         let value = |kind| attribute(attributes, kind);
         let number = |kind| Some(u32::from_ne_bytes(*value(kind)?.first_chunk()?));
         let address = value(ADDRESS)?;
         let ipv4 = <[u8; 4]>::try_from(&address[..]).map(IpAddr::from);
-        Some(Entry {
+        Some(NeighbourMessage {
             index: u32::from_ne_bytes(*header[4..].first_chunk()?),
             state: u16::from_ne_bytes(*header[8..].first_chunk()?),
             is_learned: header[10] & EXTERN_LEARN != 0,
@@ -252,8 +252,8 @@ mod tests {
         assert_eq!(poll.handle(Vec::new()).resolutions, [(gateway, Resolution::Failed)].into());
     }
 
-    fn entry(address: u32, state: u16) -> Entry {
-        Entry {
+    fn entry(address: u32, state: u16) -> NeighbourMessage {
+        NeighbourMessage {
             index: 1,
             state,
             is_learned: false,

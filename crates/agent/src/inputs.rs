@@ -11,7 +11,7 @@ use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
 
 use crate::dumps::Dumps;
 use crate::gateways::{Forget, Gateways, Poll};
-use crate::neighbours::{Neighbours, News};
+use crate::neighbours::{NeighbourNews, Neighbours};
 use crate::observer::Observations;
 use crate::{bpf, fpm, netlink};
 
@@ -32,7 +32,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 pub enum Input {
     Begin(Box<Neighbours>, Observations),
     /// The cluster has told of other switches' interfaces.
-    Neighbours(News),
+    Neighbours(NeighbourNews),
     Kernel(Vec<u8>),
     /// Something has changed, and only a reading can tell how.
     Changed,
@@ -45,7 +45,7 @@ pub enum Input {
     Lost,
     /// Nothing is known to have happened.
     Compare,
-    ZebraConnected(fpm::Peer),
+    ZebraConnected(fpm::ZebraProbes),
     Zebra(Vec<u8>),
     ZebraGone,
 }
@@ -57,7 +57,7 @@ pub type Timed = (Instant, Input);
 pub struct Inputs(mpsc::SyncSender<Timed>);
 
 /// The observer's end.
-pub struct Queue {
+pub struct InputQueue {
     receiver: Receiver<Timed>,
     /// Each with its protocol.
     sockets: Vec<(Arc<Socket>, isize)>,
@@ -66,7 +66,7 @@ pub struct Queue {
     pub forget: mpsc::Sender<Forget>,
 }
 
-impl Queue {
+impl InputQueue {
     pub fn next(&self, patience: Duration) -> Result<Timed, RecvTimeoutError> {
         self.receiver.recv_timeout(patience)
     }
@@ -98,14 +98,14 @@ impl Queue {
 impl Inputs {
     /// Also returns the dumps that [`Input::Polled`] will replace.
     pub fn listen(
-        fpm: Option<&fpm::Settings>,
-        mut links: bpf::Links,
-    ) -> anyhow::Result<(Inputs, Queue, Dumps)> {
+        fpm: Option<&fpm::FpmSettings>,
+        mut links: bpf::BpfLinks,
+    ) -> anyhow::Result<(Inputs, InputQueue, Dumps)> {
         const DENIED: &str = "can't follow the kernel; run with CAP_NET_ADMIN";
         let (sender, receiver) = mpsc::sync_channel(MOST_QUEUED);
         let inputs = Inputs(sender);
         let (forget, forgotten) = mpsc::channel();
-        let mut queue = Queue { receiver, sockets: Vec::new(), last_receipt: 0, forget };
+        let mut queue = InputQueue { receiver, sockets: Vec::new(), last_receipt: 0, forget };
         let mut follow = |protocol, groups: &[u32], meaning| {
             let socket = Arc::new(netlink::subscribe(protocol, groups).context(DENIED)?);
             queue.sockets.push((socket.clone(), protocol));
@@ -122,7 +122,7 @@ impl Inputs {
             })?;
         }
         if let Some(settings) = fpm {
-            let (server, inputs) = (fpm::Server::bind(settings)?, inputs.clone());
+            let (server, inputs) = (fpm::FpmServer::bind(settings)?, inputs.clone());
             std::thread::spawn(move || server.serve(&inputs));
         }
         let polled = Dumps::of_unannounced(&mut links);
@@ -151,7 +151,7 @@ impl Inputs {
         });
     }
 
-    fn poll(&self, mut last: Dumps, mut links: bpf::Links) {
+    fn poll(&self, mut last: Dumps, mut links: bpf::BpfLinks) {
         let inputs = self.clone();
         std::thread::spawn(move || {
             loop {

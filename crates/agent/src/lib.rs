@@ -44,14 +44,14 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::fpm::Settings as Fpm;
+pub use self::fpm::FpmSettings as Fpm;
 use self::inputs::{Input, Inputs};
 use self::mirror::Mirror;
-use self::neighbours::{Answer, Neighbours, News};
+use self::neighbours::{Answer, NeighbourNews, Neighbours};
 use self::observer::{Observation, Observer};
-use self::owner::Claim;
+use self::owner::OwnerClaim;
 pub use self::propose::propose;
-use self::reporter::{Observed, Progress, Reporter};
+use self::reporter::{Observed, Reporter, SentThrough};
 pub use self::vty::Vty;
 
 /// How long a stopping agent waits for its last verdicts.
@@ -87,7 +87,7 @@ pub struct Settings {
 enum Ended {
     Stopped,
     /// Its reports had come this far.
-    Outdated(Option<Progress>),
+    Outdated(Option<SentThrough>),
 }
 
 /// Runs until `stop` ends. `tell` gets the verdict of each change.
@@ -97,11 +97,11 @@ pub async fn run(
     stop: impl Future<Output = ()>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
-    let links = bpf::Links::new(settings.has_no_netfilter_bpf);
+    let links = bpf::BpfLinks::new(settings.has_no_netfilter_bpf);
     let (inputs, queue, polled) = Inputs::listen(settings.fpm.as_ref(), links)?;
     let observer = Observer::new(settings.fpm.is_some(), polled)?;
     settings.management.iter().flatten().try_for_each(|port| observer.must_have(port))?;
-    let (claim, addresses) = (Claim::of_this_process(), observer.addresses());
+    let (claim, addresses) = (OwnerClaim::of_this_process(), observer.addresses());
     let (mut stop, (end, observed)) = (std::pin::pin!(stop), oneshot::channel());
     std::thread::spawn(move || end.send(observer.run(queue)));
     let reporting = async {
@@ -125,9 +125,9 @@ pub async fn run(
 
 async fn report(
     client: &Client,
-    (settings, claim): (&Settings, &Claim),
+    (settings, claim): (&Settings, &OwnerClaim),
     inputs: &Inputs,
-    reported: Option<Progress>,
+    reported: Option<SentThrough>,
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
@@ -187,7 +187,7 @@ async fn report(
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
     comparisons.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mark = |reporter: &Reporter, Progress { time_us, seq }| Mark {
+    let mark = |reporter: &Reporter, SentThrough { time_us, seq }| Mark {
         installed: Some(reporter.installed()),
         is_quiet: reporter.is_quiet(),
         is_measured: true,
@@ -195,7 +195,7 @@ async fn report(
     };
     // From here on it is a source, and so a blind spot until its tables have been read.
     unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));
-    let at_start = Progress { time_us: clock.time_us(began), seq: last_seq };
+    let at_start = SentThrough { time_us: clock.time_us(began), seq: last_seq };
     session.mark(mark(&reporter, reporter.progress().unwrap_or(at_start)));
     let measure = || Box::pin(measure_later(client));
     // A gated change that the router has no need to install is noticed only by looking.
@@ -283,7 +283,7 @@ async fn report(
                         tracing::info!("the network has been edited; starting afresh");
                         return Ok(Ended::Outdated(reporter.progress()));
                     }
-                    inputs.offer(Input::Neighbours(News::Network(latest.into())));
+                    inputs.offer(Input::Neighbours(NeighbourNews::Network(latest.into())));
                 }
                 let now_us = clock.time_us(std::time::Instant::now());
                 reporter.handle_read(last_seq, &changes, is_whole, now_us);

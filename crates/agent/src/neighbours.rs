@@ -24,7 +24,7 @@ const PAUSE_A_SWITCH: Duration = Duration::from_millis(10);
 
 pub type Answer = (InterfacesHeading, Vec<SwitchInterfaces>);
 
-pub enum News {
+pub enum NeighbourNews {
     Interfaces(Answer),
     /// It has this switch, with the same ports and VRFs as before.
     Network(Arc<Network>),
@@ -88,13 +88,13 @@ impl Neighbours {
     }
 
     /// Says whether the router has to be lowered again.
-    pub fn handle_news(&mut self, news: News) -> bool {
+    pub fn handle_news(&mut self, news: NeighbourNews) -> bool {
         let before = (self.network.switches().count(), self.declarations.clone());
-        let is_new_log = matches!(&news, News::Interfaces((heading, _)) if heading.whole);
+        let is_new_log = matches!(&news, NeighbourNews::Interfaces((heading, _)) if heading.whole);
         let mut is_news = false;
         match news {
-            News::Network(network) => self.network = network,
-            News::Interfaces((heading, switches)) => {
+            NeighbourNews::Network(network) => self.network = network,
+            NeighbourNews::Interfaces((heading, switches)) => {
                 is_news |= self.cut_off.handle_answer(&heading, &self.name, Instant::now());
                 self.declarations.retain(|name, _| !heading.whole || *name == self.name);
                 let own = switches.iter().find(|it| heading.whole && it.switch == self.name);
@@ -272,7 +272,8 @@ pub async fn follow(
                 let is_empty = switches.is_empty() && !(heading.whole || is_cut_off || was_cut_off);
                 let next = heading.next.clone();
                 if is_empty
-                    || inputs.offer(Input::Neighbours(News::Interfaces((heading, switches))))
+                    || inputs
+                        .offer(Input::Neighbours(NeighbourNews::Interfaces((heading, switches))))
                 {
                     (cursor, was_cut_off) = (next, is_cut_off);
                 }

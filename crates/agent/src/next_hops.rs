@@ -5,23 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_feeds::linux::IpNextHop;
 use netlink_packet_core::{NlasIterator, parse_ip, parse_u32};
 
-use crate::route::Hop;
+use crate::route::KernelHop;
 
 pub const UNSENT: &str = "zebra hasn't sent its next hop";
 
 #[derive(Default, PartialEq)]
-pub struct NextHop {
+pub struct NextHopObject {
     /// If it is a group.
     members: Vec<u32>,
-    pub hop: Hop,
+    pub hop: KernelHop,
 }
 
-impl NextHop {
+impl NextHopObject {
     /// Takes a message's payload. Also returns the id.
-    pub fn parse(payload: &[u8]) -> anyhow::Result<(u32, NextHop)> {
+    pub fn parse(payload: &[u8]) -> anyhow::Result<(u32, NextHopObject)> {
         /// The size of `struct nhmsg`, and of `struct nexthop_grp`.
         const STRUCT_BYTES: usize = 8;
-        let (mut id, mut members, mut hop) = (0, Vec::new(), Hop::default());
+        let (mut id, mut members, mut hop) = (0, Vec::new(), KernelHop::default());
         for attribute in NlasIterator::new(payload.get(STRUCT_BYTES..).unwrap_or_default()) {
             let attribute = attribute?;
             let value = attribute.value();
@@ -38,17 +38,17 @@ impl NextHop {
                 _ => {}
             }
         }
-        Ok((id, NextHop { members, hop }))
+        Ok((id, NextHopObject { members, hop }))
     }
 }
 
 #[derive(Default)]
-pub struct NextHops(BTreeMap<u32, NextHop>);
+pub struct NextHops(BTreeMap<u32, NextHopObject>);
 
 impl NextHops {
     /// Takes a message's payload. Returns the ids that now lead elsewhere.
     pub fn handle(&mut self, payload: &[u8], is_new: bool) -> anyhow::Result<BTreeSet<u32>> {
-        let (id, hop) = NextHop::parse(payload)?;
+        let (id, hop) = NextHopObject::parse(payload)?;
         // Zebra deletes only what no route uses, and does so before it replaces those routes.
         if !is_new {
             self.0.remove(&id);
@@ -63,8 +63,8 @@ impl NextHops {
     }
 
     /// A group may come before its members, and with some settings zebra sends no objects at all.
-    pub fn resolve(&self, id: u32) -> Vec<Hop> {
-        let unsent = Hop { oddity: Some(UNSENT), ..Hop::default() };
+    pub fn resolve(&self, id: u32) -> Vec<KernelHop> {
+        let unsent = KernelHop { oddity: Some(UNSENT), ..KernelHop::default() };
         let ids = self.0.get(&id).map(|it| &it.members[..]).filter(|it| !it.is_empty());
         let hop = |id| self.0.get(id).map_or(&unsent, |it| &it.hop).clone();
         ids.unwrap_or(std::slice::from_ref(&id)).iter().map(hop).collect()

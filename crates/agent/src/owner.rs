@@ -15,13 +15,13 @@ const NAME_BEGINS: &str = "the agent on ";
 
 /// What tells this run's claims from any other's.
 #[derive(Clone)]
-pub struct Claim(Name);
+pub struct OwnerClaim(Name);
 
-impl Claim {
-    pub fn of_this_process() -> Claim {
+impl OwnerClaim {
+    pub fn of_this_process() -> OwnerClaim {
         let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let (host, pid, now_us) = (host.trim(), std::process::id(), hopcheck_api::unix_us());
-        Claim(format!("{NAME_BEGINS}{host} (process {pid}, run {now_us})").into())
+        OwnerClaim(format!("{NAME_BEGINS}{host} (process {pid}, run {now_us})").into())
     }
 
     /// It alters nothing. It is an operation because only those tell a rival's change from a repeat.

@@ -4,29 +4,29 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Its folder there.
-pub struct Process(PathBuf);
+pub struct ProcEntry(PathBuf);
 
 /// None, if the folder can't be read.
 fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path())
 }
 
-impl Process {
-    pub fn all() -> impl Iterator<Item = Process> {
+impl ProcEntry {
+    pub fn all() -> impl Iterator<Item = ProcEntry> {
         let is_number = |name: &str| name.bytes().all(|it| it.is_ascii_digit());
         entries(Path::new("/proc"))
             .filter(move |it| it.file_name().and_then(|it| it.to_str()).is_some_and(is_number))
-            .map(Process)
+            .map(ProcEntry)
     }
 
     /// Those in the agent's network namespace that it may look at.
-    pub fn neighbours() -> impl Iterator<Item = Process> {
-        let own = Process::own().namespace();
-        Process::all().filter(move |it| it.namespace() == own)
+    pub fn neighbours() -> impl Iterator<Item = ProcEntry> {
+        let own = ProcEntry::own().namespace();
+        ProcEntry::all().filter(move |it| it.namespace() == own)
     }
 
-    pub fn own() -> Process {
-        Process("/proc/self".into())
+    pub fn own() -> ProcEntry {
+        ProcEntry("/proc/self".into())
     }
 
     /// That of its network.

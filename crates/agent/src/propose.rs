@@ -16,7 +16,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::dumps::Dumps;
 use crate::neighbours::Neighbours;
 use crate::netlink::{self, Dump};
-use crate::route::Route;
+use crate::route::KernelRoute;
 use crate::router::Router;
 use crate::{Settings, bpf, gateways, owner, record};
 
@@ -44,7 +44,7 @@ pub async fn propose(
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
 
     let mut dumps = Dumps::of_announced()?;
-    dumps.extend(&Dumps::of_unannounced(&mut bpf::Links::new(settings.has_no_netfilter_bpf)));
+    dumps.extend(&Dumps::of_unannounced(&mut bpf::BpfLinks::new(settings.has_no_netfilter_bpf)));
     let mut router = read_router(dumps.clone())?;
     if !settings.is_renumbered {
         let addresses = router.interfaces().interfaces.values().flat_map(|it| &it.addresses);
@@ -102,7 +102,7 @@ fn read_router(dumps: Dumps) -> anyhow::Result<Router> {
     for family in Family::ALL {
         for message in Dump::of_routes(family)?.messages() {
             let Some((dst, route)) = netlink::route(&message)? else { continue };
-            let route = Route::new(&route);
+            let route = KernelRoute::new(&route);
             if dst.family() == family && !route.has_expired() {
                 router.add_dumped(dst, route);
             }

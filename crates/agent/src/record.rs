@@ -9,7 +9,7 @@ use hopcheck_model::{Change, Network, Seq, Tables, json};
 use serde_json::Value;
 
 use crate::RETRY;
-use crate::reporter::Reading;
+use crate::reporter::DueReading;
 
 pub struct Fetched {
     /// As it is now, if it was asked for.
@@ -79,7 +79,7 @@ async fn blindness(client: &Client, switch: &str) -> Blindness {
 pub async fn fetch(
     client: &Client,
     (switch, known): (&str, Arc<Network>),
-    Reading { after, is_retry, asks_if_blind }: Reading,
+    DueReading { after, is_retry, asks_if_blind }: DueReading,
     wants_network: bool,
 ) -> Fetched {
     if is_retry {
@@ -130,7 +130,7 @@ pub async fn latest_changes(
     let older = persist("this switch's history", search).await;
     let seq_of = |line: &String| line.parse::<Value>().ok()?["seq"].as_u64();
     let after = Seq(older.iter().find_map(seq_of).unwrap_or_default());
-    let reading = Reading { after, is_retry: false, asks_if_blind: false };
+    let reading = DueReading { after, is_retry: false, asks_if_blind: false };
     let mut latest = fetch(client, (switch, known), reading, false).await.changes;
     latest.retain(|it| it.seq <= last_seq);
     latest

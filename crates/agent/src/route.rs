@@ -19,7 +19,7 @@ const KERNEL: u8 = 2;
 const TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Hop {
+pub struct KernelHop {
     pub interface: u32,
     pub gateway: Option<IpAddr>,
     pub flags: u32,
@@ -28,7 +28,7 @@ pub struct Hop {
     pub oddity: Option<&'static str>,
 }
 
-impl Hop {
+impl KernelHop {
     /// Its flags are left out, since they change with no message.
     pub fn target(&self) -> (u32, Option<IpAddr>) {
         (self.interface, self.gateway)
@@ -46,10 +46,10 @@ impl PartialEq for Expiry {
 }
 
 /// Of a prefix's routes, those with one key are rivals, which the kernel keeps in an order.
-pub type Key = (u32, u8, Option<Prefix>, u32);
+pub type RouteIdentity = (u32, u8, Option<Prefix>, u32);
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Route {
+pub struct KernelRoute {
     pub table: u32,
     pub metric: u32,
     pub kind: RouteType,
@@ -61,15 +61,15 @@ pub struct Route {
     pub source: Option<IpAddr>,
     /// By the hardware.
     pub is_refused: bool,
-    pub hops: Vec<Hop>,
+    pub hops: Vec<KernelHop>,
     pub next_hop_id: Option<u32>,
     pub expiry: Expiry,
 }
 
-impl Route {
-    pub fn new(message: &RouteMessage) -> Route {
+impl KernelRoute {
+    pub fn new(message: &RouteMessage) -> KernelRoute {
         let header = &message.header;
-        let mut route = Route {
+        let mut route = KernelRoute {
             table: header.table.into(),
             metric: 0,
             kind: header.kind,
@@ -119,7 +119,7 @@ impl Route {
         matches!(self.kind, RouteType::Local | RouteType::Anycast)
     }
 
-    pub fn key(&self) -> Key {
+    pub fn key(&self) -> RouteIdentity {
         (self.table, self.tos, self.from, self.metric)
     }
 
@@ -132,8 +132,8 @@ impl Route {
         self.protocol == KERNEL
     }
 
-    pub fn describe(&self, dst: Prefix, names: &Names) -> IpRoute {
-        let next_hop = |hop: &Hop| IpNextHop {
+    pub fn describe(&self, dst: Prefix, names: &IpNames) -> IpRoute {
+        let next_hop = |hop: &KernelHop| IpNextHop {
             dev: names.interfaces.get(&hop.interface).cloned(),
             gateway: hop.gateway,
             is_dead: hop.flags & DEAD != 0,
@@ -147,7 +147,10 @@ impl Route {
         let (kind, hops) = match self.kind {
             _ if names.hides_next_hops && self.next_hop_id.is_some() => {
                 let why = "it goes by a next-hop object, and nexthop_compat_mode is 0";
-                (RouteType::Unicast, vec![next_hop(&Hop { oddity: Some(why), ..Hop::default() })])
+                (
+                    RouteType::Unicast,
+                    vec![next_hop(&KernelHop { oddity: Some(why), ..KernelHop::default() })],
+                )
             }
             RouteType::Unicast if self.hops.iter().any(|it| it.is_black_hole) => {
                 (RouteType::BlackHole, Vec::new())
@@ -174,8 +177,12 @@ impl Route {
     }
 }
 
-fn hop(interface: u32, flags: u32, attributes: &[RouteAttribute]) -> Hop {
-    let mut hop = Hop { interface, flags: flags & (DEAD | ON_LINK | LINK_DOWN), ..Hop::default() };
+fn hop(interface: u32, flags: u32, attributes: &[RouteAttribute]) -> KernelHop {
+    let mut hop = KernelHop {
+        interface,
+        flags: flags & (DEAD | ON_LINK | LINK_DOWN),
+        ..KernelHop::default()
+    };
     for attribute in attributes {
         match attribute {
             RouteAttribute::Oif(interface) => hop.interface = *interface,
@@ -191,7 +198,7 @@ fn hop(interface: u32, flags: u32, attributes: &[RouteAttribute]) -> Hop {
 
 /// What is needed to put a route in the words of `ip`.
 #[derive(Default)]
-pub struct Names {
+pub struct IpNames {
     pub interfaces: BTreeMap<u32, Name>,
     /// The routing tables that `ip rule` calls by a name of the administrator's.
     pub tables: BTreeMap<u32, String>,

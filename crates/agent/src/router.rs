@@ -11,20 +11,20 @@ use netlink_packet_route::route::RouteType;
 use crate::dumps::Dumps;
 use crate::events::RouteEvent;
 use crate::gateways::{Gateways, Neighbour};
-use crate::route::{Names, NextHopUse, Route};
-use crate::routes::{Routes, uses_of};
+use crate::route::{IpNames, KernelRoute, NextHopUse};
+use crate::routes::{KernelRoutes, uses_of};
 
 #[derive(Default)]
 pub struct Router {
-    pub routes: Routes,
+    pub routes: KernelRoutes,
     /// Those that [only the kernel tells](Self::is_the_kernels_to_tell), if the others come from zebra.
-    own_routes: Vec<(Prefix, Route)>,
+    own_routes: Vec<(Prefix, KernelRoute)>,
     /// Zebra doesn't tell of the routes that close the kernel's VRFs.
     has_kernel_routes: bool,
     /// The index of an interface that counts as down whatever was read of it.
     pub held_down: Option<u32>,
     pub gateways: Gateways,
-    names: Names,
+    names: IpNames,
     /// Everything but its routes.
     configuration: Configuration,
     /// Whether, when all was last lowered, one route could alter the filters or another prefix's route.
@@ -38,7 +38,8 @@ impl Router {
     pub fn new(dumps: Dumps, has_kernel_routes: bool) -> anyhow::Result<Router> {
         let (tables, hides_next_hops) = (dumps.table_names()?, dumps.hides_next_hops);
         let configuration = Configuration::read(dumps.texts, &dumps.unread)?;
-        let names = Names { interfaces: configuration.names().collect(), tables, hides_next_hops };
+        let names =
+            IpNames { interfaces: configuration.names().collect(), tables, hides_next_hops };
         Ok(Router { has_kernel_routes, names, configuration, ..Router::default() })
     }
 
@@ -49,7 +50,7 @@ impl Router {
     }
 
     /// Takes one that the kernel has listed. An IPv6 dump that had to begin again may repeat some.
-    pub fn add_dumped(&mut self, dst: Prefix, route: Route) {
+    pub fn add_dumped(&mut self, dst: Prefix, route: KernelRoute) {
         if self.has_kernel_routes {
             self.routes.edit(dst, |known| {
                 if dst.family() == Family::V4 || !known.contains(&route) {
@@ -62,14 +63,14 @@ impl Router {
     }
 
     /// Zebra doesn't send the routes for the router's addresses, and on connecting sends only the VRFs' own tables.
-    fn is_the_kernels_to_tell(&self, dst: Prefix, route: &Route) -> bool {
+    fn is_the_kernels_to_tell(&self, dst: Prefix, route: &KernelRoute) -> bool {
         let is_for_rules =
             || self.configuration.is_for_rules(&route.describe(dst, &self.names).table);
         route.is_own() || self.may_be_for_rules(dst, route) && is_for_rules()
     }
 
     /// Whether it is in a table that only an `ip rule` can bring into use.
-    pub fn may_be_for_rules(&self, dst: Prefix, route: &Route) -> bool {
+    pub fn may_be_for_rules(&self, dst: Prefix, route: &KernelRoute) -> bool {
         let table = route.describe(dst, &self.names).table;
         route.kind != RouteType::Broadcast
             && is_forwarded(dst)
@@ -154,7 +155,7 @@ impl Router {
     /// Whether [`Self::route_tables`] shows all that comes of these events.
     pub fn can_lower_apart(&self, events: &[RouteEvent], around: &Surroundings) -> bool {
         // The router declares whether an unnumbered port sends ARP requests.
-        let asks = |dst, route: &Route| {
+        let asks = |dst, route: &KernelRoute| {
             let route = route.describe(dst, &self.names);
             route.arp_ports().any(|it| {
                 self.interfaces().routes_decide_arp(it)
@@ -174,7 +175,8 @@ impl Router {
 
     /// The links of a router with no such route have premises, so its first and its last one alter those.
     fn keeps_a_mended_route(&self, events: &[RouteEvent]) -> bool {
-        let is_mended = |route: &Route| route.next_hop_id.is_some() || is_a_daemon(route.protocol);
+        let is_mended =
+            |route: &KernelRoute| route.next_hop_id.is_some() || is_a_daemon(route.protocol);
         let mut own =
             events.iter().flat_map(|it| self.routes.get(it.dst).iter().chain([&it.route]));
         let mut mended = self.routes.iter().filter(|it| is_mended(it.1));
@@ -183,7 +185,7 @@ impl Router {
 
     /// Whether the ports of the static multipath routes stay the same, since other prefixes have them too.
     fn keeps_static_choices(&self, events: &[RouteEvent]) -> bool {
-        let choice = |dst, route: &Route| route.describe(dst, &self.names).static_choice();
+        let choice = |dst, route: &KernelRoute| route.describe(dst, &self.names).static_choice();
         let mut open = BTreeSet::new();
         for RouteEvent { dst, route, .. } in events {
             let all = self.routes.get(*dst).iter().chain([route]);

@@ -6,16 +6,16 @@ use std::collections::{BTreeMap, HashMap};
 use hopcheck_model::{Family, Prefix};
 
 use crate::events::{How, RouteEvent};
-use crate::route::{Hop, NextHopUse, Route};
+use crate::route::{KernelHop, KernelRoute, NextHopUse};
 
 #[derive(Default)]
-pub struct Routes {
+pub struct KernelRoutes {
     /// Rivals are in the kernel's order.
-    by_prefix: BTreeMap<Prefix, Vec<Route>>,
+    by_prefix: BTreeMap<Prefix, Vec<KernelRoute>>,
     uses: HashMap<NextHopUse, usize>,
 }
 
-pub fn uses_of(routes: &[Route]) -> impl Iterator<Item = NextHopUse> {
+pub fn uses_of(routes: &[KernelRoute]) -> impl Iterator<Item = NextHopUse> {
     let by_id = routes.iter().filter_map(|route| Some((route.next_hop_id?, &route.hops)));
     by_id.flat_map(|(id, hops)| {
         let known = hops.iter().filter(|it| it.interface != 0);
@@ -23,8 +23,8 @@ pub fn uses_of(routes: &[Route]) -> impl Iterator<Item = NextHopUse> {
     })
 }
 
-impl Routes {
-    pub fn get(&self, dst: Prefix) -> &[Route] {
+impl KernelRoutes {
+    pub fn get(&self, dst: Prefix) -> &[KernelRoute] {
         self.by_prefix.get(&dst).map_or(&[], Vec::as_slice)
     }
 
@@ -32,7 +32,7 @@ impl Routes {
         self.by_prefix.keys()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Prefix, &Route)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Prefix, &KernelRoute)> {
         self.by_prefix.iter().flat_map(|(&dst, all)| all.iter().map(move |it| (dst, it)))
     }
 
@@ -48,7 +48,7 @@ impl Routes {
         move |it| self.uses.get(it).unwrap_or(&0) - inside.get(it).unwrap_or(&0)
     }
 
-    pub fn edit<T>(&mut self, dst: Prefix, edit: impl FnOnce(&mut Vec<Route>) -> T) -> T {
+    pub fn edit<T>(&mut self, dst: Prefix, edit: impl FnOnce(&mut Vec<KernelRoute>) -> T) -> T {
         let routes = self.by_prefix.entry(dst).or_insert_with(|| Vec::with_capacity(1));
         for it in uses_of(routes) {
             let count = self.uses.get_mut(&it).expect("it was counted");
@@ -67,7 +67,7 @@ impl Routes {
     }
 
     /// Returns the prefix's old routes.
-    pub fn replace(&mut self, dst: Prefix, routes: Vec<Route>) -> Vec<Route> {
+    pub fn replace(&mut self, dst: Prefix, routes: Vec<KernelRoute>) -> Vec<KernelRoute> {
         self.edit(dst, |known| std::mem::replace(known, routes))
     }
 
@@ -92,18 +92,18 @@ impl Routes {
     }
 }
 
-fn apply_to_rivals(rivals: &mut Vec<Route>, event: RouteEvent, may_be_in: bool) -> bool {
+fn apply_to_rivals(rivals: &mut Vec<KernelRoute>, event: RouteEvent, may_be_in: bool) -> bool {
     let RouteEvent { dst, route, how } = event;
-    let is_named = |hop: &Hop| route.hops.iter().any(|it| it.target() == hop.target());
-    let is_same = |it: &Route| {
+    let is_named = |hop: &KernelHop| route.hops.iter().any(|it| it.target() == hop.target());
+    let is_same = |it: &KernelRoute| {
         (it.kind, it.next_hop_id, it.hops.len())
             == (route.kind, route.next_hop_id, route.hops.len())
             && it.hops.iter().all(is_named)
     };
     // IPv6 adds and deletes the next hops of a multipath route one by one. A message that adds one
     // names the others too.
-    let is_sibling = |it: &Route| {
-        let has_gateways = |it: &Route| {
+    let is_sibling = |it: &KernelRoute| {
+        let has_gateways = |it: &KernelRoute| {
             it.next_hop_id.is_none() && it.hops.iter().all(|hop| hop.gateway.is_some())
         };
         has_gateways(it) && has_gateways(&route) && it.hops.iter().any(is_named)
@@ -123,7 +123,8 @@ fn apply_to_rivals(rivals: &mut Vec<Route>, event: RouteEvent, may_be_in: bool) 
         }
         (How::Deleted, Some(first), _) => {
             let twins = &rivals[first..=last_same.unwrap_or(first)];
-            let is_its = |it: &Route| (it.protocol, it.source) == (route.protocol, route.source);
+            let is_its =
+                |it: &KernelRoute| (it.protocol, it.source) == (route.protocol, route.source);
             let is_clear = twins.iter().all(is_same);
             rivals.remove(first + twins.iter().position(is_its).unwrap_or_default());
             return is_clear;

@@ -2,39 +2,39 @@
 
 use std::net::{IpAddr, SocketAddr, TcpStream};
 
-use crate::process::Process;
+use crate::process::ProcEntry;
 
 const ESTABLISHED: &str = "01";
 
 #[derive(Clone, Copy)]
-pub struct Owner {
+pub struct SocketOwner {
     pub user: u32,
     inode: u64,
 }
 
-impl Owner {
+impl SocketOwner {
     /// `None` if it is in another PID namespace, or the agent may not look at its files.
-    pub fn process(self) -> Option<Process> {
+    pub fn process(self) -> Option<ProcEntry> {
         let name = format!("socket:[{}]", self.inode);
-        Process::neighbours().find(|it| it.descriptors(&name).next().is_some())
+        ProcEntry::neighbours().find(|it| it.descriptors(&name).next().is_some())
     }
 }
 
 /// `None` if that end has been closed.
-pub fn of_far_end(stream: &TcpStream) -> Option<Owner> {
+pub fn of_far_end(stream: &TcpStream) -> Option<SocketOwner> {
     let ends = [stream.peer_addr().ok()?, stream.local_addr().ok()?];
     let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter();
     tables.filter_map(|it| std::fs::read_to_string(it).ok()).find_map(|it| owner(&it, ends))
 }
 
 /// A socket that has been closed is listed as root's, so only an open one counts.
-fn owner(table: &str, ends: [SocketAddr; 2]) -> Option<Owner> {
+fn owner(table: &str, ends: [SocketAddr; 2]) -> Option<SocketOwner> {
     let ends = ends.map(|it| Some((it.ip().to_canonical(), it.port())));
     table.lines().find_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
         [_, own, other, ESTABLISHED, _, _, _, user, _, inode, ..]
             if inode != "0" && [own, other].map(address) == ends =>
         {
-            Some(Owner { user: user.parse().ok()?, inode: inode.parse().ok()? })
+            Some(SocketOwner { user: user.parse().ok()?, inode: inode.parse().ok()? })
         }
         _ => None,
     })

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::Value;
 
-use crate::process::Process;
+use crate::process::ProcEntry;
 
 const USUAL_PATH: &str = "/var/run/frr/zebra.vty";
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ pub enum Vty {
 }
 
 impl Vty {
-    pub fn path(&self, zebra: Option<&Process>) -> Option<PathBuf> {
+    pub fn path(&self, zebra: Option<&ProcEntry>) -> Option<PathBuf> {
         match self {
             Vty::Found => {
                 Some(zebra.and_then(|it| it.socket("zebra.vty")).unwrap_or(USUAL_PATH.into()))

@@ -8,7 +8,7 @@ use hopcheck_model::{Seq, Verdict};
 
 use crate::alter::Alteration;
 use crate::error::Failure;
-use crate::gateways::Route;
+use crate::gateways::GatewayConnection;
 use crate::{Client, Error};
 
 impl Client {
@@ -21,7 +21,7 @@ impl Client {
     ) -> Result<Verdict, Error> {
         let edit = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
         let edit = Alteration::new(edit);
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let request = edit.request(&mut route.stub).await?;
             read_verdict(route.stub.edit(request).await?.into_inner()).await
         };
@@ -32,7 +32,7 @@ impl Client {
     pub async fn undo(&self, switch: &str, seq: Seq) -> Result<Verdict, Error> {
         let undo = UndoRequest { switch: switch.into(), seq: seq.0, attempt: rand::random() };
         let undo = Alteration::new(undo);
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let request = undo.request(&mut route.stub).await?;
             read_verdict(route.stub.undo(request).await?.into_inner()).await
         };
@@ -57,7 +57,7 @@ impl Client {
     ) -> Result<ChangesResponse, Error> {
         let request = ChangesRequest { switch: switch.into(), after: after.map(|seq| seq.0) };
         // The compiler can't prove the future of an `async` closure to be `Send`.
-        let attempt = move |mut route: Route| {
+        let attempt = move |mut route: GatewayConnection| {
             let request = request.clone();
             async move { Ok::<_, Failure>(route.stub.changes(request).await?.into_inner()) }
         };
@@ -67,7 +67,7 @@ impl Client {
     /// The switch's next change, which would take its change `seq` back.
     pub async fn inverse(&self, switch: &str, seq: Seq) -> Result<InverseResponse, Error> {
         let request = InverseRequest { switch: switch.into(), seq: seq.0 };
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let mut pieces = route.stub.inverse_in_pieces(request.clone()).await?.into_inner();
             let mut whole = pieces.message().await?.ok_or_else(Failure::ended_early)?;
             while let Some(piece) = pieces.message().await? {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use hopcheck_api::{ClockRequest, unix_us};
 
-use crate::gateways::Route;
+use crate::gateways::GatewayConnection;
 use crate::{Client, Error};
 
 const SAMPLES: usize = 16;
@@ -38,7 +38,7 @@ impl Client {
     /// By the quickest of several round trips. An offset that the trip could account for counts as none.
     pub async fn measure_clock(&self) -> Result<ClockOffset, Error> {
         self.gateways.surveyed().await;
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let mut best = ClockOffset { error_us: i64::MAX, ..ClockOffset::default() };
             for _ in 0..SAMPLES {
                 let sent_us = unix_us();

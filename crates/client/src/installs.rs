@@ -11,7 +11,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Failure;
-use crate::gateways::{Gateways, RETRY, Route};
+use crate::gateways::{GatewayConnection, Gateways, RETRY};
 use crate::{Client, Error};
 
 const INSTALLS_A_MESSAGE: usize = 4096;
@@ -108,7 +108,7 @@ async fn drive(gateways: Arc<Gateways>, open: Arc<Mutex<Unanswered>>) {
     *open.lock() = Unanswered { rejection: Some(rejection.to_string()), ..Unanswered::default() };
 }
 
-async fn converse(mut route: Route, open: &Mutex<Unanswered>) -> Result<(), Failure> {
+async fn converse(mut route: GatewayConnection, open: &Mutex<Unanswered>) -> Result<(), Failure> {
     let (call, requests) = mpsc::unbounded_channel();
     {
         let mut open = open.lock();

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use crate::error::Failure;
-use crate::gateways::Route;
+use crate::gateways::GatewayConnection;
 use crate::{Client, Error};
 
 const BLOCK_BYTES: usize = 2 << 20;
@@ -63,7 +63,7 @@ impl Client {
 impl Load {
     async fn resume(
         &mut self,
-        route: Route,
+        route: GatewayConnection,
         report: &mut impl FnMut(BadLine),
     ) -> Result<(), Failure> {
         let (call, requests) = mpsc::unbounded_channel();

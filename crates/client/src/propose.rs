@@ -8,7 +8,7 @@ use hopcheck_api::{BATCH_BYTES, Change, Heading, Key, ProposeOptions, ProposeReq
 use hopcheck_model::{Verdict, Violation};
 
 use crate::error::Failure;
-use crate::gateways::Route;
+use crate::gateways::GatewayConnection;
 use crate::{Client, Error};
 
 /// A busy gateway may be silent this long for each line that it is given.
@@ -68,7 +68,7 @@ impl Client {
             request.changes.push(Change { id: *id, json: line.clone() });
         }
         requests.push(ProposeRequest { complete: true, ..ProposeRequest::default() });
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let stream = tokio_stream::iter(requests.clone());
             let mut responses = route.stub.propose(stream).await?.into_inner();
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();

@@ -8,7 +8,7 @@ use hopcheck_model::{At, Fault, InterfacesHeading, Notice, Position, SwitchInter
 use tonic::{Response, Status, Streaming};
 
 use crate::error::Failure;
-use crate::gateways::Route;
+use crate::gateways::GatewayConnection;
 use crate::{Client, Error, Stub};
 
 /// A question fails when the cluster has been out of reach for this long.
@@ -28,7 +28,7 @@ impl Client {
         &self,
         call: impl AsyncFn(Stub) -> Result<Response<Streaming<JsonLines>>, Status>,
     ) -> Result<Vec<String>, Error> {
-        let attempt = async |route: Route| {
+        let attempt = async |route: GatewayConnection| {
             let mut responses = call(route.stub).await?.into_inner();
             let mut whole = JsonLines::default();
             while let Some(response) = responses.message().await? {
@@ -46,7 +46,7 @@ impl Client {
             Some(At::Position(position)) => return Ok(Some(position.0)),
             Some(time) => time.to_string(),
         };
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let request = hopcheck_api::LocateRequest { time: time.clone() };
             Ok(Some(route.stub.locate(request).await?.into_inner().position))
         };
@@ -111,7 +111,7 @@ impl Client {
         mut request: WatchRequest,
         mut report: impl FnMut(Vec<Watched>) -> std::io::Result<()>,
     ) -> Result<(), Error> {
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let mut responses = route.stub.watch(request.clone()).await?.into_inner();
             let (mut joiner, mut whole) = (hopcheck_api::VerdictJoiner::default(), Vec::new());
             while let Some(mut response) = responses.message().await? {

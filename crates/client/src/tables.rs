@@ -3,7 +3,7 @@
 use hopcheck_api::{TablesRequest, TablesResponse};
 
 use crate::error::Failure;
-use crate::gateways::Route;
+use crate::gateways::GatewayConnection;
 use crate::queries::PATIENCE;
 use crate::{Client, Error};
 
@@ -16,7 +16,7 @@ impl Client {
         mut take: impl FnMut(TablesResponse) -> std::io::Result<()>,
     ) -> Result<(), Error> {
         request.with_removed = true;
-        let attempt = async |mut route: Route| {
+        let attempt = async |mut route: GatewayConnection| {
             let mut responses = route.stub.tables(request.clone()).await?.into_inner();
             loop {
                 let mut response = TablesResponse { continues: true, ..Default::default() };

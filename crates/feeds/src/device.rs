@@ -11,7 +11,7 @@ use crate::policy::{Case, Policy};
 
 pub const DEFAULT_VRF: Name = Name::new_static("default");
 /// Where the default VRF's own addresses are.
-pub const LOCAL_TABLE: Table = Table::Other(Name::new_static("local"));
+pub const LOCAL_TABLE: RoutingTable = RoutingTable::Other(Name::new_static("local"));
 /// In the name of the port by which an interface reaches one neighbour on a shared segment.
 pub const TO: &str = " (to ";
 const DEAD: &str = " (dead)";
@@ -38,7 +38,7 @@ pub type Declarations = BTreeMap<Name, Arc<[hopcheck_model::Interface]>>;
 pub struct Device {
     pub name: Name,
     pub interfaces: BTreeMap<Name, Interface>,
-    pub routes: Vec<Route>,
+    pub routes: Vec<DeviceRoute>,
     /// Which tables a packet is looked up in, if the dumps say.
     pub(crate) route_rules: BTreeMap<Family, Vec<RouteRule>>,
     /// Shared, since the agent copies a device for each event.
@@ -231,23 +231,23 @@ pub struct Tunnel {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Table {
+pub enum RoutingTable {
     /// The default VRF's is Linux's `main`.
     Vrf(Name),
     Other(Name),
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Route {
-    pub table: Table,
+pub struct DeviceRoute {
+    pub table: RoutingTable,
     pub dst: Prefix,
     /// Of a table's routes for one prefix, the lowest forwards, and then the first listed.
     pub metric: i64,
-    pub target: Target,
+    pub target: RouteTarget,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Target {
+pub enum RouteTarget {
     Deliver,
     Discard,
     Deny,
@@ -291,7 +291,7 @@ pub(crate) struct RouteRule {
 pub(crate) enum RuleAction {
     /// A route that is shorter than `shortest` counts as none.
     Lookup {
-        table: Table,
+        table: RoutingTable,
         shortest: u8,
     },
     /// In the table of the packet's VRF, if it is this one or, with `None`, any but the default.
@@ -309,22 +309,22 @@ impl Resolution {
     }
 }
 
-impl Route {
-    pub fn new(vrf: Name, dst: Prefix, target: Target) -> Route {
-        Route { table: Table::Vrf(vrf), dst, metric: 0, target }
+impl DeviceRoute {
+    pub fn new(vrf: Name, dst: Prefix, target: RouteTarget) -> DeviceRoute {
+        DeviceRoute { table: RoutingTable::Vrf(vrf), dst, metric: 0, target }
     }
 }
 
-impl Target {
-    pub fn unmodelled(why: impl Into<String>) -> Target {
-        Target::Unmodelled(why.into())
+impl RouteTarget {
+    pub fn unmodelled(why: impl Into<String>) -> RouteTarget {
+        RouteTarget::Unmodelled(why.into())
     }
 
     /// The interfaces that it names.
     pub fn interfaces(&self) -> Vec<&Name> {
         match self {
-            Target::Connected(name) => vec![name],
-            Target::Forward(hops) => hops.iter().map(|hop| &hop.interface).collect(),
+            RouteTarget::Connected(name) => vec![name],
+            RouteTarget::Forward(hops) => hops.iter().map(|hop| &hop.interface).collect(),
             _ => Vec::new(),
         }
     }
@@ -380,10 +380,14 @@ impl Device {
     }
 
     /// Adds a route, and the interfaces that only it names.
-    pub fn add_route(&mut self, route: Route) {
+    pub fn add_route(&mut self, route: DeviceRoute) {
         for name in route.target.interfaces().into_iter().filter(|name| !is_dead(name)) {
             if !self.interfaces.contains_key(name) {
-                let vrf = if let Table::Vrf(vrf) = &route.table { Some(vrf.clone()) } else { None };
+                let vrf = if let RoutingTable::Vrf(vrf) = &route.table {
+                    Some(vrf.clone())
+                } else {
+                    None
+                };
                 self.interface(name).vrf = vrf;
             }
         }
@@ -493,20 +497,21 @@ impl Device {
 
     /// For dumps whose routes may leave out the device's own addresses.
     pub fn add_own_addresses(&mut self) {
-        self.route_own_addresses(|_, _, _| Some(Target::Deliver));
+        self.route_own_addresses(|_, _, _| Some(RouteTarget::Deliver));
     }
 
     /// `target` is asked for each address that is up, with its interface and the table of its route.
     pub fn route_own_addresses(
         &mut self,
-        mut target: impl FnMut(&Name, &Table, &Address) -> Option<Target>,
+        mut target: impl FnMut(&Name, &RoutingTable, &Address) -> Option<RouteTarget>,
     ) {
         for (name, interface) in self.interfaces.iter().filter(|(_, it)| !it.is_down) {
             let vrf = interface.vrf.clone().filter(|it| *it != DEFAULT_VRF);
             for address in &interface.addresses {
-                let (table, dst) = (vrf.clone().map_or(LOCAL_TABLE, Table::Vrf), host(address.ip));
+                let (table, dst) =
+                    (vrf.clone().map_or(LOCAL_TABLE, RoutingTable::Vrf), host(address.ip));
                 let Some(target) = target(name, &table, address) else { continue };
-                self.routes.push(Route { table, dst, metric: i64::MIN, target });
+                self.routes.push(DeviceRoute { table, dst, metric: i64::MIN, target });
             }
         }
     }
@@ -514,8 +519,9 @@ impl Device {
     pub fn vrfs(&self) -> BTreeSet<Name> {
         let mut vrfs = BTreeSet::from([&DEFAULT_VRF].map(Name::clone));
         for route in &self.routes {
-            let looked_up = if let Target::Lookup(vrf) = &route.target { Some(vrf) } else { None };
-            let own = if let Table::Vrf(vrf) = &route.table { Some(vrf) } else { None };
+            let looked_up =
+                if let RouteTarget::Lookup(vrf) = &route.target { Some(vrf) } else { None };
+            let own = if let RoutingTable::Vrf(vrf) = &route.table { Some(vrf) } else { None };
             vrfs.extend(own.into_iter().chain(looked_up).cloned());
         }
         vrfs.extend(self.interfaces.values().map(Interface::vrf));

@@ -13,7 +13,7 @@ use crate::{ovs, sonic};
 
 /// What a dump could have a say in.
 #[derive(Clone, Copy)]
-enum Reach {
+enum DumpScope {
     Everything,
     Family(Family),
     Tunnels,
@@ -25,12 +25,12 @@ struct Dump {
     names: &'static [&'static str],
     /// Other dumps that have all that it would.
     or: &'static [&'static str],
-    reach: Reach,
+    reach: DumpScope,
     /// What is assumed of switches where none has it, if that is worth a note.
     assumed: Option<&'static str>,
 }
 
-const fn dump(names: &'static [&'static str], reach: Reach) -> Dump {
+const fn dump(names: &'static [&'static str], reach: DumpScope) -> Dump {
     Dump { names, or: &[], reach, assumed: None }
 }
 
@@ -48,9 +48,9 @@ impl Dump {
     }
 }
 
-const ALL: Reach = Reach::Everything;
-const V4: Reach = Reach::Family(Family::V4);
-const V6: Reach = Reach::Family(Family::V6);
+const ALL: DumpScope = DumpScope::Everything;
+const V4: DumpScope = DumpScope::Family(Family::V4);
+const V6: DumpScope = DumpScope::Family(Family::V6);
 
 /// `ip route show table all` lists both families.
 const LINUX: &[Dump] = &[
@@ -67,7 +67,7 @@ const KERNEL: &[Dump] = &[
     dump(&["rule4.json", "rules.txt"], V4).assuming("they have the standard `ip rule`s"),
     dump(&["rule6.json", "rules6.txt"], V6),
     dump(&["neigh.json"], ALL),
-    dump(&["fdb.json"], Reach::Tunnels),
+    dump(&["fdb.json"], DumpScope::Tunnels),
     dump(&["netconf.json"], ALL).assuming("they forward, and check no reverse path"),
     dump(&["sysctl4.txt"], V4),
     dump(&["sysctl6.txt"], V6),
@@ -79,7 +79,7 @@ const KERNEL: &[Dump] = &[
         .or(&["iptables.txt"])
         .assuming("they have no `iptables-legacy` rules"),
     dump(&["ip6tables-legacy.txt"], V6).or(&["ip6tables.txt"]),
-    dump(&["ebtables-legacy.txt"], Reach::Bridges),
+    dump(&["ebtables-legacy.txt"], DumpScope::Bridges),
     dump(&["arptables-legacy.txt"], V4),
     dump(&["xfrm.txt"], ALL).assuming("they have no IPsec policies"),
     dump(&["xfrm-default.txt"], ALL),
@@ -123,10 +123,10 @@ pub fn doubt(format: Format, folders: &mut [Devices], notes: &mut BTreeSet<Strin
 
 fn doubt_reach(device: &mut Device, dump: &Dump) {
     let dst = match dump.reach {
-        Reach::Family(family) => Some(Prefix::all(family).into()),
-        Reach::Tunnels if device.tunnels.is_empty() => return,
-        Reach::Bridges if device.interfaces.values().all(|it| it.master.is_none()) => return,
-        Reach::Everything | Reach::Tunnels | Reach::Bridges => None,
+        DumpScope::Family(family) => Some(Prefix::all(family).into()),
+        DumpScope::Tunnels if device.tunnels.is_empty() => return,
+        DumpScope::Bridges if device.interfaces.values().all(|it| it.master.is_none()) => return,
+        DumpScope::Everything | DumpScope::Tunnels | DumpScope::Bridges => None,
     };
     let why = "the import has this dump elsewhere; collect it here too, even if it lists nothing";
     device.add_unmodelled(dump.names[0], Match { dst, ..Match::ANY }, None, why);

@@ -78,7 +78,7 @@ pub enum EditError {
 
 /// Cloning shares the switches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Stored")]
+#[serde(from = "StoredNetwork")]
 pub struct Network {
     switches: Vec<Arc<Switch>>,
     vrfs: Vec<Vrf>,
@@ -89,13 +89,13 @@ pub struct Network {
 }
 
 #[derive(Deserialize)]
-struct Stored {
+struct StoredNetwork {
     switches: Vec<Arc<Switch>>,
     vrfs: Vec<Vrf>,
 }
 
-impl From<Stored> for Network {
-    fn from(Stored { switches, vrfs }: Stored) -> Network {
+impl From<StoredNetwork> for Network {
+    fn from(StoredNetwork { switches, vrfs }: StoredNetwork) -> Network {
         let switch_ids = switches.iter().zip(0..).map(|(s, id)| (s.name.clone(), SwitchId(id)));
         let vrf_ids = vrfs.iter().zip(0..).map(|(vrf, id)| (vrf.name.clone(), VrfId(id)));
         Network { switch_ids: switch_ids.collect(), vrf_ids: vrf_ids.collect(), switches, vrfs }
@@ -136,7 +136,8 @@ impl Network {
     pub fn without_removed(&self) -> Network {
         let kept = |it: &Arc<Switch>| if it.present { it.clone() } else { Arc::default() };
         let vrfs = self.vrfs.iter().map(|it| if it.present { it.clone() } else { Vrf::default() });
-        Stored { switches: self.switches.iter().map(kept).collect(), vrfs: vrfs.collect() }.into()
+        StoredNetwork { switches: self.switches.iter().map(kept).collect(), vrfs: vrfs.collect() }
+            .into()
     }
 
     /// Each link once.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// Declares that a switch does something to these headers that the model can't express. It changes
 /// no path, but a verdict that depends on a packet that comes to it is `unknown`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
+#[serde(from = "StoredUnmodelled", into = "StoredUnmodelled")]
 pub struct Unmodelled {
     pub id: Name,
     pub matching: Match,
@@ -27,33 +27,35 @@ pub enum Hook {
 
 /// The bytes of a rule with no hook are those of its id, `Match` and `why`, as logs already hold them.
 #[derive(Serialize, Deserialize)]
-struct Stored(Name, Head, [Option<Masked>; 2], [Interval; 4], String);
+struct StoredUnmodelled(Name, StoredHead, [Option<Masked>; 2], [Interval; 4], String);
 
 /// The first two variants are written as the `Option` that begins a `Match`.
 #[derive(Serialize, Deserialize)]
-enum Head {
+enum StoredHead {
     AnyVrf,
     Vrf(VrfId),
     Hooked(Option<VrfId>, Hook),
 }
 
-impl From<Unmodelled> for Stored {
-    fn from(Unmodelled { id, matching, hook, why }: Unmodelled) -> Stored {
+impl From<Unmodelled> for StoredUnmodelled {
+    fn from(Unmodelled { id, matching, hook, why }: Unmodelled) -> StoredUnmodelled {
         let head = match (matching.vrf, hook) {
-            (None, None) => Head::AnyVrf,
-            (Some(vrf), None) => Head::Vrf(vrf),
-            (vrf, Some(hook)) => Head::Hooked(vrf, hook),
+            (None, None) => StoredHead::AnyVrf,
+            (Some(vrf), None) => StoredHead::Vrf(vrf),
+            (vrf, Some(hook)) => StoredHead::Hooked(vrf, hook),
         };
-        Stored(id, head, [matching.dst, matching.src], matching.intervals(), why)
+        StoredUnmodelled(id, head, [matching.dst, matching.src], matching.intervals(), why)
     }
 }
 
-impl From<Stored> for Unmodelled {
-    fn from(Stored(id, head, [dst, src], [proto, sport, dport, dscp], why): Stored) -> Unmodelled {
+impl From<StoredUnmodelled> for Unmodelled {
+    fn from(
+        StoredUnmodelled(id, head, [dst, src], [proto, sport, dport, dscp], why): StoredUnmodelled,
+    ) -> Unmodelled {
         let (vrf, hook) = match head {
-            Head::AnyVrf => (None, None),
-            Head::Vrf(vrf) => (Some(vrf), None),
-            Head::Hooked(vrf, hook) => (vrf, Some(hook)),
+            StoredHead::AnyVrf => (None, None),
+            StoredHead::Vrf(vrf) => (Some(vrf), None),
+            StoredHead::Hooked(vrf, hook) => (vrf, Some(hook)),
         };
         Unmodelled { id, matching: Match { vrf, dst, src, proto, sport, dport, dscp }, hook, why }
     }

@@ -31,7 +31,7 @@ impl fmt::Display for Reason {
 
 /// What was found for one step, in one shard or in several. The default is "safe".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", from = "Stored", into = "Stored")]
+#[serde(remote = "Self", from = "StoredJudgement", into = "StoredJudgement")]
 pub struct Judgement {
     /// A witness for each kind, and each intent, that has a new finding.
     pub violations: Vec<Violation>,
@@ -52,7 +52,7 @@ json_even_in_binary!(Judgement);
 /// A [`Judgement`] as it is stored and sent.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
-struct Stored {
+struct StoredJudgement {
     #[serde(skip_serializing_if = "is_default")]
     violations: Vec<Violation>,
     #[serde(skip_serializing_if = "is_default")]
@@ -71,19 +71,34 @@ struct Stored {
     was_near_a_limit: bool,
 }
 
-impl From<Judgement> for Stored {
+impl From<Judgement> for StoredJudgement {
     fn from(judgement: Judgement) -> Self {
         let Judgement { violations, unexpected, suspected, doubt, detail, was_near_a_limit } =
             judgement;
         let may_hide = doubt == Some(Reason::Unmodelled);
-        Stored { violations, unexpected, suspected, doubt, detail, may_hide, was_near_a_limit }
+        StoredJudgement {
+            violations,
+            unexpected,
+            suspected,
+            doubt,
+            detail,
+            may_hide,
+            was_near_a_limit,
+        }
     }
 }
 
-impl From<Stored> for Judgement {
-    fn from(stored: Stored) -> Self {
-        let Stored { violations, unexpected, suspected, doubt, detail, may_hide, was_near_a_limit } =
-            stored;
+impl From<StoredJudgement> for Judgement {
+    fn from(stored: StoredJudgement) -> Self {
+        let StoredJudgement {
+            violations,
+            unexpected,
+            suspected,
+            doubt,
+            detail,
+            may_hide,
+            was_near_a_limit,
+        } = stored;
         let counts = |&it: &Reason| it != Reason::Unmodelled || may_hide || violations.is_empty();
         let doubt = doubt.filter(counts);
         Judgement { violations, unexpected, suspected, doubt, detail, was_near_a_limit }

@@ -58,7 +58,7 @@ pub enum Event {
     /// Something didn't end, failed for good, or stopped by itself.
     Trouble(String),
     /// A part of the set scenes, which have a cluster of their own.
-    Scene(crate::calls::Entry),
+    Scene(crate::calls::SceneEntry),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -135,7 +135,7 @@ pub fn branch_route(port: &str) -> Value {
 }
 
 #[derive(Clone, Copy)]
-enum Sort {
+enum DestinationSort {
     Wide,
     /// Inside another leaf's wide one.
     Narrow,
@@ -149,16 +149,16 @@ enum Sort {
 
 #[derive(Clone, Copy)]
 struct Destination {
-    sort: Sort,
+    sort: DestinationSort,
     owner: usize,
 }
 
 impl Destination {
     /// The one that the gated clients fight over.
-    const HOT: Destination = Destination { sort: Sort::Wide, owner: 0 };
+    const HOT: Destination = Destination { sort: DestinationSort::Wide, owner: 0 };
 
     fn all(mix: Mix) -> impl Iterator<Item = Destination> {
-        use Sort::{Blue, Leaked, Narrow, Six, Tenant, TunnelEnd, Wide};
+        use DestinationSort::{Blue, Leaked, Narrow, Six, Tenant, TunnelEnd, Wide};
         let of = |sort, owners| (0..owners).map(move |owner| Destination { sort, owner });
         let plain = [Wide, Narrow, Six, Blue].into_iter().flat_map(move |sort| of(sort, LEAVES));
         let rewritten = if mix == Mix::Full { 2 } else { 0 };
@@ -170,13 +170,13 @@ impl Destination {
     fn key(self) -> (&'static str, String) {
         let (n, next) = (self.owner, (self.owner + 1) % LEAVES);
         match self.sort {
-            Sort::Wide => ("default", format!("10.{n}.0.0/16")),
-            Sort::Narrow => ("default", format!("10.{next}.1.0/24")),
-            Sort::Six => ("default", format!("2001:db8:{n}::/48")),
-            Sort::Blue => ("blue", format!("10.{n}.0.0/16")),
-            Sort::Leaked => ("blue", format!("10.{next}.1.0/24")),
-            Sort::TunnelEnd => ("default", format!("10.255.0.{n}")),
-            Sort::Tenant => ("red", format!("192.168.{n}.0/24")),
+            DestinationSort::Wide => ("default", format!("10.{n}.0.0/16")),
+            DestinationSort::Narrow => ("default", format!("10.{next}.1.0/24")),
+            DestinationSort::Six => ("default", format!("2001:db8:{n}::/48")),
+            DestinationSort::Blue => ("blue", format!("10.{n}.0.0/16")),
+            DestinationSort::Leaked => ("blue", format!("10.{next}.1.0/24")),
+            DestinationSort::TunnelEnd => ("default", format!("10.255.0.{n}")),
+            DestinationSort::Tenant => ("red", format!("192.168.{n}.0/24")),
         }
     }
 
@@ -188,11 +188,11 @@ impl Destination {
     fn healthy(self, at: Switch) -> Value {
         let is_home = at == Switch::Leaf(self.owner);
         self.set(match (self.sort, at) {
-            (Sort::Leaked, _) => json!({"lookup": "default"}),
+            (DestinationSort::Leaked, _) => json!({"lookup": "default"}),
             (_, Switch::Spine(_)) => json!({"ports": [format!("l{}", self.owner)]}),
-            (Sort::TunnelEnd, _) if is_home => json!("decap"),
+            (DestinationSort::TunnelEnd, _) if is_home => json!("decap"),
             _ if is_home => json!({"ports": ["h"]}),
-            (Sort::Tenant, _) => {
+            (DestinationSort::Tenant, _) => {
                 json!({"encap": {"type": "vxlan", "dst": format!("10.255.0.{}", self.owner)}})
             }
             _ => json!({"group": "up"}),

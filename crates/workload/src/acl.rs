@@ -4,7 +4,7 @@
 //! differ from its neighbours' only in what is denied further on anyway, or in a few denies that
 //! one pinned path has all of and another has none of: those are standing inconsistencies.
 
-use crate::fabric::{Block, Fabric, Node, Rng, rng_for};
+use crate::fabric::{Block, Fabric, FabricSwitch, Rng, rng_for};
 use crate::rule::{self, TCP, UDP, dports, priority};
 use hopcheck_model::{Action, Family, Filter, Interval, Match, Op, PortSet, Prefix, Stage};
 use rand::Rng as _;
@@ -32,7 +32,7 @@ const STRAY_DENIES: usize = 6;
 
 struct List<'a> {
     fabric: &'a Fabric,
-    node: &'a Node,
+    node: &'a FabricSwitch,
     ops: Vec<Op>,
 }
 

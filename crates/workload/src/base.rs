@@ -1,6 +1,6 @@
 //! The starting state, in parts that can be made and loaded in any order.
 
-use crate::fabric::{Fabric, Hops, State, UPLINK_GROUP, id};
+use crate::fabric::{Fabric, Hops, SwitchState, UPLINK_GROUP, id};
 use crate::overlay::Overlay;
 use crate::wave::{Preset, standing_ops};
 use crate::{acl, rule};
@@ -58,12 +58,12 @@ pub fn lines(switch: usize, ops: impl IntoIterator<Item = Op>) -> Vec<Change> {
 
 fn switch_ops(fabric: &Fabric, switch: usize) -> Vec<Op> {
     let node = &fabric.nodes[switch];
-    if node.state == State::Empty {
+    if node.state == SwitchState::Empty {
         return Vec::new();
     }
     let mut ops = if fabric.plain { Vec::new() } else { acl::filters(fabric, switch) };
     ops.extend(standing_ops(fabric, switch));
-    if node.state == State::Down {
+    if node.state == SwitchState::Down {
         let names = node.linked().into_iter().map(|port| node.ports[usize::from(port)].clone());
         ops.extend(names.map(|port| Op::SetPort { port, up: false }));
     }

@@ -56,7 +56,7 @@ impl Hops {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum State {
+pub enum SwitchState {
     /// Takes the wave's ordinary changes.
     #[default]
     Busy,
@@ -68,10 +68,10 @@ pub enum State {
 }
 
 #[derive(Debug, Default)]
-pub struct Node {
+pub struct FabricSwitch {
     pub name: String,
     pub transit: bool,
-    pub state: State,
+    pub state: SwitchState,
     pub ports: Vec<Name>,
     /// By port: the switch at its other end, or `None` for an edge port.
     pub peers: Vec<Option<usize>>,
@@ -92,7 +92,7 @@ pub struct Node {
 
 pub const UPLINK_GROUP: &str = "uplinks";
 
-impl Node {
+impl FabricSwitch {
     pub fn port_set(&self, ports: &[Port]) -> PortSet {
         let twins =
             self.twins.iter().filter(|(port, _)| ports.contains(port)).map(|(_, twin)| twin);
@@ -168,7 +168,7 @@ impl Block {
 }
 
 /// Where a block's partial faults are planted: a switch that all traffic for it may reach.
-pub struct Site {
+pub struct FaultSite {
     pub switch: usize,
     /// Leads to a neighbour that sends the block's traffic straight back.
     pub back: Port,
@@ -194,21 +194,21 @@ pub struct Branch {
 
 pub trait Routing: Send + Sync {
     /// How a switch may forward the block. `None` where only a null route is right.
-    fn hops(&self, nodes: &[Node], switch: usize, block: &Block) -> Option<Hops>;
+    fn hops(&self, nodes: &[FabricSwitch], switch: usize, block: &Block) -> Option<Hops>;
     fn carries(&self, switch: usize, block: &Block) -> bool;
     /// Whether a shorter route takes over rightly when the switch loses the block's own.
     fn falls_back(&self, switch: usize, block: &Block) -> bool;
     /// The rules without which a host isn't reached. Only `movable` ones may leave the owner.
     fn host_rules(
         &self,
-        nodes: &[Node],
+        nodes: &[FabricSwitch],
         block: &Block,
         movable: bool,
         rng: &mut Rng,
     ) -> Vec<(usize, Hops)>;
-    fn site(&self, nodes: &[Node], block: &Block) -> Site;
+    fn site(&self, nodes: &[FabricSwitch], block: &Block) -> FaultSite;
     /// The owner's port to a neighbour that sends the block's traffic straight back.
-    fn way_back(&self, nodes: &[Node], block: &Block) -> Port;
+    fn way_back(&self, nodes: &[FabricSwitch], block: &Block) -> Port;
 }
 
 /// A shape under construction.
@@ -217,7 +217,7 @@ pub struct Layout {
     pub vrfs: Vec<String>,
     /// The first is the main space, which has the most classes.
     pub spaces: Vec<Space>,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<FabricSwitch>,
     pub links: Vec<[(usize, Port); 2]>,
     pub blocks: Vec<Block>,
     pub stubs: Vec<Stub>,
@@ -226,7 +226,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn add_node(&mut self, name: String, transit: bool) -> usize {
-        self.nodes.push(Node { name, transit, ..Node::default() });
+        self.nodes.push(FabricSwitch { name, transit, ..FabricSwitch::default() });
         self.nodes.len() - 1
     }
 
@@ -275,7 +275,7 @@ impl Layout {
         let [(switch, _), _] = uplink;
         let (idle, _) = self.parallel(uplink);
         let (cable, _) = self.link((switch, "loop1".into()), (switch, "loop2".into()));
-        self.nodes[switch].state = State::Still;
+        self.nodes[switch].state = SwitchState::Still;
         self.nodes[switch].grouped = true;
         self.stubs.push(Stub { switch, cable, idle });
     }
@@ -310,7 +310,7 @@ pub struct Fabric {
     pub plain: bool,
     pub network: Network,
     pub spaces: Vec<Space>,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<FabricSwitch>,
     pub blocks: Vec<Block>,
     pub stubs: Vec<Stub>,
     pub branches: Vec<Branch>,
@@ -330,7 +330,7 @@ impl Fabric {
         let mut lengths = blocks.iter().filter(|b| b.space == main).map(|b| b.prefix.length());
         let length = lengths.next().filter(|&first| lengths.all(|length| length == first));
         Fabric {
-            busy_nodes: (0..nodes.len()).filter(|&i| nodes[i].state == State::Busy).collect(),
+            busy_nodes: (0..nodes.len()).filter(|&i| nodes[i].state == SwitchState::Busy).collect(),
             busy_blocks: (0..blocks.len()).filter(|&i| blocks[i].busy).collect(),
             lower_halves: length.map(|length| Masked::new(main.family, 0, 1 << (127 - length))),
             routing: Box::new(routing),

@@ -39,7 +39,7 @@ use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tables::Tables;
-use wave::Source;
+use wave::WaveMix;
 
 /// The scales at which the address plans have room.
 pub const SCALES: RangeInclusive<f64> = 0.0..=2.0;
@@ -103,17 +103,17 @@ impl Workload {
         let (tables, source) = match spec.draw() {
             None if shape.has_control_plane() => {
                 let (base, mix) = control::build(shape, scale, seed, &mut rng);
-                (Tables::Controlled(base), Source::Controlled(Box::new(mix)))
+                (Tables::Controlled(base), WaveMix::Controlled(Box::new(mix)))
             }
             None => {
                 let fabric = Arc::new(shapes::build(shape, scale, seed));
-                let (mix, preset) = wave::Mix::start(fabric.clone(), scale, &mut rng);
-                (Tables::Fixed(fabric, Arc::new(preset)), Source::Fixed(Box::new(mix)))
+                let (mix, preset) = wave::FixedMix::start(fabric.clone(), scale, &mut rng);
+                (Tables::Fixed(fabric, Arc::new(preset)), WaveMix::Fixed(Box::new(mix)))
             }
             Some(draw) => {
                 let drawn = Drawn::new(draw, seed, scale, respelled);
-                let (drawn, mix) = family::Mix::start(drawn, scale, &mut rng);
-                (Tables::Drawn(drawn), Source::Drawn(Box::new(mix)))
+                let (drawn, mix) = family::DrawnMix::start(drawn, scale, &mut rng);
+                (Tables::Drawn(drawn), WaveMix::Drawn(Box::new(mix)))
             }
         };
         let wave = Arc::new(Wave::new(source, tables.clone(), seed, rng));

@@ -2,7 +2,7 @@
 
 use crate::base;
 use crate::control;
-use crate::fabric::{Fabric, Space, State};
+use crate::fabric::{Fabric, Space, SwitchState};
 use crate::family::Drawn;
 use crate::wave::Preset;
 use hopcheck_model::{Change, Network, Prefix, VrfId};
@@ -70,7 +70,7 @@ impl Tables {
     /// Whether the switch carries traffic, and no label counts on its staying as it is.
     pub fn is_in_service(&self, switch: usize) -> bool {
         match self {
-            Tables::Fixed(fabric, _) => fabric.nodes[switch].state == State::Busy,
+            Tables::Fixed(fabric, _) => fabric.nodes[switch].state == SwitchState::Busy,
             Tables::Drawn(drawn) => drawn.is_in_service(switch),
             Tables::Controlled(_) => false,
         }

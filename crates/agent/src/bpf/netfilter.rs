@@ -13,7 +13,7 @@ use nix::libc;
 
 use super::{call, is_in_a_user_namespace};
 use crate::netlink::Dump;
-use crate::process::Process;
+use crate::process::ProcEntry;
 
 const BPF_LINK_GET_FD_BY_ID: libc::c_long = 30;
 const BPF_LINK_GET_NEXT_ID: libc::c_long = 31;
@@ -24,7 +24,7 @@ const HOOKS: u32 = 5;
 const UNLISTED: &str = "the agent can't list its programs; give it CAP_SYS_ADMIN, load nfnetlink_hook, \
     or start it with --no-netfilter-bpf if there are none";
 
-pub struct Links {
+pub struct BpfLinks {
     /// Whether each, by id, is on a hook of this router's netfilter.
     known: BTreeMap<u32, bool>,
     /// The kernel has no `nfnetlink_hook`. Each question would make it try to load that.
@@ -33,11 +33,11 @@ pub struct Links {
     may_be_hidden: Option<bool>,
 }
 
-impl Links {
+impl BpfLinks {
     /// `has_none` is the operator's word, and counts only where they can't be listed.
-    pub fn new(has_none: bool) -> Links {
+    pub fn new(has_none: bool) -> BpfLinks {
         let may_be_hidden = has_none.then_some(false);
-        Links { known: BTreeMap::new(), lists_no_hooks: false, may_be_hidden }
+        BpfLinks { known: BTreeMap::new(), lists_no_hooks: false, may_be_hidden }
     }
 
     /// As `bpftool net` has it, or why it can't be had.
@@ -98,9 +98,9 @@ fn is_ours(id: u32) -> Option<bool> {
     }
     let line = format!("link_id:\t{id}\n");
     let holders =
-        Process::all().filter(|it| it.descriptors(OPEN_FILE).any(|it| it.contains(&line)));
+        ProcEntry::all().filter(|it| it.descriptors(OPEN_FILE).any(|it| it.contains(&line)));
     let namespaces = Vec::from_iter(holders.filter_map(|it| it.namespace()));
-    let is_ours = Process::own().namespace().is_none_or(|it| namespaces.contains(&it));
+    let is_ours = ProcEntry::own().namespace().is_none_or(|it| namespaces.contains(&it));
     describe().map(|_| is_ours || namespaces.is_empty())
 }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use hopcheck_model::{Change, Hook, Match, Name, Op, Seq, Tables, Unmodelled};
 
-use self::pending::{Pending, Value};
+use self::pending::{PendingValues, Value};
 use self::used_ids::UsedIds;
 use crate::doubts::Doubt;
 use crate::key::Key;
@@ -23,7 +23,7 @@ pub struct Mirror {
     router: Tables,
     /// More has been observed than whether zebra is away.
     has_tables: bool,
-    pending: Pending,
+    pending: PendingValues,
     install_within_us: i64,
     used_ids: UsedIds,
     /// The ids of the doubts whose values have ended, until that is reported.
@@ -45,7 +45,7 @@ impl Mirror {
         Mirror {
             router: Tables::default(),
             has_tables: false,
-            pending: Pending::default(),
+            pending: PendingValues::default(),
             install_within_us,
             used_ids: UsedIds::new(record),
             ended_doubts: Vec::new(),

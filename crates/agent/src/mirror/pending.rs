@@ -9,7 +9,7 @@ use hopcheck_model::{Op, Seq, Unmodelled};
 use crate::key::Key;
 
 #[derive(Default)]
-pub struct Pending {
+pub struct PendingValues {
     /// Each has a value.
     changes: BTreeMap<Seq, PendingChange>,
     /// Which of those has each key.
@@ -34,7 +34,7 @@ impl PendingChange {
     }
 }
 
-impl Pending {
+impl PendingValues {
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
     }

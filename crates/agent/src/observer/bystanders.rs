@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use hopcheck_feeds::is_forwarded;
 
 use super::{Batch, Observer};
-use crate::events::{Link, Reconfiguration};
+use crate::events::{LinkState, Reconfiguration};
 use crate::router::Router;
 
 /// Their indexes.
@@ -31,7 +31,7 @@ impl Bystanders {
     }
 
     /// The place of each message about another link, and what it says.
-    pub fn links(&self, batch: &Batch) -> impl Iterator<Item = (usize, Link)> {
+    pub fn links(&self, batch: &Batch) -> impl Iterator<Item = (usize, LinkState)> {
         self.others(batch).filter_map(|(place, it)| Some((place, it.link?)))
     }
 }

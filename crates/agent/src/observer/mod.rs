@@ -24,9 +24,9 @@ use tokio::sync::mpsc::Sender;
 use self::zebra::Zebra;
 use crate::doubts::Doubt;
 use crate::dumps::Dumps;
-use crate::events::{KernelEvent, Link, Reconfiguration, RouteEvent};
+use crate::events::{KernelEvent, LinkState, Reconfiguration, RouteEvent};
 use crate::gateways::{Forget, Neighbour};
-use crate::inputs::{Input, Queue, Timed};
+use crate::inputs::{Input, InputQueue, Timed};
 use crate::neighbours::Neighbours;
 use crate::netlink;
 use crate::route::NextHopUse;
@@ -46,16 +46,16 @@ pub struct Observation {
 pub type Observations = Sender<Observation>;
 
 /// An input, with the kernel's datagram parsed.
-enum Event {
+enum ObservedEvent {
     Kernel(KernelEvent),
     Other(Input),
 }
 
 /// Events that have yet to be applied.
-type Batch = VecDeque<(Instant, Event)>;
+type Batch = VecDeque<(Instant, ObservedEvent)>;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Gap {
+enum ObservationGap {
     /// Every route message has been applied.
     OfStates,
     /// Routes may be wrong too.
@@ -78,7 +78,7 @@ pub struct Observer {
     /// The router's rules when it was last lowered, and whether a change of them is yet to be told.
     rules: ListedRules,
     has_new_rules: bool,
-    gap: Option<Gap>,
+    gap: Option<ObservationGap>,
     /// The events that are being applied are parts of one change, which is told after them.
     is_gathering: bool,
     /// A route changed during the last reading, which didn't confirm it. Another is due when it is quiet.
@@ -121,7 +121,7 @@ impl Observer {
         interfaces.flat_map(|it| &it.addresses).map(|it| it.ip).collect()
     }
 
-    pub fn run(mut self, mut queue: Queue) -> anyhow::Result<()> {
+    pub fn run(mut self, mut queue: InputQueue) -> anyhow::Result<()> {
         self.forget = Some(queue.forget.clone());
         loop {
             let now = Instant::now();
@@ -147,7 +147,7 @@ impl Observer {
         }
     }
 
-    fn handle(&mut self, inputs: Vec<Timed>, queue: &mut Queue) -> anyhow::Result<()> {
+    fn handle(&mut self, inputs: Vec<Timed>, queue: &mut InputQueue) -> anyhow::Result<()> {
         let is_comparison = inputs.iter().any(|it| matches!(it.1, Input::Compare));
         let mut batch = self.events_of(inputs)?;
         self.apply_what_needs_no_reading(&mut batch)?;
@@ -182,20 +182,20 @@ impl Observer {
                             (event, _) => event,
                         };
                         if let Some(KernelEvent::Reconfigured(it)) = &event
-                            && let (Some(index), Some(Link::Shut | Link::NoCarrier)) =
+                            && let (Some(index), Some(LinkState::Shut | LinkState::NoCarrier)) =
                                 (it.interface, it.link)
                         {
                             self.forget(Forget::Link(index));
                         }
-                        batch.extend(event.map(|it| (at, Event::Kernel(it))));
+                        batch.extend(event.map(|it| (at, ObservedEvent::Kernel(it))));
                     }
                 }
                 Input::Polled(dumps) => {
                     self.polled = dumps;
-                    batch.push_back((at, Event::Kernel(reconfigured(None))));
+                    batch.push_back((at, ObservedEvent::Kernel(reconfigured(None))));
                 }
-                Input::Changed => batch.push_back((at, Event::Kernel(reconfigured(None)))),
-                other => batch.push_back((at, Event::Other(other))),
+                Input::Changed => batch.push_back((at, ObservedEvent::Kernel(reconfigured(None)))),
+                other => batch.push_back((at, ObservedEvent::Other(other))),
             }
         }
         Ok(batch)
@@ -233,37 +233,45 @@ impl Observer {
     }
 
     /// Does what can be done with no reading.
-    fn apply(&mut self, (at, event): (Instant, Event)) -> anyhow::Result<()> {
+    fn apply(&mut self, (at, event): (Instant, ObservedEvent)) -> anyhow::Result<()> {
         match event {
-            Event::Kernel(KernelEvent::Route(event)) => self.change_routes(at, vec![event])?,
-            Event::Kernel(KernelEvent::NextHopDeleted(uses)) => {
+            ObservedEvent::Kernel(KernelEvent::Route(event)) => {
+                self.change_routes(at, vec![event])?
+            }
+            ObservedEvent::Kernel(KernelEvent::NextHopDeleted(uses)) => {
                 if uses.iter().any(|it| self.uses(it)) {
-                    self.open_gap(at, Gap::OfStates, "a next hop was deleted during a reading");
+                    self.open_gap(
+                        at,
+                        ObservationGap::OfStates,
+                        "a next hop was deleted during a reading",
+                    );
                 }
             }
-            Event::Other(Input::Lost) => {
-                self.open_gap(self.told_at, Gap::OfRoutes, "the kernel dropped messages")
+            ObservedEvent::Other(Input::Lost) => {
+                self.open_gap(self.told_at, ObservationGap::OfRoutes, "the kernel dropped messages")
             }
-            Event::Other(Input::Begin(neighbours, observations)) => {
+            ObservedEvent::Other(Input::Begin(neighbours, observations)) => {
                 self.listener = Some((*neighbours, observations));
-                (self.tables, self.gap) = (Tables::default(), Some(Gap::OfRoutes));
+                (self.tables, self.gap) = (Tables::default(), Some(ObservationGap::OfRoutes));
                 self.doubt_without_zebra(at);
             }
-            Event::Other(Input::Neighbours(news)) => {
+            ObservedEvent::Other(Input::Neighbours(news)) => {
                 if self.listener.as_mut().is_some_and(|it| it.0.handle_news(news)) {
                     self.tell_everything(at)?;
                 }
             }
-            Event::Other(Input::Gateways(gateways)) => {
+            ObservedEvent::Other(Input::Gateways(gateways)) => {
                 if self.router.replace_gateways(gateways) {
                     self.tell_everything(at)?;
                 }
                 self.forget_departed_hosts();
             }
-            Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
-            Event::Other(Input::ZebraConnected(peer)) => self.handle_zebra_connected(at, peer),
-            Event::Other(Input::ZebraGone) => self.handle_zebra_gone(at),
-            Event::Kernel(KernelEvent::Reconfigured(_)) | Event::Other(_) => {}
+            ObservedEvent::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
+            ObservedEvent::Other(Input::ZebraConnected(peer)) => {
+                self.handle_zebra_connected(at, peer)
+            }
+            ObservedEvent::Other(Input::ZebraGone) => self.handle_zebra_gone(at),
+            ObservedEvent::Kernel(KernelEvent::Reconfigured(_)) | ObservedEvent::Other(_) => {}
         }
         Ok(())
     }
@@ -291,7 +299,7 @@ impl Observer {
         {
             _ if !is_clear => self.open_gap(
                 at,
-                Gap::OfRoutes,
+                ObservationGap::OfRoutes,
                 "one of several routes with the same metric changed",
             ),
             // The filters make way for an unmodelled route.
@@ -350,7 +358,7 @@ impl Observer {
         Ok(ops)
     }
 
-    fn open_gap(&mut self, at: Instant, gap: Gap, why: &str) {
+    fn open_gap(&mut self, at: Instant, gap: ObservationGap, why: &str) {
         if self.gap.is_none() && self.knows_routes() && self.has_told_tables() {
             tracing::warn!(why, "a state may have gone unseen");
             self.tell(at, vec![Doubt::Reading.begin()]);
@@ -375,7 +383,7 @@ impl Observer {
     }
 }
 
-impl Event {
+impl ObservedEvent {
     fn route(&self) -> Option<&RouteEvent> {
         if let Self::Kernel(KernelEvent::Route(event)) = self { Some(event) } else { None }
     }

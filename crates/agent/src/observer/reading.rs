@@ -9,15 +9,15 @@ use std::time::{Duration, Instant};
 
 use hopcheck_model::{Family, Prefix};
 
-use super::{Batch, Event, Gap, Observer};
+use super::{Batch, ObservationGap, ObservedEvent, Observer};
 use crate::doubts::Doubt;
 use crate::dumps::Dumps;
 use crate::events::{How, KernelEvent};
-use crate::inputs::Queue;
+use crate::inputs::InputQueue;
 use crate::netlink::{self, Dump};
-use crate::route::Route;
+use crate::route::KernelRoute;
 use crate::router::Router;
-use crate::routes::Routes;
+use crate::routes::KernelRoutes;
 
 /// After so many spoiled readings, what waits to be told is given up for a gap.
 const MOST_SPOILED: usize = 6;
@@ -41,7 +41,7 @@ struct Dumped {
     ipv6: Dump,
 }
 
-pub(super) struct Reading {
+pub(super) struct RouterReading {
     pub router: Router,
     /// What the kernel announced meanwhile.
     pub meanwhile: Vec<KernelEvent>,
@@ -72,11 +72,11 @@ pub(super) fn earliest(a: Option<Instant>, b: Option<Instant>) -> Option<Instant
 }
 
 /// When to look whether the route has expired.
-pub(super) fn look_after(route: &Route) -> Option<Instant> {
+pub(super) fn look_after(route: &KernelRoute) -> Option<Instant> {
     route.expiry.0.map(|it| it + AFTER_EXPIRY)
 }
 
-impl Reading {
+impl RouterReading {
     pub fn changed_meanwhile(&self) -> BTreeSet<Prefix> {
         let dst =
             |it: &KernelEvent| if let KernelEvent::Route(it) = it { Some(it.dst) } else { None };
@@ -84,7 +84,7 @@ impl Reading {
     }
 
     /// Takes from `known` what the dump may have passed over. Says whether there was any.
-    pub fn make_whole(&mut self, known: &Routes) -> bool {
+    pub fn make_whole(&mut self, known: &KernelRoutes) -> bool {
         let mut has_added = false;
         let all = self.may_lack_ipv6.then(|| known.iter()).into_iter().flatten();
         for (dst, route) in all.filter(|it| it.0.family() == Family::V6 && !it.1.has_expired()) {
@@ -100,7 +100,7 @@ impl Reading {
 
 impl Observer {
     /// Reads until all of `batch` has been told, and there is no gap.
-    pub(super) fn read(&mut self, mut batch: Batch, queue: &mut Queue) -> anyhow::Result<()> {
+    pub(super) fn read(&mut self, mut batch: Batch, queue: &mut InputQueue) -> anyhow::Result<()> {
         for count in 1.. {
             batch.append(&mut self.events_of(queue.drain()?)?);
             self.apply_what_needs_no_reading(&mut batch)?;
@@ -118,7 +118,7 @@ impl Observer {
                     (is_spoiled && count >= MOST_SPOILED).then_some("the router keeps changing");
                 if let Some(why) = self.why_unclear(&batch, &bystanders).or(restless) {
                     let at = batch.front().map_or(reading.ended, |it| it.0);
-                    self.open_gap(at, Gap::OfStates, why);
+                    self.open_gap(at, ObservationGap::OfStates, why);
                     self.apply_what_needs_no_reading(&mut batch)?;
                 }
                 match self.gap {
@@ -150,7 +150,11 @@ impl Observer {
     }
 
     /// Adds the events that came meanwhile to `batch`.
-    fn take_reading(&mut self, batch: &mut Batch, queue: &mut Queue) -> anyhow::Result<Reading> {
+    fn take_reading(
+        &mut self,
+        batch: &mut Batch,
+        queue: &mut InputQueue,
+    ) -> anyhow::Result<RouterReading> {
         let Dumped { began, mut expiry, mut router, ipv4, ipv6_began, ipv6 } =
             until_read(|| self.dump());
         let mut events = self.events_of(queue.drain()?)?;
@@ -160,7 +164,7 @@ impl Observer {
         for (family, dump) in [(Family::V4, &ipv4), (Family::V6, &ipv6)] {
             for message in dump.messages() {
                 let Some((dst, route)) = netlink::route(&message)? else { continue };
-                let route = Route::new(&route);
+                let route = KernelRoute::new(&route);
                 if route.has_expired() {
                     expiry = earliest(expiry, Some(ended + WHILE_EXPIRED));
                 } else if dst.family() == family {
@@ -174,16 +178,17 @@ impl Observer {
         self.rested_at = Instant::now() + began.elapsed() * REST;
         self.is_unsure = false;
 
-        let deletes_ipv6 = |(at, event): &(Instant, Event)| {
+        let deletes_ipv6 = |(at, event): &(Instant, ObservedEvent)| {
             let route = event.route().filter(|_| *at >= ipv6_began);
             route.is_some_and(|it| it.how == How::Deleted && it.dst.family() == Family::V6)
         };
         let may_lack_ipv6 = !ipv6.is_in_one_piece() && events.iter().any(deletes_ipv6);
-        let kernels =
-            |it: &(_, Event)| if let Event::Kernel(it) = &it.1 { Some(it.clone()) } else { None };
+        let kernels = |it: &(_, ObservedEvent)| {
+            if let ObservedEvent::Kernel(it) = &it.1 { Some(it.clone()) } else { None }
+        };
         let meanwhile = events.iter().filter_map(kernels).collect();
         batch.append(&mut events);
-        Ok(Reading { router, meanwhile, may_lack_ipv6, ended })
+        Ok(RouterReading { router, meanwhile, may_lack_ipv6, ended })
     }
 
     /// Of the routes that have messages in the batch, this is found as those are applied.
@@ -196,7 +201,7 @@ impl Observer {
     }
 
     /// Nothing called for the reading, so the messages have the last word on their prefixes.
-    fn compare(&mut self, mut reading: Reading, batch: Batch) -> anyhow::Result<()> {
+    fn compare(&mut self, mut reading: RouterReading, batch: Batch) -> anyhow::Result<()> {
         let mut unconfirmed = reading.changed_meanwhile();
         unconfirmed.retain(|&dst| self.router.routes.get(dst) != reading.router.routes.get(dst));
         batch.into_iter().try_for_each(|it| self.apply(it))?;
@@ -216,12 +221,13 @@ impl Observer {
     /// Every event has been applied to the old state. The new one is the reading, after its messages.
     fn try_to_end(
         &mut self,
-        gap: Gap,
-        mut reading: Reading,
+        gap: ObservationGap,
+        mut reading: RouterReading,
         is_spoiled: bool,
         is_overdue: bool,
     ) -> anyhow::Result<()> {
-        let mut is_whole = !(is_spoiled || reading.may_lack_ipv6 && gap == Gap::OfRoutes);
+        let mut is_whole =
+            !(is_spoiled || reading.may_lack_ipv6 && gap == ObservationGap::OfRoutes);
         let (changed, routes) = (reading.changed_meanwhile(), &mut reading.router.routes);
         let read = Vec::from_iter(changed.into_iter().map(|dst| (dst, routes.get(dst).to_vec())));
         for event in std::mem::take(&mut reading.meanwhile) {

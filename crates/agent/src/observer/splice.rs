@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use hopcheck_model::{Family, Prefix};
 
 use super::bystanders::Bystanders;
-use super::reading::Reading;
-use super::{Batch, Event, Observer};
-use crate::events::{How, Link, RouteEvent};
+use super::reading::RouterReading;
+use super::{Batch, ObservedEvent, Observer};
+use crate::events::{How, LinkState, RouteEvent};
 use crate::inputs::Input;
-use crate::route::{DEAD, Key, LINK_DOWN, Route};
-use crate::routes::Routes;
+use crate::route::{DEAD, KernelRoute, LINK_DOWN, RouteIdentity};
+use crate::routes::KernelRoutes;
 
 impl Observer {
     /// Why the states that these events led through can't be told. The first is a reconfiguration.
@@ -36,7 +36,9 @@ impl Observer {
                         && it.setting.as_ref().is_none_or(|it| settings.insert(it))
                 }
                 (.., Some(route)) => route.may_follow_from(interface) || route.is_link_local(),
-                (Event::Other(input), ..) => !matches!(input, Input::Lost | Input::Zebra(_)),
+                (ObservedEvent::Other(input), ..) => {
+                    !matches!(input, Input::Lost | Input::Zebra(_))
+                }
                 _ => true,
             };
             if !is_part {
@@ -46,24 +48,25 @@ impl Observer {
         match self.turns(batch, bystanders)[..] {
             [] | [_] => None,
             // What it takes along when it is shut stays gone, so the reading still shows that.
-            [(0, Link::Shut), _] => None,
+            [(0, LinkState::Shut), _] => None,
             _ => Some("a link went down and up"),
         }
     }
 
     /// The messages with which the link stops or starts working.
-    fn turns(&self, batch: &Batch, bystanders: &Bystanders) -> Vec<(usize, Link)> {
+    fn turns(&self, batch: &Batch, bystanders: &Bystanders) -> Vec<(usize, LinkState)> {
         let (_, interface) = bystanders.cause(batch);
         let mut is_up = interface.is_some_and(|it| self.router.is_up(it));
-        let turns =
-            |&(_, link): &(_, Link)| std::mem::replace(&mut is_up, link == Link::Up) != is_up;
+        let turns = |&(_, link): &(_, LinkState)| {
+            std::mem::replace(&mut is_up, link == LinkState::Up) != is_up
+        };
         bystanders.links(batch).filter(turns).collect()
     }
 
     /// The first `earlier` events came before the reading began.
     pub(super) fn splice(
         &mut self,
-        mut reading: Reading,
+        mut reading: RouterReading,
         mut batch: Batch,
         earlier: usize,
         bystanders: &Bystanders,
@@ -73,17 +76,17 @@ impl Observer {
             .iter()
             .rposition(|(_, event)| event.reconfiguration().is_some())
             .unwrap_or_default();
-        let follows = |(_, event): &&(_, Event)| {
+        let follows = |(_, event): &&(_, ObservedEvent)| {
             event.route().is_some_and(|it| it.may_follow_from(interface))
         };
         let whole = last + 1 + batch.range(last + 1..earlier).take_while(follows).count();
         let turns = self.turns(&batch, bystanders);
         let time_of =
-            |turn: Option<&(usize, Link)>| batch[turn.map_or(first, |&(place, _)| place)].0;
+            |turn: Option<&(usize, LinkState)>| batch[turn.map_or(first, |&(place, _)| place)].0;
         let (first_at, last_at) = (time_of(turns.first()), time_of(turns.last()));
         let reopened = bystanders
             .links(&batch)
-            .find(|&(_, link)| turns.len() == 2 && link != Link::Shut)
+            .find(|&(_, link)| turns.len() == 2 && link != LinkState::Shut)
             .map(|(place, _)| place);
         let link = interface.zip(bystanders.links(&batch).last().map(|(_, state)| state));
 
@@ -136,12 +139,12 @@ impl Observer {
 /// A route that they name was as `known` has it, unless the kernel had flushed it. `link` is an
 /// interface whose state has changed, and with it the flags of its next hops.
 fn take_back(
-    dump: &mut Routes,
-    known: &Routes,
+    dump: &mut KernelRoutes,
+    known: &KernelRoutes,
     events: &Batch,
-    link: Option<(u32, Link)>,
-) -> BTreeMap<Prefix, Vec<Route>> {
-    let mut firsts: BTreeMap<Prefix, HashMap<Key, How>> = BTreeMap::new();
+    link: Option<(u32, LinkState)>,
+) -> BTreeMap<Prefix, Vec<KernelRoute>> {
+    let mut firsts: BTreeMap<Prefix, HashMap<RouteIdentity, How>> = BTreeMap::new();
     // The route for a new address is announced after it, and is part of the same change.
     let is_an_addresses =
         |it: &RouteEvent| it.how != How::Deleted && it.route.is_own() && it.route.is_the_kernels();
@@ -153,7 +156,7 @@ fn take_back(
     // Whether a next hop with no carrier is dead is a setting, which the other routes show.
     let flags_in = |family| {
         let (interface, _) =
-            link.filter(|&(_, state)| state == Link::NoCarrier && !firsts.is_empty())?;
+            link.filter(|&(_, state)| state == LinkState::NoCarrier && !firsts.is_empty())?;
         let mut hops = dump
             .iter()
             .filter(|(dst, _)| dst.family() == family)
@@ -162,10 +165,10 @@ fn take_back(
             .map(|it| it.flags & DEAD)
     };
     let dead = [Family::V4, Family::V6].map(flags_in);
-    let reflag = |dst: Prefix, mut route: Route| {
+    let reflag = |dst: Prefix, mut route: KernelRoute| {
         let flags = match link.map(|(_, state)| state) {
-            Some(Link::Up) => 0,
-            Some(Link::NoCarrier) if route.next_hop_id.is_none() => {
+            Some(LinkState::Up) => 0,
+            Some(LinkState::NoCarrier) if route.next_hop_id.is_none() => {
                 LINK_DOWN | dead[usize::from(dst.family() == Family::V6)].unwrap_or_default()
             }
             _ => LINK_DOWN | DEAD,
@@ -176,8 +179,9 @@ fn take_back(
         }
         route
     };
-    let take_back = |(dst, firsts): (Prefix, HashMap<Key, How>)| {
-        let was_there = |it: &&Route| firsts.get(&it.key()).is_some_and(|&how| how != How::First);
+    let take_back = |(dst, firsts): (Prefix, HashMap<RouteIdentity, How>)| {
+        let was_there =
+            |it: &&KernelRoute| firsts.get(&it.key()).is_some_and(|&how| how != How::First);
         let named = known.get(dst).iter().filter(was_there).map(|it| reflag(dst, it.clone()));
         let others = dump.get(dst).iter().filter(|it| !firsts.contains_key(&it.key())).cloned();
         let routes = others.chain(named).collect();

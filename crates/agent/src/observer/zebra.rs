@@ -11,10 +11,10 @@ use super::reading::until_read;
 use super::{Observer, TICK};
 use crate::doubts::Doubt;
 use crate::events::{How, RouteEvent};
-use crate::fpm::Peer;
+use crate::fpm::ZebraProbes;
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, Dump, NEW_NEXT_HOP, NEW_ROUTE};
 use crate::next_hops::{NextHops, UNSENT};
-use crate::route::Route;
+use crate::route::KernelRoute;
 use crate::router::Router;
 use crate::vty;
 
@@ -35,12 +35,12 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Zebra {
-    stage: Stage,
+    stage: ZebraState,
     next_hops: NextHops,
 }
 
 #[derive(Default)]
-enum Stage {
+enum ZebraState {
     #[default]
     Away,
     Sending(Sending),
@@ -48,7 +48,7 @@ enum Stage {
 }
 
 struct Sending {
-    peer: Peer,
+    peer: ZebraProbes,
     /// The table has had about so many prefixes for this long, as of then.
     prefixes: usize,
     calm: Duration,
@@ -70,7 +70,7 @@ fn unsent_routes(router: &Router) -> anyhow::Result<Lacking> {
     for family in Family::ALL {
         for message in Dump::of_routes(family)?.messages() {
             let Some((dst, route)) = netlink::route(&message)? else { continue };
-            let route = Route::new(&route);
+            let route = KernelRoute::new(&route);
             if FRR_PROTOCOLS.iter().any(|it| it.contains(&route.protocol))
                 && is_forwarded(dst)
                 && !router.may_be_for_rules(dst, &route)
@@ -84,7 +84,7 @@ fn unsent_routes(router: &Router) -> anyhow::Result<Lacking> {
 }
 
 impl Sending {
-    fn new(peer: Peer, at: Instant) -> Sending {
+    fn new(peer: ZebraProbes, at: Instant) -> Sending {
         let (prefixes, calm, answers, rests, has_warned, lacking, looks) = Default::default();
         Sending { peer, prefixes, calm, at, answers, rests, has_warned, lacking, looks }
     }
@@ -144,13 +144,13 @@ impl Sending {
 
 impl Zebra {
     pub fn has_sent_all(&self) -> bool {
-        matches!(self.stage, Stage::Whole)
+        matches!(self.stage, ZebraState::Whole)
     }
 }
 
 impl Observer {
-    pub(super) fn handle_zebra_connected(&mut self, at: Instant, peer: Peer) {
-        let stage = Stage::Sending(Sending::new(peer, at));
+    pub(super) fn handle_zebra_connected(&mut self, at: Instant, peer: ZebraProbes) {
+        let stage = ZebraState::Sending(Sending::new(peer, at));
         self.forget_zebras_routes(at, Zebra { stage, ..Zebra::default() });
     }
 
@@ -174,10 +174,10 @@ impl Observer {
     pub(super) fn see_if_zebra_has_settled(&mut self) -> anyhow::Result<()> {
         let Some(Zebra { stage, .. }) = &mut self.zebra else { return Ok(()) };
         let now = Instant::now();
-        if let Stage::Sending(sending) = stage
+        if let ZebraState::Sending(sending) = stage
             && sending.has_ended(&self.router, now)
         {
-            *stage = Stage::Whole;
+            *stage = ZebraState::Whole;
             self.end_doubt(now, Doubt::Zebra);
             self.tell_everything(now)?;
         }
@@ -214,7 +214,7 @@ impl Observer {
         }
         let all = self.router.routes.iter().take_while(|_| !moved.is_empty());
         let users = all.filter(|it| it.1.next_hop_id.is_some_and(|id| moved.contains(&id)));
-        let again = |(dst, route): (_, &Route)| RouteEvent {
+        let again = |(dst, route): (_, &KernelRoute)| RouteEvent {
             dst,
             route: route.clone(),
             how: How::Replaced,

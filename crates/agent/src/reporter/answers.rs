@@ -3,7 +3,7 @@
 use hopcheck_model::{Op, Seq};
 
 use super::readings::Fetch;
-use super::{Reporter, Turn};
+use super::{Reporter, SeqTurn};
 
 /// No restore loses so many of one switch's changes, so a `seq` that is further ahead is a typo.
 const MOST_LOST: u64 = 100_000_000;
@@ -13,19 +13,19 @@ impl Reporter {
     /// looked up. Its own answer would come only after that of every switch with an earlier burst, one by one.
     pub fn poll_lookup(&mut self) -> Option<u64> {
         let holds_up = self.backlog.has_a_change() || !self.unsent.is_empty();
-        let Turn::Alone { id, is_looked_up } = &mut self.turn else { return None };
+        let SeqTurn::Alone { id, is_looked_up } = &mut self.turn else { return None };
         (holds_up && !std::mem::replace(is_looked_up, true)).then_some(*id)
     }
 
     /// If the `seq` is taken, the report's answer is on its way, and will tell by whom.
     pub fn handle_lookup(&mut self, id: u64, last_seq: Seq) {
         if self.is_alone(id) && last_seq < self.under_way[&id].seq {
-            self.turn = Turn::Flowing;
+            self.turn = SeqTurn::Flowing;
         }
     }
 
     fn is_alone(&self, report: u64) -> bool {
-        matches!(self.turn, Turn::Alone { id, .. } if id == report)
+        matches!(self.turn, SeqTurn::Alone { id, .. } if id == report)
     }
 
     /// A report's news may overtake that of an earlier one, which may yet be a refusal.
@@ -34,7 +34,7 @@ impl Reporter {
             self.acknowledged.insert(id);
         }
         if self.is_alone(id) {
-            self.turn = Turn::Flowing;
+            self.turn = SeqTurn::Flowing;
         }
         while let Some(first) = self.under_way.first_entry()
             && self.acknowledged.remove(first.key())
@@ -51,7 +51,7 @@ impl Reporter {
             return;
         }
         if self.is_alone(id) {
-            self.turn = Turn::Refused;
+            self.turn = SeqTurn::Refused;
             self.unsent.clear();
         } else {
             self.handle_resync_needed();
@@ -65,7 +65,7 @@ impl Reporter {
         let first_us = self.under_way.values().next().and_then(|change| change.time_us);
         self.behind_us = first_us.or(self.behind_us).or(self.time_us);
         self.given_up = self.given_up.max(self.last_sent());
-        (self.is_synced, self.turn) = (false, Turn::Quiet);
+        (self.is_synced, self.turn) = (false, SeqTurn::Quiet);
         self.under_way.clear();
         self.acknowledged.clear();
         self.unsent.clear();

@@ -24,7 +24,7 @@ impl Observed {
     }
 }
 
-pub(super) struct Entry {
+pub(super) struct UnsentChange {
     pub observed: Observed,
     /// How many changes had been observed by then, with this one.
     pub count: u64,
@@ -33,25 +33,25 @@ pub(super) struct Entry {
 }
 
 #[derive(Default)]
-pub(super) struct Backlog {
-    entries: VecDeque<Entry>,
+pub(super) struct UnsentChanges {
+    entries: VecDeque<UnsentChange>,
     waiting_ops: usize,
     count: u64,
     /// The operations of the first entry, while later ones are being merged into it.
     merged: BTreeMap<Key, Op>,
 }
 
-impl Backlog {
+impl UnsentChanges {
     /// How many changes have been observed.
     pub fn count(&self) -> u64 {
         self.count
     }
 
     pub fn has_a_change(&self) -> bool {
-        self.entries.front().is_some_and(Entry::is_a_change)
+        self.entries.front().is_some_and(UnsentChange::is_a_change)
     }
 
-    pub fn front(&self) -> Option<&Entry> {
+    pub fn front(&self) -> Option<&UnsentChange> {
         self.entries.front()
     }
 
@@ -59,7 +59,7 @@ impl Backlog {
         self.entries.pop_back_if(|it| !it.is_a_change());
         self.waiting_ops += observed.ops.len();
         self.count += u64::from(observed.is_a_change());
-        self.entries.push_back(Entry { observed, count: self.count, merged_since_us: None });
+        self.entries.push_back(UnsentChange { observed, count: self.count, merged_since_us: None });
         // The oldest is as good as merged already, however large it is.
         while self.waiting_ops - self.entries[0].observed.ops.len() > MOST_WAITING_OPS {
             self.merge_oldest();
@@ -77,7 +77,7 @@ impl Backlog {
         }
     }
 
-    pub fn pop(&mut self) -> Option<Entry> {
+    pub fn pop(&mut self) -> Option<UnsentChange> {
         let mut entry = self.entries.pop_front()?;
         self.waiting_ops -= entry.observed.ops.len();
         entry.observed.ops.extend(std::mem::take(&mut self.merged).into_values());
@@ -85,7 +85,7 @@ impl Backlog {
     }
 }
 
-impl Entry {
+impl UnsentChange {
     pub fn is_a_change(&self) -> bool {
         self.observed.is_a_change() || self.merged_since_us.is_some()
     }

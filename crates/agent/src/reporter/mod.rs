@@ -20,9 +20,9 @@ use std::sync::Arc;
 use hopcheck_model::{Change, Local, Name, Op, Seq, SwitchId};
 
 pub use self::backlog::Observed;
-use self::backlog::{Backlog, Entry};
+use self::backlog::{UnsentChange, UnsentChanges};
+pub use self::readings::DueReading;
 use self::readings::Fetch;
-pub use self::readings::Reading;
 use crate::key::Key;
 use crate::mirror::Mirror;
 
@@ -31,7 +31,7 @@ const MOST_UNDER_WAY: usize = 4096;
 
 /// Whether the next `seq` is the agent's.
 #[derive(Clone, Copy, PartialEq)]
-enum Turn {
+enum SeqTurn {
     /// The gate may have taken it.
     Quiet,
     /// Still quiet, but the record has just been read, after so many of the router's changes.
@@ -50,7 +50,7 @@ enum Turn {
 
 /// Every change up to this time has been sent, and the last has this `seq`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Progress {
+pub struct SentThrough {
     pub time_us: i64,
     pub seq: Seq,
 }
@@ -62,7 +62,7 @@ pub struct Reporter {
     claim: Op,
     /// How many bytes an operation takes in a line.
     weigh: Box<dyn Fn(&Op) -> usize>,
-    backlog: Backlog,
+    backlog: UnsentChanges,
     /// It has the router's tables before the backlog.
     mirror: Mirror,
     /// The time up to which those are known.
@@ -85,7 +85,7 @@ pub struct Reporter {
     acknowledged: BTreeSet<u64>,
     unsent: VecDeque<u64>,
     last_id: u64,
-    turn: Turn,
+    turn: SeqTurn,
     fetch: Fetch,
     /// How many refusals have come since a report was last recorded.
     refusals: u32,
@@ -112,7 +112,7 @@ impl Reporter {
             ports,
             claim,
             weigh,
-            backlog: Backlog::default(),
+            backlog: UnsentChanges::default(),
             mirror,
             time_us: None,
             ended_local: BTreeSet::new(),
@@ -126,7 +126,7 @@ impl Reporter {
             acknowledged: BTreeSet::new(),
             unsent: VecDeque::new(),
             last_id: 0,
-            turn: Turn::Quiet,
+            turn: SeqTurn::Quiet,
             fetch: Fetch::Idle,
             refusals: 0,
             given_up: seq,
@@ -147,12 +147,12 @@ impl Reporter {
     /// The next report, with the id under which its answers are to be handed in.
     pub fn poll_change(&mut self) -> Option<(u64, &Change)> {
         while self.advance() {}
-        if matches!(self.turn, Turn::Read { .. }) {
-            self.turn = Turn::Quiet;
+        if matches!(self.turn, SeqTurn::Read { .. }) {
+            self.turn = SeqTurn::Quiet;
         }
         let first = self.under_way.keys().next();
         let may_go = |id: &mut u64| match self.turn {
-            Turn::Alone { id: alone, .. } => *id == alone,
+            SeqTurn::Alone { id: alone, .. } => *id == alone,
             // If a rival's claim has the `seq` of a report before it, a claim would depose the winner.
             _ => !self.under_way[id].resync || first == Some(id),
         };
@@ -173,8 +173,8 @@ impl Reporter {
             if !self.unsent.is_empty() || !self.ask_for_turn(entry.count) {
                 return false;
             }
-        } else if self.turn == Turn::Flowing && self.under_way.is_empty() {
-            self.turn = Turn::Quiet;
+        } else if self.turn == SeqTurn::Flowing && self.under_way.is_empty() {
+            self.turn = SeqTurn::Quiet;
         }
         self.backlog.pop().into_iter().for_each(|it| self.take(it));
         true
@@ -185,24 +185,26 @@ impl Reporter {
     fn ask_for_turn(&mut self, count: u64) -> bool {
         match self.turn {
             _ if self.fetch != Fetch::Idle => false,
-            Turn::Flowing if self.is_synced => self.under_way.len() < MOST_UNDER_WAY,
-            Turn::Flowing => self.under_way.is_empty(),
-            Turn::Read { count: read } if count <= read => true,
-            Turn::Quiet | Turn::Read { .. } => {
+            SeqTurn::Flowing if self.is_synced => self.under_way.len() < MOST_UNDER_WAY,
+            SeqTurn::Flowing => self.under_way.is_empty(),
+            SeqTurn::Read { count: read } if count <= read => true,
+            SeqTurn::Quiet | SeqTurn::Read { .. } => {
                 self.fetch = Fetch::Wanted;
                 false
             }
-            Turn::Alone { .. } | Turn::Refused => false,
+            SeqTurn::Alone { .. } | SeqTurn::Refused => false,
         }
     }
 
-    fn take(&mut self, entry: Entry) {
+    fn take(&mut self, entry: UnsentChange) {
         let is_a_change = entry.is_a_change();
         if !is_a_change && self.time_us.is_none() {
             return;
         }
-        let Entry {
-            observed: Observed { time_us, mut ops, has_new_rules }, merged_since_us, ..
+        let UnsentChange {
+            observed: Observed { time_us, mut ops, has_new_rules },
+            merged_since_us,
+            ..
         } = entry;
         self.before_end_us =
             self.before_end_us.or(self.time_us).filter(|_| Op::only_end_unmodelled(&ops));
@@ -245,11 +247,11 @@ impl Reporter {
         }
     }
 
-    pub fn progress(&self) -> Option<Progress> {
+    pub fn progress(&self) -> Option<SentThrough> {
         let since_us = self.unseen_us.or(self.behind_us);
         let time_us = since_us.map(|since_us| since_us - 1).or(self.time_us)?;
         let time_us = time_us.min(self.before_end_us.unwrap_or(time_us));
-        Some(Progress { time_us, seq: self.last_sent() })
+        Some(SentThrough { time_us, seq: self.last_sent() })
     }
 
     /// The record has been read up to this `seq`, and no change up to it is pending.
@@ -259,7 +261,7 @@ impl Reporter {
 
     /// Whether the next report will go alone, after a reading.
     pub fn is_quiet(&self) -> bool {
-        self.is_synced && matches!(self.turn, Turn::Quiet | Turn::Read { .. })
+        self.is_synced && matches!(self.turn, SeqTurn::Quiet | SeqTurn::Read { .. })
     }
 
     fn last_sent(&self) -> Seq {

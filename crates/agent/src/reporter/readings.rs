@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use hopcheck_model::{Change, Op, Seq};
 
-use super::{Reporter, Turn};
+use super::{Reporter, SeqTurn};
 use crate::key::Key;
 
 /// A reading of the record that is due.
 #[derive(Clone, Copy)]
-pub struct Reading {
+pub struct DueReading {
     pub after: Seq,
     /// The last reading followed a refusal too, so this one should pause first.
     pub is_retry: bool,
@@ -46,17 +46,17 @@ impl Reporter {
         }
     }
 
-    pub fn poll_fetch(&mut self) -> Option<Reading> {
+    pub fn poll_fetch(&mut self) -> Option<DueReading> {
         let is_level = self.is_synced && self.under_way.is_empty();
         self.owes_a_review |= is_level && std::mem::take(&mut self.may_be_blind);
         if self.owes_a_review {
             self.handle_reading_due();
         }
-        let has_answers = self.under_way.is_empty() || self.turn == Turn::Refused;
+        let has_answers = self.under_way.is_empty() || self.turn == SeqTurn::Refused;
         (self.fetch == Fetch::Wanted && has_answers).then(|| {
             self.fetch = Fetch::Started { count: self.backlog.count() };
             let asks_if_blind = is_level && std::mem::take(&mut self.owes_a_review);
-            Reading { after: self.seq, is_retry: self.refusals > 1, asks_if_blind }
+            DueReading { after: self.seq, is_retry: self.refusals > 1, asks_if_blind }
         })
     }
 
@@ -71,14 +71,14 @@ impl Reporter {
         // Without tables there is no resync, which alone may skip the `seq`s that a restore has lost.
         let least = if self.mirror.has_tables() { self.seq } else { Seq(0) };
         self.seq = last_seq.max(least);
-        if self.turn == Turn::Refused && is_followed && self.may_follow(changes) {
+        if self.turn == SeqTurn::Refused && is_followed && self.may_follow(changes) {
             return self.send_again();
         }
-        if self.turn == Turn::Refused || !is_followed {
+        if self.turn == SeqTurn::Refused || !is_followed {
             self.handle_resync_needed();
         }
-        if self.turn != Turn::Flowing || !changes.is_empty() {
-            self.turn = Turn::Read { count };
+        if self.turn != SeqTurn::Flowing || !changes.is_empty() {
+            self.turn = SeqTurn::Read { count };
         }
     }
 

@@ -2,7 +2,7 @@
 
 use hopcheck_model::{Change, Meta, Op, Seq, Tables, limits};
 
-use super::{Reporter, Turn};
+use super::{Reporter, SeqTurn};
 use crate::doubts::Doubt;
 use crate::mirror::Reports;
 
@@ -14,7 +14,7 @@ const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state 
 const NEVER_INSTALLED: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+enum ReportKind {
     Write,
     /// It takes back a recorded change that never showed up.
     Correction,
@@ -25,9 +25,9 @@ impl Reporter {
     /// The rule stands for the whole time, so that no rewind judges others on tables that were gone.
     pub(super) fn send_gap(&mut self, since_us: i64) {
         let time_us = self.time_us.replace(since_us - 1);
-        self.send(vec![Doubt::Unseen.begin()], Kind::Write);
+        self.send(vec![Doubt::Unseen.begin()], ReportKind::Write);
         self.time_us = self.time_us.max(time_us);
-        self.send(vec![Doubt::Unseen.end()], Kind::Write);
+        self.send(vec![Doubt::Unseen.end()], ReportKind::Write);
     }
 
     /// Sends all that is known of the router, in place of whatever the record has.
@@ -40,7 +40,7 @@ impl Reporter {
         if !self.mirror.has_tables() {
             let is_away = Doubt::Zebra.is_in(self.mirror.router());
             let doubt = if is_away { Doubt::Zebra.begin() } else { Doubt::Zebra.end() };
-            return self.send(vec![doubt], Kind::Write);
+            return self.send(vec![doubt], ReportKind::Write);
         }
         if self.under_way.is_empty() {
             self.seq = self.seq.max(self.given_up);
@@ -52,7 +52,7 @@ impl Reporter {
         ops.extend(self.mirror.take_whole());
         ops.extend(self.ended_local.iter().map(|id| Op::DeleteLocal { id: id.clone() }));
         ops.push(self.claim.clone());
-        self.send(ops, Kind::Resync);
+        self.send(ops, ReportKind::Resync);
         self.is_synced = true;
     }
 
@@ -62,9 +62,9 @@ impl Reporter {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         }
         let all = [
-            (ends_of_doubts, Kind::Write),
-            (written, Kind::Write),
-            (corrections, Kind::Correction),
+            (ends_of_doubts, ReportKind::Write),
+            (written, ReportKind::Write),
+            (corrections, ReportKind::Correction),
         ];
         for (ops, kind) in all.into_iter().filter(|it| !it.0.is_empty()) {
             self.send(ops, kind);
@@ -73,12 +73,12 @@ impl Reporter {
 
     /// Only their `seq`s change, since the cluster knows a refused report again by the rest.
     pub(super) fn send_again(&mut self) {
-        self.turn = Turn::Quiet;
+        self.turn = SeqTurn::Quiet;
         std::mem::take(&mut self.under_way).into_values().for_each(|it| self.enqueue(it));
     }
 
     /// The states between the pieces of a change never existed, so they lie under a rule.
-    fn send(&mut self, mut ops: Vec<Op>, mut kind: Kind) {
+    fn send(&mut self, mut ops: Vec<Op>, mut kind: ReportKind) {
         let bytes = |op: &Op| (self.weigh)(op) + 1;
         let fits = ops.len() <= FEW_OPS
             || ops.len() <= limits::OPS
@@ -101,15 +101,15 @@ impl Reporter {
             pieces.last_mut().expect("there is a first").push(op);
         }
         for piece in pieces.into_iter().chain([vec![Doubt::Pieces.end()]]) {
-            self.send_whole(piece, std::mem::replace(&mut kind, Kind::Write));
+            self.send_whole(piece, std::mem::replace(&mut kind, ReportKind::Write));
         }
     }
 
-    fn send_whole(&mut self, ops: Vec<Op>, kind: Kind) {
+    fn send_whole(&mut self, ops: Vec<Op>, kind: ReportKind) {
         let is_of =
             |doubt: Doubt| matches!(&ops[..], [op] if op.written() == doubt.end().written());
         let is_gap = is_of(Doubt::Unseen) || is_of(Doubt::Reading);
-        let is_flagged = kind == Kind::Correction;
+        let is_flagged = kind == ReportKind::Correction;
         let meta = is_gap.then_some(UNCHECKED_META).or(is_flagged.then_some(NEVER_INSTALLED));
         let meta = meta.map(|it| Meta::parse(it).expect("it is JSON"));
         // A progress report has already covered the last time that was observed.
@@ -117,7 +117,7 @@ impl Reporter {
         // The change that takes a link's subnet away also ends its declaration.
         let ending = Tables { local: self.ending_local.clone(), ..Tables::default() };
         self.enqueue(Change {
-            resync: kind == Kind::Resync,
+            resync: kind == ReportKind::Resync,
             meta,
             time_us: self.time_us,
             expect: [self.mirror.router(), &ending].map(|it| it.link_expectations(&ops)).concat(),
@@ -131,8 +131,8 @@ impl Reporter {
         let (id, seq) = (self.last_id, self.last_sent().next());
         self.under_way.insert(id, Change { seq, ..change });
         self.unsent.push_back(id);
-        if matches!(self.turn, Turn::Quiet | Turn::Read { .. }) {
-            self.turn = Turn::Alone { id, is_looked_up: false };
+        if matches!(self.turn, SeqTurn::Quiet | SeqTurn::Read { .. }) {
+            self.turn = SeqTurn::Alone { id, is_looked_up: false };
         }
     }
 }

@@ -8,7 +8,8 @@ impl Scripted {
     /// They all work at first.
     pub fn new(count: usize) -> Self {
         let channel = tonic::transport::Endpoint::from_static("http://127.0.0.1:1").connect_lazy();
-        let health = Health { standing: Standing::Settled, shared: Some(stub(channel)), epoch: 0 };
+        let health =
+            Health { standing: GatewayState::Settled, shared: Some(stub(channel)), epoch: 0 };
         let (tell, health) = watch::channel(vec![health; count]);
         let dialer = Target::new("127.0.0.1:1").unwrap().dialers[0].clone();
         let gateway = Gateway { dialer, heard: false.into(), spare_connections: 0.into() };
@@ -18,7 +19,7 @@ impl Scripted {
     }
 
     pub fn set_silent(&self, index: usize, is_silent: bool) {
-        let standing = if is_silent { Standing::Silent } else { Standing::Settled };
+        let standing = if is_silent { GatewayState::Silent } else { GatewayState::Settled };
         self.1.send_modify(|health| health[index].standing = standing);
     }
 }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Kind, Outcome, Verdict};
 use serde_json::{Value, json};
 
-use super::trace::Line;
+use super::trace::TraceLine;
 use crate::{Event, Session};
 
 pub(super) struct Insister {
@@ -17,7 +17,7 @@ pub(super) struct Insister {
 }
 
 impl Insister {
-    pub fn new(lines: &[Line]) -> Self {
+    pub fn new(lines: &[TraceLine]) -> Self {
         let lines = lines.iter().map(|line| (line.switch, line.text.clone())).collect();
         Self { lines, turned_down: HashMap::default() }
     }

@@ -52,7 +52,7 @@ impl std::fmt::Display for Share {
 #[error("at_us: is missing; in a trace, each line says when to send it, as in \"at_us\": 1500")]
 pub struct NoTime;
 
-pub(super) struct Line {
+pub(super) struct TraceLine {
     pub id: u64,
     pub text: Bytes,
     pub switch: usize,
@@ -69,7 +69,7 @@ pub struct Trace {
     seen: HashMap<Option<Name>, Option<usize>>,
     /// `None` stands for the lines that are too broken to name a switch.
     pub(super) switches: Vec<Option<Name>>,
-    pub(super) lines: Vec<Line>,
+    pub(super) lines: Vec<TraceLine>,
     pub(super) is_timed: bool,
     /// When the last line of any share is due.
     pub(super) end_us: u64,
@@ -99,7 +99,7 @@ impl Trace {
         });
         if let Some(switch) = *switch {
             let (seq, time_us) = (seq.unwrap_or_default(), time_us.unwrap_or(i64::MAX));
-            self.lines.push(Line { id, text, switch, seq, at_us, time_us });
+            self.lines.push(TraceLine { id, text, switch, seq, at_us, time_us });
         }
         Ok(())
     }

@@ -61,18 +61,18 @@ pub enum Event {
 /// The sending side of a session. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
 pub struct Session {
-    shared: Arc<Shared>,
+    shared: Arc<SharedSession>,
 }
 
-struct Shared {
-    state: Mutex<State>,
+struct SharedSession {
+    state: Mutex<SessionState>,
     deadline: Option<Duration>,
     /// Wakes whoever waits for a condition on the state.
     changed: Notify,
 }
 
 #[derive(Default)]
-struct State {
+struct SessionState {
     outbox: Outbox,
     /// Counts calls, so that an abandoned one takes nothing more from the outbox.
     call: u64,
@@ -82,7 +82,7 @@ struct State {
     beacon: Option<Beacon>,
 }
 
-impl Shared {
+impl SharedSession {
     fn next_deadline(&self) -> Option<Instant> {
         self.deadline.and_then(|wait| Instant::now().checked_add(wait))
     }
@@ -117,7 +117,7 @@ impl Client {
         report: F,
     ) -> (Session, impl Future<Output = Result<(), Error>> + Send + use<F>) {
         let (state, changed) = Default::default();
-        let shared = Arc::new(Shared { state, deadline: options.deadline, changed });
+        let shared = Arc::new(SharedSession { state, deadline: options.deadline, changed });
         shared.state.lock().outbox.is_gated = options.if_safe;
         let driver = Driver::new(self.gateways.clone(), shared.clone(), options, report);
         (Session { shared }, driver.run())

@@ -53,7 +53,7 @@ impl From<&Mark> for Progress {
     }
 }
 
-struct Pending {
+struct PendingLine {
     id: u64,
     line: Bytes,
     position: Option<Position>,
@@ -81,7 +81,7 @@ fn is_timed(line: &[u8]) -> bool {
 #[derive(Default)]
 pub(super) struct Outbox {
     /// A line's number is its id on the wire.
-    pending: Numbered<Pending>,
+    pending: Numbered<PendingLine>,
     unsent: VecDeque<u64>,
     /// The highest number that has gone out.
     last_sent: u64,
@@ -129,7 +129,7 @@ impl Outbox {
         let mark_before = self.mark_before(&line).map(|mark| Box::new((mark.clone(), None)));
         let (position, hold) = (None, None);
         let pending =
-            Pending { id, line, position, hold, is_overdue: false, is_in_window, mark_before };
+            PendingLine { id, line, position, hold, is_overdue: false, is_in_window, mark_before };
         let number = self.pending.push(pending);
         self.unsent.push_back(number);
         self.deadlines.extend(deadline.map(|deadline| (deadline, number)));
@@ -210,7 +210,7 @@ impl Outbox {
     /// were held, the gateway may have stopped reading for that, so all are put in order.
     pub fn restart(&mut self) {
         let held_in =
-            |it: &Pending| it.hold.as_ref().filter(|_| it.position.is_none()).map(|it| it.1);
+            |it: &PendingLine| it.hold.as_ref().filter(|_| it.position.is_none()).map(|it| it.1);
         let held = self.pending.iter().filter(|(_, it)| held_in(it) == Some(self.calls));
         let held_bytes: usize = held.map(|(_, it)| it.line.len()).sum();
         let last = self.pending.iter().last().map_or(0, |(number, _)| number);
@@ -220,13 +220,13 @@ impl Outbox {
         }
         let (sent, fresh): (Vec<_>, Vec<_>) =
             self.pending.iter().partition(|(number, _)| *number <= self.last_sent);
-        let sent = sent.into_iter().map(|(number, it)| resend::Line {
+        let sent = sent.into_iter().map(|(number, it)| resend::UnansweredLine {
             number,
             text: &it.line,
             held_in: held_in(it),
             is_old: number <= self.last_at_restart,
         });
-        let resend::Order { numbers, shuffled } =
+        let resend::ResendOrder { numbers, shuffled } =
             resend::order(&Vec::from_iter(sent), &self.recorded);
         for (number, switch, seq) in shuffled {
             if self.pending.get(number).is_some_and(|it| !it.is_overdue) {
@@ -359,7 +359,7 @@ impl Outbox {
         if self.given_up.is_empty() {
             return;
         }
-        let held = |(number, pending): (u64, &Pending)| {
+        let held = |(number, pending): (u64, &PendingLine)| {
             let heading = Heading::of(&pending.line);
             let (first, detail) = self.given_up.get(heading.unnumbered_switch()?)?;
             (*first < number).then(|| (number, heading.left_open(Reason::Held, detail.clone())))
@@ -378,8 +378,8 @@ impl Outbox {
     ) {
         self.leave_window(number);
         match self.pending.remove(number) {
-            Some(Pending { is_overdue: true, .. }) => self.overdue -= 1,
-            Some(Pending { id, .. }) => {
+            Some(PendingLine { is_overdue: true, .. }) => self.overdue -= 1,
+            Some(PendingLine { id, .. }) => {
                 self.reorder.answer(number, recorded_as, Event::Answered { id, verdict }, events);
             }
             None => {}
@@ -406,7 +406,7 @@ impl Outbox {
         None
     }
 
-    fn leave_window(&mut self, number: u64) -> Option<&mut Pending> {
+    fn leave_window(&mut self, number: u64) -> Option<&mut PendingLine> {
         let pending = self.pending.get_mut(number)?;
         if std::mem::take(&mut pending.is_in_window) {
             self.window_lines -= 1;

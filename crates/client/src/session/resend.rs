@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BinaryHeap, HashMap};
 use hopcheck_model::{Name, Seq, json};
 use serde::Deserialize;
 
-pub(super) struct Line<'a> {
+pub(super) struct UnansweredLine<'a> {
     pub number: u64,
     pub text: &'a [u8],
     /// The last call in which it was held, if it still may be.
@@ -20,16 +20,16 @@ pub(super) struct Line<'a> {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Waits {
+struct OrderingFields {
     switch: Option<Name>,
     seq: Option<Seq>,
     after: Option<BTreeMap<Name, Seq>>,
     resync: Option<bool>,
 }
 
-impl Waits {
+impl OrderingFields {
     /// A malformed line keeps its place too, or an earlier report would end the blind spot that it makes.
-    fn of(line: &Line) -> Self {
+    fn of(line: &UnansweredLine) -> Self {
         serde_json::from_slice(line.text).unwrap_or_else(|_| {
             let (switch, seq) = json::identity_of(line.text);
             // A `seq` that has lost digits would put it ahead.
@@ -43,11 +43,11 @@ impl Waits {
 /// The line's switch and `seq`, if it is a resync. Most others aren't parsed.
 pub(super) fn resync_in(line: &[u8]) -> Option<(Name, Seq)> {
     let text = str::from_utf8(line).ok().filter(|it| it.contains("resync"))?;
-    let Waits { switch, seq, resync, .. } = serde_json::from_str(text).ok()?;
+    let OrderingFields { switch, seq, resync, .. } = serde_json::from_str(text).ok()?;
     switch.zip(seq).filter(|_| resync == Some(true))
 }
 
-pub(super) struct Order {
+pub(super) struct ResendOrder {
     pub numbers: Vec<u64>,
     /// All the lines of each switch in which a resync may pass some.
     pub shuffled: Vec<(u64, Name, Seq)>,
@@ -55,7 +55,7 @@ pub(super) struct Order {
 
 /// `lines` are in the order of their numbers. Of the lines that could go next, any
 /// that were held go last, and the others keep their order. `recorded` has each switch's last `seq` that got a verdict.
-pub(super) fn order(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Order {
+pub(super) fn order(lines: &[UnansweredLine], recorded: &HashMap<Name, Seq>) -> ResendOrder {
     let mut shuffled = Vec::new();
     let mut followers = vec![Vec::new(); lines.len()];
     let mut waits = vec![0_usize; lines.len()];
@@ -77,19 +77,19 @@ pub(super) fn order(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Order {
             waits[later] = waits[later].saturating_sub(1);
         }
     }
-    Order { numbers: order, shuffled }
+    ResendOrder { numbers: order, shuffled }
 }
 
 /// The indexes of a line, and of one that waits for it.
 fn pairs(
-    lines: &[Line],
+    lines: &[UnansweredLine],
     recorded: &HashMap<Name, Seq>,
     shuffled: &mut Vec<(u64, Name, Seq)>,
 ) -> Vec<(usize, usize)> {
-    let mut all: Vec<Waits> = lines.iter().map(Waits::of).collect();
+    let mut all: Vec<OrderingFields> = lines.iter().map(OrderingFields::of).collect();
     // A line with no `seq` stays behind those that came before it, or it would take one of theirs.
     let mut highest = HashMap::new();
-    for Waits { switch, seq, .. } in &mut all {
+    for OrderingFields { switch, seq, .. } in &mut all {
         let highest = highest.entry(switch.clone()).or_insert(None);
         *seq = seq.or(*highest);
         *highest = (*seq).max(*highest);
@@ -101,7 +101,7 @@ fn pairs(
     for switch in sorted.chunk_by(|&a, &b| name(a).0 == name(b).0) {
         // A resync may be just what its switch's held lines wait for. A recent one may have been
         // sent after they were released, and mustn't skip them.
-        let Waits { switch: first, seq, after, .. } = &all[switch[0]];
+        let OrderingFields { switch: first, seq, after, .. } = &all[switch[0]];
         let is_answered = |name: &Name, seq: Seq| recorded.get(name).is_some_and(|&it| it >= seq);
         // Nobody says that a line was released, so its hold may be out of date.
         let is_released = first
@@ -146,13 +146,13 @@ mod tests {
             )
         };
         let texts: Vec<String> = words.iter().map(text).collect();
-        let line = |index: usize| Line {
+        let line = |index: usize| UnansweredLine {
             number: index as u64,
             text: texts[index].as_bytes(),
             held_in: words[index].contains('?').then_some(1),
             is_old: !words[index].contains('+'),
         };
-        let lines: Vec<Line> = (0..words.len()).map(line).collect();
+        let lines: Vec<UnansweredLine> = (0..words.len()).map(line).collect();
         order(&lines, &HashMap::new())
             .numbers
             .into_iter()
@@ -179,7 +179,7 @@ mod tests {
     fn a_line_with_no_seq_keeps_its_place_among_its_switchs() {
         let texts =
             [r#"{"switch": "a", "seq": 1}"#, r#"{"switch": "a"}"#, r#"{"switch": "a", "seq": 3}"#];
-        let line = |(number, text): (u64, &'static str)| Line {
+        let line = |(number, text): (u64, &'static str)| UnansweredLine {
             number,
             text: text.as_bytes(),
             held_in: None,
@@ -195,8 +195,13 @@ mod tests {
         for end in whole.find(',').unwrap()..whole.len() {
             let held = br#"{"switch": "a", "seq": 11}"#;
             let lines = [
-                Line { number: 0, text: held, held_in: Some(1), is_old: true },
-                Line { number: 1, text: &whole.as_bytes()[..end], held_in: None, is_old: false },
+                UnansweredLine { number: 0, text: held, held_in: Some(1), is_old: true },
+                UnansweredLine {
+                    number: 1,
+                    text: &whole.as_bytes()[..end],
+                    held_in: None,
+                    is_old: false,
+                },
             ];
             assert_eq!(order(&lines, &HashMap::new()).numbers, [0, 1], "{}", &whole[..end]);
         }

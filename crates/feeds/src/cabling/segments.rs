@@ -12,7 +12,8 @@ use hopcheck_model::{Name, Prefix};
 
 use super::Links;
 use crate::device::{
-    Device, Devices, Interface, InterfaceKind, LinkEnd, TO, Target, host, is_host, is_link_local,
+    Device, Devices, Interface, InterfaceKind, LinkEnd, RouteTarget, TO, host, is_host,
+    is_link_local,
 };
 use crate::special_addresses::UNNUMBERED;
 
@@ -41,10 +42,9 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
                 }
             }
         }
-        let hops = device
-            .routes
-            .iter()
-            .flat_map(|it| if let Target::Forward(hops) = &it.target { &hops[..] } else { &[] });
+        let hops = device.routes.iter().flat_map(|it| {
+            if let RouteTarget::Forward(hops) = &it.target { &hops[..] } else { &[] }
+        });
         let cabled = BTreeSet::from_iter(
             device.ports().map(|it| it.0).filter(|it| may_be_cabled(device, it)),
         );

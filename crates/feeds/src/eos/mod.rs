@@ -11,8 +11,10 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use self::config::Config;
-use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
+use self::config::RunningConfig;
+use crate::device::{
+    Address, DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, NextHop, RouteTarget, Tunnel,
+};
 use crate::device::{dead_port, gateway, is_link_local};
 use crate::files::{self, Dumps, unknown_field};
 
@@ -25,8 +27,8 @@ const HARMLESS_IN_VIA: &[&str] =
 /// Without `vrf all`, the IPv6 command prints the default VRF's object alone.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct Routes<'a> {
-    vrfs: Option<BTreeMap<Name, Routes<'a>>>,
+struct EosRoutes<'a> {
+    vrfs: Option<BTreeMap<Name, EosRoutes<'a>>>,
     #[serde(borrow)]
     routes: Option<BTreeMap<String, &'a RawValue>>,
     #[serde(default)]
@@ -74,7 +76,7 @@ struct EosInterface {
     line_protocol_status: String,
     forwarding_model: String,
     physical_address: String,
-    interface_address: Vec<Addresses>,
+    interface_address: Vec<EosAddresses>,
     interface_address_ip6: Addresses6,
     interface_membership: String,
     src_ip_addr: String,
@@ -86,7 +88,7 @@ struct EosInterface {
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
-struct Addresses {
+struct EosAddresses {
     primary_ip: Ip,
     virtual_ip: Ip,
     secondary_ips_ordered_list: Vec<Ip>,
@@ -117,7 +119,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         text = Some(it.to_owned());
         Ok(())
     })?;
-    let config = text.as_deref().map(Config::parse).transpose().context("config.txt")?;
+    let config = text.as_deref().map(RunningConfig::parse).transpose().context("config.txt")?;
     dumps.each(&["interfaces.json"], |text| {
         for (name, mut dump) in files::json::<Interfaces>(text)?.interfaces {
             dump.udp_port = dump.udp_port.or_else(|| config.as_ref()?.vxlan_port(&name));
@@ -129,7 +131,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let (mut routing, mut users, mut any) = (BTreeMap::new(), BTreeMap::new(), false);
     for (name, family) in [("routes.json", Family::V4), ("routes6.json", Family::V6)] {
         any |= dumps.each(&[name], |text| {
-            let mut dump: Routes = serde_json::from_str(text)?;
+            let mut dump: EosRoutes = serde_json::from_str(text)?;
             for (vrf, table) in dump.vrfs.take().unwrap_or_else(|| [(DEFAULT_VRF, dump)].into()) {
                 let routes = table.routes.context("it is not `show ip route vrf all | json`")?;
                 let family =
@@ -172,8 +174,8 @@ fn doubt_undumped_vrfs(device: &mut Device, dumped: &BTreeMap<(Family, Name), bo
     }));
     for (family, vrf) in in_use.into_iter().filter(|it| !dumped.contains_key(it)) {
         if dumped.keys().any(|it| it.0 == family) {
-            let target = Target::unmodelled("the dump lacks this VRF; add `vrf all`");
-            device.add_route(Route::new(vrf, Prefix::all(family), target));
+            let target = RouteTarget::unmodelled("the dump lacks this VRF; add `vrf all`");
+            device.add_route(DeviceRoute::new(vrf, Prefix::all(family), target));
         }
     }
 }
@@ -202,7 +204,11 @@ fn add_route(
                 .insert((route.route_type == "connected", vrf.clone()));
         }
     }
-    device.add_route(Route::new(vrf.clone(), dst, target.unwrap_or_else(Target::Unmodelled)));
+    device.add_route(DeviceRoute::new(
+        vrf.clone(),
+        dst,
+        target.unwrap_or_else(RouteTarget::Unmodelled),
+    ));
 }
 
 fn add_interface(device: &mut Device, name: &str, dump: EosInterface) {
@@ -251,7 +257,7 @@ fn add_interface(device: &mut Device, name: &str, dump: EosInterface) {
 }
 
 /// `directlyConnected` is no guide: it is also true of aggregates and unnumbered neighbours.
-fn target(device: &mut Device, route: &EosRoute) -> Result<Target, String> {
+fn target(device: &mut Device, route: &EosRoute) -> Result<RouteTarget, String> {
     unknown_field(&route.others, HARMLESS_IN_ROUTE)?;
     unknown_field(route.vias.iter().flat_map(|via| &via.others), HARMLESS_IN_VIA)?;
     let is_management = |via: &Via| {
@@ -272,12 +278,14 @@ fn target(device: &mut Device, route: &EosRoute) -> Result<Target, String> {
         return Err("its next hops are down, so its backup may be in use".into());
     }
     Ok(match (route.route_action.as_str(), hops, ends) {
-        ("drop", ..) => Target::Discard,
+        ("drop", ..) => RouteTarget::Discard,
         ("forward", Some(hops), _) => match &hops[..] {
-            [] => Target::unmodelled("it has no next hop"),
-            [hop] if hop.interface == dead_port("Null0") => Target::Discard,
-            [hop] if route.route_type == "connected" => Target::Connected(hop.interface.clone()),
-            _ => Target::Forward(hops),
+            [] => RouteTarget::unmodelled("it has no next hop"),
+            [hop] if hop.interface == dead_port("Null0") => RouteTarget::Discard,
+            [hop] if route.route_type == "connected" => {
+                RouteTarget::Connected(hop.interface.clone())
+            }
+            _ => RouteTarget::Forward(hops),
         },
         ("forward", _, Some(ends)) => {
             let vni = route.vias[0]
@@ -287,9 +295,12 @@ fn target(device: &mut Device, route: &EosRoute) -> Result<Target, String> {
                 .tunnels
                 .iter()
                 .find(|it| it.address.map(|it| it.is_ipv4()) == Some(ends[0].is_ipv4()));
-            Target::Tunnel { ends, from: Tunnel { vni, ..own.cloned().unwrap_or_default() }.into() }
+            RouteTarget::Tunnel {
+                ends,
+                from: Tunnel { vni, ..own.cloned().unwrap_or_default() }.into(),
+            }
         }
-        ("forward", ..) => Target::unmodelled("it mixes tunnels and interfaces"),
-        (action, ..) => Target::Unmodelled(format!("its action is {action:?}")),
+        ("forward", ..) => RouteTarget::unmodelled("it mixes tunnels and interfaces"),
+        (action, ..) => RouteTarget::Unmodelled(format!("its action is {action:?}")),
     })
 }

@@ -9,7 +9,7 @@ use hopcheck_model::{Family, Name};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::device::{Device, InterfaceKind, NextHop, Target, dead_port, gateway};
+use crate::device::{Device, InterfaceKind, NextHop, RouteTarget, dead_port, gateway};
 use crate::files::unknown_field;
 use crate::linux;
 
@@ -83,7 +83,7 @@ const ACTIVE: u32 = 0x1;
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
-pub(super) struct Entry {
+pub(super) struct RibEntry {
     pub prefix: String,
     pub protocol: String,
     pub vrf_name: Option<Name>,
@@ -130,7 +130,7 @@ pub(super) struct FrrHop {
 
 /// All the entries for one prefix of one table.
 pub(super) struct Rivals<'a> {
-    pub entries: Vec<&'a Entry>,
+    pub entries: Vec<&'a RibEntry>,
     pub family: Family,
     /// Whether this release marks entries `installed`. FRR 4.0 doesn't.
     pub says_installed: bool,
@@ -138,22 +138,22 @@ pub(super) struct Rivals<'a> {
 
 impl<'a> Rivals<'a> {
     /// The entry that forwards, and what it does. `None` if the FIB has none.
-    pub fn resolve(&self, device: &Device) -> Option<(&'a Entry, Target)> {
-        let find = |is_it: fn(&Entry) -> bool| self.entries.iter().copied().find(|it| is_it(it));
+    pub fn resolve(&self, device: &Device) -> Option<(&'a RibEntry, RouteTarget)> {
+        let find = |is_it: fn(&RibEntry) -> bool| self.entries.iter().copied().find(|it| is_it(it));
         let chosen = find(|it| it.dest_selected).or_else(|| find(|it| it.selected));
         let Some(chosen) = chosen.filter(|it| it.distance < UNUSABLE || self.holds(it)) else {
             let mut all = self.entries.iter().copied();
             let left = all.find(|it| it.may_be_held(device) && it.distance < UNUSABLE)?;
             return Some((
                 left,
-                Target::unmodelled("FRR hasn't selected it, but the kernel may hold it"),
+                RouteTarget::unmodelled("FRR hasn't selected it, but the kernel may hold it"),
             ));
         };
         let target = match () {
-            () if !self.holds(chosen) => Target::unmodelled(NOT_INSTALLED),
-            () => chosen.target(device).unwrap_or_else(Target::Unmodelled),
+            () if !self.holds(chosen) => RouteTarget::unmodelled(NOT_INSTALLED),
+            () => chosen.target(device).unwrap_or_else(RouteTarget::Unmodelled),
         };
-        let may_win = |other: &&Entry| {
+        let may_win = |other: &&RibEntry| {
             !std::ptr::eq(*other, chosen)
                 && other.may_be_held(device)
                 && !other.is_an_interfaces()
@@ -164,15 +164,15 @@ impl<'a> Rivals<'a> {
         };
         let is_contested = self.entries.iter().any(may_win) && chosen.protocol != "local";
         let why = "the kernel may prefer another entry that FRR has installed";
-        Some((chosen, if is_contested { Target::unmodelled(why) } else { target }))
+        Some((chosen, if is_contested { RouteTarget::unmodelled(why) } else { target }))
     }
 
-    fn holds(&self, entry: &Entry) -> bool {
+    fn holds(&self, entry: &RibEntry) -> bool {
         entry.installed || !self.says_installed || entry.is_the_kernels()
     }
 }
 
-impl Entry {
+impl RibEntry {
     /// Whether only a release that marks entries `installed` can have written it.
     pub fn shows_its_status(&self) -> bool {
         self.installed || self.dest_selected
@@ -207,7 +207,7 @@ impl Entry {
     }
 
     /// An error says why it is unmodelled.
-    fn target(&self, device: &Device) -> Result<Target, String> {
+    fn target(&self, device: &Device) -> Result<RouteTarget, String> {
         match () {
             () if self.offloaded == Some(false) || self.has_flag(OFFLOAD_FAILED) => Err(REFUSED),
             () if self.queued || self.failed || self.kernel_removed => Err(NOT_INSTALLED),
@@ -218,7 +218,7 @@ impl Entry {
         let hops = self.hops_in_use(device)?;
         if let Some(null) = hops.iter().find(|hop| hop.unreachable) {
             return match hops.iter().all(|hop| hop.unreachable) {
-                true => Ok(if null.prohibited { Target::Deny } else { Target::Discard }),
+                true => Ok(if null.prohibited { RouteTarget::Deny } else { RouteTarget::Discard }),
                 false => Err("it mixes a null route with next hops".into()),
             };
         }
@@ -228,7 +228,7 @@ impl Entry {
         unknown_field(&self.others, HARMLESS_IN_ENTRY)?;
         let target = self.by(device, &hops)?;
         // On a device that carries many VNIs, an EVPN route names its own as a label.
-        let vni = if let Target::Tunnel { from, .. } = &target { from.vni } else { None };
+        let vni = if let RouteTarget::Tunnel { from, .. } = &target { from.vni } else { None };
         let mut labels = hops.iter().flat_map(|hop| &hop.labels);
         match labels.all(|&label| label == NO_LABEL || Some(label) == vni) {
             true => Ok(target),
@@ -269,7 +269,7 @@ impl Entry {
         }
     }
 
-    fn by(&self, device: &Device, hops: &[&FrrHop]) -> Result<Target, &'static str> {
+    fn by(&self, device: &Device, hops: &[&FrrHop]) -> Result<RouteTarget, &'static str> {
         let some_work = hops.iter().any(|hop| !hop.link_down);
         let next_hop = |hop: &&FrrHop| {
             let interface = hop.interface_name.clone().filter(|it| it != "unknown")?;
@@ -284,12 +284,12 @@ impl Entry {
             device.interfaces.get(name).map_or(InterfaceKind::by_name(name), |it| it.kind)
         };
         Ok(match (self.protocol.as_str(), &next[..]) {
-            ("local", _) => Target::Deliver,
-            ("connected", [only]) => Target::Connected(only.interface.clone()),
+            ("local", _) => RouteTarget::Deliver,
+            ("connected", [only]) => RouteTarget::Connected(only.interface.clone()),
             (_, [NextHop { interface, gateway: None }])
                 if kind(interface) == InterfaceKind::Port && !hops[0].on_link =>
             {
-                Target::Connected(interface.clone())
+                RouteTarget::Connected(interface.clone())
             }
             (protocol, _) => {
                 linux::tunnel_or_forward(device, next, protocol, hops.iter().all(|hop| hop.on_link))

@@ -9,11 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Match, Prefix};
 use serde_json::value::RawValue;
 
-use self::entry::{Entry, Rivals};
 pub use self::entry::{NOT_INSTALLED, REFUSED};
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Route, RuleAction, Table, Target};
+use self::entry::{RibEntry, Rivals};
+use crate::device::{
+    DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, RouteTarget, RoutingTable, RuleAction,
+};
 use crate::files::{self, Dumps};
-use crate::linux::{self, Links};
+use crate::linux::{self, IpLinks};
 use crate::special_addresses::needs_arp;
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
@@ -30,10 +32,11 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 fn doubt_undumped_tables(device: &mut Device) {
     for (family, rules) in &mut device.route_rules {
         for rule in rules {
-            let RuleAction::Lookup { table: table @ Table::Other(name), .. } = &rule.action else {
+            let RuleAction::Lookup { table: table @ RoutingTable::Other(name), .. } = &rule.action
+            else {
                 continue;
             };
-            let is_in_it = |it: &Route| it.table == *table && it.dst.family() == *family;
+            let is_in_it = |it: &DeviceRoute| it.table == *table && it.dst.family() == *family;
             if !matches!(name.as_str(), "local" | "default") && !device.routes.iter().any(is_in_it)
             {
                 let why =
@@ -45,7 +48,7 @@ fn doubt_undumped_tables(device: &mut Device) {
 }
 
 /// With `vrf all`, old releases print one document for each VRF, and new ones nest them.
-fn entries(text: &str, unread: &mut Vec<String>) -> anyhow::Result<Vec<Entry>> {
+fn entries(text: &str, unread: &mut Vec<String>) -> anyhow::Result<Vec<RibEntry>> {
     let mut entries = Vec::new();
     for document in
         serde_json::Deserializer::from_str(text).into_iter::<BTreeMap<String, &RawValue>>()
@@ -53,7 +56,7 @@ fn entries(text: &str, unread: &mut Vec<String>) -> anyhow::Result<Vec<Entry>> {
         for (key, value) in document? {
             match value.get().as_bytes()[0] {
                 b'{' => entries.extend(self::entries(value.get(), unread)?),
-                _ => match files::json::<Vec<Entry>>(value.get()) {
+                _ => match files::json::<Vec<RibEntry>>(value.get()) {
                     Ok(own) => entries.extend(own),
                     Err(_) => unread.push(key),
                 },
@@ -63,7 +66,7 @@ fn entries(text: &str, unread: &mut Vec<String>) -> anyhow::Result<Vec<Entry>> {
     Ok(entries)
 }
 
-pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Result<()> {
+pub fn add_routes(device: &mut Device, links: &IpLinks, text: &str) -> anyhow::Result<()> {
     let mut unread = Vec::new();
     let entries = entries(text, &mut unread)?;
     anyhow::ensure!(
@@ -89,13 +92,13 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
         let interface = device.interface(vrf);
         (interface.kind, interface.vrf) = (InterfaceKind::Vrf, Some(vrf.clone()));
     }
-    let mut by_key = BTreeMap::<(Table, Prefix, Option<&str>), Vec<&Entry>>::new();
+    let mut by_key = BTreeMap::<(RoutingTable, Prefix, Option<&str>), Vec<&RibEntry>>::new();
     for entry in &entries {
         let vrf = entry.vrf_name.clone().or_else(|| vrfs.get(&entry.vrf_id).cloned());
         let table =
             match (vrf.unwrap_or_else(|| format!("vrf{}", entry.vrf_id).into()), entry.table) {
                 (vrf, Some(table @ 1..)) if vrf == DEFAULT_VRF => links.table(&table.to_string()),
-                (vrf, _) => Table::Vrf(vrf),
+                (vrf, _) => RoutingTable::Vrf(vrf),
             };
         let (dst, from) = entry
             .prefix
@@ -106,15 +109,15 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
             Err(_) => unread.push(entry.prefix.clone()),
         }
     }
-    let (says_installed, mut routes) = (entries.iter().any(Entry::shows_its_status), Vec::new());
+    let (says_installed, mut routes) = (entries.iter().any(RibEntry::shows_its_status), Vec::new());
     for ((table, dst, from), entries) in by_key {
         let rivals = Rivals { entries, family: dst.family(), says_installed };
         let Some((entry, target)) = rivals.resolve(device) else { continue };
         let target = from.map_or(target, |from| {
-            Target::Selective(vec![Match { src: from.parse().ok(), ..Match::ANY }])
+            RouteTarget::Selective(vec![Match { src: from.parse().ok(), ..Match::ANY }])
         });
         let ports = BTreeSet::from_iter(target.interfaces());
-        let hops = if let Target::Forward(hops) = &target { &hops[..] } else { &[] };
+        let hops = if let RouteTarget::Forward(hops) = &target { &hops[..] } else { &[] };
         for hop in hops.iter().filter(|it| needs_arp(it.gateway)) {
             let is_static = entry.is_the_kernels() || entry.protocol == "static";
             *device.daemon_hops.entry(hop.interface.clone()).or_default() +=
@@ -124,7 +127,7 @@ pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Res
             device.static_choices.extend(ports.into_iter().map(|it| (it.clone(), dst.family())));
         }
         // Where nothing else does, an interface's own subnet shows its VRF. A leaked route doesn't.
-        routes.push((entry.protocol != "connected", Route { table, dst, metric: 0, target }));
+        routes.push((entry.protocol != "connected", DeviceRoute { table, dst, metric: 0, target }));
     }
     routes.sort_by_key(|it| it.0);
     routes.into_iter().for_each(|(_, route)| device.add_route(route));

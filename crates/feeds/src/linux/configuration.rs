@@ -2,14 +2,14 @@
 
 use hopcheck_model::{Match, Name};
 
-use super::{IpRoute, Links, add_route, finish, read_interfaces};
-use crate::device::{Device, RouteRule, RuleAction, Table};
+use super::{IpLinks, IpRoute, add_route, finish, read_interfaces};
+use crate::device::{Device, RouteRule, RoutingTable, RuleAction};
 use crate::files::Dumps;
 
 #[derive(Default)]
 pub struct Configuration {
     dumps: Dumps,
-    links: Links,
+    links: IpLinks,
     /// Just the interfaces, without their settings.
     bare: Device,
     /// All that the dumps say of a router with no routes.
@@ -17,7 +17,7 @@ pub struct Configuration {
 }
 
 /// Nobody is there to mend a dump that can't be read, and the routes must still be reported.
-fn finish_or_doubt(device: &mut Device, links: &Links, dumps: &Dumps) {
+fn finish_or_doubt(device: &mut Device, links: &IpLinks, dumps: &Dumps) {
     if let Err(error) = finish(device, links, dumps) {
         device.add_unmodelled("policy", Match::ANY, None, format!("it can't be read: {error:#}"));
     }
@@ -52,7 +52,7 @@ impl Configuration {
     }
 
     pub fn is_a_vrfs(&self, table: &str) -> bool {
-        matches!(self.links.table(table), Table::Vrf(_))
+        matches!(self.links.table(table), RoutingTable::Vrf(_))
     }
 
     /// Whether an `ip rule` names this table.

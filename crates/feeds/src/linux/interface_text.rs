@@ -4,7 +4,7 @@ use anyhow::Context;
 use hopcheck_model::Name;
 use serde_json::json;
 
-use super::interfaces::{AddrInfo, IpLink, Links};
+use super::interfaces::{AddrInfo, IpLink, IpLinks};
 
 /// The kinds of link that matter, as `ip -d` begins a line with them.
 const KINDS: [&str; 25] = [
@@ -36,7 +36,7 @@ const KINDS: [&str; 25] = [
 ];
 
 /// One file may have both tools' text.
-pub(super) fn read(links: &mut Links, text: &str) -> anyhow::Result<()> {
+pub(super) fn read(links: &mut IpLinks, text: &str) -> anyhow::Result<()> {
     let (mut name, mut lists_neighbours, mut masters) = (Name::default(), false, Vec::new());
     // `ip -oneline` puts a backslash where a line would break.
     let lines = text
@@ -163,7 +163,7 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
     Some(())
 }
 
-impl Links {
+impl IpLinks {
     fn named(&mut self, name: &Name) -> &mut IpLink {
         self.0
             .entry(name.clone())

@@ -10,7 +10,9 @@ use hopcheck_model::{Family, Name, Stage};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, Table, Tunnel, gateway, host};
+use crate::device::{
+    Address, DEFAULT_VRF, Device, InterfaceKind, RoutingTable, Tunnel, gateway, host,
+};
 use crate::policy::ranges;
 
 /// A VXLAN device's source ports, unless it or `ip_local_port_range` says otherwise.
@@ -60,9 +62,9 @@ pub(super) struct AddrInfo {
 
 /// A device's interfaces, by name.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Links(pub BTreeMap<Name, IpLink>);
+pub struct IpLinks(pub BTreeMap<Name, IpLink>);
 
-impl Links {
+impl IpLinks {
     /// `ip link` and `ip addr` each leave out something that the other may have.
     pub(super) fn merge(&mut self, mut link: IpLink) {
         if let Some(known) = self.0.remove(&link.ifname) {
@@ -76,17 +78,17 @@ impl Links {
     }
 
     /// The table of this number or name. Cumulus names a VRF's table after the VRF.
-    pub(crate) fn table(&self, table: &str) -> Table {
+    pub(crate) fn table(&self, table: &str) -> RoutingTable {
         let has_it = |link: &&IpLink| {
             link.ifname == table || link.number("table").is_some_and(|it| table.parse() == Ok(it))
         };
         match table {
-            "main" | "254" => Table::Vrf(DEFAULT_VRF),
-            "255" => Table::Other("local".into()),
-            "253" => Table::Other("default".into()),
+            "main" | "254" => RoutingTable::Vrf(DEFAULT_VRF),
+            "255" => RoutingTable::Other("local".into()),
+            "253" => RoutingTable::Other("default".into()),
             _ => match self.0.values().filter(|link| link.is_vrf()).find(has_it) {
-                Some(vrf) => Table::Vrf(vrf.ifname.clone()),
-                None => Table::Other(table.into()),
+                Some(vrf) => RoutingTable::Vrf(vrf.ifname.clone()),
+                None => RoutingTable::Other(table.into()),
             },
         }
     }

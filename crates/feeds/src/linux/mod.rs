@@ -19,7 +19,7 @@ mod xfrm;
 use hopcheck_model::Family;
 
 pub use self::configuration::Configuration;
-pub(crate) use self::interfaces::{IpLink, Links};
+pub(crate) use self::interfaces::{IpLink, IpLinks};
 use self::netconf::add_netconf;
 use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;
@@ -54,15 +54,15 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 }
 
 /// All that comes after the interfaces and the routes.
-fn finish(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+fn finish(device: &mut Device, links: &IpLinks, dumps: &Dumps) -> anyhow::Result<()> {
     device.is_linux = true;
     device.vrfs_fall_through = device.routes.iter().map(|route| route.dst.family()).collect();
     routes::add_own_addresses(device, links);
     read_policy(device, links, dumps)
 }
 
-pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Result<Links> {
-    let mut links = Links::default();
+pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Result<IpLinks> {
+    let mut links = IpLinks::default();
     dumps.each(&["addr.json", "link.json"], |text| {
         files::json::<Vec<IpLink>>(text)?.into_iter().for_each(|link| links.merge(link));
         Ok(())
@@ -72,7 +72,11 @@ pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Res
     Ok(links)
 }
 
-pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+pub(crate) fn read_policy(
+    device: &mut Device,
+    links: &IpLinks,
+    dumps: &Dumps,
+) -> anyhow::Result<()> {
     dumps.each(&["rule4.json", "rules.txt"], |text| add_rules(device, links, text, Family::V4))?;
     dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
     neighbours::read(device, dumps)?;

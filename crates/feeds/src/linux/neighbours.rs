@@ -13,7 +13,7 @@ use crate::files::{self, Dumps};
 use crate::forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 
 #[derive(Deserialize)]
-struct Entry {
+struct IpNeighbour {
     dst: IpAddr,
     dev: Name,
     #[serde(default)]
@@ -63,7 +63,7 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 }
 
 fn add(device: &mut Device, text: &str) -> anyhow::Result<()> {
-    for Entry { dst, dev, lladdr, state, flags } in files::json::<Vec<Entry>>(text)? {
+    for IpNeighbour { dst, dev, lladdr, state, flags } in files::json::<Vec<IpNeighbour>>(text)? {
         if !lladdr.is_empty() && !state.iter().any(|it| it == "NOARP") {
             device.answers.entry(dev.clone()).or_default().insert(dst, octets(&lladdr));
         }

@@ -12,7 +12,7 @@ use crate::files;
 /// Its other settings are for multicast and neighbours.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Settings {
+struct NetconfEntry {
     family: String,
     interface: Name,
     forwarding: Option<bool>,
@@ -22,7 +22,7 @@ struct Settings {
 
 /// Call it once the device has its interfaces.
 pub fn add_netconf(device: &mut Device, text: &str) -> anyhow::Result<()> {
-    let all: Vec<Settings> = files::json(text)?;
+    let all: Vec<NetconfEntry> = files::json(text)?;
     let all =
         BTreeMap::from_iter(all.iter().map(|it| ((it.family.as_str(), it.interface.as_str()), it)));
     anyhow::ensure!(all.contains_key(&("inet", "all")), "it is not `ip -j netconf`");

@@ -77,7 +77,7 @@ const HARMLESS: [&str; 30] = [
 
 /// A JSON object in its order. `ip` 6.1 repeats keys such as `dst` for a route that encapsulates.
 #[derive(Default)]
-struct Fields(Vec<(String, Value)>);
+struct RouteFields(Vec<(String, Value)>);
 
 /// From `ip -j nexthop`, for kernels that list a route with only its `nhid`.
 #[derive(Default)]
@@ -126,7 +126,7 @@ fn has_numeric_type(line: &str) -> bool {
         && words.next().is_some_and(|it| it == "default" || it.parse::<Prefix>().is_ok())
 }
 
-fn add_line<'a>(line: &'a str, dumped: &mut Vec<(&'a str, Fields)>) {
+fn add_line<'a>(line: &'a str, dumped: &mut Vec<(&'a str, RouteFields)>) {
     // `ip -oneline` puts a backslash where the line would break.
     let words: Vec<&str> =
         line.split_whitespace().filter(|word| !matches!(*word, "\\" | "lock")).collect();
@@ -135,31 +135,30 @@ fn add_line<'a>(line: &'a str, dumped: &mut Vec<(&'a str, Fields)>) {
     match (parts.next().unwrap_or_default(), dumped.last_mut()) {
         ([], _) => {}
         (["cache", ..], Some((_, last))) => last.0.push(("cache".into(), Value::Null)),
-        ([kind, dst, rest @ ..], _) if TYPES.contains(kind) => {
-            dumped.push((line, Fields::of_words(&[&["type", kind, "dst", dst], rest].concat())))
-        }
+        ([kind, dst, rest @ ..], _) if TYPES.contains(kind) => dumped
+            .push((line, RouteFields::of_words(&[&["type", kind, "dst", dst], rest].concat()))),
         ([dst, rest @ ..], _) => {
-            dumped.push((line, Fields::of_words(&[&["dst", dst], rest].concat())))
+            dumped.push((line, RouteFields::of_words(&[&["dst", dst], rest].concat())))
         }
     }
     for part in parts {
         if dumped.is_empty() {
-            dumped.push((line, Fields::default()));
+            dumped.push((line, RouteFields::default()));
         }
         let (mut hop, (_, route)) =
-            (Fields::of_words(part).0, dumped.last_mut().expect("there is one"));
+            (RouteFields::of_words(part).0, dumped.last_mut().expect("there is one"));
         // Older releases print the route's preference after its last next hop.
         route.0.extend(hop.extract_if(.., |it| it.0 == "pref"));
         route.0.push(("nexthops".into(), Value::Array(vec![hop.into_iter().collect()])));
     }
 }
 
-impl Fields {
-    fn of_words(mut words: &[&str]) -> Fields {
+impl RouteFields {
+    fn of_words(mut words: &[&str]) -> RouteFields {
         let mut fields = Vec::new();
         loop {
             let (key, value, rest) = match words {
-                [] => return Fields(fields),
+                [] => return RouteFields(fields),
                 [flag, rest @ ..] if FLAGS.contains(flag) => (*flag, Value::Null, rest),
                 ["encap", rest @ ..] => {
                     let end = rest
@@ -209,7 +208,7 @@ fn text(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 
-fn route(fields: &Fields, family: Family, objects: &NextHopObjects) -> Option<IpRoute> {
+fn route(fields: &RouteFields, family: Family, objects: &NextHopObjects) -> Option<IpRoute> {
     let get = |wanted: &str| fields.own().find(|it| it.0 == wanted).map(|it| text(it.1));
     let address = |key| get(key).and_then(|it| it.parse::<Prefix>().ok());
     let in_hops = || fields.own().find_map(|(_, hops)| hops[0]["gateway"].as_str()?.parse().ok());
@@ -316,20 +315,20 @@ impl NextHopObjects {
     }
 }
 
-impl<'de> Deserialize<'de> for Fields {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Fields, D::Error> {
-        deserializer.deserialize_map(Fields::default())
+impl<'de> Deserialize<'de> for RouteFields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<RouteFields, D::Error> {
+        deserializer.deserialize_map(RouteFields::default())
     }
 }
 
-impl<'de> Visitor<'de> for Fields {
-    type Value = Fields;
+impl<'de> Visitor<'de> for RouteFields {
+    type Value = RouteFields;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("a route")
     }
 
-    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Fields, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<RouteFields, A::Error> {
         while let Some(field) = map.next_entry()? {
             self.0.push(field);
         }

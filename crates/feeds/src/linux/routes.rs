@@ -5,8 +5,10 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Family, Interval, Match, Name, Prefix, Stage};
 
-use super::Links;
-use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Table, Target, Tunnel};
+use super::IpLinks;
+use crate::device::{
+    Address, Device, DeviceRoute, InterfaceKind, NextHop, RouteTarget, RoutingTable, Tunnel,
+};
 use crate::device::{LOCAL_TABLE, dead_port, host, is_host};
 use crate::policy::ranges;
 use crate::special_addresses::needs_arp;
@@ -48,8 +50,8 @@ impl IpNextHop {
 }
 
 impl IpRoute {
-    pub(super) fn is_plain(&self, links: &Links) -> bool {
-        let is_in_a_vrf = matches!(links.table(&self.table), Table::Vrf(_));
+    pub(super) fn is_plain(&self, links: &IpLinks) -> bool {
+        let is_in_a_vrf = matches!(links.table(&self.table), RoutingTable::Vrf(_));
         is_in_a_vrf
             && self.from.is_none()
             && self.tos.is_none()
@@ -82,7 +84,7 @@ impl IpRoute {
     }
 }
 
-pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
+pub fn add_route(device: &mut Device, links: &IpLinks, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
     device.has_mended_routes |= route.is_mended();
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
@@ -91,7 +93,7 @@ pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
     }
     let Some(mut target) = target(device, route) else { return };
     // The kernel's route for an address shows the address, if nothing else does.
-    if let (Target::Connected(name), Some(ip), "kernel", false) =
+    if let (RouteTarget::Connected(name), Some(ip), "kernel", false) =
         (&target, route.source, route.protocol.as_str(), device.lists_interfaces)
     {
         device.interface(name).addresses.push(Address { ip, subnet: route.dst });
@@ -99,17 +101,17 @@ pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
     if route.from.is_some() || route.tos.is_some() {
         let dscps = route.tos.as_deref().map_or(vec![Interval::ANY_DSCP], dscps_of_tos);
         let matching = |dscp| Match { src: route.from.map(Into::into), dscp, ..Match::ANY };
-        target = Target::Selective(dscps.into_iter().map(matching).collect());
+        target = RouteTarget::Selective(dscps.into_iter().map(matching).collect());
     }
     // Of IPv6 routes with one metric, the kernel takes the most preferred.
     let rank =
         ["high", "medium", "low"].iter().position(|it| route.preference.as_deref() == Some(it));
     let metric = route.metric.saturating_mul(3) + rank.unwrap_or(1) as i64;
-    let route = Route { table: links.table(&route.table), dst: route.dst, metric, target };
+    let route = DeviceRoute { table: links.table(&route.table), dst: route.dst, metric, target };
     let mut earlier = device.routes.iter_mut().rev().take_while(|it| it.dst == route.dst);
     match earlier.find(|it| are_rivals(it, &route)) {
         Some(rival) => {
-            rival.target = Target::unmodelled(
+            rival.target = RouteTarget::unmodelled(
                 "it has a rival of the same metric, and their gateways' state decides",
             )
         }
@@ -119,8 +121,8 @@ pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
 
 /// A dump of the main table alone lacks their routes. In one that has others of the `local` table, an
 /// address with none isn't the router's to take.
-pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
-    let local = device.routes.iter().filter(|it| it.target == Target::Deliver);
+pub(super) fn add_own_addresses(device: &mut Device, links: &IpLinks) {
+    let local = device.routes.iter().filter(|it| it.target == RouteTarget::Deliver);
     let local = BTreeSet::from_iter(local.map(|it| (it.table.clone(), it.dst)));
     let is_listed = Family::ALL.map(|family| {
         local
@@ -137,11 +139,13 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
             && !links.is_tentative(interface, address.ip);
         if is_deleted { &mut unanswered } else { &mut answered }.insert(address.ip);
         match is_deleted {
-            false => Some(Target::Deliver),
+            false => Some(RouteTarget::Deliver),
             true if is_host(address.subnet) => None,
             true => {
                 mute.extend(address.ip.is_ipv4().then(|| interface.clone()));
-                Some(Target::unmodelled("the router has the address, but no `local` route for it"))
+                Some(RouteTarget::unmodelled(
+                    "the router has the address, but no `local` route for it",
+                ))
             }
         }
     });
@@ -156,13 +160,14 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &Links) {
 
 /// The first listed forwards, except in IPv6 and among IPv4's default routes. There the kernel
 /// prefers a gateway that it has heard from.
-fn are_rivals(a: &Route, b: &Route) -> bool {
-    let gateways = [a, b].into_iter().filter(|it| matches!(it.target, Target::Forward(_))).count();
-    let is_selective = [a, b].iter().any(|it| matches!(it.target, Target::Selective(_)));
+fn are_rivals(a: &DeviceRoute, b: &DeviceRoute) -> bool {
+    let gateways =
+        [a, b].into_iter().filter(|it| matches!(it.target, RouteTarget::Forward(_))).count();
+    let is_selective = [a, b].iter().any(|it| matches!(it.target, RouteTarget::Selective(_)));
     let may_choose = match a.dst.family() {
         Family::V4 => a.dst.length() == 0 && gateways == 2,
         Family::V6 => {
-            !is_selective && ![a, b].iter().all(|it| matches!(it.target, Target::Connected(_)))
+            !is_selective && ![a, b].iter().all(|it| matches!(it.target, RouteTarget::Connected(_)))
         }
     };
     may_choose && (&a.table, a.metric) == (&b.table, b.metric) && a.target != b.target
@@ -177,22 +182,22 @@ pub(super) fn dscps_of_tos(tos: &str) -> Vec<Interval> {
 }
 
 /// `None` for what doesn't act on a forwarded packet.
-fn target(device: &Device, route: &IpRoute) -> Option<Target> {
+fn target(device: &Device, route: &IpRoute) -> Option<RouteTarget> {
     // The type comes first: an IPv6 null route also has the device `lo`.
     Some(match route.kind.as_str() {
         "broadcast" if device.lists_interfaces && !ends_a_subnet(device, route) => {
-            Target::unmodelled("it makes a broadcast address of one that a host may have")
+            RouteTarget::unmodelled("it makes a broadcast address of one that a host may have")
         }
         "broadcast" | "multicast" | "unspec" => return None,
         // Old kernels list an entry like this in each IPv6 table.
         "unreachable" if matches!(route.metric, 0xffff_ffff | -1) => return None,
-        "unreachable" if route.metric == UNREACHABLE_DEFAULT_METRIC => Target::Missing,
-        "local" | "anycast" => Target::Deliver,
-        "blackhole" | "unreachable" => Target::Discard,
-        "prohibit" => Target::Deny,
-        "throw" => Target::Throw,
+        "unreachable" if route.metric == UNREACHABLE_DEFAULT_METRIC => RouteTarget::Missing,
+        "local" | "anycast" => RouteTarget::Deliver,
+        "blackhole" | "unreachable" => RouteTarget::Discard,
+        "prohibit" => RouteTarget::Deny,
+        "throw" => RouteTarget::Throw,
         "unicast" => unicast(device, route)?,
-        kind => Target::Unmodelled(format!("its type is {kind}")),
+        kind => RouteTarget::Unmodelled(format!("its type is {kind}")),
     })
 }
 
@@ -208,10 +213,10 @@ fn ends_a_subnet(device: &Device, route: &IpRoute) -> bool {
 
 /// A next hop with no carrier is `linkdown`. The kernel goes on using it unless it is also `dead`,
 /// and passes over a route whose next hops all are.
-fn unicast(device: &Device, route: &IpRoute) -> Option<Target> {
+fn unicast(device: &Device, route: &IpRoute) -> Option<RouteTarget> {
     let used: Vec<&IpNextHop> = route.hops.iter().filter(|hop| !hop.is_dead).collect();
     if let Some(why) = used.iter().find_map(|hop| hop.oddity.clone()) {
-        return Some(Target::Unmodelled(why));
+        return Some(RouteTarget::Unmodelled(why));
     }
     let some_work = used.iter().any(|hop| !hop.lacks_carrier);
     let next_hop = |hop: &&IpNextHop| {
@@ -222,7 +227,7 @@ fn unicast(device: &Device, route: &IpRoute) -> Option<Target> {
         })
     };
     let Some(hops) = used.iter().map(next_hop).collect::<Option<Vec<_>>>() else {
-        return Some(Target::unmodelled("it names no device; dump `ip -j nexthop` too"));
+        return Some(RouteTarget::unmodelled("it names no device; dump `ip -j nexthop` too"));
     };
     let kind = |name: &Name| {
         device.interfaces.get(name).map_or(InterfaceKind::by_name(name), |it| it.kind)
@@ -232,19 +237,19 @@ fn unicast(device: &Device, route: &IpRoute) -> Option<Target> {
         [] => return None,
         [only] if kind(&only.interface) == InterfaceKind::Loopback => {
             match (only.interface.as_str(), route.dst.family()) {
-                _ if is_own && is_host(route.dst) => Target::Deliver,
+                _ if is_own && is_host(route.dst) => RouteTarget::Deliver,
                 ("lo", Family::V4) => {
-                    Target::unmodelled("it sends packets round `lo`, where they loop")
+                    RouteTarget::unmodelled("it sends packets round `lo`, where they loop")
                 }
                 // A dummy device drops what it is sent, and IPv6 takes a route by `lo` for a null route.
-                _ => Target::Discard,
+                _ => RouteTarget::Discard,
             }
         }
         // Through its own VRF's device, only a subnet of that device is delivered.
         [NextHop { interface, gateway: None }]
             if kind(interface) != InterfaceKind::Vrf || route.protocol == "kernel" =>
         {
-            Target::Connected(interface.clone())
+            RouteTarget::Connected(interface.clone())
         }
         _ => {
             tunnel_or_forward(device, hops, &route.protocol, used.iter().all(|hop| hop.is_on_link))
@@ -259,11 +264,11 @@ pub(crate) fn tunnel_or_forward(
     hops: Vec<NextHop>,
     protocol: &str,
     are_on_link: bool,
-) -> Target {
+) -> RouteTarget {
     let tunnels_of = |hop: &NextHop| Vec::from_iter(device.tunnels_beneath(&hop.interface));
     let tunnels = Vec::from_iter(hops.iter().map(tunnels_of));
     let Some(first) = tunnels.iter().flatten().next().filter(|_| are_on_link) else {
-        return Target::Forward(hops);
+        return RouteTarget::Forward(hops);
     };
     let ends = hops.iter().map(|hop| Some(hop.gateway?.to_canonical()));
     let ends = ends
@@ -277,20 +282,22 @@ pub(crate) fn tunnel_or_forward(
     let all = || tunnels.iter().flatten();
     let lacks_source = |it| device.lists_interfaces && !device.addresses().any(|own| own == it);
     match ends.filter(|_| are_alike) {
-        Some(_) if all().all(|it| device.is_down(it)) => Target::Discard,
+        Some(_) if all().all(|it| device.is_down(it)) => RouteTarget::Discard,
         Some(_) if all().any(|it| device.is_down(it)) => {
-            Target::unmodelled("it may enter a VXLAN device that is down")
+            RouteTarget::unmodelled("it may enter a VXLAN device that is down")
         }
         Some(_) if first.address.is_some_and(lacks_source) => {
-            Target::unmodelled("the router doesn't have its tunnel's source address")
+            RouteTarget::unmodelled("the router doesn't have its tunnel's source address")
         }
         Some(ends) => {
             let vni = first.vni.filter(|_| tunnels.iter().flatten().all(|it| it.vni == first.vni));
             let ttl = all().filter_map(|it| it.ttl).min();
             let from =
                 Tunnel { interface: hops[0].interface.clone(), vni, ttl, ..(*first).clone() };
-            Target::Tunnel { ends, from: from.into() }
+            RouteTarget::Tunnel { ends, from: from.into() }
         }
-        None => Target::unmodelled("it enters a VXLAN tunnel whose far end isn't in the dumps"),
+        None => {
+            RouteTarget::unmodelled("it enters a VXLAN tunnel whose far end isn't in the dumps")
+        }
     }
 }

@@ -3,7 +3,7 @@
 use hopcheck_model::{Action, Family, Interval, Match, Name, Prefix};
 use serde_json::{Map, Value};
 
-use super::Links;
+use super::IpLinks;
 use super::nft::MARK;
 use super::routes::dscps_of_tos;
 use crate::device::{Device, RouteRule, RuleAction};
@@ -12,12 +12,12 @@ use crate::policy::ranges::{self, Number};
 use crate::policy::{Case, OWN, Test, both};
 
 /// A rule's fields, by their names in the JSON.
-struct Fields(Map<String, Value>);
+struct RuleFields(Map<String, Value>);
 
 /// Call it once the device has its interfaces.
 pub fn add_rules(
     device: &mut Device,
-    links: &Links,
+    links: &IpLinks,
     text: &str,
     family: Family,
 ) -> anyhow::Result<()> {
@@ -30,7 +30,7 @@ pub fn add_rules(
             .collect::<anyhow::Result<_>>()?,
     };
     let rules =
-        dumped.into_iter().filter_map(|fields| read(&Fields(fields), links, device, family));
+        dumped.into_iter().filter_map(|fields| read(&RuleFields(fields), links, device, family));
     let rules = rules.collect();
     device.route_rules.insert(family, rules);
     Ok(())
@@ -79,7 +79,7 @@ fn of_line(line: &str) -> anyhow::Result<Map<String, Value>> {
     Ok(fields)
 }
 
-impl Fields {
+impl RuleFields {
     fn text(&self, key: &str) -> Option<String> {
         self.0.get(key).map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned))
     }
@@ -94,7 +94,7 @@ impl Fields {
 }
 
 /// `None` for a rule that does nothing.
-fn read(rule: &Fields, links: &Links, device: &Device, family: Family) -> Option<RouteRule> {
+fn read(rule: &RuleFields, links: &IpLinks, device: &Device, family: Family) -> Option<RouteRule> {
     let (priority, is_inverted) =
         (rule.number("priority").unwrap_or_default() as u64, rule.has("not"));
     let own_vrf = rule.text("iif").map(Name::from).filter(|vrf| {
@@ -145,7 +145,7 @@ fn read(rule: &Fields, links: &Links, device: &Device, family: Family) -> Option
 
 /// The packets that one field selects: `Some(None)` for all, and `None` if that can't be told.
 fn selector(
-    rule: &Fields,
+    rule: &RuleFields,
     key: &str,
     device: &Device,
     family: Family,

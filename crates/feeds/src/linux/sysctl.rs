@@ -2,12 +2,12 @@
 
 use hopcheck_model::{Family, Match, Name, Stage};
 
-use super::Links;
+use super::IpLinks;
 use crate::device::{Arp, Device, InterfaceKind, is_link_local};
 use crate::files::Dumps;
 
 /// Call it once the device has its settings for forwarding.
-pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+pub(super) fn read(device: &mut Device, links: &IpLinks, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["sysctl4.txt"], |text| add(device, text, Family::V4))?;
     doubt_ports_without_arp(device);
     if !dumps.each(&["sysctl6.txt"], |text| add(device, text, Family::V6))? {
@@ -73,7 +73,7 @@ fn doubt_ports_without_arp(device: &mut Device) {
 }
 
 /// A port that is up has a link-local address, unless IPv6 is off there or it was told to make none.
-fn doubt_ports_without_ipv6(device: &mut Device, links: &Links) {
+fn doubt_ports_without_ipv6(device: &mut Device, links: &IpLinks) {
     let bare = device.ports().filter(|(_, it)| {
         it.kind == InterfaceKind::Port
             && !it.is_down

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use hopcheck_model::{Hook, Match, Name, Stage};
 
-use super::Links;
+use super::IpLinks;
 use crate::device::{Device, InterfaceKind, host};
 use crate::files::Dumps;
 
@@ -37,7 +37,7 @@ const MERE_QUEUES: [&str; 23] = [
 ];
 
 /// Call it once the device has its interfaces.
-pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+pub(super) fn read(device: &mut Device, links: &IpLinks, dumps: &Dumps) -> anyhow::Result<()> {
     let mut hooked = BTreeSet::new();
     let has_filters = dumps.each(&["tc-filters.txt"], |text| {
         hooked.extend(acting_filters(text)?);
@@ -94,7 +94,7 @@ pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow:
     Ok(())
 }
 
-impl Links {
+impl IpLinks {
     /// Declares that anything may happen to the packets that arrive by an interface, or leave by it.
     pub(super) fn add_unmodelled(
         &self,

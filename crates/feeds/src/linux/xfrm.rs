@@ -11,15 +11,15 @@ use hopcheck_model::{Action, Family, Match, Name, Prefix};
 use serde_json::Value;
 
 use super::nft::{CT_STATUS, DNAT, MARK, SNAT, discovery_headers, marking_discovery};
-use crate::device::{Device, Interface, InterfaceKind, Target};
+use crate::device::{Device, Interface, InterfaceKind, RouteTarget};
 use crate::policy::ranges::{Number, masked_number, protocol};
-use crate::policy::{self, Case, Condition, Hooks, OWN, Rule, Step, Test, both};
+use crate::policy::{self, Case, ChainRule, Condition, Hooks, OWN, RuleStep, Test, both};
 
 #[derive(Default)]
-pub struct Policies(Vec<Policy>);
+pub struct Policies(Vec<XfrmPolicy>);
 
 #[derive(Clone, Default)]
-struct Policy {
+struct XfrmPolicy {
     /// Its first line.
     selector: String,
     direction: String,
@@ -44,13 +44,13 @@ impl Policies {
         for line in text.lines().filter(|it| !it.trim().is_empty()) {
             match (Vec::from_iter(line.split_whitespace()).as_slice(), entries.last_mut()) {
                 (["Default", "policies:"] | ["in:" | "fwd:" | "out:", "accept"], _) => {}
-                (&[direction @ ("in:" | "fwd:" | "out:"), "block"], _) => self.0.push(Policy {
+                (&[direction @ ("in:" | "fwd:" | "out:"), "block"], _) => self.0.push(XfrmPolicy {
                     selector: "default".into(),
                     direction: direction.trim_end_matches(':').into(),
                     priority: i64::MAX,
                     cases: vec![Case::default()],
                     blocks: true,
-                    ..Policy::default()
+                    ..XfrmPolicy::default()
                 }),
                 (["src", ..], _) => entries.push(vec![line]),
                 (_, Some(lines)) => lines.push(line),
@@ -58,7 +58,7 @@ impl Policies {
             }
         }
         for lines in entries {
-            let policy = Policy::read(&lines, shows_masks);
+            let policy = XfrmPolicy::read(&lines, shows_masks);
             self.0.extend(policy.with_context(|| format!("the policy {:?}", lines[0].trim()))?);
         }
         Ok(())
@@ -84,10 +84,13 @@ impl Policies {
                 }),
             ]
         };
-        let own = device.routes.iter().filter(|it| it.target == Target::Deliver);
+        let own = device.routes.iter().filter(|it| it.target == RouteTarget::Deliver);
         let own = Vec::from_iter(own.map(|it| doubted(it.dst.into(), "a socket may have its own")));
-        let taken =
-            Rule { id: "".into(), cases: own, steps: vec![Step::Block(incoming("in").into())] };
+        let taken = ChainRule {
+            id: "".into(),
+            cases: own,
+            steps: vec![RuleStep::Block(incoming("in").into())],
+        };
         let passing = incoming("fwd");
         let forwarded = self.rule("out", exempt, vec![Case::default()], |it| it);
         let sent = self.rule("out", exempt, vec![Case::arriving([OWN])], |it| it);
@@ -110,9 +113,9 @@ impl Policies {
         let ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port && !it.is_down);
         let reads_marks = self.0.iter().flat_map(|it| &it.cases).any(|it| !it.tests.is_empty());
         let marking = reads_marks.then(|| marking_discovery(device, objects)).transpose()?;
-        let stops = |name, port: &Interface, policy: &Policy| {
+        let stops = |name, port: &Interface, policy: &XfrmPolicy| {
             let is_unmarked = marking.as_ref().is_none_or(|it| !it.contains::<Name>(name));
-            let is_passed = |it: &Policy| {
+            let is_passed = |it: &XfrmPolicy| {
                 (&it.direction, it.blocks, it.templates) == (&policy.direction, false, 0)
                     && it.priority < policy.priority
             };
@@ -131,8 +134,9 @@ impl Policies {
                         && (it.tests.is_empty() || is_unmarked && takes_unmarked(it))
                 };
                 let meets =
-                    |it: &Policy| !it.misses.contains(&kind) && it.cases.iter().any(may_fit);
-                let exempts = |it: &Policy| !it.misses.contains(&kind) && it.cases.iter().any(fits);
+                    |it: &XfrmPolicy| !it.misses.contains(&kind) && it.cases.iter().any(may_fit);
+                let exempts =
+                    |it: &XfrmPolicy| !it.misses.contains(&kind) && it.cases.iter().any(fits);
                 meets(policy) && !self.0.iter().any(|it| is_passed(it) && exempts(it))
             })
         };
@@ -158,18 +162,21 @@ impl Policies {
         exempt: &[Case],
         cases: Vec<Case>,
         adapt: impl Fn(Case) -> Case,
-    ) -> Rule {
-        let rule = |policy: &Policy| {
+    ) -> ChainRule {
+        let rule = |policy: &XfrmPolicy| {
             let id = format!("xfrm {direction} {}", policy.selector).into();
             let cases = policy.cases.iter().cloned().map(&adapt).collect();
-            (-policy.priority, Rule { steps: policy.steps(&id), id, cases })
+            (-policy.priority, ChainRule { steps: policy.steps(&id), id, cases })
         };
         let own = self.0.iter().filter(|it| it.direction == direction);
         let mut rules = policy::by_priority(own.map(rule).collect());
         let skipping = rules.iter().flat_map(|it| both(exempt, &it.cases)).collect();
-        rules.insert(0, Rule { id: "xfrm".into(), cases: skipping, steps: vec![Step::Accept] });
-        let steps = vec![Step::Stage(rules)];
-        Rule { id: "".into(), cases, steps }
+        rules.insert(
+            0,
+            ChainRule { id: "xfrm".into(), cases: skipping, steps: vec![RuleStep::Accept] },
+        );
+        let steps = vec![RuleStep::Stage(rules)];
+        ChainRule { id: "".into(), cases, steps }
     }
 }
 
@@ -185,9 +192,9 @@ fn doubted(case: Case, why: &str) -> Case {
     Case { doubt: case.doubt.clone().or(Some(why.into())), ..case }
 }
 
-impl Policy {
+impl XfrmPolicy {
     /// `None` for one that is a socket's or an xfrm device's, since no other packet meets it.
-    fn read(lines: &[&str], shows_masks: bool) -> anyhow::Result<Option<Policy>> {
+    fn read(lines: &[&str], shows_masks: bool) -> anyhow::Result<Option<XfrmPolicy>> {
         let selector = Vec::from_iter(lines[0].split_whitespace());
         let misses = |&kind: &u8| {
             selector.chunks(2).any(|pair| match *pair {
@@ -196,11 +203,11 @@ impl Policy {
                 _ => false,
             })
         };
-        let mut policy = Policy {
+        let mut policy = XfrmPolicy {
             selector: selector.join(" "),
             cases: selected(&selector, shows_masks)?,
             misses: DISCOVERY.into_iter().filter(misses).collect(),
-            ..Policy::default()
+            ..XfrmPolicy::default()
         };
         for line in &lines[1..] {
             let words = Vec::from_iter(line.split_whitespace());
@@ -239,20 +246,20 @@ impl Policy {
         self.cases = both(&self.cases, &[case]);
     }
 
-    fn steps(&self, id: &Name) -> Vec<Step> {
-        let deny = Step::End(Action::Deny);
+    fn steps(&self, id: &Name) -> Vec<RuleStep> {
+        let deny = RuleStep::End(Action::Deny);
         let doubt = match self.direction.as_str() {
             _ if self.blocks => return vec![deny],
             "out" if self.templates > 0 => {
-                Rule::always(id.clone(), [Step::unmodelled("it sends packets by IPsec")])
+                ChainRule::always(id.clone(), [RuleStep::unmodelled("it sends packets by IPsec")])
             }
             _ if self.templates > self.optional => {
                 let why = "it takes only packets that came by IPsec";
-                Rule::new(id.clone(), Case::maybe(why), [Step::Accept])
+                ChainRule::new(id.clone(), Case::maybe(why), [RuleStep::Accept])
             }
-            _ => return vec![Step::Accept],
+            _ => return vec![RuleStep::Accept],
         };
-        vec![Step::Block(vec![doubt]), deny]
+        vec![RuleStep::Block(vec![doubt]), deny]
     }
 }
 

@@ -7,8 +7,8 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Family, Header, Hook, Match, Name, Prefix, Stage, Tables, Unmodelled, VrfId};
 
-use super::fib::{Effect, Exits, Fibs};
-use super::{Peer, Surroundings, add_unmodelled};
+use super::fib::{Exits, Fibs, RouteEffect};
+use super::{LinkPeer, Surroundings, add_unmodelled};
 use crate::device::{
     Address, Arp, Device, Interface, LOCAL_TABLE, ReversePath, RouteRule, RuleAction, host,
 };
@@ -16,7 +16,7 @@ use crate::policy::{Case, OWN};
 
 /// One for each link whose far end may get no answer.
 pub(super) fn doubts(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec<Unmodelled> {
-    let doubt = |(port, peer): (&Name, &Peer)| {
+    let doubt = |(port, peer): (&Name, &LinkPeer)| {
         let name = device.interfaces.get(port)?.part_of.as_ref().unwrap_or(port);
         let own = device.interfaces.get(name).filter(|it| !it.is_down)?;
         let is_own = |it: &IpAddr| {
@@ -164,7 +164,9 @@ fn ways_back(fibs: &Fibs, vrf: &Name, (own, asker): (IpAddr, IpAddr), usual: &Ex
             *bound = priority.max(*bound);
         }
         let Some(table) = fibs.consulted(rule, vrf, Family::V4) else { continue };
-        if let Some(route) = table.matcher()(host(asker)).filter(|it| it.effect != Effect::Throw) {
+        if let Some(route) =
+            table.matcher()(host(asker)).filter(|it| it.effect != RouteEffect::Throw)
+        {
             ways.push(route.exits.clone());
             if is_sure {
                 return ways;

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Family, Name};
 
-use crate::device::{Address, DEFAULT_VRF, Device, Interface, Target, host, is_host};
+use crate::device::{Address, DEFAULT_VRF, Device, Interface, RouteTarget, host, is_host};
 use crate::special_addresses::needs_arp;
 
 impl Device {
@@ -21,8 +21,8 @@ impl Device {
         let mut asking = BTreeSet::new();
         for route in self.routes.iter().filter(|it| it.dst.family() == Family::V4) {
             match &route.target {
-                Target::Connected(port) => _ = asking.insert(port),
-                Target::Forward(hops) => asking
+                RouteTarget::Connected(port) => _ = asking.insert(port),
+                RouteTarget::Forward(hops) => asking
                     .extend(hops.iter().filter(|it| needs_arp(it.gateway)).map(|it| &it.interface)),
                 _ => {}
             }

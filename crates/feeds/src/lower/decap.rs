@@ -9,8 +9,8 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Match, Name, Port, Rewrite, VrfId};
 
 use super::Surroundings;
-use crate::device::{Device, InterfaceKind, Target, is_host};
-use crate::policy::list::{self, Entry, Outcomes};
+use crate::device::{Device, InterfaceKind, RouteTarget, is_host};
+use crate::policy::list::{self, ListEntry, Outcomes};
 use crate::policy::{Case, Condition, TooMany};
 use crate::special_addresses::is_forwarded;
 
@@ -67,7 +67,7 @@ impl Arrivals {
             }
         }
         let used = BTreeSet::from_iter(device.routes.iter().filter_map(|it| match &it.target {
-            Target::Tunnel { from, .. } => Some(&from.interface),
+            RouteTarget::Tunnel { from, .. } => Some(&from.interface),
             _ => None,
         }));
         let mut follow_routes = false;
@@ -83,17 +83,17 @@ impl Arrivals {
     /// Has the `in` filters treat what comes over the link as they treat each VRF's first interface.
     /// Where another differs, they are in doubt.
     pub fn extend(&self, arriving: Outcomes) -> Result<Outcomes, TooMany> {
-        let by_link = |vrf, entry: &Entry<Option<Action>>| {
+        let by_link = |vrf, entry: &ListEntry<Option<Action>>| {
             let matching = Match { vrf: Some(vrf), ..entry.condition.matching };
             let condition = Condition { matching, ..Case::arriving(DECAP_LINK).condition };
             let fits = entry.condition.matching.vrf.is_none_or(|it| it == vrf);
-            fits.then(|| Entry { condition, ..entry.clone() })
+            fits.then(|| ListEntry { condition, ..entry.clone() })
         };
         let mut all = Outcomes::new();
         for (&vrf, names) in self.by_vrf.iter().filter(|it| it.1.len() > 1) {
             let seen_by = |name| {
                 let own = arriving.iter().filter(|it| applies(it, name)).cloned();
-                let rest = Entry::new("", Condition::default(), Some(Action::Permit));
+                let rest = ListEntry::new("", Condition::default(), Some(Action::Permit));
                 let own = own.chain([rest]).filter_map(|it| by_link(vrf, &it));
                 list::without_needless(own.collect(), false)
             };
@@ -119,6 +119,6 @@ impl Arrivals {
     }
 }
 
-fn applies<T>(entry: &Entry<T>, arrival: &Name) -> bool {
+fn applies<T>(entry: &ListEntry<T>, arrival: &Name) -> bool {
     entry.condition.arrivals.as_ref().is_none_or(|it| it.contains(arrival))
 }

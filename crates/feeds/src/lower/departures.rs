@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, HashMap};
 
 use hopcheck_model::{Action, Fields, Name, Rewrite};
 
-use super::fib::Effect;
-use super::filters::{Filters, Flow};
-use super::lookup::{CHOICE, Choice, Lookup};
+use super::fib::RouteEffect;
+use super::filters::{FilterLowering, Flow};
+use super::lookup::{CHOICE, Lookup, LookupResult};
 use crate::device::is_link_local;
-use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
-use crate::policy::{Condition, Exit, Field, Packet, Step, TooMany, Walk};
+use crate::policy::list::{self, ListEntry, Outcomes, expand, unknown};
+use crate::policy::{ChainExit, Condition, Field, Packet, RuleStep, TooMany, Walk};
 
 /// What happens to packets on their way out of each interface.
 pub(super) struct Departures {
@@ -30,15 +30,14 @@ impl Departures {
     }
 }
 
-impl Filters<'_> {
+impl FilterLowering<'_> {
     pub(super) fn departures(&self, flow: &Flow, packet: &Packet) -> Result<Departures, TooMany> {
         let (mut named, mut rewrites) = (Vec::new(), false);
         self.device.policy.visit(|rule| {
             named.extend(rule.cases.iter().filter_map(|it| it.departures.as_ref()));
-            rewrites |= rule
-                .steps
-                .iter()
-                .any(|it| matches!(it, Step::Set(_) | Step::Masquerade(_) | Step::Scramble(_)));
+            rewrites |= rule.steps.iter().any(|it| {
+                matches!(it, RuleStep::Set(_) | RuleStep::Masquerade(_) | RuleStep::Scramble(_))
+            });
         });
         named.sort();
         named.dedup();
@@ -70,7 +69,7 @@ impl Filters<'_> {
                 let outcomes = expand(walk.run(&flow.after, &flow.packets, packet)?, |entry| {
                     Ok(match &entry.then {
                         // Nothing sees what is written into a packet as it leaves the network.
-                        (Exit::Next, left) => {
+                        (ChainExit::Next, left) => {
                             self.sent(entry, packet, if stays_inside { left } else { packet })
                         }
                         _ => vec![ended(entry)],
@@ -88,14 +87,14 @@ impl Filters<'_> {
     }
 
     /// The model rewrites a packet before it looks up the route, so that mustn't alter the route.
-    fn sent<T>(&self, entry: &Entry<T>, routed: &Packet, left: &Packet) -> Outcomes {
+    fn sent<T>(&self, entry: &ListEntry<T>, routed: &Packet, left: &Packet) -> Outcomes {
         let is_selective = || self.fibs.merged().values().any(|it| !it.selective.is_empty());
         match rewriting(left) {
             Err(rule) => unknown(rule, &entry.condition, "the dump doesn't tell what it writes"),
             Ok(_) if left.set.dst != routed.set.dst || left.set != routed.set && is_selective() => {
                 unknown(&entry.id, &entry.condition, "it rewrites what the route was chosen by")
             }
-            Ok(action) => vec![Entry::new("", entry.condition.clone(), Some(action))],
+            Ok(action) => vec![ListEntry::new("", entry.condition.clone(), Some(action))],
         }
     }
 
@@ -122,8 +121,9 @@ impl Filters<'_> {
             .clone();
         let walked = self.walk(&lookup.chains).run(&lookup.chains[0], packets, packet)?;
         expand(walked, |entry| {
-            let (Exit::Accept, chosen) = &entry.then else { return Ok(vec![ended(entry)]) };
-            let Choice { effect, classes } = &lookup.choices[chosen.variable(&CHOICE) as usize];
+            let (ChainExit::Accept, chosen) = &entry.then else { return Ok(vec![ended(entry)]) };
+            let LookupResult { effect, classes } =
+                &lookup.choices[chosen.variable(&CHOICE) as usize];
             let mut lists =
                 classes.iter().map(|&it| list::within(&departures.outcomes[it], &entry.condition));
             let first = lists.next().unwrap_or_else(|| self.sent(entry, packet, packet));
@@ -132,31 +132,31 @@ impl Filters<'_> {
             expand(outcomes, |own| {
                 let action = match (effect, &own.then) {
                     (Some(effect), Some(Action::Permit | Action::Rewrite(_))) => match effect {
-                        Effect::Act(action) => {
+                        RouteEffect::Act(action) => {
                             Some(after_rewrite(own.then.as_ref().expect("it matched"), action))
                         }
-                        Effect::Unmodelled(why) | Effect::Doubtful(_, why) => {
+                        RouteEffect::Unmodelled(why) | RouteEffect::Doubtful(_, why) => {
                             return Ok(unknown(&entry.id, &own.condition, why));
                         }
-                        Effect::Missing | Effect::Throw => Some(Action::Discard),
+                        RouteEffect::Missing | RouteEffect::Throw => Some(Action::Discard),
                     },
                     _ => own.then.clone(),
                 };
                 let id = if effect.is_some() && action != own.then { &entry.id } else { &own.id };
-                Ok(vec![Entry::new(id.clone(), own.condition.clone(), action)])
+                Ok(vec![ListEntry::new(id.clone(), own.condition.clone(), action)])
             })
         })
     }
 }
 
 /// The outcome of an entry whose packets go no further in the policy.
-pub(super) fn ended(entry: &Entry<(Exit, Packet)>) -> Entry<Option<Action>> {
+pub(super) fn ended(entry: &ListEntry<(ChainExit, Packet)>) -> ListEntry<Option<Action>> {
     let then = match &entry.then {
-        (Exit::End(Some(Action::Permit)), packet) => rewriting(packet).ok(),
-        (Exit::End(action), _) => action.clone(),
+        (ChainExit::End(Some(Action::Permit)), packet) => rewriting(packet).ok(),
+        (ChainExit::End(action), _) => action.clone(),
         _ => Some(Action::Permit),
     };
-    Entry {
+    ListEntry {
         id: entry.id.clone(),
         condition: entry.condition.clone(),
         doubt: entry.doubt.clone(),

@@ -18,7 +18,7 @@ use crate::device::{host, is_link_local, mac_in, octets};
 
 /// The other end of a link.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Peer {
+pub(crate) struct LinkPeer {
     /// `None` if it isn't known. It is then taken to be that of this end.
     pub vrf: Option<Name>,
     pub addresses: Vec<IpAddr>,
@@ -112,7 +112,7 @@ pub struct Surroundings {
     pub network: Arc<Network>,
     pub switch: SwitchId,
     /// By the device's linked ports. Every other port faces hosts or another network.
-    pub(crate) peers: BTreeMap<Name, Peer>,
+    pub(crate) peers: BTreeMap<Name, LinkPeer>,
     pub(crate) directory: Arc<Directory>,
     /// The linked ports whose far ends are known to be down.
     pub cut_off: BTreeSet<Name>,
@@ -181,7 +181,7 @@ impl Directory {
         self.declarations.get(switch).map_or(&[], |it| it)
     }
 
-    fn peer(&self, switch: &str, port: &str) -> Peer {
+    fn peer(&self, switch: &str, port: &str) -> LinkPeer {
         let (all, whole) = (self.interfaces(switch), port.split_once(TO).map_or(port, |it| it.0));
         let interface = all.iter().find(|it| it.name == whole);
         let has = |mark| all.iter().any(|it| it.name.strip_prefix(whole) == Some(mark));
@@ -189,7 +189,7 @@ impl Directory {
         let made = || own().filter_map(mac_in).collect();
         let unanswered = all.iter().filter_map(|it| it.name.strip_suffix(UNANSWERED)?.parse().ok());
         let macs = link_addresses(all, AT).remove(whole).map(Arc::unwrap_or_clone);
-        Peer {
+        LinkPeer {
             askers: askers(all, whole),
             unanswered: unanswered.collect(),
             may_drop_discovery: has(DROPS_DISCOVERY),

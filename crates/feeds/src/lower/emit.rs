@@ -9,7 +9,7 @@ use hopcheck_model::{
 
 use super::{DECAP_LINK, Surroundings, add_unmodelled};
 use crate::device::{DEFAULT_VRF, Device};
-use crate::policy::list::{self, Entry, Outcomes};
+use crate::policy::list::{self, ListEntry, Outcomes};
 use crate::policy::{Case, Condition, OWN};
 
 /// The priorities of unmodelled rules are this far apart, which is more than a list is long.
@@ -25,7 +25,7 @@ pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mu
         PortSet::from_iter(ports.iter().filter(|it| named.contains(it.1)).map(|it| it.0))
     };
     let (mut uses, mut priority) = (HashMap::<String, u32>::new(), 0_i64);
-    for Entry { id, condition, doubt, then } in list {
+    for ListEntry { id, condition, doubt, then } in list {
         let (matching, ports) = (condition.matching, condition.arrivals.map(own));
         if ports.as_ref().is_some_and(PortSet::is_empty) {
             continue;

@@ -11,21 +11,21 @@ use hopcheck_model::{Action, Family, Match, Name, Prefix, Rewrite};
 use super::Surroundings;
 use super::next_hops::NextHops;
 use crate::device::{
-    DEFAULT_VRF, Device, InterfaceKind, LOCAL_TABLE, Route, RouteRule, RuleAction,
+    DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, LOCAL_TABLE, RouteRule, RuleAction,
 };
-use crate::device::{Table, Target, is_host};
+use crate::device::{RouteTarget, RoutingTable, is_host};
 use crate::special_addresses::is_forwarded;
 
 pub(super) const SELECTIVE: &str = "it selects by source or TOS";
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Entry {
-    pub effect: Effect,
+pub(super) struct FibEntry {
+    pub effect: RouteEffect,
     pub exits: Exits,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Effect {
+pub(super) enum RouteEffect {
     Act(Action),
     Unmodelled(String),
     /// It sends packets to these ports, whose next hops may not take them.
@@ -46,27 +46,27 @@ pub(super) enum Exits {
     Any,
 }
 
-impl Entry {
-    pub const THROW: Entry = Entry { effect: Effect::Throw, exits: Exits::None };
+impl FibEntry {
+    pub const THROW: FibEntry = FibEntry { effect: RouteEffect::Throw, exits: Exits::None };
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Fib {
-    pub routes: BTreeMap<Prefix, Entry>,
+    pub routes: BTreeMap<Prefix, FibEntry>,
     /// Each route that takes only some of its prefix's packets: those, unless they have a route longer than this.
     pub selective: Vec<(Prefix, Match, u8)>,
 }
 
 impl Fib {
-    fn of_all(family: Family, effect: Effect, exits: Exits) -> Fib {
+    fn of_all(family: Family, effect: RouteEffect, exits: Exits) -> Fib {
         Fib {
-            routes: [(Prefix::all(family), Entry { effect, exits })].into(),
+            routes: [(Prefix::all(family), FibEntry { effect, exits })].into(),
             selective: Vec::new(),
         }
     }
 
     /// Finds the longest route that holds a prefix.
-    pub fn matcher<'a>(&'a self) -> impl Fn(Prefix) -> Option<&'a Entry> {
+    pub fn matcher<'a>(&'a self) -> impl Fn(Prefix) -> Option<&'a FibEntry> {
         let lengths = BTreeSet::from_iter(self.routes.keys().map(|it| it.length()));
         move |dst| {
             let mut around = lengths.range(..=dst.length()).rev();
@@ -77,7 +77,7 @@ impl Fib {
 
     fn doubt_differences(&mut self, other: &Fib) {
         let why = "it depends on whether an `ip rule` was ever added, which no dump shows";
-        let unknown = Entry { effect: Effect::Unmodelled(why.into()), exits: Exits::Any };
+        let unknown = FibEntry { effect: RouteEffect::Unmodelled(why.into()), exits: Exits::Any };
         let (own, others) = (self.matcher(), other.matcher());
         let entry = |&dst: &Prefix| {
             (dst, own(dst).filter(|&it| Some(it) == others(dst)).unwrap_or(&unknown).clone())
@@ -93,16 +93,16 @@ impl Fib {
     /// What asking this table first, and then `rest`, comes to.
     fn before(self, mut rest: Fib) -> Fib {
         let thrown = Vec::from_iter(
-            self.routes.iter().filter(|it| it.1.effect == Effect::Throw).map(|it| *it.0),
+            self.routes.iter().filter(|it| it.1.effect == RouteEffect::Throw).map(|it| *it.0),
         );
         let caught = thrown.first().map(|_| {
             let longest = rest.matcher();
-            let missing = Entry { effect: Effect::Missing, exits: Exits::None };
+            let missing = FibEntry { effect: RouteEffect::Missing, exits: Exits::None };
             let entry = |dst| longest(dst).cloned().unwrap_or(missing.clone());
             Vec::from_iter(thrown.iter().map(|&dst| (dst, entry(dst))))
         });
         let longest = self.matcher();
-        rest.routes.retain(|&dst, _| longest(dst).is_none_or(|it| it.effect == Effect::Throw));
+        rest.routes.retain(|&dst, _| longest(dst).is_none_or(|it| it.effect == RouteEffect::Throw));
         drop(longest);
         // A longer route of a later table doesn't win over a selective one.
         let is_pierced = |dst: Prefix| {
@@ -131,14 +131,14 @@ pub(super) struct Fibs<'a> {
     device: &'a Device,
     around: &'a Surroundings,
     /// The lowest metric first.
-    tables: BTreeMap<(&'a Table, Family), Vec<&'a Route>>,
+    tables: BTreeMap<(&'a RoutingTable, Family), Vec<&'a DeviceRoute>>,
     standard_rules: Vec<RouteRule>,
     merged: BTreeMap<(Name, Family), Fib>,
 }
 
 impl<'a> Fibs<'a> {
     pub fn new(device: &'a Device, around: &'a Surroundings) -> Fibs<'a> {
-        let mut tables: BTreeMap<_, Vec<&Route>> = BTreeMap::new();
+        let mut tables: BTreeMap<_, Vec<&DeviceRoute>> = BTreeMap::new();
         for route in device.routes.iter().filter(|it| device.is_openflow || is_forwarded(it.dst)) {
             tables.entry((&route.table, route.dst.family())).or_default().push(route);
         }
@@ -168,9 +168,9 @@ impl<'a> Fibs<'a> {
 
     /// Whether a route can hide, or stand in for, one for another prefix.
     pub fn is_layered(&self) -> bool {
-        let is_plain = |route: &&Route| match (&route.table, &route.target) {
-            (_, Target::Throw | Target::Selective(_)) => false,
-            (Table::Vrf(_), target) => *target != Target::Deliver || is_host(route.dst),
+        let is_plain = |route: &&DeviceRoute| match (&route.table, &route.target) {
+            (_, RouteTarget::Throw | RouteTarget::Selective(_)) => false,
+            (RoutingTable::Vrf(_), target) => *target != RouteTarget::Deliver || is_host(route.dst),
             (table, _) => *table == LOCAL_TABLE && is_host(route.dst),
         };
         let suppresses =
@@ -185,14 +185,14 @@ impl<'a> Fibs<'a> {
         let rules = self.rules(family);
         let table = |rule: &RouteRule| match &rule.action {
             RuleAction::Lookup { table, .. } => Some(table.clone()).filter(|it| *it != LOCAL_TABLE),
-            RuleAction::OwnVrf(_) => (*vrf != DEFAULT_VRF).then(|| Table::Vrf(vrf.clone())),
+            RuleAction::OwnVrf(_) => (*vrf != DEFAULT_VRF).then(|| RoutingTable::Vrf(vrf.clone())),
             _ => None,
         };
         let merged = Vec::from_iter(rules.iter().filter(|it| it.is_for_all()).filter_map(table));
         let is_merged = |rule: &RouteRule| table(rule).is_some_and(|it| merged.contains(&it));
         let takes_all = |fib: Fib| {
             fib.routes.contains_key(&Prefix::all(family))
-                && fib.routes.values().all(|it| it.effect != Effect::Throw)
+                && fib.routes.values().all(|it| it.effect != RouteEffect::Throw)
         };
         let selective = rules.iter().rposition(|it| !it.is_for_all()).map_or(0, |last| last + 1);
         let mut bearing = rules[..selective]
@@ -210,39 +210,42 @@ impl<'a> Fibs<'a> {
         let has_missed = earlier.any(|it| is_own_vrf(it) && it.is_for_all());
         Some(match &rule.action {
             RuleAction::OwnVrf(_) if is_own_vrf(rule) => {
-                self.table(&Table::Vrf(vrf.clone()), 0, vrf, family)
+                self.table(&RoutingTable::Vrf(vrf.clone()), 0, vrf, family)
             }
             RuleAction::Lookup { .. } if has_missed && rule.is_for_all() => {
                 let falls_through = self.device.vrfs_fall_through.contains(&family);
                 (falls_through && self.device.kind_of(vrf) == InterfaceKind::Vrf).then_some(())?;
                 let lookup = Rewrite::lookup(self.around.vrf(&DEFAULT_VRF).ok()?);
-                Fib::of_all(family, Effect::Act(lookup.into()), Exits::Any)
+                Fib::of_all(family, RouteEffect::Act(lookup.into()), Exits::Any)
             }
             RuleAction::Lookup { table, shortest } => self.table(table, *shortest, vrf, family),
             RuleAction::End(action) => {
-                Fib::of_all(family, Effect::Act(action.clone()), Exits::None)
+                Fib::of_all(family, RouteEffect::Act(action.clone()), Exits::None)
             }
             RuleAction::Unmodelled(why) => {
-                Fib::of_all(family, Effect::Unmodelled(why.clone()), Exits::Any)
+                Fib::of_all(family, RouteEffect::Unmodelled(why.clone()), Exits::Any)
             }
             RuleAction::CloseVrfs if *vrf != DEFAULT_VRF => {
-                Fib::of_all(family, Effect::Missing, Exits::None)
+                Fib::of_all(family, RouteEffect::Missing, Exits::None)
             }
             RuleAction::OwnVrf(_) | RuleAction::CloseVrfs | RuleAction::Goto(_) => return None,
         })
     }
 
-    fn table(&self, table: &Table, shortest: u8, vrf: &Name, family: Family) -> Fib {
+    fn table(&self, table: &RoutingTable, shortest: u8, vrf: &Name, family: Family) -> Fib {
         let (mut fib, mut neighbours) = (Fib::default(), Vec::new());
         let next_hops = NextHops::new(self.device, self.around, vrf);
         let routes = self.tables.get(&(table, family)).into_iter().flatten();
         for route in routes {
             // IPv4 reports a null route as an error, and only a result is suppressed.
             let is_error = family == Family::V4
-                && matches!(route.target, Target::Discard | Target::Deny | Target::Missing);
+                && matches!(
+                    route.target,
+                    RouteTarget::Discard | RouteTarget::Deny | RouteTarget::Missing
+                );
             if route.dst.length() < shortest && !is_error {
-                fib.routes.entry(route.dst).or_insert(Entry::THROW);
-            } else if let Target::Selective(matches) = &route.target {
+                fib.routes.entry(route.dst).or_insert(FibEntry::THROW);
+            } else if let RouteTarget::Selective(matches) = &route.target {
                 let own = |it: &Match| {
                     (route.dst, Match { dst: Some(route.dst.into()), ..*it }, route.dst.length())
                 };
@@ -256,7 +259,8 @@ impl<'a> Fibs<'a> {
         // With a source-specific route beside it, some kernels pass over a plain IPv6 route.
         for (dst, ..) in fib.selective.iter().filter(|it| family == Family::V6 && it.0.length() > 0)
         {
-            let unknown = Entry { effect: Effect::Unmodelled(SELECTIVE.into()), exits: Exits::Any };
+            let unknown =
+                FibEntry { effect: RouteEffect::Unmodelled(SELECTIVE.into()), exits: Exits::Any };
             fib.routes.entry(*dst).and_modify(|it| *it = unknown);
         }
         let longest = fib.matcher();
@@ -288,8 +292,8 @@ impl<'a> Fibs<'a> {
             .then_some(())?;
         let local_table = LOCAL_TABLE;
         let mut local = self.tables.get(&(&local_table, family)).into_iter().flatten();
-        let is_odd =
-            family == Family::V4 && local.any(|it| !is_host(it.dst) || it.target == Target::Throw);
+        let is_odd = family == Family::V4
+            && local.any(|it| !is_host(it.dst) || it.target == RouteTarget::Throw);
         (is_odd || self.lacks_a_standard_rule(family)).then_some(())?;
         let [mut local, mut main, last] =
             standard_tables().map(|it| self.table(&it, 0, &DEFAULT_VRF, family));
@@ -308,8 +312,8 @@ impl RouteRule {
     }
 }
 
-fn standard_tables() -> [Table; 3] {
-    [LOCAL_TABLE, Table::Vrf(DEFAULT_VRF), Table::Other("default".into())]
+fn standard_tables() -> [RoutingTable; 3] {
+    [LOCAL_TABLE, RoutingTable::Vrf(DEFAULT_VRF), RoutingTable::Other("default".into())]
 }
 
 /// For a device whose dumps show none. A VRF's own table comes first, and IPv6 never asks `default`.
@@ -326,7 +330,7 @@ fn standard_rules() -> Vec<RouteRule> {
 }
 
 /// Whether there are VRFs, and no rule names this table.
-pub(super) fn may_be_a_vrf(rules: &[RouteRule], table: &Table) -> bool {
+pub(super) fn may_be_a_vrf(rules: &[RouteRule], table: &RoutingTable) -> bool {
     let names_it = |it: &RouteRule| matches!(&it.action, RuleAction::Lookup { table: own, .. } if own == table);
     rules.iter().any(|it| it.action == RuleAction::OwnVrf(None)) && !rules.iter().any(names_it)
 }

@@ -21,9 +21,10 @@ use super::outer_headers::doubt_filters;
 use super::premises::{self, Leaving};
 use super::{Surroundings, emit, nat};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
-use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
+use crate::policy::list::{self, ListEntry, Outcomes, expand, unknown};
 use crate::policy::{
-    Case, Condition, Exit, Hooks, OWN, Packet, Rule, Step, TooMany, Value, Walk, Walked, both,
+    Case, ChainExit, ChainRule, Condition, Hooks, OWN, Packet, RuleStep, TooMany, Value, Walk,
+    Walked, both,
 };
 use crate::special_addresses::is_forwarded;
 
@@ -38,7 +39,7 @@ pub(super) fn install(
     let (follows_routes, read) = (&Cell::new(has_policy_routing), &variables_read(device));
     let lists = |ignores_routes| {
         let (cases_tried, lookups, leaving) = Default::default();
-        let filters = Filters {
+        let filters = FilterLowering {
             device,
             around,
             fibs,
@@ -86,7 +87,9 @@ fn variables_read(device: &Device) -> BTreeSet<Name> {
     device.policy.visit(|rule| {
         cases.extend(&rule.cases);
         for step in &rule.steps {
-            if let Step::Assign { value: Value::Of(source) | Value::Moved(source, _), .. } = step {
+            if let RuleStep::Assign { value: Value::Of(source) | Value::Moved(source, _), .. } =
+                step
+            {
                 read.insert(source.clone());
             }
         }
@@ -95,7 +98,7 @@ fn variables_read(device: &Device) -> BTreeSet<Name> {
     read
 }
 
-pub(super) struct Filters<'a> {
+pub(super) struct FilterLowering<'a> {
     pub device: &'a Device,
     pub around: &'a Surroundings,
     pub fibs: &'a Fibs<'a>,
@@ -112,12 +115,12 @@ pub(super) struct Filters<'a> {
 /// The packets that come to the route lookup in one way, and the rules that they meet around it.
 pub(super) struct Flow {
     pub packets: Condition,
-    before: Vec<Rule>,
-    pub after: Vec<Rule>,
+    before: Vec<ChainRule>,
+    pub after: Vec<ChainRule>,
 }
 
-impl Filters<'_> {
-    pub(super) fn walk<'s>(&'s self, chains: &'s [Vec<Rule>]) -> Walk<'s> {
+impl FilterLowering<'_> {
+    pub(super) fn walk<'s>(&'s self, chains: &'s [Vec<ChainRule>]) -> Walk<'s> {
         Walk { chains, read: self.read, departure: None, cases_tried: &self.cases_tried }
     }
 
@@ -176,7 +179,7 @@ impl Filters<'_> {
         let cases = both(&[Family::V6.into()], &[Case::arriving(deaf.map(|it| it.0.clone()))]);
         before.insert(
             0,
-            Rule { id: "IPv6 is off".into(), cases, steps: vec![Step::End(Action::Deny)] },
+            ChainRule { id: "IPv6 is off".into(), cases, steps: vec![RuleStep::End(Action::Deny)] },
         );
         let reverse_path = reverse_path_rules(device, self.fibs, self.around);
         self.follows_routes.set(self.follows_routes.get() || !reverse_path.is_empty());
@@ -185,10 +188,10 @@ impl Filters<'_> {
             let ports =
                 device.interfaces.iter().filter(|(_, it)| it.does_not_forward.contains(&family));
             let cases = both(&[family.into()], &[Case::arriving(ports.map(|it| it.0.clone()))]);
-            after.push(Rule {
+            after.push(ChainRule {
                 id: "forwarding is off".into(),
                 cases,
-                steps: vec![Step::End(Action::Discard)],
+                steps: vec![RuleStep::End(Action::Discard)],
             });
         }
         // Otherwise this port alone would make a spine a source of traffic.
@@ -196,10 +199,10 @@ impl Filters<'_> {
             let ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Management);
             after.insert(
                 0,
-                Rule::new(
+                ChainRule::new(
                     "management port",
                     Case::arriving(ports.map(|it| it.0.clone())),
-                    [Step::End(Action::Deny)],
+                    [RuleStep::End(Action::Deny)],
                 ),
             );
         }
@@ -225,7 +228,7 @@ impl Filters<'_> {
             let mut known: BTreeMap<Packet, Departures> = BTreeMap::new();
             let walked = self.before_lookup(flow)?;
             all.extend(expand(walked, |entry| {
-                let (Exit::Next, packet) = &entry.then else { return Ok(vec![ended(entry)]) };
+                let (ChainExit::Next, packet) = &entry.then else { return Ok(vec![ended(entry)]) };
                 if !known.contains_key(packet) {
                     let departures = self.departures(flow, packet)?;
                     let departures =
@@ -261,7 +264,7 @@ impl Filters<'_> {
         for (number, flow) in flows.iter().enumerate().rev() {
             let walked = self.before_lookup(flow)?;
             let packets = BTreeSet::from_iter(
-                walked.iter().filter(|it| it.then.0 == Exit::Next).map(|it| &it.then.1),
+                walked.iter().filter(|it| it.then.0 == ChainExit::Next).map(|it| &it.then.1),
             );
             let Some(&packet) = packets
                 .first()
@@ -271,7 +274,7 @@ impl Filters<'_> {
             };
             let departures = self.departures(flow, packet)?;
             let Departures { class_of, outcomes } = &departures;
-            let is_plain = |it: &Entry<_>| {
+            let is_plain = |it: &ListEntry<_>| {
                 it.condition.arrivals == flow.packets.arrivals
                     && (it.doubt.is_some()
                         || matches!(it.then, Some(Action::Permit | Action::Deny)))
@@ -294,7 +297,7 @@ impl Filters<'_> {
             let subnets = self.filtered_link_subnets(&departures);
             pinned.extend(subnets.iter().filter_map(|it| it.matching.dst?.as_prefix()));
             let own = expand(walked.clone(), |entry| {
-                let subnets = subnets.iter().filter(|_| entry.then.0 == Exit::Next);
+                let subnets = subnets.iter().filter(|_| entry.then.0 == ChainExit::Next);
                 let mut all = Vec::new();
                 for packets in subnets.filter_map(|it| it.and(&entry.condition)) {
                     all.extend(self.routed(&packets, packet, &departures)?);

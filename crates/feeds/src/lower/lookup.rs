@@ -7,27 +7,27 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Family, Hook, Match, Name, Prefix, Tables, Unmodelled, VrfId};
 
-use super::fib::{Effect, Entry, Exits, Fib, Fibs, SELECTIVE};
+use super::fib::{Exits, Fib, FibEntry, Fibs, RouteEffect, SELECTIVE};
 use super::{Surroundings, add_unmodelled};
 use crate::device::{Device, Interface, InterfaceKind, ReversePath, RouteRule, RuleAction, host};
 use crate::policy::ranges::holds;
-use crate::policy::{Case, Rule, Step, both};
+use crate::policy::{Case, ChainRule, RuleStep, both};
 
 /// The variable that holds a packet's place in [`Lookup::choices`].
 pub(super) const CHOICE: Name = Name::new_static("route");
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Choice {
+pub(super) struct LookupResult {
     /// `None` if it is that of the model's route.
-    pub effect: Option<Effect>,
+    pub effect: Option<RouteEffect>,
     /// Those of the ports that it may leave by. There are none if it isn't forwarded.
     pub classes: BTreeSet<usize>,
 }
 
 pub(super) struct Lookup {
     /// The first is where packets begin.
-    pub chains: Vec<Vec<Rule>>,
-    pub choices: Vec<Choice>,
+    pub chains: Vec<Vec<ChainRule>>,
+    pub choices: Vec<LookupResult>,
     /// The interfaces that the policy treats alike have one class.
     class_of: BTreeMap<Name, usize>,
     all_classes: BTreeSet<usize>,
@@ -38,7 +38,8 @@ impl Lookup {
         let all_classes = class_of.values().copied().chain([0]).collect();
         let mut lookup =
             Lookup { chains: vec![Vec::new()], choices: Vec::new(), class_of, all_classes };
-        let unrouted = lookup.choose(&Entry { effect: Effect::Missing, exits: Exits::None }, false);
+        let unrouted =
+            lookup.choose(&FibEntry { effect: RouteEffect::Missing, exits: Exits::None }, false);
         for ((name, family), merged) in fibs.merged() {
             let Some(vrf) = vrf_to_match(around, name) else { continue };
             let rules = fibs.rules(*family);
@@ -53,9 +54,9 @@ impl Lookup {
             );
             chain.extend(lookup.table(merged, "route", false, Some(unrouted)));
             let packets = Match { vrf, dst: Some(Prefix::all(*family).into()), ..Match::ANY };
-            lookup.chains[0].push(Rule::new("route", packets, [Step::Block(chain)]));
+            lookup.chains[0].push(ChainRule::new("route", packets, [RuleStep::Block(chain)]));
         }
-        lookup.chains[0].push(Rule::always("", steps(Some(unrouted))));
+        lookup.chains[0].push(ChainRule::always("", steps(Some(unrouted))));
         lookup
     }
 
@@ -67,7 +68,7 @@ impl Lookup {
         rules: &[RouteRule],
         jumps: &mut BTreeMap<u64, usize>,
         has_jumped: bool,
-    ) -> Vec<Rule> {
+    ) -> Vec<ChainRule> {
         let mut chain = Vec::new();
         for rule in rules {
             let id = format!("ip rule {}", rule.priority);
@@ -77,28 +78,33 @@ impl Lookup {
                         let all = fibs.rules(family);
                         let rest = &all[all.partition_point(|it| it.priority < priority)..];
                         let mut own = self.rules(fibs, (vrf, family), rest, jumps, true);
-                        let missing = self
-                            .choose(&Entry { effect: Effect::Missing, exits: Exits::None }, true);
-                        own.push(Rule::always(&id, steps(Some(missing))));
+                        let missing = self.choose(
+                            &FibEntry { effect: RouteEffect::Missing, exits: Exits::None },
+                            true,
+                        );
+                        own.push(ChainRule::always(&id, steps(Some(missing))));
                         jumps.insert(priority, self.chains.len());
                         self.chains.push(own);
                     }
-                    Step::Goto(jumps[&priority])
+                    RuleStep::Goto(jumps[&priority])
                 }
                 (_, Some(fib)) => {
-                    Step::Block(self.table(&fib, &id, has_jumped || !rule.is_for_all(), None))
+                    RuleStep::Block(self.table(&fib, &id, has_jumped || !rule.is_for_all(), None))
                 }
                 (_, None) => continue,
             };
-            let selecting = |steps| Rule {
+            let selecting = |steps| ChainRule {
                 id: (&id).into(),
                 cases: rule.selects.clone().unwrap_or(vec![Case::default()]),
                 steps,
             };
             chain.push(match rule.is_inverted {
-                true => Rule::always(
+                true => ChainRule::always(
                     &id,
-                    [Step::Block(vec![selecting(vec![Step::Break]), Rule::always(&id, [step])])],
+                    [RuleStep::Block(vec![
+                        selecting(vec![RuleStep::Break]),
+                        ChainRule::always(&id, [step]),
+                    ])],
                 ),
                 false => selecting(vec![step]),
             });
@@ -113,20 +119,19 @@ impl Lookup {
         id: &str,
         is_pinned: bool,
         otherwise: Option<usize>,
-    ) -> Vec<Rule> {
+    ) -> Vec<ChainRule> {
         // Otherwise the model's routes declare them, and no filter depends on which route is taken.
         let selective = fib
             .selective
             .iter()
             .filter(|_| is_pinned || otherwise.is_none() || self.all_classes.len() > 1);
-        let mut rules =
-            Vec::from_iter(selective.map(|it| {
-                Rule::new(format!("{id} {}", it.0), it.1, [Step::unmodelled(SELECTIVE)])
-            }));
-        let choice = |(&dst, entry): (&Prefix, &Entry)| {
+        let mut rules = Vec::from_iter(selective.map(|it| {
+            ChainRule::new(format!("{id} {}", it.0), it.1, [RuleStep::unmodelled(SELECTIVE)])
+        }));
+        let choice = |(&dst, entry): (&Prefix, &FibEntry)| {
             (
                 dst,
-                (entry.effect != Effect::Throw)
+                (entry.effect != RouteEffect::Throw)
                     .then(|| self.choose(entry, is_pinned))
                     .or(otherwise),
             )
@@ -135,16 +140,16 @@ impl Lookup {
         rules.extend(
             routes
                 .into_iter()
-                .map(|(dst, choice)| Rule::new(format!("{id} {dst}"), dst, steps(choice))),
+                .map(|(dst, choice)| ChainRule::new(format!("{id} {dst}"), dst, steps(choice))),
         );
         rules
     }
 
-    fn choose(&mut self, entry: &Entry, is_pinned: bool) -> usize {
+    fn choose(&mut self, entry: &FibEntry, is_pinned: bool) -> usize {
         let classes = match &entry.exits {
             Exits::Local => BTreeSet::new(),
             // It may be the router's own, or pass the filters by, so they mustn't hide it.
-            _ if matches!(entry.effect, Effect::Unmodelled(_) | Effect::Doubtful(..)) => {
+            _ if matches!(entry.effect, RouteEffect::Unmodelled(_) | RouteEffect::Doubtful(..)) => {
                 BTreeSet::new()
             }
             // Such packets are dropped either way, and this keeps the filters free of the routes.
@@ -155,7 +160,7 @@ impl Lookup {
             }
             Exits::Any => self.all_classes.clone(),
         };
-        let choice = Choice { effect: is_pinned.then(|| entry.effect.clone()), classes };
+        let choice = LookupResult { effect: is_pinned.then(|| entry.effect.clone()), classes };
         self.choices.iter().position(|it| *it == choice).unwrap_or_else(|| {
             self.choices.push(choice);
             self.choices.len() - 1
@@ -163,8 +168,10 @@ impl Lookup {
     }
 }
 
-fn steps(choice: Option<usize>) -> Vec<Step> {
-    choice.map_or(vec![Step::Break], |it| vec![Step::assign(CHOICE, it as u128), Step::Accept])
+fn steps(choice: Option<usize>) -> Vec<RuleStep> {
+    choice.map_or(vec![RuleStep::Break], |it| {
+        vec![RuleStep::assign(CHOICE, it as u128), RuleStep::Accept]
+    })
 }
 
 /// `None` if the network lacks the VRF. If it has no other, a match needn't name it.
@@ -190,7 +197,11 @@ pub(super) fn longest_first<T: PartialEq + Clone>(
 }
 
 /// Drops the IPv4 packets whose source has no route, or none by the port that they arrived on.
-pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec<Rule> {
+pub(super) fn reverse_path_rules(
+    device: &Device,
+    fibs: &Fibs,
+    around: &Surroundings,
+) -> Vec<ChainRule> {
     const ID: &str = "rp_filter";
     let (mut all, own) = (Vec::new(), BTreeSet::from_iter(device.addresses().map(host)));
     for ((name, _), fib) in fibs.merged().iter().filter(|it| it.0.1 == Family::V4) {
@@ -202,7 +213,7 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
             continue;
         }
         // `None` if it can't be told.
-        let passing = |entry: &Entry| match &entry.exits {
+        let passing = |entry: &FibEntry| match &entry.exits {
             Exits::By(ports) => {
                 let passes = |(port, mode): &(&&Name, &ReversePath)| {
                     **mode == ReversePath::Loose || ports.contains(port)
@@ -212,7 +223,7 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
             Exits::Any | Exits::Local => None,
             Exits::None => Some(BTreeSet::new()),
         };
-        let deny = || [Step::End(hopcheck_model::Action::Deny)];
+        let deny = || [RuleStep::End(hopcheck_model::Action::Deny)];
         // No packet from an own address is forwarded, with this check or without, and the model leaves that out.
         let routes =
             fib.routes.iter().filter(|it| !own.contains(it.0)).map(|(&src, it)| (src, passing(it)));
@@ -222,28 +233,32 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
         let mut steered = Vec::from_iter(selective.flat_map(marked_packets));
         steered.extend((!fib.selective.is_empty()).then(Case::default));
         let why = "policy routing decides where the source's route leads";
-        let unsure = Step::Block(vec![Rule::new(ID, Case::maybe(why), deny())]);
-        rules.push(Rule { id: ID.into(), cases: steered, steps: vec![unsure, Step::Break] });
+        let unsure = RuleStep::Block(vec![ChainRule::new(ID, Case::maybe(why), deny())]);
+        rules.push(ChainRule {
+            id: ID.into(),
+            cases: steered,
+            steps: vec![unsure, RuleStep::Break],
+        });
         for (src, ports) in longest_first(routes, Some(BTreeSet::new())) {
             let from = [Case::from(Match { src: Some(src.into()), ..Match::ANY })];
             let passed =
                 ports.map_or(Case::maybe("the source's route isn't known"), Case::arriving);
             let is_for_all =
                 passed.condition.arrivals.as_ref().is_some_and(|it| it.len() == checked.len());
-            rules.push(Rule {
+            rules.push(ChainRule {
                 id: ID.into(),
                 cases: both(&from, &[passed]),
-                steps: vec![Step::Break],
+                steps: vec![RuleStep::Break],
             });
-            rules.extend((!is_for_all).then(|| Rule {
+            rules.extend((!is_for_all).then(|| ChainRule {
                 id: ID.into(),
                 cases: from.into(),
                 steps: deny().into(),
             }));
         }
-        rules.push(Rule::always(ID, deny()));
+        rules.push(ChainRule::always(ID, deny()));
         let cases = both(&[Family::V4.into()], &[Case::arriving(checked.into_keys().cloned())]);
-        all.push(Rule { id: ID.into(), cases, steps: vec![Step::Block(rules)] });
+        all.push(ChainRule { id: ID.into(), cases, steps: vec![RuleStep::Block(rules)] });
     }
     all
 }

@@ -30,14 +30,14 @@ use hopcheck_model::{Unmodelled, VrfId};
 
 pub use self::bridges::DamagedBridges;
 pub(crate) use self::decap::DECAP_LINK;
-use self::directory::Peer;
+use self::directory::LinkPeer;
 pub use self::directory::{Directory, Surroundings};
-use self::fib::{Effect, Fibs};
+use self::fib::{Fibs, RouteEffect};
 pub use self::premises::{claim_filters, keep_used_ids};
 pub(crate) use self::premises::{
     end_premises_of_repaired_ports, restate_inner_premises, restate_lowered, watch_far_ends,
 };
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, RouteTarget, RoutingTable, host};
 use crate::special_addresses::is_forwarded;
 
 pub struct Lowered {
@@ -130,19 +130,19 @@ impl Device {
                     declare(format!("route {name} {dst}"), matching, dst.length(), why);
                 };
                 let action = match (&vrf, &entry.effect) {
-                    (_, Effect::Missing) if dst.length() == 0 => continue,
-                    (_, Effect::Throw) => continue,
-                    (Err(why), _) | (_, Effect::Unmodelled(why)) => {
+                    (_, RouteEffect::Missing) if dst.length() == 0 => continue,
+                    (_, RouteEffect::Throw) => continue,
+                    (Err(why), _) | (_, RouteEffect::Unmodelled(why)) => {
                         doubt(why);
                         // It still takes its packets away from shorter routes.
                         Action::Deliver
                     }
-                    (_, Effect::Doubtful(action, why)) => {
+                    (_, RouteEffect::Doubtful(action, why)) => {
                         doubt(why);
                         action.clone()
                     }
-                    (_, Effect::Missing) => Action::Discard,
-                    (_, Effect::Act(action)) => action.clone(),
+                    (_, RouteEffect::Missing) => Action::Discard,
+                    (_, RouteEffect::Act(action)) => action.clone(),
                 };
                 routes.extend(vrf.iter().map(|&vrf| ((vrf, dst), action.clone())));
             }
@@ -167,9 +167,9 @@ impl Device {
             self.interfaces.values().filter_map(|it| self.interfaces.get(it.master.as_ref()?));
         let may_hide_vrfs = !self.lists_interfaces || { masters }.any(|it| it.is_bridge.is_none());
         for route in
-            self.routes.iter().filter(|it| is_forwarded(it.dst) && it.target != Target::Throw)
+            self.routes.iter().filter(|it| is_forwarded(it.dst) && it.target != RouteTarget::Throw)
         {
-            let Table::Other(table) = &route.table else { continue };
+            let RoutingTable::Other(table) = &route.table else { continue };
             let why = match self.route_rules.get(&route.dst.family()) {
                 _ if matches!(table.as_str(), "local" | "default") => continue,
                 None => "no VRF has its table; dump `ip rule`, and the interfaces with `ip -d`",

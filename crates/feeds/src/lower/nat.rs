@@ -9,7 +9,7 @@ use hopcheck_model::{Tables, Unmodelled};
 use super::fib::{Exits, Fibs};
 use super::{Surroundings, add_unmodelled, premises};
 use crate::device::{Device, TO, host, whole_port};
-use crate::policy::list::{self, Doubt, Entry, Outcomes};
+use crate::policy::list::{self, Doubt, ListEntry, Outcomes};
 use crate::policy::{Case, Condition};
 
 /// What an action writes into the addresses and ports.
@@ -21,7 +21,7 @@ fn translation(action: &Option<Action>) -> Option<Fields> {
 /// Nothing follows the packets that a rule only may translate, as when it picks a target at random. So what
 /// happens to each target is in doubt too. A packet that another rule surely sends there is still followed.
 pub(super) fn doubt_targets(arriving: &Outcomes, tables: &mut Tables) {
-    let target = |entry: &Entry<Option<Action>>| {
+    let target = |entry: &ListEntry<Option<Action>>| {
         let (set, own) = (translation(&entry.then)?, entry.condition.matching);
         let (dst, dport) =
             (Some(host(set.dst?).into()), set.dport.map_or(own.dport, Interval::only));
@@ -124,9 +124,9 @@ impl<'a> SecondPasses<'a> {
             };
             let mut own = list::within(list, &packets);
             if !own.last().is_some_and(|it| it.doubt.is_none() && it.condition.covers(&packets)) {
-                own.push(Entry::new("", packets, Some(Action::Permit)));
+                own.push(ListEntry::new("", packets, Some(Action::Permit)));
             }
-            for Entry { condition: Condition { matching, .. }, then, .. } in own {
+            for ListEntry { condition: Condition { matching, .. }, then, .. } in own {
                 let again = Condition { matching, ..returning.clone() };
                 let is_taken_earlier = || {
                     list[..place].iter().any(|it| it.doubt.is_none() && it.condition.covers(&again))
@@ -174,17 +174,17 @@ impl<'a> SecondPasses<'a> {
     /// A packet for the router's own address has never left it, so a plain port forward stays firm.
     fn doubted(
         &self,
-        entry: &Entry<Option<Action>>,
+        entry: &ListEntry<Option<Action>>,
         returning: &Condition,
         matching: Match,
     ) -> Outcomes {
         let condition = Condition { matching, ..returning.clone() };
         let own = BTreeSet::from_iter(self.device.addresses().map(host));
         let own = own.into_iter().filter_map(|it| condition.and(&Case::from(it).condition));
-        let mut all = Vec::from_iter(own.map(|condition| Entry { condition, ..entry.clone() }));
+        let mut all = Vec::from_iter(own.map(|condition| ListEntry { condition, ..entry.clone() }));
         let why = "it doesn't translate a packet that has passed this router before".into();
         let doubt = Some(Doubt { rule: entry.id.clone(), why });
-        all.push(Entry { condition, doubt, then: Some(Action::Permit), ..entry.clone() });
+        all.push(ListEntry { condition, doubt, then: Some(Action::Permit), ..entry.clone() });
         all
     }
 }

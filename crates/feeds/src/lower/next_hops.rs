@@ -9,10 +9,11 @@ use hopcheck_model::{
 
 use super::bridges::DamagedBridges;
 use super::directory::FarEnd;
-use super::fib::{Effect, Entry, Exits};
-use super::{Peer, Surroundings};
+use super::fib::{Exits, FibEntry, RouteEffect};
+use super::{LinkPeer, Surroundings};
 use crate::device::{
-    Arp, DEFAULT_VRF, Device, Interface, InterfaceKind, NextHop, Resolution, Route, Target, Tunnel,
+    Arp, DEFAULT_VRF, Device, DeviceRoute, Interface, InterfaceKind, NextHop, Resolution,
+    RouteTarget, Tunnel,
 };
 use crate::device::{dead_port, host, is_dead, is_host, is_link_local};
 use crate::special_addresses::UNNUMBERED;
@@ -50,7 +51,7 @@ fn lacks_gateway(port: &str) -> String {
     format!("it has no gateway, and the neighbour on {port} may not answer for it")
 }
 
-impl Peer {
+impl LinkPeer {
     fn may_be(&self, dst: Prefix) -> bool {
         is_host(dst) && self.may_have(dst.family().address(dst.bits()))
     }
@@ -91,24 +92,26 @@ impl<'a> NextHops<'a> {
         NextHops { device, around, vrf, has_data_ports, parts: parts.collect(), damaged_bridges }
     }
 
-    pub fn entry(&self, route: &Route) -> Entry {
+    pub fn entry(&self, route: &DeviceRoute) -> FibEntry {
         let named = || Exits::By(route.target.interfaces().into_iter().cloned().collect());
         let (effect, exits) = match &route.target {
-            Target::Deliver => (Ok(Action::Deliver), Exits::Local),
-            Target::Discard => (Ok(Action::Discard), Exits::None),
-            Target::Deny => (Ok(Action::Deny), Exits::None),
-            Target::Missing => return Entry { effect: Effect::Missing, exits: Exits::None },
-            Target::Throw | Target::Selective(_) => return Entry::THROW,
-            Target::Unmodelled(why) => (Err(why.clone()), Exits::Any),
-            Target::Lookup(vrf) => (self.lookup(vrf), Exits::Any),
-            Target::Tunnel { ends, from } => {
+            RouteTarget::Deliver => (Ok(Action::Deliver), Exits::Local),
+            RouteTarget::Discard => (Ok(Action::Discard), Exits::None),
+            RouteTarget::Deny => (Ok(Action::Deny), Exits::None),
+            RouteTarget::Missing => {
+                return FibEntry { effect: RouteEffect::Missing, exits: Exits::None };
+            }
+            RouteTarget::Throw | RouteTarget::Selective(_) => return FibEntry::THROW,
+            RouteTarget::Unmodelled(why) => (Err(why.clone()), Exits::Any),
+            RouteTarget::Lookup(vrf) => (self.lookup(vrf), Exits::Any),
+            RouteTarget::Tunnel { ends, from } => {
                 (self.tunnel(ends, from), Exits::By([from.interface.clone()].into()))
             }
-            Target::Forward(hops) if self.leaves_the_data_plane(hops) => {
-                return Entry { effect: Effect::Missing, exits: named() };
+            RouteTarget::Forward(hops) if self.leaves_the_data_plane(hops) => {
+                return FibEntry { effect: RouteEffect::Missing, exits: named() };
             }
-            Target::Connected(port) if self.strays_into_management(route.dst, port) => {
-                return Entry { effect: Effect::Missing, exits: named() };
+            RouteTarget::Connected(port) if self.strays_into_management(route.dst, port) => {
+                return FibEntry { effect: RouteEffect::Missing, exits: named() };
             }
             target => match (target, &target.interfaces()[..]) {
                 (_, [only])
@@ -116,26 +119,26 @@ impl<'a> NextHops<'a> {
                 {
                     (self.lookup(only), Exits::Any)
                 }
-                (Target::Connected(own), _) if self.is_inside(own) => {
+                (RouteTarget::Connected(own), _) if self.is_inside(own) => {
                     (Ok(Action::Deliver), Exits::Local)
                 }
-                (Target::Connected(port), _) => (self.connected(route.dst, port), named()),
-                (Target::Forward(hops), _) => (self.through(route.dst, hops), named()),
+                (RouteTarget::Connected(port), _) => (self.connected(route.dst, port), named()),
+                (RouteTarget::Forward(hops), _) => (self.through(route.dst, hops), named()),
                 _ => unreachable!("every other target has its arm above"),
             },
         };
         let doubted = |why| match self.presumed(&route.target) {
-            Some(action) => Effect::Doubtful(action, why),
-            None => Effect::Unmodelled(why),
+            Some(action) => RouteEffect::Doubtful(action, why),
+            None => RouteEffect::Unmodelled(why),
         };
-        Entry { effect: effect.map_or_else(doubted, Effect::Act), exits }
+        FibEntry { effect: effect.map_or_else(doubted, RouteEffect::Act), exits }
     }
 
     /// What a route over links does once its gateways answer. If it were taken to deliver until then,
     /// the addresses in it that lead nowhere would seem to be lost at that moment. Ports that the network
     /// has yet to get are left out.
-    fn presumed(&self, target: &Target) -> Option<Action> {
-        let Target::Forward(hops) = target else { return None };
+    fn presumed(&self, target: &RouteTarget) -> Option<Action> {
+        let RouteTarget::Forward(hops) = target else { return None };
         let port = |hop: &NextHop| {
             if is_dead(&hop.interface) {
                 return Some(hop.interface.clone());
@@ -155,12 +158,13 @@ impl<'a> NextHops<'a> {
     }
 
     /// The neighbours' addresses that a connected route covers, each with the way to it.
-    pub fn neighbours(&self, route: &Route) -> Vec<(Prefix, Entry)> {
-        let Target::Connected(interface) = &route.target else { return Vec::new() };
+    pub fn neighbours(&self, route: &DeviceRoute) -> Vec<(Prefix, FibEntry)> {
+        let RouteTarget::Connected(interface) = &route.target else { return Vec::new() };
         let mut all = Vec::new();
         for (port, peer) in self.links_of(interface) {
-            let effect = self.forward([port.clone()]).map_or_else(Effect::Unmodelled, Effect::Act);
-            let entry = Entry { effect, exits: Exits::By([interface.clone()].into()) };
+            let effect =
+                self.forward([port.clone()]).map_or_else(RouteEffect::Unmodelled, RouteEffect::Act);
+            let entry = FibEntry { effect, exits: Exits::By([interface.clone()].into()) };
             let covered =
                 peer.addresses.iter().map(|&it| host(it)).filter(|&it| route.dst.covers(it));
             all.extend(covered.map(|dst| (dst, entry.clone())));
@@ -187,7 +191,10 @@ impl<'a> NextHops<'a> {
         !hops.is_empty() && hops.iter().all(|hop| self.is_management(&hop.interface))
     }
 
-    fn links_of<'s>(&'s self, interface: &'s Name) -> impl Iterator<Item = (&'s Name, &'s Peer)> {
+    fn links_of<'s>(
+        &'s self,
+        interface: &'s Name,
+    ) -> impl Iterator<Item = (&'s Name, &'s LinkPeer)> {
         let parts = self.parts.iter().filter(move |it| it.0 == interface).map(|it| it.1);
         [interface]
             .into_iter()
@@ -298,7 +305,7 @@ impl<'a> NextHops<'a> {
             ));
         }
         let Some(gateway) = *gateway else { return Ok(interface.clone()) };
-        let has_it = |(port, peer): &(&Name, &Peer)| match *port == interface {
+        let has_it = |(port, peer): &(&Name, &LinkPeer)| match *port == interface {
             // Nothing gets over a link that is down, and its far end may have lost its addresses with it.
             true if own.is_some_and(|it| it.is_down) => true,
             true => gateway == UNNUMBERED || peer.may_have(gateway),

@@ -9,7 +9,7 @@ use hopcheck_model::{Action, Hook, Interval, Match, Tables, Unmodelled};
 
 use super::{Surroundings, add_unmodelled};
 use crate::device::{Tunnel, host};
-use crate::policy::list::{self, Entry, Outcomes};
+use crate::policy::list::{self, ListEntry, Outcomes};
 use crate::policy::{Condition, TooMany};
 
 const WHY: &str = "it tells a tunnel's packets apart by a source port or a DSCP that varies";
@@ -99,7 +99,7 @@ impl OuterHeaders {
             BTreeSet::from_iter(edges.filter(|&it| all.holds(it)).chain([all.first]))
         };
         let mut list = list.clone();
-        list.push(Entry::new("", Condition::default(), Some(Action::Permit)));
+        list.push(ListEntry::new("", Condition::default(), Some(Action::Permit)));
         let seen_by = |sport, dscp| {
             let (sport, dscp) = (Interval::only(sport), Interval::only(dscp));
             let mut own = list::within(&list, &Match { sport, dscp, ..self.real() }.into());
@@ -107,12 +107,12 @@ impl OuterHeaders {
                 .for_each(|it| it.condition.matching = self.as_modelled(it.condition.matching));
             own
         };
-        let mut taking = Vec::<(usize, Entry<_>)>::new();
+        let mut taking = Vec::<(usize, ListEntry<_>)>::new();
         for (index, entry) in list.iter().enumerate().filter(|it| it.1.doubt.is_none()) {
             let own = entry.condition.and(&self.modelled().into());
             let nearest = || taking.iter().rev().take(list::FURTHEST);
             let own = own.filter(|own| !nearest().any(|it| it.1.condition.covers(own)));
-            taking.extend(own.map(|condition| (index, Entry { condition, ..entry.clone() })));
+            taking.extend(own.map(|condition| (index, ListEntry { condition, ..entry.clone() })));
         }
         let mut all = BTreeMap::<usize, Outcomes>::new();
         let modelled = seen_by(self.sport.first, self.dscp.first);
@@ -122,7 +122,7 @@ impl OuterHeaders {
                 if list::are_alike(&modelled, &other) {
                     continue;
                 }
-                let splits = |it: &Entry<_>| {
+                let splits = |it: &ListEntry<_>| {
                     let rule = &it.condition.matching;
                     self.is_split_by(rule) && rule.sport.holds(sport) && rule.dscp.holds(dscp)
                 };

@@ -4,11 +4,11 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use hopcheck_model::{Action, Family, Fields, Name, PortSet};
 
-use super::switch::{Bucket, Switch};
+use super::switch::{GroupBucket, OpenFlowSwitch};
 use super::{MISSED, TOUCHED};
 use crate::device::dead_port;
 use crate::policy::ranges::number;
-use crate::policy::{Case, Rule, Step, Value};
+use crate::policy::{Case, ChainRule, RuleStep, Value};
 
 pub const DEEPEST_GROUP: usize = 32;
 /// These act on the frame, on its queue, or on later packets.
@@ -54,8 +54,8 @@ const FRAME_FIELDS: [&str; 12] = [
 ];
 
 #[derive(Default)]
-pub struct Actions {
-    pub steps: Vec<Step>,
+pub struct FlowActions {
+    pub steps: Vec<RuleStep>,
     /// The one action that they come to, if they only send the packet on or drop it.
     pub plain: Option<Action>,
     /// Whether they choose one of several ports.
@@ -107,17 +107,17 @@ fn is_harmless(action: &str) -> bool {
     }
 }
 
-pub fn read(id: &Name, text: &str, switch: &mut Switch) -> Actions {
+pub fn read(id: &Name, text: &str, switch: &mut OpenFlowSwitch) -> FlowActions {
     let all = Vec::from_iter(acting(text));
     let mut actions =
-        Actions { plain: all.is_empty().then_some(Action::Deny), ..Actions::default() };
-    let touch = || Step::assign(TOUCHED, 1);
+        FlowActions { plain: all.is_empty().then_some(Action::Deny), ..FlowActions::default() };
+    let touch = || RuleStep::assign(TOUCHED, 1);
     for (index, action) in all.iter().enumerate() {
         let mut send = |sent: Action| {
             actions.plain = (all.len() == 1).then(|| sent.clone());
-            vec![Step::Output(sent), touch()]
+            vec![RuleStep::Output(sent), touch()]
         };
-        let unmodelled = |why: String| vec![Step::unmodelled(why)];
+        let unmodelled = |why: String| vec![RuleStep::unmodelled(why)];
         let steps = match verb(action) {
             ("output" | "enqueue", port) if !port.contains(['[', '(', '=']) => {
                 let port = if action.starts_with("enqueue") {
@@ -137,21 +137,21 @@ pub fn read(id: &Name, text: &str, switch: &mut Switch) -> Actions {
                 }
                 Err(why) => unmodelled(why),
             },
-            ("goto_table", table) => vec![Step::Goto(switch.table(table))],
+            ("goto_table", table) => vec![RuleStep::Goto(switch.table(table))],
             ("resubmit", arguments)
                 if let Some(table) = arguments
                     .strip_prefix(',')
                     .and_then(|it| it.strip_suffix(')'))
                     .filter(|it| !it.contains(',')) =>
             {
-                let call = Step::Call(switch.table(table));
+                let call = RuleStep::Call(switch.table(table));
                 if index + 1 == all.len() {
                     vec![call]
                 } else {
-                    vec![touch(), call, Step::assign(MISSED, 0)]
+                    vec![touch(), call, RuleStep::assign(MISSED, 0)]
                 }
             }
-            ("exit", _) => vec![Step::Emit(Action::Deny)],
+            ("exit", _) => vec![RuleStep::Emit(Action::Deny)],
             _ => write(action).map_or_else(
                 || unmodelled(format!("it has the action {action:?}")),
                 |step| vec![step],
@@ -159,28 +159,36 @@ pub fn read(id: &Name, text: &str, switch: &mut Switch) -> Actions {
         };
         actions.steps.extend(steps);
     }
-    actions.steps.push(Step::Return);
+    actions.steps.push(RuleStep::Return);
     actions
 }
 
 /// OpenFlow skips output to the port that a packet came in on, so that bucket's share is lost.
-fn with_lost_share(id: &Name, ports: &PortSet, otherwise: Vec<Step>) -> Vec<Step> {
+fn with_lost_share(id: &Name, ports: &PortSet, otherwise: Vec<RuleStep>) -> Vec<RuleStep> {
     let arriving_by = |arrival: &str| {
         let ports = ports.iter().map(|it| if it == arrival { dead_port(it) } else { it.into() });
-        let steps =
-            [Step::Output(Action::Ports(ports.collect())), Step::assign(TOUCHED, 1), Step::Break];
-        Rule::new(id.clone(), Case::arriving([arrival.into()]), steps)
+        let steps = [
+            RuleStep::Output(Action::Ports(ports.collect())),
+            RuleStep::assign(TOUCHED, 1),
+            RuleStep::Break,
+        ];
+        ChainRule::new(id.clone(), Case::arriving([arrival.into()]), steps)
     };
-    vec![Step::Block(
-        ports.iter().map(arriving_by).chain([Rule::always(id.clone(), otherwise)]).collect(),
+    vec![RuleStep::Block(
+        ports.iter().map(arriving_by).chain([ChainRule::always(id.clone(), otherwise)]).collect(),
     )]
 }
 
-fn output_of(bucket: &Bucket, switch: &Switch) -> Option<Name> {
+fn output_of(bucket: &GroupBucket, switch: &OpenFlowSwitch) -> Option<Name> {
     acting(&bucket.actions).map(verb).find(|it| it.0 == "output").map(|it| switch.port(it.1))
 }
 
-fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<Sent, String> {
+fn sent_by(
+    id: &str,
+    switch: &OpenFlowSwitch,
+    is_shared: bool,
+    depth: usize,
+) -> Result<Sent, String> {
     let group = switch
         .groups
         .get(id)
@@ -257,7 +265,7 @@ fn register_bits(text: &str) -> Option<(Name, u32, u128)> {
 }
 
 /// An action that writes a register, or a constant into a field of the header.
-fn write(action: &str) -> Option<Step> {
+fn write(action: &str) -> Option<RuleStep> {
     let (value, field) = match verb(action) {
         ("set_field" | "load" | "move", rest) => rest.split_once("->")?,
         ("write_metadata", value) => (value, "metadata"),
@@ -276,7 +284,7 @@ fn write(action: &str) -> Option<Step> {
             }
             (_, None) => (mask, Value::Constant(number(value)? << first)),
         };
-        return Some(Step::Assign { variable, mask, value });
+        return Some(RuleStep::Assign { variable, mask, value });
     }
     let (name, bits) = field_and_bits(field);
     bits.is_empty().then_some(())?;
@@ -300,10 +308,10 @@ fn write(action: &str) -> Option<Step> {
         None if set.dscp.is_some() => vec![Case::default()],
         None => [6, 17, 132].map(Case::protocol).into(),
     };
-    Some(Step::Block(vec![Rule {
+    Some(RuleStep::Block(vec![ChainRule {
         id: Name::default(),
         cases: having,
-        steps: vec![Step::Set(set), Step::assign(TOUCHED, 1)],
+        steps: vec![RuleStep::Set(set), RuleStep::assign(TOUCHED, 1)],
     }]))
 }
 

@@ -2,11 +2,11 @@
 
 use hopcheck_model::{Action, Family, Match, Name};
 
-use super::actions::{self, Actions, register};
-use super::switch::Switch;
+use super::actions::{self, FlowActions, register};
+use super::switch::OpenFlowSwitch;
 use super::tags::Tags;
 use crate::policy::ranges::{Number, masked_number, number};
-use crate::policy::{Case, Rule, Test, both};
+use crate::policy::{Case, ChainRule, Test, both};
 
 const DEFAULT_PRIORITY: u16 = 32768;
 /// These count a flow's use, or say when it ends.
@@ -29,18 +29,21 @@ const NO_MATCH: [&str; 16] = [
     "no_byte_counts",
 ];
 
-pub struct Flow {
+pub struct FlowEntry {
     pub table: usize,
     pub priority: u16,
-    pub rule: Rule,
-    /// As in [`Actions`].
+    pub rule: ChainRule,
+    /// As in [`FlowActions`].
     pub plain: Option<Action>,
     pub selects: bool,
     pub tags: Tags,
 }
 
 /// Each flow, or the line of one that can't be read.
-pub fn parse(text: &str, switch: &mut Switch) -> anyhow::Result<Vec<Result<Flow, String>>> {
+pub fn parse(
+    text: &str,
+    switch: &mut OpenFlowSwitch,
+) -> anyhow::Result<Vec<Result<FlowEntry, String>>> {
     let lines =
         text.lines().filter(|line| !line.trim().is_empty() && !line.contains("_FLOW reply"));
     let flows =
@@ -51,7 +54,7 @@ pub fn parse(text: &str, switch: &mut Switch) -> anyhow::Result<Vec<Result<Flow,
     Ok(flows)
 }
 
-fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
+fn parse_line(line: &str, switch: &mut OpenFlowSwitch) -> Option<FlowEntry> {
     let (head, actions) = line.split_once("actions=")?;
     let (mut table, mut priority) = ("0", DEFAULT_PRIORITY);
     let (mut cases, mut words) = (vec![Case::default()], Vec::new());
@@ -69,13 +72,13 @@ fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
     }
     let id =
         Name::from(format!("table {table} priority {priority} {}", words.join(",")).trim_end());
-    let Actions { steps, plain, selects } = actions::read(&id, actions.trim(), switch);
+    let FlowActions { steps, plain, selects } = actions::read(&id, actions.trim(), switch);
     let tags = Tags::of(actions.trim(), switch);
     let (steps, plain) = ([tags.steps(), steps].concat(), plain.filter(|_| !tags.stacks()));
-    Some(Flow {
+    Some(FlowEntry {
         table: switch.table(table),
         priority,
-        rule: Rule { id, cases, steps },
+        rule: ChainRule { id, cases, steps },
         plain,
         selects,
         tags,
@@ -83,7 +86,7 @@ fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
 }
 
 /// `None` for a field that the model lacks.
-fn select(field: &str, value: &str, switch: &Switch) -> Option<Vec<Case>> {
+fn select(field: &str, value: &str, switch: &OpenFlowSwitch) -> Option<Vec<Case>> {
     let family = if field.ends_with('6') { Family::V6 } else { Family::V4 };
     let protocol = |number| both(&[family.into()], &[Case::protocol(number)]);
     Some(match field {

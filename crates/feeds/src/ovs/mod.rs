@@ -14,12 +14,14 @@ use std::sync::Arc;
 use anyhow::Context;
 use hopcheck_model::{Action, Name, Prefix};
 
-use self::flow::Flow;
-use self::switch::Switch;
+use self::flow::FlowEntry;
+use self::switch::OpenFlowSwitch;
 use self::tags::TAGGED;
-use crate::device::{DEFAULT_VRF, Device, Devices, LinkEnd, NextHop, Route, Target, is_dead};
+use crate::device::{
+    DEFAULT_VRF, Device, DeviceRoute, Devices, LinkEnd, NextHop, RouteTarget, is_dead,
+};
 use crate::files::{self, Dumps};
-use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test, Value};
+use crate::policy::{self, Case, ChainRule, Hooks, Policy, RuleStep, Test, Value};
 
 /// Not zero once a packet has been changed or sent, or has actions still to come.
 const TOUCHED: Name = Name::new_static("touched");
@@ -33,7 +35,7 @@ const MARK: Name = Name::new_static("pkt_mark");
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     device.is_openflow = true;
     let find = |ending: &str| dumps.paths.iter().find(|path| files::name(path).ends_with(ending));
-    let mut switch = Switch::default();
+    let mut switch = OpenFlowSwitch::default();
     dumps.read(find("ports.txt").context("it has no ports.txt")?, |text| {
         switch.read_ports(device, text)
     })?;
@@ -43,7 +45,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     }
     find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| switch.read_groups(text)))?;
     let path = find("flows.txt").or(find("flows-names.txt")).context("it has no flows.txt")?;
-    let mut tables: BTreeMap<usize, Vec<Flow>> = BTreeMap::new();
+    let mut tables: BTreeMap<usize, Vec<FlowEntry>> = BTreeMap::new();
     for flow in dumps.read(path, |text| flow::parse(text, &mut switch))? {
         match flow {
             Ok(flow) => tables.entry(flow.table).or_default().push(flow),
@@ -76,7 +78,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
                 .into_iter()
                 .chain(routes)
                 .chain(flows)
-                .chain([Rule::always(id, [Step::assign(MISSED, 1)])])
+                .chain([ChainRule::always(id, [RuleStep::assign(MISSED, 1)])])
                 .collect(),
         );
     }
@@ -84,19 +86,23 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     device.watched_ports.retain(|it| device.interfaces.contains_key(it));
     device.routes = routing.map(|(_, routes)| routes).unwrap_or_default();
     let arriving = vec![
-        Rule::new(
+        ChainRule::new(
             "the port receives nothing",
             Case::arriving(switch.deaf.iter().cloned()),
-            [Step::End(Action::Discard)],
+            [RuleStep::End(Action::Discard)],
         ),
-        Rule::always(
+        ChainRule::always(
             "table 0",
             [
-                Step::Call(0),
-                Step::Block(vec![
+                RuleStep::Call(0),
+                RuleStep::Block(vec![
                     // A packet that no flow matches is dropped, though nobody said so.
-                    Rule::new("", Test::equals(MISSED, 1, 1), [Step::Emit(Action::Discard)]),
-                    Rule::always("", [Step::Emit(Action::Deny)]),
+                    ChainRule::new(
+                        "",
+                        Test::equals(MISSED, 1, 1),
+                        [RuleStep::Emit(Action::Discard)],
+                    ),
+                    ChainRule::always("", [RuleStep::Emit(Action::Deny)]),
                 ]),
             ],
         ),
@@ -109,20 +115,20 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[LinkEnd; 2]>) {
     for (variable, value) in [(MARK, Value::Unknown), (TAGGED, Value::Constant(1))] {
         let marks = |device: &&Device| {
-            let is_marking = |it: &Step| matches!(it, Step::Assign { variable: own, value, .. } if *own == variable && *value != Value::Constant(0));
+            let is_marking = |it: &RuleStep| matches!(it, RuleStep::Assign { variable: own, value, .. } if *own == variable && *value != Value::Constant(0));
             let mut marks = false;
             device.policy.visit(|rule| marks |= rule.steps.iter().any(is_marking));
             marks
         };
         let marking = Vec::from_iter(devices.values().filter(marks).map(|it| it.name.clone()));
-        let step = Step::Assign { variable, mask: u128::MAX, value };
+        let step = RuleStep::Assign { variable, mask: u128::MAX, value };
         for device in devices.values_mut().filter(|_| !marking.is_empty()) {
             let by_another = marking.iter().any(|name| *name != device.name);
             let own = links.iter().filter(|link| link.iter().any(|it| it.switch == device.name));
             let marked = own.filter(|link| by_another || is_in_a_cycle(link, links));
             let linked =
                 marked.flatten().filter(|it| it.switch == device.name).map(|it| it.port.clone());
-            let rule = Rule::new("", Case::arriving(linked), [step.clone()]);
+            let rule = ChainRule::new("", Case::arriving(linked), [step.clone()]);
             Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
         }
     }
@@ -143,22 +149,22 @@ fn is_in_a_cycle(link: &[LinkEnd; 2], links: &BTreeSet<[LinkEnd; 2]>) -> bool {
 }
 
 /// `flows` come highest priority first.
-fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
+fn as_routes(flows: &[FlowEntry]) -> Option<Vec<DeviceRoute>> {
     let (mut routes, mut lowest) = (Vec::new(), BTreeMap::<Prefix, u16>::new());
-    for Flow { rule, priority, plain, .. } in flows {
+    for FlowEntry { rule, priority, plain, .. } in flows {
         let [case] = &rule.cases[..] else { return None };
         let dst: Prefix =
             case.condition.matching.dst?.as_prefix().filter(|&it| *case == it.into())?;
         let target = match plain.as_ref()? {
-            Action::Ports(ports) => Target::Forward(
+            Action::Ports(ports) => RouteTarget::Forward(
                 ports.iter().map(|it| NextHop { interface: it.into(), gateway: None }).collect(),
             ),
-            Action::Deliver => Target::Deliver,
-            Action::Discard => Target::Discard,
-            _ => Target::Deny,
+            Action::Deliver => RouteTarget::Deliver,
+            Action::Discard => RouteTarget::Discard,
+            _ => RouteTarget::Deny,
         };
         lowest.entry(dst).or_insert(*priority);
-        routes.push(Route::new(DEFAULT_VRF, dst, target));
+        routes.push(DeviceRoute::new(DEFAULT_VRF, dst, target));
     }
     let wins_over_shorter = |(dst, priority): (&Prefix, &u16)| {
         shorter(*dst).filter_map(|it| lowest.get(&it)).all(|other| other < priority)
@@ -167,20 +173,20 @@ fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
 }
 
 /// A route leaves out the port that a packet came in on, whereas a select group loses that share.
-fn left_to_routes(id: &Name, flows: &[Flow], routes: &[Route]) -> Rule {
-    let permit = || [Step::End(Action::Permit)];
+fn left_to_routes(id: &Name, flows: &[FlowEntry], routes: &[DeviceRoute]) -> ChainRule {
+    let permit = || [RuleStep::End(Action::Permit)];
     let selecting =
         BTreeSet::from_iter(flows.iter().zip(routes).filter(|it| it.0.selects).map(|it| it.1.dst));
     let mut rules = Vec::new();
-    for (flow, Route { dst, target, .. }) in flows.iter().zip(routes) {
+    for (flow, DeviceRoute { dst, target, .. }) in flows.iter().zip(routes) {
         let ports = target.interfaces().into_iter().filter(|it| flow.selects && !is_dead(it));
         let cases = policy::both(&[(*dst).into()], &[Case::arriving(ports.cloned())]);
-        rules.extend((!cases.is_empty()).then(|| Rule { cases, ..flow.rule.clone() }));
+        rules.extend((!cases.is_empty()).then(|| ChainRule { cases, ..flow.rule.clone() }));
         let is_inside = shorter(*dst).any(|it| selecting.contains(&it));
-        rules.extend(is_inside.then(|| Rule::new(id.clone(), *dst, permit())));
+        rules.extend(is_inside.then(|| ChainRule::new(id.clone(), *dst, permit())));
     }
-    rules.push(Rule::always(id.clone(), permit()));
-    Rule::new(id.clone(), Test::equals(TOUCHED, 1, 0), [Step::Block(rules)])
+    rules.push(ChainRule::always(id.clone(), permit()));
+    ChainRule::new(id.clone(), Test::equals(TOUCHED, 1, 0), [RuleStep::Block(rules)])
 }
 
 /// The prefixes around one.

@@ -18,7 +18,7 @@ const PORT_NAME_BYTES: usize = 15;
 const NUMBERED_TABLES: usize = 256;
 
 #[derive(Default)]
-pub struct Switch {
+pub struct OpenFlowSwitch {
     /// That of its `LOCAL` port, which is the bridge's own.
     bridge: Option<String>,
     /// By number.
@@ -32,18 +32,18 @@ pub struct Switch {
     mute: BTreeSet<Name>,
     /// They drop what arrives.
     pub deaf: BTreeSet<Name>,
-    pub groups: BTreeMap<String, Group>,
+    pub groups: BTreeMap<String, OpenFlowGroup>,
     /// Those whose going down or up would alter a group in a way that the model doesn't follow.
     pub watched: RefCell<BTreeSet<Name>>,
     table_names: Vec<String>,
 }
 
-pub struct Group {
+pub struct OpenFlowGroup {
     pub kind: String,
-    pub buckets: Vec<Bucket>,
+    pub buckets: Vec<GroupBucket>,
 }
 
-pub struct Bucket {
+pub struct GroupBucket {
     pub has_weight: bool,
     /// `None` if it watches another group, or the dump doesn't tell.
     pub is_live: Option<bool>,
@@ -51,7 +51,7 @@ pub struct Bucket {
     pub actions: String,
 }
 
-impl Switch {
+impl OpenFlowSwitch {
     pub fn read_ports(&mut self, device: &mut Device, text: &str) -> anyhow::Result<()> {
         let mut current: Option<Name> = None;
         for line in text.lines().map(str::trim) {
@@ -149,7 +149,7 @@ impl Switch {
             let id = head.next().unwrap_or_default().to_owned();
             let kind = head.find_map(|it| it.strip_prefix("type=")).unwrap_or_default().to_owned();
             let buckets = parts.map(|it| self.bucket(it)).collect();
-            self.groups.insert(id, Group { kind, buckets });
+            self.groups.insert(id, OpenFlowGroup { kind, buckets });
         }
         let is_whole = |line: &str| {
             line.trim().is_empty()
@@ -163,7 +163,7 @@ impl Switch {
         Ok(())
     }
 
-    fn bucket(&self, text: &str) -> Bucket {
+    fn bucket(&self, text: &str) -> GroupBucket {
         let (head, actions) = text.split_once("actions=").unwrap_or((text, ""));
         let property = |name: &str| head.split(',').find_map(|it| it.strip_prefix(name));
         let is_live = |port: Name| {
@@ -173,7 +173,7 @@ impl Switch {
                 false => Some(self.live.contains(&port)),
             }
         };
-        Bucket {
+        GroupBucket {
             has_weight: property("weight:") != Some("0"),
             is_live: property("watch_port:")
                 .map_or(Some(true), |it| is_live(self.port(it)))

@@ -3,9 +3,9 @@
 use hopcheck_model::Name;
 
 use super::actions::{DEEPEST_GROUP, split, verb};
-use super::flow::Flow;
-use super::switch::Switch;
-use crate::policy::{self, Rule, Step, Test};
+use super::flow::FlowEntry;
+use super::switch::OpenFlowSwitch;
+use crate::policy::{self, ChainRule, RuleStep, Test};
 
 /// Not zero if some flow may have pushed a tag that is still on the frame.
 pub const TAGGED: Name = Name::new_static("tagged");
@@ -20,11 +20,11 @@ pub struct Tags {
 }
 
 impl Tags {
-    pub fn of(actions: &str, switch: &Switch) -> Tags {
+    pub fn of(actions: &str, switch: &OpenFlowSwitch) -> Tags {
         Tags::within(actions, switch, 0)
     }
 
-    fn within(actions: &str, switch: &Switch, depth: usize) -> Tags {
+    fn within(actions: &str, switch: &OpenFlowSwitch, depth: usize) -> Tags {
         let (mut tags, mut has_left) = (Tags::default(), false);
         for (verb, argument) in split(actions).map(verb) {
             match verb {
@@ -45,12 +45,12 @@ impl Tags {
     }
 
     /// The steps that come before the flow's others.
-    pub fn steps(self) -> Vec<Step> {
-        let stacks = self.stacks().then(|| Step::unmodelled(WHY));
+    pub fn steps(self) -> Vec<RuleStep> {
+        let stacks = self.stacks().then(|| RuleStep::unmodelled(WHY));
         let alters = self.pops || self.pushes > 0;
         stacks
             .into_iter()
-            .chain(alters.then(|| Step::assign(TAGGED, (self.pushes > 0).into())))
+            .chain(alters.then(|| RuleStep::assign(TAGGED, (self.pushes > 0).into())))
             .collect()
     }
 
@@ -64,13 +64,17 @@ impl Tags {
 }
 
 /// It comes first in a table, since the routes may stand for the flows. Those come highest priority first.
-pub fn guard(flows: &[Flow]) -> Option<Rule> {
+pub fn guard(flows: &[FlowEntry]) -> Option<ChainRule> {
     let last = flows.iter().rposition(|it| it.tags.adds())?;
-    let rule = |flow: &Flow| {
-        let steps =
-            flow.tags.adds().then(|| Step::unmodelled(WHY)).into_iter().chain([Step::Break]);
-        (flow.priority.into(), Rule { steps: steps.collect(), ..flow.rule.clone() })
+    let rule = |flow: &FlowEntry| {
+        let steps = flow
+            .tags
+            .adds()
+            .then(|| RuleStep::unmodelled(WHY))
+            .into_iter()
+            .chain([RuleStep::Break]);
+        (flow.priority.into(), ChainRule { steps: steps.collect(), ..flow.rule.clone() })
     };
     let rules = policy::by_priority(flows[..=last].iter().map(rule).collect());
-    Some(Rule::new("", Test::equals(TAGGED, 1, 1), [Step::Block(rules)]))
+    Some(ChainRule::new("", Test::equals(TAGGED, 1, 1), [RuleStep::Block(rules)]))
 }

@@ -8,7 +8,7 @@ use super::{Condition, MOST_ENTRIES, TooMany};
 pub const FURTHEST: usize = 512;
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Entry<T> {
+pub struct ListEntry<T> {
     pub id: Name,
     pub condition: Condition,
     /// With one, it is one thing that may happen, and the entries after it may act instead.
@@ -23,29 +23,29 @@ pub struct Doubt {
 }
 
 /// What becomes of packets. `None` may be anything, and is always in doubt.
-pub type Outcomes = Vec<Entry<Option<Action>>>;
+pub type Outcomes = Vec<ListEntry<Option<Action>>>;
 
-impl<T> Entry<T> {
+impl<T> ListEntry<T> {
     pub fn new(id: impl Into<Name>, condition: Condition, then: T) -> Self {
-        Entry { id: id.into(), condition, doubt: None, then }
+        ListEntry { id: id.into(), condition, doubt: None, then }
     }
 }
 
 /// These packets may go anywhere, and the model lets them pass.
 pub fn unknown(rule: &Name, condition: &Condition, why: impl Into<Name>) -> Outcomes {
     let doubt = Some(Doubt { rule: rule.clone(), why: why.into() });
-    let entry = |then| Entry::new(rule.clone(), condition.clone(), then);
-    vec![Entry { doubt, ..entry(None) }, entry(Some(Action::Permit))]
+    let entry = |then| ListEntry::new(rule.clone(), condition.clone(), then);
+    vec![ListEntry { doubt, ..entry(None) }, entry(Some(Action::Permit))]
 }
 
 /// Replaces each entry by a list that covers its packets, and that inherits its doubt.
 pub fn expand<A, B>(
-    list: Vec<Entry<A>>,
-    mut replace: impl FnMut(&Entry<A>) -> Result<Vec<Entry<B>>, TooMany>,
-) -> Result<Vec<Entry<B>>, TooMany> {
+    list: Vec<ListEntry<A>>,
+    mut replace: impl FnMut(&ListEntry<A>) -> Result<Vec<ListEntry<B>>, TooMany>,
+) -> Result<Vec<ListEntry<B>>, TooMany> {
     let mut all = Vec::new();
     for entry in list {
-        all.extend(replace(&entry)?.into_iter().map(|it| Entry {
+        all.extend(replace(&entry)?.into_iter().map(|it| ListEntry {
             id: if it.id.is_empty() { entry.id.clone() } else { it.id },
             doubt: entry.doubt.clone().or(it.doubt),
             ..it
@@ -60,7 +60,7 @@ pub fn within(list: &Outcomes, packets: &Condition) -> Outcomes {
     let mut own = Vec::new();
     for entry in list {
         let Some(condition) = entry.condition.and(packets) else { continue };
-        own.push(Entry { condition, ..entry.clone() });
+        own.push(ListEntry { condition, ..entry.clone() });
         if entry.doubt.is_none() && entry.condition.covers(packets) {
             break;
         }
@@ -69,7 +69,7 @@ pub fn within(list: &Outcomes, packets: &Condition) -> Outcomes {
 }
 
 pub fn are_alike(a: &Outcomes, b: &Outcomes) -> bool {
-    let is_alike = |(a, b): (&Entry<_>, &Entry<_>)| {
+    let is_alike = |(a, b): (&ListEntry<_>, &ListEntry<_>)| {
         (&a.condition, a.doubt.is_some(), &a.then) == (&b.condition, b.doubt.is_some(), &b.then)
     };
     a.len() == b.len() && a.iter().zip(b).all(is_alike)
@@ -88,12 +88,12 @@ pub fn either(a: Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, TooMany>
             let sure = other
                 .doubt
                 .is_none()
-                .then(|| Entry { condition: other.condition.clone(), ..own.clone() });
+                .then(|| ListEntry { condition: other.condition.clone(), ..own.clone() });
             if other.then != own.then {
                 let rule = if own.then == Some(Action::Permit) { &other.id } else { &own.id };
                 let doubt =
                     other.doubt.clone().or(Some(Doubt { rule: rule.clone(), why: why.into() }));
-                all.push(Entry { doubt, ..other });
+                all.push(ListEntry { doubt, ..other });
             }
             all.extend(sure);
         }
@@ -115,7 +115,7 @@ pub fn differences(a: &Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, To
 pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
     let mut visible = Outcomes::new();
     for entry in list {
-        let hides = |it: &Entry<Option<Action>>| {
+        let hides = |it: &ListEntry<Option<Action>>| {
             let is_the_same_doubt = entry.doubt.is_some() && it.then.is_none();
             (it.doubt.is_none() || is_the_same_doubt) && it.condition.covers(&entry.condition)
         };
@@ -136,7 +136,7 @@ pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
 }
 
 /// `later` has the nearest last.
-fn all_agree(entry: &Entry<Option<Action>>, later: &Outcomes, ends_in_permit: bool) -> bool {
+fn all_agree(entry: &ListEntry<Option<Action>>, later: &Outcomes, ends_in_permit: bool) -> bool {
     let nearest = later.iter().rev().take(FURTHEST);
     for other in nearest.filter(|it| it.condition.overlaps(&entry.condition)) {
         match (&entry.doubt, &other.doubt) {

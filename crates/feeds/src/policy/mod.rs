@@ -11,7 +11,7 @@ mod walk;
 use hopcheck_model::{Action, Family, Fields, Name, Prefix};
 
 pub use case::{Case, Condition, Test, both};
-pub use walk::{Exit, Packet, Walk, Walked};
+pub use walk::{ChainExit, Packet, Walk, Walked};
 
 /// The arrival port of the packets that a device sends itself.
 pub const OWN: Name = Name::new_static("");
@@ -25,7 +25,7 @@ pub struct TooMany;
 #[derive(Clone, Debug, Default)]
 pub struct Policy {
     /// What `Call` and `Goto` name.
-    pub chains: Vec<Vec<Rule>>,
+    pub chains: Vec<Vec<ChainRule>>,
     /// One for each order that the device may really use. Where they disagree, the result is unknown.
     pub orders: Vec<Hooks>,
 }
@@ -33,26 +33,26 @@ pub struct Policy {
 #[derive(Clone, Debug, Default)]
 pub struct Hooks {
     /// Before the route is looked up.
-    pub arriving: Vec<Rule>,
+    pub arriving: Vec<ChainRule>,
     /// In its place, for the device's own packets.
-    pub originating: Vec<Rule>,
+    pub originating: Vec<ChainRule>,
     /// After the lookup, for packets that pass through.
-    pub forwarding: Vec<Rule>,
+    pub forwarding: Vec<ChainRule>,
     /// After that, for the device's own packets too.
-    pub leaving: Vec<Rule>,
+    pub leaving: Vec<ChainRule>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Rule {
+pub struct ChainRule {
     pub id: Name,
     /// It acts on the packets that meet any of these.
     pub cases: Vec<Case>,
     /// If they run out, the next rule is tried.
-    pub steps: Vec<Step>,
+    pub steps: Vec<RuleStep>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Step {
+pub enum RuleStep {
     End(Action),
     /// It does this, which the model can't express.
     Unmodelled(Name),
@@ -62,10 +62,10 @@ pub enum Step {
     Goto(usize),
     Return,
     /// Runs rules until they run out or `Break`.
-    Block(Vec<Rule>),
+    Block(Vec<ChainRule>),
     Break,
     /// Runs rules until they run out or `Accept`.
-    Stage(Vec<Rule>),
+    Stage(Vec<ChainRule>),
     Accept,
     Set(Fields),
     /// Gives the packet the address of the port that it leaves by, as its source.
@@ -102,30 +102,38 @@ pub enum Field {
     Dscp,
 }
 
-impl Step {
-    pub fn assign(variable: impl Into<Name>, value: u128) -> Step {
-        Step::Assign { variable: variable.into(), mask: u128::MAX, value: Value::Constant(value) }
+impl RuleStep {
+    pub fn assign(variable: impl Into<Name>, value: u128) -> RuleStep {
+        RuleStep::Assign {
+            variable: variable.into(),
+            mask: u128::MAX,
+            value: Value::Constant(value),
+        }
     }
 
-    pub fn unmodelled(why: impl Into<Name>) -> Step {
-        Step::Unmodelled(why.into())
+    pub fn unmodelled(why: impl Into<Name>) -> RuleStep {
+        RuleStep::Unmodelled(why.into())
     }
 }
 
-impl Rule {
-    pub fn new(id: impl Into<Name>, case: impl Into<Case>, steps: impl Into<Vec<Step>>) -> Rule {
-        Rule { id: id.into(), cases: vec![case.into()], steps: steps.into() }
+impl ChainRule {
+    pub fn new(
+        id: impl Into<Name>,
+        case: impl Into<Case>,
+        steps: impl Into<Vec<RuleStep>>,
+    ) -> ChainRule {
+        ChainRule { id: id.into(), cases: vec![case.into()], steps: steps.into() }
     }
 
-    pub fn always(id: impl Into<Name>, steps: impl Into<Vec<Step>>) -> Rule {
-        Rule::new(id, Case::default(), steps)
+    pub fn always(id: impl Into<Name>, steps: impl Into<Vec<RuleStep>>) -> ChainRule {
+        ChainRule::new(id, Case::default(), steps)
     }
 
     /// Shows `visit` this rule and those inside it.
-    pub fn visit<'a>(&'a self, visit: &mut impl FnMut(&'a Rule)) {
+    pub fn visit<'a>(&'a self, visit: &mut impl FnMut(&'a ChainRule)) {
         visit(self);
         for step in &self.steps {
-            if let Step::Block(rules) | Step::Stage(rules) = step {
+            if let RuleStep::Block(rules) | RuleStep::Stage(rules) = step {
                 rules.iter().for_each(|rule| rule.visit(visit));
             }
         }
@@ -133,7 +141,7 @@ impl Rule {
 }
 
 impl Policy {
-    pub fn visit<'a>(&'a self, mut visit: impl FnMut(&'a Rule)) {
+    pub fn visit<'a>(&'a self, mut visit: impl FnMut(&'a ChainRule)) {
         let hooks = self
             .orders
             .iter()
@@ -143,7 +151,7 @@ impl Policy {
 }
 
 /// Puts the highest priority first. Where rules of one priority overlap, either may act.
-pub fn by_priority(mut rules: Vec<(i64, Rule)>) -> Vec<Rule> {
+pub fn by_priority(mut rules: Vec<(i64, ChainRule)>) -> Vec<ChainRule> {
     rules.sort_by_key(|(priority, _)| std::cmp::Reverse(*priority));
     let mut ordered = Vec::new();
     for group in rules.chunk_by(|a, b| a.0 == b.0) {
@@ -160,8 +168,9 @@ pub fn by_priority(mut rules: Vec<(i64, Rule)>) -> Vec<Rule> {
                 let why = format!("it overlaps {:?}, which has the same priority", rule.id);
                 let common = Case { doubt: Some(why.into()), ..common };
                 ordered.extend(
-                    [rule, other]
-                        .map(|it| Rule::new(other.id.clone(), common.clone(), it.steps.clone())),
+                    [rule, other].map(|it| {
+                        ChainRule::new(other.id.clone(), common.clone(), it.steps.clone())
+                    }),
                 );
             }
         }

@@ -9,8 +9,8 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Action, Family, Fields, Interval, Masked, Match, Name, Rewrite};
 
-use super::list::{Doubt, Entry};
-use super::{Case, Condition, Field, MOST_ENTRIES, Rule, Step, TooMany, Value};
+use super::list::{Doubt, ListEntry};
+use super::{Case, ChainRule, Condition, Field, MOST_ENTRIES, RuleStep, TooMany, Value};
 
 const MOST_CASES_TRIED: usize = 200_000_000;
 const DEEPEST: usize = 200;
@@ -34,7 +34,7 @@ struct Ternary {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Exit {
+pub enum ChainExit {
     Next,
     Break,
     Return,
@@ -43,11 +43,11 @@ pub enum Exit {
     End(Option<Action>),
 }
 
-pub type Walked = Vec<Entry<(Exit, Packet)>>;
+pub type Walked = Vec<ListEntry<(ChainExit, Packet)>>;
 
 #[derive(Clone, Copy)]
 pub struct Walk<'a> {
-    pub chains: &'a [Vec<Rule>],
+    pub chains: &'a [Vec<ChainRule>],
     /// The variables that some rule reads. Writing another would only split the packets in vain.
     pub read: &'a BTreeSet<Name>,
     /// The port that the packets leave by, and its addresses.
@@ -147,7 +147,7 @@ impl Packet {
 impl Walk<'_> {
     pub fn run(
         &self,
-        rules: &[Rule],
+        rules: &[ChainRule],
         within: &Condition,
         packet: &Packet,
     ) -> Result<Walked, TooMany> {
@@ -156,13 +156,15 @@ impl Walk<'_> {
 
     fn rules(
         &self,
-        rules: &[Rule],
+        rules: &[ChainRule],
         within: &Condition,
         packet: &Packet,
         depth: usize,
     ) -> Result<Walked, TooMany> {
         let mut all = Walked::new();
-        let passes = |it: &Entry<(Exit, Packet)>| it.then.0 == Exit::Next && it.then.1 == *packet;
+        let passes = |it: &ListEntry<(ChainExit, Packet)>| {
+            it.then.0 == ChainExit::Next && it.then.1 == *packet
+        };
         for (index, rule) in rules.iter().enumerate() {
             self.cases_tried.set(self.cases_tried.get() + rule.cases.len());
             for (condition, why) in rule.cases.iter().filter_map(|it| self.meet(it, within, packet))
@@ -187,7 +189,7 @@ impl Walk<'_> {
                 own.retain(|it| !is_uncertain || !passes(it));
                 all.extend(follow(
                     own,
-                    |exit| *exit == Exit::Next,
+                    |exit| *exit == ChainExit::Next,
                     |condition, packet| {
                         self.rules(&rules[index + 1..], condition, &packet, depth + 1)
                     },
@@ -197,7 +199,7 @@ impl Walk<'_> {
                 }
             }
         }
-        all.push(Entry::new("", within.clone(), (Exit::Next, packet.clone())));
+        all.push(ListEntry::new("", within.clone(), (ChainExit::Next, packet.clone())));
         Ok(all)
     }
 
@@ -234,18 +236,18 @@ impl Walk<'_> {
     fn steps(
         &self,
         id: &Name,
-        steps: &[Step],
+        steps: &[RuleStep],
         within: &Condition,
         mut packet: Packet,
         depth: usize,
     ) -> Result<Walked, TooMany> {
-        let leave = |exit, packet| Entry::new(id.clone(), within.clone(), (exit, packet));
+        let leave = |exit, packet| ListEntry::new(id.clone(), within.clone(), (exit, packet));
         for (index, step) in steps.iter().enumerate() {
-            let inside = |rules: &[Rule], back: Exit| {
+            let inside = |rules: &[ChainRule], back: ChainExit| {
                 let walked = self.rules(rules, within, &packet, depth)?;
                 follow(
                     walked,
-                    |exit| [&Exit::Next, &back].contains(&exit),
+                    |exit| [&ChainExit::Next, &back].contains(&exit),
                     |condition, packet| {
                         self.steps(id, &steps[index + 1..], condition, packet, depth + 1)
                     },
@@ -253,31 +255,34 @@ impl Walk<'_> {
             };
             let unmodelled = |why: &str| {
                 let doubt = Some(Doubt { rule: id.clone(), why: why.into() });
-                Entry { doubt, ..leave(Exit::End(None), Packet::default()) }
+                ListEntry { doubt, ..leave(ChainExit::End(None), Packet::default()) }
             };
             let exit = match step {
-                Step::Call(chain) => return inside(&self.chains[*chain], Exit::Return),
-                Step::Block(rules) => return inside(rules, Exit::Break),
-                Step::Stage(rules) => return inside(rules, Exit::Accept),
-                Step::Goto(chain) => {
+                RuleStep::Call(chain) => return inside(&self.chains[*chain], ChainExit::Return),
+                RuleStep::Block(rules) => return inside(rules, ChainExit::Break),
+                RuleStep::Stage(rules) => return inside(rules, ChainExit::Accept),
+                RuleStep::Goto(chain) => {
                     let mut walked = self.rules(&self.chains[*chain], within, &packet, depth)?;
-                    let ended = walked.iter_mut().filter(|it| it.then.0 == Exit::Next);
-                    ended.for_each(|it| it.then.0 = Exit::Return);
+                    let ended = walked.iter_mut().filter(|it| it.then.0 == ChainExit::Next);
+                    ended.for_each(|it| it.then.0 = ChainExit::Return);
                     return Ok(walked);
                 }
-                Step::Unmodelled(why) => {
-                    return Ok(vec![unmodelled(why), leave(Exit::Next, packet)]);
+                RuleStep::Unmodelled(why) => {
+                    return Ok(vec![unmodelled(why), leave(ChainExit::Next, packet)]);
                 }
-                Step::Return => Exit::Return,
-                Step::Break => Exit::Break,
-                Step::Accept => Exit::Accept,
-                Step::End(action) => Exit::End(Some(action.clone())),
-                Step::Emit(otherwise) => match packet.emitted(otherwise) {
+                RuleStep::Return => ChainExit::Return,
+                RuleStep::Break => ChainExit::Break,
+                RuleStep::Accept => ChainExit::Accept,
+                RuleStep::End(action) => ChainExit::End(Some(action.clone())),
+                RuleStep::Emit(otherwise) => match packet.emitted(otherwise) {
                     None => {
                         let copies = unmodelled("it sends unlike copies of a packet");
-                        return Ok(vec![copies, leave(Exit::End(Some(Action::Deliver)), packet)]);
+                        return Ok(vec![
+                            copies,
+                            leave(ChainExit::End(Some(Action::Deliver)), packet),
+                        ]);
                     }
-                    action => Exit::End(action),
+                    action => ChainExit::End(action),
                 },
                 write => {
                     self.write(id, write, &mut packet);
@@ -286,26 +291,26 @@ impl Walk<'_> {
             };
             return Ok(vec![leave(exit, packet)]);
         }
-        Ok(vec![leave(Exit::Next, packet)])
+        Ok(vec![leave(ChainExit::Next, packet)])
     }
 
-    fn write(&self, id: &Name, step: &Step, packet: &mut Packet) {
+    fn write(&self, id: &Name, step: &RuleStep, packet: &mut Packet) {
         match step {
-            Step::Set(fields) => packet.write(fields),
-            Step::Scramble(fields) => {
+            RuleStep::Set(fields) => packet.write(fields),
+            RuleStep::Scramble(fields) => {
                 packet.scrambled.extend(fields.iter().map(|&it| (it, id.clone())))
             }
-            Step::Masquerade(family) => {
+            RuleStep::Masquerade(family) => {
                 let addresses = self.departure.iter().flat_map(|&(_, addresses)| addresses);
                 match Vec::from_iter(addresses.filter(|it| Family::split(**it).0 == *family))[..] {
                     [&only] => packet.write(&Fields { src: Some(only), ..Fields::default() }),
-                    _ => self.write(id, &Step::Scramble(&[Field::Src]), packet),
+                    _ => self.write(id, &RuleStep::Scramble(&[Field::Src]), packet),
                 }
             }
-            Step::Assign { variable, mask, value } if self.read.contains(variable) => {
+            RuleStep::Assign { variable, mask, value } if self.read.contains(variable) => {
                 packet.assign(variable, *mask, value)
             }
-            Step::Output(action) => packet.copies.push((packet.set, action.clone())),
+            RuleStep::Output(action) => packet.copies.push((packet.set, action.clone())),
             _ => {}
         }
     }
@@ -314,7 +319,7 @@ impl Walk<'_> {
 /// Replaces each entry that `goes_on` by what becomes of its packets.
 fn follow(
     walked: Walked,
-    goes_on: impl Fn(&Exit) -> bool,
+    goes_on: impl Fn(&ChainExit) -> bool,
     mut next: impl FnMut(&Condition, Packet) -> Result<Walked, TooMany>,
 ) -> Result<Walked, TooMany> {
     super::list::expand(walked, |entry| match goes_on(&entry.then.0) {

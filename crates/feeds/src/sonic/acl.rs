@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{Action, Family, Masked, Match, Name, Prefix};
 
-use super::acl_table::Table;
-use super::database::{Database, Row};
+use super::acl_table::AclTable;
+use super::database::{Database, DatabaseRow};
 use super::layers::Layers;
 use crate::policy::ranges::Number;
-use crate::policy::{self, Case, Hooks, Rule, Step, both};
+use crate::policy::{self, Case, ChainRule, Hooks, RuleStep, both};
 
 /// The first packet of a TCP flow has only this flag.
 const SYN: u128 = 2;
@@ -16,20 +16,20 @@ const HIGHEST_PRIORITY: u128 = 999_999;
 
 /// One for each way in which a chip may combine the tables.
 pub fn orders(layers: &Layers, applied: &Database, configured: &Database) -> Vec<Hooks> {
-    let mut rows = BTreeMap::<&str, Vec<(&str, &Row)>>::new();
+    let mut rows = BTreeMap::<&str, Vec<(&str, &DatabaseRow)>>::new();
     for (key, row) in configured.rows("ACL_RULE").chain(applied.rows("ACL_RULE_TABLE")) {
         rows.entry(key.split([':', '|']).next().unwrap_or_default()).or_default().push((key, row));
     }
-    let mut tables = BTreeMap::<(bool, &str), Vec<(i64, Rule)>>::new();
+    let mut tables = BTreeMap::<(bool, &str), Vec<(i64, ChainRule)>>::new();
     for (name, rows) in rows {
-        let table = Table::read(name, layers, applied, configured);
+        let table = AclTable::read(name, layers, applied, configured);
         let table = table.as_ref();
         let is_for_the_cpu = table.is_some_and(|it| it.kind.eq_ignore_ascii_case("CTRLPLANE"));
         let steers = |field: &String| field.ends_with("_action") && !only_watches(field);
         if is_for_the_cpu || !rows.iter().any(|it| it.1.0.keys().any(steers)) {
             continue;
         }
-        let read = |(key, row): (&str, &Row)| {
+        let read = |(key, row): (&str, &DatabaseRow)| {
             // STATE_DB's keys have CONFIG_DB's form.
             let state = configured.row("ACL_RULE_TABLE", &key.replacen(':', "|", 1));
             let (priority, mut rule, doubt) =
@@ -47,9 +47,9 @@ pub fn orders(layers: &Layers, applied: &Database, configured: &Database) -> Vec
         tables.insert((is_egress, name), rows.into_iter().filter_map(read).collect());
     }
     tables.retain(|_, rules| !rules.is_empty());
-    let stage = |rules| Rule::always("", [Step::Stage(policy::by_priority(rules))]);
+    let stage = |rules| ChainRule::always("", [RuleStep::Stage(policy::by_priority(rules))]);
     let of = |is_egress| tables.iter().filter(move |it| it.0.0 == is_egress).map(|it| it.1.clone());
-    let hooks = |stages: &dyn Fn(bool) -> Vec<Rule>| Hooks {
+    let hooks = |stages: &dyn Fn(bool) -> Vec<ChainRule>| Hooks {
         arriving: stages(false),
         leaving: stages(true),
         ..Hooks::default()
@@ -78,9 +78,9 @@ fn only_watches(field: &str) -> bool {
 fn rule(
     layers: &Layers,
     id: Name,
-    row: &Row,
-    table: Option<&Table>,
-) -> Option<(i64, Rule, Option<String>)> {
+    row: &DatabaseRow,
+    table: Option<&AclTable>,
+) -> Option<(i64, ChainRule, Option<String>)> {
     let (kind, is_egress) = table.map_or(("", false), |it| (it.kind, it.is_egress));
     let on = |names: &[&str], is_leaving: bool| {
         let case = |ports| if is_leaving { Case::leaving(ports) } else { Case::arriving(ports) };
@@ -102,18 +102,18 @@ fn rule(
             is_sure &= priority <= HIGHEST_PRIORITY && value.parse::<u32>().is_ok();
         } else if field.ends_with("_action") {
             steps.push(match (field, value.to_uppercase().as_str()) {
-                ("packet_action", "DROP") => Step::End(Action::Deny),
-                ("packet_action", "FORWARD" | "DO_NOT_NAT") => Step::Accept,
+                ("packet_action", "DROP") => RuleStep::End(Action::Deny),
+                ("packet_action", "FORWARD" | "DO_NOT_NAT") => RuleStep::Accept,
                 // These hide the rules beneath them, where the chip has them.
                 ("packet_action", "COPY" | "DISABLE_TRIM") => {
                     is_sure = false;
-                    Step::Accept
+                    RuleStep::Accept
                 }
                 _ if only_watches(field) => {
                     is_sure = false;
-                    Step::Accept
+                    RuleStep::Accept
                 }
-                _ => Step::unmodelled(format!("it has the action {field} {value}")),
+                _ => RuleStep::unmodelled(format!("it has the action {field} {value}")),
             });
         } else {
             let is_physical = |name: &&str| {
@@ -142,14 +142,14 @@ fn rule(
         [] => return None,
         _ if !has_match => return None,
         [only] => only.clone(),
-        _ => Step::unmodelled("it has several actions"),
+        _ => RuleStep::unmodelled("it has several actions"),
     };
     let families = match kind {
         "L3" | "MCLAG" => only(Family::V4, "its table is for the other address family"),
         "L3V6" => only(Family::V6, "its table is for the other address family"),
         _ => vec![Case::default()],
     };
-    let rule = Rule { id, cases: both(&cases, &families), steps: vec![step] };
+    let rule = ChainRule { id, cases: both(&cases, &families), steps: vec![step] };
     Some((priority as i64, rule, doubts.into_iter().next()))
 }
 
@@ -169,7 +169,7 @@ fn integer(text: &str, top: u128) -> Option<u128> {
 }
 
 /// `None` for a field that the model lacks, or a value that SONiC may refuse.
-fn select(field: &str, value: &str, row: &Row, kind: &str) -> Option<Vec<Case>> {
+fn select(field: &str, value: &str, row: &DatabaseRow, kind: &str) -> Option<Vec<Case>> {
     let between = |field: Number, first: u128, last: u128| {
         (first <= last && last <= field.top()).then_some(())?;
         // A packet with no ports has port 0 here, and may have anything in a chip.

@@ -3,7 +3,7 @@
 //! What it refuses stays in CONFIG_DB. Releases, vendors' builds and chips differ in what that is, so
 //! such a rule is in doubt, unless STATE_DB has its status.
 
-use super::database::{Database, Row};
+use super::database::{Database, DatabaseRow};
 use super::layers::Layers;
 
 const COMMON: &str = "vlan_id ip_type l4_src_port l4_dst_port tcp_flags";
@@ -15,7 +15,7 @@ const OTHERS: &str = "in_ports out_port out_ports dscp tc tunnel_vni tunnel_term
     aeth_syndrome inner_ether_type inner_ip_protocol inner_l4_src_port inner_l4_dst_port inner_src_mac \
     inner_dst_mac inner_src_ip inner_src_ipv6";
 
-pub struct Table<'a> {
+pub struct AclTable<'a> {
     pub kind: &'a str,
     pub is_egress: bool,
     pub ports: Vec<&'a str>,
@@ -32,14 +32,14 @@ fn words(lists: &[&str]) -> Vec<String> {
     all.map(str::to_lowercase).collect()
 }
 
-impl<'a> Table<'a> {
+impl<'a> AclTable<'a> {
     /// `None` if the dumps lack it.
     pub fn read(
         name: &str,
         layers: &Layers,
         applied: &'a Database,
         configured: &'a Database,
-    ) -> Option<Table<'a>> {
+    ) -> Option<AclTable<'a>> {
         let row = configured.row("ACL_TABLE", name).or(applied.row("ACL_TABLE_TABLE", name))?;
         let (kind, ports) = (row.get("type"), row.list("ports"));
         let is_egress = row.get("stage").eq_ignore_ascii_case("egress");
@@ -60,8 +60,9 @@ impl<'a> Table<'a> {
         };
         let actions = words(&[own.map_or("", |it| it.get("actions"))]);
         let known = words(&[COMMON, V4, V6, RANGES, OTHERS]);
-        let unknown_field =
-            |row: &'a Row, fields: &[&str]| row.0.keys().find(|it| !fields.contains(&it.as_str()));
+        let unknown_field = |row: &'a DatabaseRow, fields: &[&str]| {
+            row.0.keys().find(|it| !fields.contains(&it.as_str()))
+        };
         let unknown = unknown_field(row, &["policy_desc", "type", "ports", "stage", "services"])
             .or(own.and_then(|it| unknown_field(it, &["matches", "actions", "bind_points"])))
             .or(matches.iter().find(|it| !known.contains(it)));
@@ -87,7 +88,7 @@ impl<'a> Table<'a> {
             }
             _ => None,
         };
-        Some(Table { kind, is_egress, ports, matches, actions, doubt })
+        Some(AclTable { kind, is_egress, ports, matches, actions, doubt })
     }
 
     /// Why a rule with this field may be refused.

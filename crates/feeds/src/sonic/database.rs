@@ -6,22 +6,22 @@ use serde_json::Value;
 
 /// By table, and then by key.
 #[derive(Default)]
-pub struct Database(pub BTreeMap<String, BTreeMap<String, Row>>);
+pub struct Database(pub BTreeMap<String, BTreeMap<String, DatabaseRow>>);
 
 /// Its fields' names are in lower case, since the ACL tables take either.
 #[derive(Default)]
-pub struct Row(pub BTreeMap<String, String>);
+pub struct DatabaseRow(pub BTreeMap<String, String>);
 
-impl Row {
+impl DatabaseRow {
     /// `sonic-db-dump` wraps a row's fields in `value`, and ends the name of a list with `@`.
-    fn new(row: &Value) -> Row {
+    fn new(row: &Value) -> DatabaseRow {
         let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
         let field = |(name, value): (&String, &Value)| {
             let list = value.as_array().map(|all| Vec::from_iter(all.iter().map(text)).join(","));
             (name.trim_end_matches('@').to_lowercase(), list.unwrap_or_else(|| text(value)))
         };
         let fields = row.get("value").filter(|it| it.is_object()).unwrap_or(row).as_object();
-        Row(fields.into_iter().flatten().map(field).collect())
+        DatabaseRow(fields.into_iter().flatten().map(field).collect())
     }
 
     pub fn get(&self, name: &str) -> &str {
@@ -56,14 +56,18 @@ pub fn add(
         let (table, rest) = key.split_at(split(key));
         match rest.split_at(rest.len().min(1)) {
             (":", key) => {
-                _ = applied.0.entry(table.into()).or_default().insert(key.into(), Row::new(value))
+                _ = applied
+                    .0
+                    .entry(table.into())
+                    .or_default()
+                    .insert(key.into(), DatabaseRow::new(value))
             }
             ("|", key) => {
                 _ = configured
                     .0
                     .entry(table.into())
                     .or_default()
-                    .insert(key.into(), Row::new(value))
+                    .insert(key.into(), DatabaseRow::new(value))
             }
             _ => {
                 let rows = value.as_object().into_iter().flatten().filter(|it| it.1.is_object());
@@ -72,7 +76,7 @@ pub fn add(
                         .0
                         .entry(table.into())
                         .or_default()
-                        .insert(key.clone(), Row::new(row));
+                        .insert(key.clone(), DatabaseRow::new(row));
                 }
             }
         }
@@ -81,11 +85,11 @@ pub fn add(
 }
 
 impl Database {
-    pub fn rows(&self, table: &str) -> impl Iterator<Item = (&str, &Row)> + use<'_> {
+    pub fn rows(&self, table: &str) -> impl Iterator<Item = (&str, &DatabaseRow)> + use<'_> {
         self.0.get(table).into_iter().flatten().map(|(key, row)| (key.as_str(), row))
     }
 
-    pub fn row(&self, table: &str, key: &str) -> Option<&Row> {
+    pub fn row(&self, table: &str, key: &str) -> Option<&DatabaseRow> {
         self.0.get(table)?.get(key)
     }
 }

@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Action, Family, Name};
 use serde_json::Value;
 
-use self::database::{Database, Row};
+use self::database::{Database, DatabaseRow};
 use self::layers::Layers;
 use crate::device::{Address, Device, InterfaceKind, Neighbour, Tunnel, gateway};
 use crate::files::{self, Dumps};
 use crate::frr;
-use crate::linux::Links;
-use crate::policy::{Case, Policy, Rule, Step, both};
+use crate::linux::IpLinks;
+use crate::policy::{Case, ChainRule, Policy, RuleStep, both};
 
 /// Stands in [`Dumps::used`] for a CONFIG_DB, whatever its file is called.
 pub const CONFIG_DB: &str = "CONFIG_DB";
@@ -59,7 +59,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let add_ribs = |device: &mut Device| {
         let mut paths = ribs.iter();
         paths.try_for_each(|it| {
-            dumps.read(it, |text| frr::add_routes(device, &Links::default(), text))
+            dumps.read(it, |text| frr::add_routes(device, &IpLinks::default(), text))
         })
     };
     // APPL_DB is nearer to the hardware than FRR is, but only FRR hears what the chip has refused.
@@ -79,10 +79,10 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let interfaces = rows((&applied, &["INTF_TABLE"]), (&configured, &INTERFACES));
     for (port, _) in interfaces.into_iter().filter(|it| it.1.get("loopback_action") == "drop") {
         let cases = both(&[Case::arriving([port.into()])], &[Case::leaving([port.into()])]);
-        let rule = Rule {
+        let rule = ChainRule {
             id: format!("loopback_action {port}").into(),
             cases,
-            steps: vec![Step::End(Action::Deny)],
+            steps: vec![RuleStep::End(Action::Deny)],
         };
         orders.iter_mut().for_each(|hooks| hooks.forwarding.push(rule.clone()));
     }
@@ -95,7 +95,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 fn rows<'a>(
     applied: (&'a Database, &[&str]),
     configured: (&'a Database, &[&str]),
-) -> Vec<(&'a str, &'a Row)> {
+) -> Vec<(&'a str, &'a DatabaseRow)> {
     let [applied, configured] = [applied, configured]
         .map(|(database, tables)| Vec::from_iter(tables.iter().flat_map(|it| database.rows(it))));
     if applied.is_empty() { configured } else { applied }
@@ -107,7 +107,8 @@ fn add_interfaces(
     applied: &Database,
     configured: &Database,
 ) -> BTreeMap<Name, Vec<Name>> {
-    let is_down = |row: &Row| [row.get("admin_status"), row.get("oper_status")].contains(&"down");
+    let is_down =
+        |row: &DatabaseRow| [row.get("admin_status"), row.get("oper_status")].contains(&"down");
     for (name, row) in rows(
         (applied, &["PORT_TABLE", "LAG_TABLE", "VLAN_TABLE"]),
         (configured, &["PORT", "PORTCHANNEL"]),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{Hook, Interval, Masked, Match, Name, Stage};
 
-use super::database::{Database, Row};
+use super::database::{Database, DatabaseRow};
 use super::layers::Layers;
 use super::routes::route_key;
 use crate::device::Device;
@@ -156,7 +156,7 @@ pub fn add(
 }
 
 /// `None` if the key doesn't tell.
-fn packets(table: &str, key: &str, row: &Row) -> Option<(Match, Option<Hook>)> {
+fn packets(table: &str, key: &str, row: &DatabaseRow) -> Option<(Match, Option<Hook>)> {
     let address = |text: &str| text.parse::<Masked>().ok().map(Some);
     let port = |text: &str| text.parse().ok().map(Interval::only);
     let proto = |text: &str| {

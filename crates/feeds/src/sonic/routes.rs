@@ -8,8 +8,8 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Family, Name, Prefix};
 
-use super::database::{Database, Row};
-use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Table, Target, Tunnel};
+use super::database::{Database, DatabaseRow};
+use crate::device::{DEFAULT_VRF, Device, DeviceRoute, NextHop, RouteTarget, RoutingTable, Tunnel};
 use crate::device::{gateway, host, is_host, octets};
 use crate::{files, frr};
 
@@ -48,17 +48,17 @@ pub fn add(device: &mut Device, applied: &Database) {
             files::add_unread(device, "ROUTE_TABLE", key);
             continue;
         };
-        let target =
-            target(device, applied, row, dst).unwrap_or_else(|why| Some(Target::Unmodelled(why)));
-        routes.extend(target.map(|target| Route::new(vrf, dst, target)));
+        let target = target(device, applied, row, dst)
+            .unwrap_or_else(|why| Some(RouteTarget::Unmodelled(why)));
+        routes.extend(target.map(|target| DeviceRoute::new(vrf, dst, target)));
     }
-    routes.sort_by_key(|route| !matches!(route.target, Target::Connected(_)));
+    routes.sort_by_key(|route| !matches!(route.target, RouteTarget::Connected(_)));
     routes.into_iter().for_each(|route| device.add_route(route));
 }
 
 /// Doubts each route that FRR's own dump shows not to have reached the chip.
-pub fn doubt_refused(device: &mut Device, frrs: Vec<Route>) {
-    let doubts = [frr::REFUSED, frr::NOT_INSTALLED].map(Target::unmodelled);
+pub fn doubt_refused(device: &mut Device, frrs: Vec<DeviceRoute>) {
+    let doubts = [frr::REFUSED, frr::NOT_INSTALLED].map(RouteTarget::unmodelled);
     let refused = frrs.into_iter().filter(|it| doubts.contains(&it.target));
     let refused = BTreeMap::from_iter(refused.map(|it| ((it.table, it.dst), it.target)));
     for route in &mut device.routes {
@@ -72,10 +72,10 @@ pub fn doubt_refused(device: &mut Device, frrs: Vec<Route>) {
 pub fn drop_skipped(device: &mut Device) {
     let mut routes = std::mem::take(&mut device.routes);
     routes.retain(|route| match &route.target {
-        Target::Connected(name) => {
+        RouteTarget::Connected(name) => {
             !is_skipped(device, route.dst, &[NextHop { interface: name.clone(), gateway: None }])
         }
-        Target::Forward(hops) => !is_skipped(device, route.dst, hops),
+        RouteTarget::Forward(hops) => !is_skipped(device, route.dst, hops),
         _ => true,
     });
     device.routes = routes;
@@ -84,23 +84,24 @@ pub fn drop_skipped(device: &mut Device) {
 /// The chip has a host entry for each neighbour, which wins over every route but one for that very host.
 pub fn add_neighbours(device: &mut Device, applied: &Database) {
     let routes = BTreeMap::from_iter(device.routes.iter().map(|it| ((&it.table, it.dst), it)));
-    let entry = |(key, row): (&str, &Row)| {
+    let entry = |(key, row): (&str, &DatabaseRow)| {
         let (name, address) =
             key.split_once(':').filter(|it| has_mac(row) && !is_the_cpus(it.0))?;
         let (interface, dst) = (device.interfaces.get(name)?, host(gateway(address)?));
         interface.addresses.iter().find(|it| it.subnet.covers(dst) && !is_link_scope(dst))?;
-        let (table, target) = (Table::Vrf(interface.vrf()), Target::Connected(name.into()));
+        let (table, target) =
+            (RoutingTable::Vrf(interface.vrf()), RouteTarget::Connected(name.into()));
         let around = (0..=dst.length()).rev().map(|it| Prefix::new(dst.family(), dst.bits(), it));
         let longest = { around }.find_map(|it| routes.get(&(&table, it)));
         let is_needed = longest.is_none_or(|it| it.target != target && !is_host(it.dst));
-        is_needed.then_some(Route { table, dst, metric: 1, target })
+        is_needed.then_some(DeviceRoute { table, dst, metric: 1, target })
     };
     let entries = Vec::from_iter(applied.rows("NEIGH_TABLE").filter_map(entry));
     device.routes.extend(entries);
 }
 
 /// A dual ToR lists a neighbour that doesn't answer, with an address of zeros.
-fn has_mac(neighbour: &Row) -> bool {
+fn has_mac(neighbour: &DatabaseRow) -> bool {
     octets(neighbour.get("neigh")) != [0; 6]
 }
 
@@ -141,7 +142,11 @@ fn is_skipped_subnet(dst: Prefix, hops: &[NextHop]) -> bool {
 }
 
 /// The rows that list the next hops of a route or group.
-fn leaves<'a>(applied: &'a Database, row: &'a Row, depth: usize) -> Result<Vec<&'a Row>, String> {
+fn leaves<'a>(
+    applied: &'a Database,
+    row: &'a DatabaseRow,
+    depth: usize,
+) -> Result<Vec<&'a DatabaseRow>, String> {
     let is_known = |(name, value): &(&String, &String)| {
         KNOWN.contains(&name.as_str()) || value.is_empty() || *value == "false"
     };
@@ -168,7 +173,7 @@ fn leaves<'a>(applied: &'a Database, row: &'a Row, depth: usize) -> Result<Vec<&
     Ok(all)
 }
 
-fn listed_hops(row: &Row) -> Result<Vec<NextHop>, String> {
+fn listed_hops(row: &DatabaseRow) -> Result<Vec<NextHop>, String> {
     let (addresses, interfaces) = (row.list("nexthop"), row.list("ifname"));
     if interfaces.len() < addresses.len() || interfaces.contains(&"") {
         return Err("it names no interface for a next hop".into());
@@ -187,13 +192,13 @@ fn listed_hops(row: &Row) -> Result<Vec<NextHop>, String> {
 fn target(
     device: &mut Device,
     applied: &Database,
-    route: &Row,
+    route: &DatabaseRow,
     dst: Prefix,
-) -> Result<Option<Target>, String> {
+) -> Result<Option<RouteTarget>, String> {
     let has_group = !route.get("nexthop_group").is_empty();
     if route.get("blackhole") == "true" && !has_group {
         let is_skipped = route.list("ifname").into_iter().any(is_the_cpus);
-        return Ok((!is_skipped).then_some(Target::Discard));
+        return Ok((!is_skipped).then_some(RouteTarget::Discard));
     }
     let (mut hops, mut vnis, mut labels) = (Vec::new(), Vec::new(), Vec::new());
     for row in leaves(applied, route, 0)? {
@@ -228,7 +233,7 @@ fn target(
                 && device.interfaces.get(interface).is_none_or(|it| it.master.is_some());
             return match lacks_it {
                 true => Err(format!("{interface} is no routed interface of the chip")),
-                false => Ok(Some(Target::Connected(interface.clone()))),
+                false => Ok(Some(RouteTarget::Connected(interface.clone()))),
             };
         }
         _ => {}
@@ -241,7 +246,7 @@ fn target(
     if !standbys.is_empty() || route.get("fallback_to_default_route") == "true" {
         device.watch_a_primary(&hops);
     }
-    Ok(Some(Target::Forward(hops)))
+    Ok(Some(RouteTarget::Forward(hops)))
 }
 
 /// Until each next hop has a neighbour, the chip has only some of the route, or none.
@@ -266,7 +271,7 @@ fn check_resolved(
     }
 }
 
-fn tunnel(device: &Device, hops: &[NextHop], vnis: &[&str]) -> Result<Target, String> {
+fn tunnel(device: &Device, hops: &[NextHop], vnis: &[&str]) -> Result<RouteTarget, String> {
     let ends = hops.iter().map(|it| Some(it.gateway?.to_canonical())).collect::<Option<Vec<_>>>();
     let ends =
         ends.filter(|_| vnis.len() == hops.len()).ok_or("it mixes tunnels and interfaces")?;
@@ -277,5 +282,5 @@ fn tunnel(device: &Device, hops: &[NextHop], vnis: &[&str]) -> Result<Target, St
     }
     let vni = vnis.first().copied().flatten().filter(|_| vnis.len() == 1);
     let from = Tunnel { vni, ..device.tunnels.first().cloned().unwrap_or_default() };
-    Ok(Target::Tunnel { ends, from: from.into() })
+    Ok(RouteTarget::Tunnel { ends, from: from.into() })
 }

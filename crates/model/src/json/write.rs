@@ -19,9 +19,9 @@ where
 }
 
 /// Serializes as the list that the function yields.
-struct List<F>(F);
+struct LazyList<F>(F);
 
-impl<I: IntoIterator<Item: Serialize>, F: Fn() -> I> Serialize for List<F> {
+impl<I: IntoIterator<Item: Serialize>, F: Fn() -> I> Serialize for LazyList<F> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.0())
     }
@@ -65,7 +65,8 @@ fn list<'a, T>(network: &'a Network, items: &'a [T]) -> Option<impl Serialize>
 where
     Json<'a, T>: Serialize,
 {
-    (!items.is_empty()).then_some(List(move || items.iter().map(move |item| Json(network, item))))
+    (!items.is_empty())
+        .then_some(LazyList(move || items.iter().map(move |item| Json(network, item))))
 }
 
 fn matching<M: SerializeMap>(
@@ -93,7 +94,7 @@ object!(Change, |network, change, map| {
     let after = || change.after.iter().map(|(switch, seq)| (network.switch_name(*switch), seq));
     optional(&mut map, "after", (!change.after.is_empty()).then_some(Entries(after)))?;
     optional(&mut map, "resync", change.resync.then_some(true))?;
-    map.serialize_entry("ops", &List(|| change.ops.iter().map(|op| Json(network, op))))?;
+    map.serialize_entry("ops", &LazyList(|| change.ops.iter().map(|op| Json(network, op))))?;
     optional(&mut map, "expect", list(network, &change.expect))?;
     optional(&mut map, "meta", change.meta.as_ref())?;
 });
@@ -262,7 +263,7 @@ object!(Rewrite, |network, rewrite, map| {
         (!marked || set != Fields::default()).then_some(Json(network, &set)),
     )?;
     let outer = || rewrite.encap.iter().map(|header| header.named(network));
-    optional(&mut map, "encap", (!rewrite.encap.is_empty()).then_some(List(outer)))?;
+    optional(&mut map, "encap", (!rewrite.encap.is_empty()).then_some(LazyList(outer)))?;
     match &rewrite.then {
         Some(Action::Ports(ports)) => map.serialize_entry("ports", ports)?,
         Some(Action::Group(id)) => map.serialize_entry("group", id)?,
@@ -319,21 +320,21 @@ object!(Switch, |_, switch, map| {
     map.serialize_entry("name", &switch.name)?;
     optional(&mut map, "transit", switch.transit.then_some(true))?;
     optional(&mut map, "u_turns", (!switch.u_turns).then_some(false))?;
-    let edge_ports = switch.edge_ports().next().map(|_| List(|| switch.edge_ports()));
+    let edge_ports = switch.edge_ports().next().map(|_| LazyList(|| switch.edge_ports()));
     optional(&mut map, "edge_ports", edge_ports)?;
 });
 
 // Removed switches and VRFs come last, so reading the file back may give other ids.
 object!(Network, |_, network, map| {
-    map.serialize_entry("vrfs", &List(|| network.vrfs().map(|(_, name)| name)))?;
+    map.serialize_entry("vrfs", &LazyList(|| network.vrfs().map(|(_, name)| name)))?;
     let switches = || network.switches().map(|(_, switch)| Json(network, switch));
-    map.serialize_entry("switches", &List(switches))?;
+    map.serialize_entry("switches", &LazyList(switches))?;
     let links = || {
         network.links().map(|[(a, a_port), (b, b_port)]| {
             [network.switch_name(a), a_port, network.switch_name(b), b_port]
         })
     };
-    map.serialize_entry("links", &List(links))?;
+    map.serialize_entry("links", &LazyList(links))?;
     let vrfs = Vec::from_iter(network.removed_vrfs());
     optional(&mut map, "removed_vrfs", (!vrfs.is_empty()).then_some(vrfs))?;
     let switches = Vec::from_iter(network.removed_switches());

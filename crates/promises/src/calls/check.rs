@@ -1,6 +1,6 @@
 //! Holds the scenes' calls against their right answers, their copies and the history.
 
-use super::{Ask, Entry, Fate, Number, Reply, Since, State};
+use super::{AlterableState, Ask, DueOutcome, Number, Reply, SceneEntry, Since};
 use crate::check::{Findings, Promise, gist, show};
 use crate::record::{Event, Record};
 use hopcheck_model::{Outcome, Position, Seq, Verdict};
@@ -16,12 +16,12 @@ pub(crate) fn check(record: &Record, findings: &Findings) {
         let Event::Scene(entry) = what else { continue };
         let fail = |promise, problem: String| findings.fail(promise, event, problem);
         match entry {
-            Entry::Call { number, ask, due, reply } => {
+            SceneEntry::Call { number, ask, due, reply } => {
                 findings.count("scenes: calls", 1);
                 calls.entry(*number).or_insert((ask, Vec::new())).1.push((event, reply));
                 answers(ask, due, reply, fail);
             }
-            Entry::Copy(number, reply) => {
+            SceneEntry::Copy(number, reply) => {
                 findings.count("scenes: late copies", 1);
                 let (ask, replies) = &calls[number];
                 let (_, first) = replies[replies.len() - 1];
@@ -31,25 +31,26 @@ pub(crate) fn check(record: &Record, findings: &Findings) {
                     fail(Promise::LateCopy, format!("{ask:.400} got {reply:.500} after {first}"));
                 }
             }
-            Entry::Look(state, since) => {
+            SceneEntry::Look(state, since) => {
                 if let Some(before) = last_look.replace(state) {
                     compare(before, state, *since, fail);
                 }
             }
-            Entry::History(history) => against_the_history(&calls, history, event, findings),
+            SceneEntry::History(history) => against_the_history(&calls, history, event, findings),
         }
     }
 }
 
-fn answers(ask: &Ask, due: &[Fate], reply: &Reply, fail: impl Fn(Promise, String)) {
+fn answers(ask: &Ask, due: &[DueOutcome], reply: &Reply, fail: impl Fn(Promise, String)) {
     let (fates, call) = (reply.fates(), format!("{:.500}", show(ask)));
     if !fates.iter().map(|it| it.0).eq(0..due.len()) {
         let counts = format!("{} lines, and {} answers", due.len(), fates.len());
         return fail(Promise::OneAnswer, format!("{counts}: {call} got {}", show(reply)));
     }
     let is_hurried = matches!(ask, Ask::Submit { deadline: true, .. });
-    let is_right =
-        |&(line, fate): &(usize, Fate)| fate == due[line] || is_hurried && fate == Fate::Overdue;
+    let is_right = |&(line, fate): &(usize, DueOutcome)| {
+        fate == due[line] || is_hurried && fate == DueOutcome::Overdue
+    };
     if let Some((line, fate)) = fates.into_iter().find(|it| !is_right(it)) {
         let problem = format!("line {line} is {fate:?}, and not {:?}", due[line]);
         fail(Promise::DueAnswer, format!("{problem}: {call} got {}", show(reply)));
@@ -65,12 +66,17 @@ fn answers(ask: &Ask, due: &[Fate], reply: &Reply, fail: impl Fn(Promise, String
 }
 
 /// What a copy has to get too.
-fn outcome(reply: &Reply) -> (Vec<(usize, Fate)>, BTreeSet<String>) {
+fn outcome(reply: &Reply) -> (Vec<(usize, DueOutcome)>, BTreeSet<String>) {
     let judged = reply.verdicts().iter().filter(|it| it.1.result != Outcome::Refused);
     (reply.fates(), judged.map(|(line, it)| show(&(line, it.seq, gist(it)))).collect())
 }
 
-fn compare(before: &State, after: &State, since: Since, fail: impl Fn(Promise, String)) {
+fn compare(
+    before: &AlterableState,
+    after: &AlterableState,
+    since: Since,
+    fail: impl Fn(Promise, String),
+) {
     let promise = match since {
         Since::Calls => return,
         Since::Copies => Promise::LateCopy,
@@ -126,10 +132,10 @@ fn against_the_history(calls: &Calls, history: &[Verdict], event: usize, finding
                 true => others.contains(&told.position),
                 false => kept.is_some_and(|it| place(it) == place(told)),
             };
-            let promise = match Fate::of(told) {
-                Fate::Recorded if !is_as_told => Promise::Durable,
-                Fate::Refused | Fate::Held if kept.is_some() => Promise::Unrecorded,
-                Fate::Safe | Fate::Unsafe if kept.is_some() => Promise::Gate,
+            let promise = match DueOutcome::of(told) {
+                DueOutcome::Recorded if !is_as_told => Promise::Durable,
+                DueOutcome::Refused | DueOutcome::Held if kept.is_some() => Promise::Unrecorded,
+                DueOutcome::Safe | DueOutcome::Unsafe if kept.is_some() => Promise::Gate,
                 _ => continue,
             };
             findings.fail(promise, event, format!("{}, and watch has {}", show(told), show(&kept)));
@@ -137,6 +143,6 @@ fn against_the_history(calls: &Calls, history: &[Verdict], event: usize, finding
     }
 }
 
-fn place(verdict: &Verdict) -> (Option<Position>, Option<Seq>, Fate) {
-    (verdict.position, verdict.seq, Fate::of(verdict))
+fn place(verdict: &Verdict) -> (Option<Position>, Option<Seq>, DueOutcome) {
+    (verdict.position, verdict.seq, DueOutcome::of(verdict))
 }

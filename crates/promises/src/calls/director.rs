@@ -1,7 +1,7 @@
 //! Makes the scenes' calls, their late copies and their faults, and notes what comes of them.
 
 use super::wire::Wire;
-use super::{Ask, Entry, Fate, Number, Reply, Since, State};
+use super::{AlterableState, Ask, DueOutcome, Number, Reply, SceneEntry, Since};
 use crate::clients::{PATIENCE, Stage, insist};
 use crate::faults::Local;
 use crate::record::Event;
@@ -46,7 +46,7 @@ impl<'a> Director<'a> {
         Ok(Director { cluster, stage, client, gateways, last_number, settled, kept })
     }
 
-    fn note(&self, entry: Entry) {
+    fn note(&self, entry: SceneEntry) {
         self.stage.note(Event::Scene(entry));
     }
 
@@ -55,7 +55,7 @@ impl<'a> Director<'a> {
         self.last_number.get()
     }
 
-    pub async fn call(&self, ask: Ask, due: &[Fate]) -> anyhow::Result<Reply> {
+    pub async fn call(&self, ask: Ask, due: &[DueOutcome]) -> anyhow::Result<Reply> {
         self.call_as(self.number(), ask, due).await
     }
 
@@ -64,13 +64,13 @@ impl<'a> Director<'a> {
         &self,
         number: Number,
         mut ask: Ask,
-        due: &[Fate],
+        due: &[DueOutcome],
     ) -> anyhow::Result<Reply> {
         mark(number, &mut ask);
         // A copy of any other call is a retry, which may well alter the state.
         let is_open =
             matches!(ask, Ask::Submit { deadline: true, .. } | Ask::Propose { dry_run: true, .. });
-        if !is_open && !due.contains(&Fate::Held) {
+        if !is_open && !due.contains(&DueOutcome::Held) {
             self.settled.borrow_mut().insert(number, ask.clone());
             if let Some(kept) = self.kept.borrow_mut().as_mut() {
                 let copy = self.gateways[1].1.clone().insist(number, ask.clone());
@@ -78,7 +78,7 @@ impl<'a> Director<'a> {
             }
         }
         let reply = self.reply_to(number, &ask).await?;
-        self.note(Entry::Call { number, ask, due: due.to_vec(), reply: reply.clone() });
+        self.note(SceneEntry::Call { number, ask, due: due.to_vec(), reply: reply.clone() });
         Ok(reply)
     }
 
@@ -99,7 +99,7 @@ impl<'a> Director<'a> {
         self.cluster.signal(self.gateways[1].0, SIGCONT)?;
         let kept = self.kept.take().unwrap_or_default();
         for (number, reply) in in_time("a paused gateway's copy", kept.join_all()).await? {
-            self.note(Entry::Copy(number, reply));
+            self.note(SceneEntry::Copy(number, reply));
         }
         self.look(Since::Copies).await
     }
@@ -109,7 +109,7 @@ impl<'a> Director<'a> {
         self.look(Since::Calls).await?;
         let settled = self.settled.borrow().clone();
         for (number, ask) in settled {
-            self.note(Entry::Copy(number, self.reply_to(number, &ask).await?));
+            self.note(SceneEntry::Copy(number, self.reply_to(number, &ask).await?));
         }
         self.look(Since::Copies).await
     }
@@ -131,7 +131,7 @@ impl<'a> Director<'a> {
     pub async fn lose_leader_in_mid_answer(
         &mut self,
         ask: Ask,
-        due: &[Fate],
+        due: &[DueOutcome],
     ) -> anyhow::Result<()> {
         let mut limit = usize::MAX;
         loop {
@@ -161,7 +161,7 @@ impl<'a> Director<'a> {
             };
             limit = self.cluster.proxy.metered() / 4 * 3;
             self.cluster.proxy.heal(false);
-            self.note(Entry::Call { number, ask, due: due.to_vec(), reply });
+            self.note(SceneEntry::Call { number, ask, due: due.to_vec(), reply });
             if was_cut {
                 return Ok(());
             }
@@ -184,12 +184,12 @@ impl<'a> Director<'a> {
             Ok(())
         });
         in_time("reading back", watch).await??;
-        self.note(Entry::History(all));
+        self.note(SceneEntry::History(all));
         Ok(())
     }
 
     pub async fn look(&self, since: Since) -> anyhow::Result<()> {
-        self.note(Entry::Look(self.state().await?.into(), since));
+        self.note(SceneEntry::Look(self.state().await?.into(), since));
         Ok(())
     }
 
@@ -197,15 +197,15 @@ impl<'a> Director<'a> {
         Ok(insist(|| self.client.status()).await?.parse()?)
     }
 
-    async fn state(&self) -> anyhow::Result<State> {
+    async fn state(&self) -> anyhow::Result<AlterableState> {
         Ok(in_time("a look at the state", insist(|| self.read_state())).await??)
     }
 
-    async fn read_state(&self) -> Result<State, Error> {
-        let (client, mut state) = (&self.client, State::default());
+    async fn read_state(&self) -> Result<AlterableState, Error> {
+        let (client, mut state) = (&self.client, AlterableState::default());
         let take = |TablesResponse { position, network, intents, base, .. }| {
             if let Some(position) = position {
-                state = State { position, network, intents, ..State::default() };
+                state = AlterableState { position, network, intents, ..AlterableState::default() };
             }
             state.tables.extend(base);
             Ok(())

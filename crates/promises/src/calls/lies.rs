@@ -1,6 +1,6 @@
 //! A lie for each check of the scenes.
 
-use super::{Ask, Entry, Fate, Reply, Since, State};
+use super::{AlterableState, Ask, DueOutcome, Reply, SceneEntry, Since};
 use crate::Promise;
 use crate::record::{Event, Record};
 use crate::tamper::Lie;
@@ -33,7 +33,7 @@ pub(crate) const LIES: &[(&str, Promise, Lie)] = &[
     }),
     ("a copy gets another position", Promise::LateCopy, |record| {
         copies(record).find_map(|reply| match reply {
-            Reply::Verdicts(all) if Fate::of(&all[0].1) == Fate::Recorded => {
+            Reply::Verdicts(all) if DueOutcome::of(&all[0].1) == DueOutcome::Recorded => {
                 all[0].1.position.replace(Position(0)).map(drop)
             }
             _ => None,
@@ -74,8 +74,12 @@ pub(crate) const LIES: &[(&str, Promise, Lie)] = &[
     ("a line that nobody sent is recorded", Promise::NothingElse, |record| {
         history(record)?.last_mut().map(|it| it.meta = serde_json::from_str("[0,0]").ok())
     }),
-    ("a refused line is recorded", Promise::Unrecorded, |record| record_one(record, Fate::Refused)),
-    ("a turned-down line is recorded", Promise::Gate, |record| record_one(record, Fate::Unsafe)),
+    ("a refused line is recorded", Promise::Unrecorded, |record| {
+        record_one(record, DueOutcome::Refused)
+    }),
+    ("a turned-down line is recorded", Promise::Gate, |record| {
+        record_one(record, DueOutcome::Unsafe)
+    }),
 ];
 
 fn is_hurried(ask: &Ask) -> bool {
@@ -94,7 +98,7 @@ fn is_of(verdict: &Verdict, switch: &str) -> bool {
     verdict.switch.as_deref() == Some(switch)
 }
 
-fn entries(record: &mut Record) -> impl Iterator<Item = &mut Entry> {
+fn entries(record: &mut Record) -> impl Iterator<Item = &mut SceneEntry> {
     record.events.iter_mut().filter_map(|(_, event)| match event {
         Event::Scene(entry) => Some(entry),
         _ => None,
@@ -104,40 +108,40 @@ fn entries(record: &mut Record) -> impl Iterator<Item = &mut Entry> {
 /// Those of the first chosen call.
 fn answers(record: &mut Record, chosen: fn(&Ask) -> bool) -> Option<&mut Vec<(usize, Verdict)>> {
     entries(record).find_map(|entry| match entry {
-        Entry::Call { ask, reply: Reply::Verdicts(all), .. } if chosen(ask) => Some(all),
+        SceneEntry::Call { ask, reply: Reply::Verdicts(all), .. } if chosen(ask) => Some(all),
         _ => None,
     })
 }
 
 fn copies(record: &mut Record) -> impl Iterator<Item = &mut Reply> {
     let load = entries(record).find_map(|entry| match entry {
-        Entry::Call { number, ask: Ask::Load, .. } => Some(*number),
+        SceneEntry::Call { number, ask: Ask::Load, .. } => Some(*number),
         _ => None,
     });
     entries(record).filter_map(move |entry| match entry {
-        Entry::Copy(number, reply) if Some(*number) != load => Some(reply),
+        SceneEntry::Copy(number, reply) if Some(*number) != load => Some(reply),
         _ => None,
     })
 }
 
-fn look(record: &mut Record, chosen: Since) -> Option<&mut State> {
+fn look(record: &mut Record, chosen: Since) -> Option<&mut AlterableState> {
     entries(record).find_map(|entry| match entry {
-        Entry::Look(state, since) if *since == chosen => Some(&mut **state),
+        SceneEntry::Look(state, since) if *since == chosen => Some(&mut **state),
         _ => None,
     })
 }
 
 fn history(record: &mut Record) -> Option<&mut Vec<Verdict>> {
     entries(record).find_map(|entry| match entry {
-        Entry::History(all) => Some(all),
+        SceneEntry::History(all) => Some(all),
         _ => None,
     })
 }
 
 /// Has the history end with the first line that was to have this fate.
-fn record_one(record: &mut Record, fate: Fate) -> Option<()> {
+fn record_one(record: &mut Record, fate: DueOutcome) -> Option<()> {
     let meta = entries(record).find_map(|entry| match entry {
-        Entry::Call { number, ask, due, .. } if !ask.lines().is_empty() => {
+        SceneEntry::Call { number, ask, due, .. } if !ask.lines().is_empty() => {
             Some(json!([number, due.iter().position(|it| *it == fate)?]))
         }
         _ => None,

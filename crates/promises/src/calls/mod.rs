@@ -24,17 +24,17 @@ pub type Number = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Entry {
+pub enum SceneEntry {
     /// `due` has the right answer of each line.
     Call {
         number: Number,
         ask: Ask,
-        due: Vec<Fate>,
+        due: Vec<DueOutcome>,
         reply: Reply,
     },
     /// The reply to a late copy of the last call with this number.
     Copy(Number, Reply),
-    Look(Box<State>, Since),
+    Look(Box<AlterableState>, Since),
     /// All that `watch` gives at the end.
     History(Vec<Verdict>),
 }
@@ -67,7 +67,7 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Fate {
+pub enum DueOutcome {
     /// And safe.
     Recorded,
     /// In a dry run.
@@ -87,7 +87,7 @@ pub enum Fate {
 
 /// All that a call can alter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct State {
+pub struct AlterableState {
     pub position: u64,
     pub network: String,
     pub tables: Vec<String>,
@@ -128,29 +128,31 @@ impl Reply {
     }
 
     /// Each with its line's index, and in their order.
-    fn fates(&self) -> Vec<(usize, Fate)> {
+    fn fates(&self) -> Vec<(usize, DueOutcome)> {
         let mut fates: Vec<_> = match self {
-            Reply::Verdicts(all) => all.iter().map(|(line, it)| (*line, Fate::of(it))).collect(),
-            Reply::Done(_) => vec![(0, Fate::Done)],
-            Reply::Rejected(_) => vec![(0, Fate::Refused)],
+            Reply::Verdicts(all) => {
+                all.iter().map(|(line, it)| (*line, DueOutcome::of(it))).collect()
+            }
+            Reply::Done(_) => vec![(0, DueOutcome::Done)],
+            Reply::Rejected(_) => vec![(0, DueOutcome::Refused)],
         };
         fates.sort_by_key(|it| it.0);
         fates
     }
 }
 
-impl Fate {
-    fn of(verdict: &Verdict) -> Fate {
+impl DueOutcome {
+    fn of(verdict: &Verdict) -> DueOutcome {
         let is_undone = verdict.reason.as_ref().is_some_and(|it| it.contains("since undone"));
         match (verdict.result, verdict.recorded, verdict.unknown_reason()) {
-            (Outcome::Refused, Some(false), _) if is_undone => Fate::Undone,
-            (Outcome::Refused, None | Some(false), _) => Fate::Refused,
-            (Outcome::Safe, None | Some(true), _) => Fate::Recorded,
-            (Outcome::Safe, Some(false), _) => Fate::Safe,
-            (Outcome::Unsafe, Some(false), _) => Fate::Unsafe,
-            (_, None, Some(Reason::Held)) => Fate::Held,
-            (_, None, Some(Reason::Deadline)) => Fate::Overdue,
-            _ => Fate::Other,
+            (Outcome::Refused, Some(false), _) if is_undone => DueOutcome::Undone,
+            (Outcome::Refused, None | Some(false), _) => DueOutcome::Refused,
+            (Outcome::Safe, None | Some(true), _) => DueOutcome::Recorded,
+            (Outcome::Safe, Some(false), _) => DueOutcome::Safe,
+            (Outcome::Unsafe, Some(false), _) => DueOutcome::Unsafe,
+            (_, None, Some(Reason::Held)) => DueOutcome::Held,
+            (_, None, Some(Reason::Deadline)) => DueOutcome::Overdue,
+            _ => DueOutcome::Other,
         }
     }
 }

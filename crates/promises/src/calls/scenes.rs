@@ -1,7 +1,7 @@
 //! The scenes, in the healthy fabric. Each has switches of its own, and leaves no fault behind.
 
-use super::Fate::{Done, Held, Overdue, Recorded, Refused, Safe, Undone, Unsafe};
-use super::{Ask, Director, Fate, Reply, Since};
+use super::DueOutcome::{Done, Held, Overdue, Recorded, Refused, Safe, Undone, Unsafe};
+use super::{Ask, Director, DueOutcome, Reply, Since};
 use anyhow::Result;
 use serde_json::{Value, json};
 
@@ -87,7 +87,7 @@ fn avoid(switch: &str) -> Ask {
         "from": [{"switch": "leaf*"}], "match": {"vrf": "default", "dst": "10.0.128.0/17"}})])
 }
 
-async fn each(it: &Director<'_>, calls: Vec<(Ask, &[Fate])>) -> Result<()> {
+async fn each(it: &Director<'_>, calls: Vec<(Ask, &[DueOutcome])>) -> Result<()> {
     for (ask, due) in calls {
         it.call(ask, due).await?;
     }

@@ -18,7 +18,7 @@ pub type Seqs = BTreeMap<Name, Seq>;
 
 pub struct History<'a> {
     pub record: &'a Record,
-    pub entries: Vec<Entry<'a>>,
+    pub entries: Vec<RecordedStep<'a>>,
     /// Late findings and withdrawals, each with its event.
     pub notices: Vec<(usize, &'a Notice)>,
     /// Each change's entry, and its place in that step.
@@ -33,7 +33,7 @@ pub struct History<'a> {
 }
 
 /// One position.
-pub struct Entry<'a> {
+pub struct RecordedStep<'a> {
     pub position: Position,
     pub step: Step,
     /// The request that was recorded here.
@@ -126,7 +126,7 @@ impl<'a> History<'a> {
                 findings.fail(Promise::Key, event, format!("request {request} is recorded twice"));
             }
             self.advance(&mut oracle, &mut seqs, &step);
-            self.entries.push(Entry { position, step, request, verdicts: lines.to_vec() });
+            self.entries.push(RecordedStep { position, step, request, verdicts: lines.to_vec() });
         }
         if self.entries.len().is_multiple_of(STRIDE) {
             self.kept.push((oracle, seqs));
@@ -228,7 +228,7 @@ impl<'a> History<'a> {
     }
 
     /// The entry that has a change's switch and `seq`, and the change that was recorded there.
-    pub fn find(&self, change: &Change) -> Option<(&Entry<'a>, &Change)> {
+    pub fn find(&self, change: &Change) -> Option<(&RecordedStep<'a>, &Change)> {
         let &(entry, place) = self.changes.get(&(self.name(change), change.seq))?;
         Some((&self.entries[entry], &self.entries[entry].step.changes[place]))
     }

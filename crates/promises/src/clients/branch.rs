@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 const DAY_US: i64 = 86_400_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Cause {
+enum Blinding {
     Refused,
     Clash,
     Held,
@@ -89,7 +89,13 @@ impl Actor<'_> {
     pub(super) async fn blind_and_ask(mut self) -> Result<(), Error> {
         let (mut asker, mut near) = (self.stage.actor("near", 1), 1);
         let (mut stream, mut far) = (self.open(Mode::Plain, None), 0);
-        let mut causes = [Cause::Refused, Cause::Clash, Cause::Held, Cause::Silent, Cause::Silent];
+        let mut causes = [
+            Blinding::Refused,
+            Blinding::Clash,
+            Blinding::Held,
+            Blinding::Silent,
+            Blinding::Silent,
+        ];
         causes.shuffle(&mut self.rng);
         let causes = [None].into_iter().chain(causes.map(Some).into_iter().cycle());
         for cause in causes {
@@ -106,7 +112,7 @@ impl Actor<'_> {
                 while cause.is_none() && !self.stage.actor("inspector", 1).audit_once().await {}
                 self.stay_blind(Event::Blind(Seq(far), why)).await?;
                 missing.into_iter().for_each(|change| _ = self.send(&mut stream, change));
-                if cause == Some(Cause::Silent) {
+                if cause == Some(Blinding::Silent) {
                     stream.session.mark(progress(far, unix_us(), true));
                 }
                 stream.until_unanswered(0).await?;
@@ -136,21 +142,21 @@ impl Actor<'_> {
     async fn blind(
         &mut self,
         stream: &mut Stream,
-        cause: Cause,
+        cause: Blinding,
         last: &mut u64,
     ) -> Result<Vec<Value>, Error> {
         let [next, later] = [1, 2].map(|more| report(Switch::Far, *last + more));
         let mut refused = next.clone();
         match cause {
-            Cause::Refused => refused["ops"] = json!([{"op": "delete_route", "dst": "nowhere"}]),
-            Cause::Clash => refused["seq"] = json!(*last),
-            Cause::Held => {
+            Blinding::Refused => refused["ops"] = json!([{"op": "delete_route", "dst": "nowhere"}]),
+            Blinding::Clash => refused["seq"] = json!(*last),
+            Blinding::Held => {
                 let mut own = self.open(Mode::Plain, None);
                 self.send(&mut own, later.clone());
                 own.give_up().await?;
                 return Ok(vec![next, later]);
             }
-            Cause::Silent => {
+            Blinding::Silent => {
                 let now_us = unix_us();
                 *last += 1;
                 self.send(stream, timed(next, now_us));

@@ -13,22 +13,22 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 use std::collections::VecDeque;
 
-struct Source {
+struct TimedSource {
     name: String,
     stream: Stream,
     skew_us: i64,
     seq: u64,
     stalled_until_us: i64,
     /// Reports on their way, each with the time at which it arrives unless an earlier one is later.
-    wire: VecDeque<(i64, Report)>,
+    wire: VecDeque<(i64, TimedMessage)>,
 }
 
-enum Report {
+enum TimedMessage {
     Change { change: Value, true_us: i64 },
     Progress(Mark),
 }
 
-impl Source {
+impl TimedSource {
     fn progress(&self, now_us: i64, sign_off: bool) -> Mark {
         let (switch, seq) = (self.name.as_str().into(), Seq(self.seq));
         Mark { sign_off, ..Mark::new(switch, now_us + self.skew_us, seq) }
@@ -74,7 +74,7 @@ impl Actor<'_> {
         for n in 0..RING {
             self.client = self.stage.client(n);
             let error_us = CLOCK_ERROR_US as i64;
-            let source = Source {
+            let source = TimedSource {
                 name: Switch::Ring(n).name(),
                 stream: self.open(Mode::Plain, None),
                 skew_us: self.rng.random_range(1 - error_us..error_us),
@@ -100,7 +100,9 @@ impl Actor<'_> {
                 next_us += schedule.random_range(gaps_us);
             }
             for source in &mut sources {
-                source.wire.push_back((now_us, Report::Progress(source.progress(now_us, false))));
+                source
+                    .wire
+                    .push_back((now_us, TimedMessage::Progress(source.progress(now_us, false))));
                 if now_us >= source.stalled_until_us {
                     self.deliver(source, now_us);
                 }
@@ -115,11 +117,11 @@ impl Actor<'_> {
         futures::future::try_join_all(closing).await.map(drop)
     }
 
-    fn deliver(&self, source: &mut Source, now_us: i64) {
+    fn deliver(&self, source: &mut TimedSource, now_us: i64) {
         while let Some((_, report)) = source.wire.pop_front_if(|(at_us, _)| *at_us <= now_us) {
             match report {
-                Report::Progress(mark) => source.stream.session.mark(mark),
-                Report::Change { change, true_us } => {
+                TimedMessage::Progress(mark) => source.stream.session.mark(mark),
+                TimedMessage::Change { change, true_us } => {
                     let id = self.send(&mut source.stream, change);
                     self.stage.note(Event::Installed(id, true_us as u64));
                 }
@@ -128,7 +130,12 @@ impl Actor<'_> {
     }
 }
 
-fn install(sources: &mut [Source], migrations: &mut [Migration], true_us: i64, rng: &mut impl Rng) {
+fn install(
+    sources: &mut [TimedSource],
+    migrations: &mut [Migration],
+    true_us: i64,
+    rng: &mut impl Rng,
+) {
     let owner = rng.random_range(0..RING).min(rng.random_range(0..RING));
     let (place, op) = migrations[owner].step(owner, rng);
     let at = (owner + place) % RING;
@@ -143,7 +150,7 @@ fn install(sources: &mut [Source], migrations: &mut [Migration], true_us: i64, r
         change["after"] = json!({Switch::Ring(switch).name(): seq});
     }
     let arrival_us = true_us + rng.random_range(0..30_000);
-    source.wire.push_back((arrival_us, Report::Change { change, true_us }));
+    source.wire.push_back((arrival_us, TimedMessage::Change { change, true_us }));
     if rng.random_ratio(1, 100) {
         source.stalled_until_us = true_us + rng.random_range(100_000..900_000);
     }

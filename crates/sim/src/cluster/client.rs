@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::time::{Instant, interval};
 
 use super::record::{Key, Sent};
-use super::{CLIENTS, GATEWAYS, Run, workload};
+use super::{CLIENTS, ClusterRun, GATEWAYS, workload};
 use crate::world::Environment;
 
 const SILENCE: Duration = Duration::from_millis(1200);
@@ -68,7 +68,7 @@ fn frame(message: &impl Message) -> Frame {
 }
 
 pub struct Client {
-    run: Run,
+    run: ClusterRun,
     environment: Environment,
     /// The last `seq` made for each of its switches.
     seqs: BTreeMap<u64, u64>,
@@ -82,7 +82,7 @@ pub struct Client {
 }
 
 impl Client {
-    pub async fn run(run: Run, environment: Environment, number: u64) -> Result<()> {
+    pub async fn run(run: ClusterRun, environment: Environment, number: u64) -> Result<()> {
         let own = (0..workload::SWITCHES).filter(|switch| switch % CLIENTS == number);
         let seqs = own.map(|switch| (switch, 0)).collect();
         let (unanswered, unsent) = Default::default();

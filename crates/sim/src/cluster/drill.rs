@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::record::Key;
-use super::{GATEWAYS, Run, VERIFIERS, workload};
+use super::{ClusterRun, GATEWAYS, VERIFIERS, workload};
 use crate::logs::log_nodes;
 use crate::world::World;
 
@@ -42,7 +42,8 @@ pub fn run(drill: Drill, seed: u64) -> Result<u64, String> {
         LeaderLostAcrossSites => log_nodes(seed),
         _ => 3,
     };
-    let run = Run { has_gate: false, is_timed: false, ..Run::new(&world, None, log_nodes) };
+    let run =
+        ClusterRun { has_gate: false, is_timed: false, ..ClusterRun::new(&world, None, log_nodes) };
     run.logs.config.lock().replicas = 2;
     if drill == LeaderCutOff {
         // A shard that the last steps didn't touch has to catch up when the leader changes.
@@ -121,7 +122,7 @@ struct Waits {
 }
 
 impl Waits {
-    fn play(&mut self, world: &mut World, run: &Run, length_ms: u64) -> Result<(), String> {
+    fn play(&mut self, world: &mut World, run: &ClusterRun, length_ms: u64) -> Result<(), String> {
         for _ in 0..length_ms {
             world.step();
             run.failures.check(world.now_ms)?;

@@ -25,7 +25,7 @@ use crate::logs::{Logs, log_nodes};
 use crate::world::{Environment, Program, World};
 use crate::{Bug, Failures, Outcome, RECOVERY_MS};
 use client::Client;
-use record::Record;
+use record::ClientRecord;
 
 const FAULTS_MS: u64 = 10_000;
 const VERIFIERS: [&str; 3] = ["verifier1", "verifier2", "verifier3"];
@@ -35,10 +35,10 @@ const CLIENTS: u64 = 2;
 const HELD_CHANGES: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 #[derive(Clone)]
-struct Run {
+struct ClusterRun {
     logs: Logs,
     network: Arc<Network>,
-    record: Arc<Mutex<Record>>,
+    record: Arc<Mutex<ClientRecord>>,
     failures: Failures,
     /// Whether changes carry `time_us`, and clients report progress.
     is_timed: bool,
@@ -52,8 +52,11 @@ struct Run {
 
 pub fn run(seed: u64, bug: Option<Bug>, is_overloaded: bool) -> Result<Outcome, String> {
     let mut world = World::new(seed);
-    let run =
-        Run { has_tunnels: seed % 4 == 3, is_overloaded, ..Run::new(&world, bug, log_nodes(seed)) };
+    let run = ClusterRun {
+        has_tunnels: seed % 4 == 3,
+        is_overloaded,
+        ..ClusterRun::new(&world, bug, log_nodes(seed))
+    };
     if is_overloaded {
         run.logs.config.lock().held_changes = HELD_CHANGES;
     }
@@ -94,7 +97,7 @@ pub fn run(seed: u64, bug: Option<Bug>, is_overloaded: bool) -> Result<Outcome, 
     Ok(Outcome::new(&world, &faults, FAULTS_MS, record.counts()))
 }
 
-fn stuck(record: &Record) -> String {
+fn stuck(record: &ClientRecord) -> String {
     let unanswered = record.sent.iter().filter(|(_, sent)| sent.verdicts.is_empty());
     let unanswered: Vec<_> = unanswered.map(|(key, sent)| (key, sent.position)).take(5).collect();
     format!(
@@ -106,7 +109,7 @@ fn stuck(record: &Record) -> String {
     )
 }
 
-impl Run {
+impl ClusterRun {
     fn new(world: &World, bug: Option<Bug>, log_nodes: usize) -> Self {
         let failures = Failures::default();
         let logs = Logs::new(world, bug, &failures, log_nodes);
@@ -172,7 +175,7 @@ impl Run {
     }
 
     /// A process whose error fails the run.
-    fn program<F>(&self, main: impl Fn(Run, Environment) -> F + 'static) -> Program
+    fn program<F>(&self, main: impl Fn(ClusterRun, Environment) -> F + 'static) -> Program
     where
         F: Future<Output = anyhow::Result<()>> + Send + 'static,
     {

@@ -13,11 +13,11 @@ use hopcheck_model::json::parse_base_line;
 use hopcheck_net::Transport;
 use hopcheck_uplink::{Directory, Event, Uplink};
 
-use super::{Run, VERIFIERS, workload};
+use super::{ClusterRun, VERIFIERS, workload};
 use crate::Bug;
 use crate::world::{Dice, Environment};
 
-pub async fn observe(run: Run, environment: Environment) -> Result<()> {
+pub async fn observe(run: ClusterRun, environment: Environment) -> Result<()> {
     let config = run.logs.config.lock().clone();
     let transport = Transport::new(&config, &environment.name)?;
     let mut uplink = Uplink::<ToLeader, ToGateway>::open(transport, &config, GATEWAY_SERVICE);
@@ -43,7 +43,7 @@ pub async fn observe(run: Run, environment: Environment) -> Result<()> {
 }
 
 /// One line a chunk. Returns false if the leader changed meanwhile.
-async fn load(run: &Run, directory: &Directory) -> Result<bool> {
+async fn load(run: &ClusterRun, directory: &Directory) -> Result<bool> {
     let mut exchange = directory.ask(REQUEST_SERVICE, &Request::Load { id: 1 }).await;
     let lines = workload::base(run.has_tunnels);
     for (index, line) in (0..).zip(&lines) {
@@ -65,7 +65,7 @@ async fn load(run: &Run, directory: &Directory) -> Result<bool> {
     Ok(false)
 }
 
-async fn watch(run: &Run, directory: &Directory) -> Result<()> {
+async fn watch(run: &ClusterRun, directory: &Directory) -> Result<()> {
     loop {
         let from =
             run.record.lock().watched.last().map_or(Position(0), |last| last.position.next());
@@ -83,7 +83,7 @@ async fn watch(run: &Run, directory: &Directory) -> Result<()> {
 }
 
 /// The leader may well refuse, or lose office halfway.
-async fn retire(run: &Run, directory: &Directory, dice: &Dice) -> Result<()> {
+async fn retire(run: &ClusterRun, directory: &Directory, dice: &Dice) -> Result<()> {
     let mut attempt = 0;
     loop {
         attempt += 1;
@@ -96,7 +96,7 @@ async fn retire(run: &Run, directory: &Directory, dice: &Dice) -> Result<()> {
     }
 }
 
-async fn ask(run: &Run, directory: &Directory, dice: &Dice) -> Result<()> {
+async fn ask(run: &ClusterRun, directory: &Directory, dice: &Dice) -> Result<()> {
     loop {
         dice.sleep_ms(10, 200).await;
         let known = run.record.lock().last_position;

@@ -27,7 +27,7 @@ pub struct Sent {
 }
 
 #[derive(Default)]
-pub struct Record {
+pub struct ClientRecord {
     pub is_loaded: bool,
     /// Set when clients are to make no more changes.
     pub is_closed: bool,
@@ -47,7 +47,7 @@ pub struct Record {
     pub retirements: u64,
 }
 
-impl Record {
+impl ClientRecord {
     pub fn acknowledge(&mut self, key: Key, position: Position) -> Result<()> {
         let sent = self.sent.get_mut(&key).context("an answer to a change that nobody sent")?;
         let first = *sent.position.get_or_insert(position);

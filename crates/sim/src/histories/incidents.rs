@@ -14,7 +14,7 @@ use hopcheck_log::History;
 use hopcheck_net::HistoryId;
 
 use super::node::Entry;
-use super::{Stage, gateway};
+use super::{HistoriesRun, gateway};
 use crate::world::Environment;
 
 const GATEWAYS: [&str; 2] = ["gateway1", "gateway2"];
@@ -23,7 +23,7 @@ const INCIDENTS: usize = 4;
 const NOTICING_MS: u64 = 200;
 
 /// Returns how often each kind was played.
-pub fn play(stage: &mut Stage) -> Result<BTreeMap<&'static str, u64>, String> {
+pub fn play(stage: &mut HistoriesRun) -> Result<BTreeMap<&'static str, u64>, String> {
     let first = stage.logs.file_of("log1").log_id.get();
     for name in GATEWAYS {
         let (logs, record) = (stage.logs.clone(), stage.record.clone());
@@ -44,7 +44,7 @@ pub fn play(stage: &mut Stage) -> Result<BTreeMap<&'static str, u64>, String> {
 }
 
 struct Operator<'a> {
-    stage: &'a mut Stage,
+    stage: &'a mut HistoriesRun,
     /// The `log_id` of every file that there has been, the current one last.
     files: Vec<Option<HistoryId>>,
     backups: Vec<Backup>,
@@ -132,7 +132,7 @@ impl Operator<'_> {
             self.stage.world.start(&machine);
         }
         self.stage.record.lock().followed.clear();
-        let is_served = |stage: &Stage| {
+        let is_served = |stage: &HistoriesRun| {
             let followed = &stage.record.lock().followed;
             GATEWAYS.iter().all(|name| followed.get(*name) == Some(&log))
         };
@@ -144,7 +144,7 @@ impl Operator<'_> {
         }
         // What another log acknowledged, the operator has given up by naming this one.
         self.stage.record.lock().acknowledged.retain(|it| it.log == log);
-        self.stage.time_recovery(Stage::settle)?;
+        self.stage.time_recovery(HistoriesRun::settle)?;
         self.stage.record.lock().acknowledged.retain(|it| it.log == log);
         self.stage.check()
     }

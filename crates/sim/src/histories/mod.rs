@@ -28,7 +28,7 @@ use node::{Entry, Record};
 
 const OPERATOR: &str = "operator";
 
-struct Stage {
+struct HistoriesRun {
     world: World,
     logs: Logs,
     failures: Failures,
@@ -55,14 +55,15 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
         };
         world.add(&name, Rc::new(program));
     }
-    let mut stage = Stage { world, logs, failures, record, kept: Vec::new(), recovery_ms: 0 };
+    let mut stage =
+        HistoriesRun { world, logs, failures, record, kept: Vec::new(), recovery_ms: 0 };
     stage.age()?;
     let story = match seed % 4 {
         0 => stage.found_again().map(|()| "second_foundings"),
         1 => stage.bring_in_a_drill().map(|()| "drills"),
         _ => stage.restore(),
     }?;
-    stage.time_recovery(Stage::settle)?;
+    stage.time_recovery(HistoriesRun::settle)?;
     stage.check()?;
     let mut counts = incidents::play(&mut stage)?;
     counts.insert(story, 1);
@@ -70,7 +71,7 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
     Ok(Outcome { recovery_ms: stage.recovery_ms, ..outcome })
 }
 
-impl Stage {
+impl HistoriesRun {
     /// All start with no disk mounted, and then get their disks back one at a time.
     fn found_again(&mut self) -> Result<(), String> {
         self.stop_all();

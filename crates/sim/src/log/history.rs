@@ -25,7 +25,7 @@ pub struct Numbered {
 
 /// The state after an entry. The hash covers every entry so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct State {
+struct AppliedState {
     index: Index,
     last: Numbered,
     hash: u64,
@@ -34,7 +34,7 @@ struct State {
 /// All that any node has ever applied or acknowledged.
 #[derive(Default)]
 pub struct History {
-    states: BTreeMap<Index, State>,
+    states: BTreeMap<Index, AppliedState>,
     pub last_acknowledged: Index,
     pub acknowledged: u64,
     pub reads: u64,
@@ -59,7 +59,7 @@ impl History {
 
 #[derive(Clone)]
 pub struct Chain {
-    state: Arc<Mutex<State>>,
+    state: Arc<Mutex<AppliedState>>,
     history: Arc<Mutex<History>>,
     failures: Failures,
     bug: Option<Bug>,
@@ -81,7 +81,7 @@ impl Machine for Chain {
     fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         self.is_in_term = false;
         let bytes = snapshot.map(|folder| fs::read(folder.join("state"))).transpose()?;
-        let state = bytes.map_or(Ok(State::default()), |bytes| postcard::from_bytes(&bytes));
+        let state = bytes.map_or(Ok(AppliedState::default()), |bytes| postcard::from_bytes(&bytes));
         let mut history = self.history.lock();
         history.restores += u64::from(snapshot.is_some());
         match state {
@@ -114,7 +114,7 @@ impl Machine for Chain {
         {
             self.failures.report(format!("entry {skipped} was applied once, and is now lost"));
         }
-        *state = State { index, last, hash: xxh3_64_with_seed(&entry, state.hash) };
+        *state = AppliedState { index, last, hash: xxh3_64_with_seed(&entry, state.hash) };
         let first = *history.states.entry(index).or_insert(*state);
         if first != *state {
             self.failures

@@ -1,16 +1,16 @@
 //! A log node restarts with a floor that is too low to be safe, or too high to be reached. Random
 //! faults almost never line up like this.
 
-use super::stage::{Stage, Story};
+use super::stage::{Story, StoryRun};
 
 pub const STORIES: &[Story] = &[
-    ("forgotten_entries", 5, Stage::forget_an_entry),
-    ("forgotten_votes", 5, Stage::forget_a_vote),
-    ("dead_holders", 5, Stage::lose_the_holder_of_the_floor),
-    ("full_holders", 3, Stage::fill_the_holder_of_the_floor),
+    ("forgotten_entries", 5, StoryRun::forget_an_entry),
+    ("forgotten_votes", 5, StoryRun::forget_a_vote),
+    ("dead_holders", 5, StoryRun::lose_the_holder_of_the_floor),
+    ("full_holders", 3, StoryRun::fill_the_holder_of_the_floor),
 ];
 
-impl Stage {
+impl StoryRun {
     /// The leader counts the forgotten copy, and one that it makes later. Both holders then die.
     fn forget_an_entry(&mut self, leader: &str) -> Result<(), String> {
         let mut others = self.others_than(leader);

@@ -1,15 +1,15 @@
 //! One of three log nodes is short of room.
 
 use super::history::BALLAST_BYTES;
-use super::stage::{Stage, Story};
+use super::stage::{Story, StoryRun};
 
 pub const STORIES: &[Story] = &[
-    ("synced_holders", 3, Stage::fill_the_only_synced_copy),
-    ("small_disks", 3, Stage::return_with_room_for_one_snapshot),
-    ("needed_copies", 3, Stage::lose_a_peer_of_a_node_that_lacks_room),
+    ("synced_holders", 3, StoryRun::fill_the_only_synced_copy),
+    ("small_disks", 3, StoryRun::return_with_room_for_one_snapshot),
+    ("needed_copies", 3, StoryRun::lose_a_peer_of_a_node_that_lacks_room),
 ];
 
-impl Stage {
+impl StoryRun {
     /// Only a full disk has synced the last entry. The two others must go on.
     fn fill_the_only_synced_copy(&mut self, leader: &str) -> Result<(), String> {
         let mut others = self.others_than(leader);

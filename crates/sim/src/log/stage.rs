@@ -7,9 +7,9 @@ use crate::world::World;
 use crate::{Bug, Outcome, RECOVERY_MS};
 
 /// Its name, its number of log nodes, and its faults, which are given the leader's name.
-pub type Story = (&'static str, usize, fn(&mut Stage, &str) -> Result<(), String>);
+pub type Story = (&'static str, usize, fn(&mut StoryRun, &str) -> Result<(), String>);
 
-pub struct Stage {
+pub struct StoryRun {
     pub world: World,
     pub(super) run: Run,
     names: Vec<String>,
@@ -20,7 +20,7 @@ pub fn play(stories: &[Story], seed: u64, bug: Option<Bug>) -> Result<Outcome, S
     let (name, count, story) = stories[seed as usize % stories.len()];
     let mut world = World::new(seed);
     let run = Run::start(&mut world, bug, count);
-    let mut stage = Stage { names: run.logs.listed(), world, run };
+    let mut stage = StoryRun { names: run.logs.listed(), world, run };
     stage.until_all_have_more()?;
     stage.names.iter().for_each(|name| stage.world.disk(name).take_copy());
     stage.until_all_have_more()?;
@@ -35,7 +35,7 @@ pub fn play(stories: &[Story], seed: u64, bug: Option<Bug>) -> Result<Outcome, S
     Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), ended_ms, [(name, 1)]))
 }
 
-impl Stage {
+impl StoryRun {
     /// What it has sent into a cut never arrives.
     pub fn kill(&mut self, name: &str) {
         self.world.network.reset(name);

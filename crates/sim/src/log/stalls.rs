@@ -1,15 +1,15 @@
 //! One log node's disk or links make no progress, with no error to say so, or it starts with no room.
 
-use super::stage::{Stage, Story};
+use super::stage::{Story, StoryRun};
 
 pub const STORIES: &[Story] = &[
-    ("stalled_leaders", 3, Stage::stall_the_leader),
-    ("stalled_followers", 3, Stage::stall_a_follower),
-    ("full_starts", 3, Stage::start_on_a_full_disk),
-    ("dead_links", 3, Stage::lose_the_links_of_a_follower),
+    ("stalled_leaders", 3, StoryRun::stall_the_leader),
+    ("stalled_followers", 3, StoryRun::stall_a_follower),
+    ("full_starts", 3, StoryRun::start_on_a_full_disk),
+    ("dead_links", 3, StoryRun::lose_the_links_of_a_follower),
 ];
 
-impl Stage {
+impl StoryRun {
     fn stall_the_leader(&mut self, leader: &str) -> Result<(), String> {
         self.world.disk(leader).state().is_stalled = true;
         self.wait(7000, 8000)?;

@@ -1,13 +1,13 @@
 //! Campaigns that go unseen, or that come on the heels of another.
 
-use super::stage::{Stage, Story};
+use super::stage::{Story, StoryRun};
 use crate::RECOVERY_MS;
 
-pub const STORIES: &[Story] = &[("unseen_campaigns", 5, Stage::campaign_unseen)];
+pub const STORIES: &[Story] = &[("unseen_campaigns", 5, StoryRun::campaign_unseen)];
 
-pub const ELECTIONS: &[Story] = &[("elections", 5, Stage::restart_followers_with_one_gone)];
+pub const ELECTIONS: &[Story] = &[("elections", 5, StoryRun::restart_followers_with_one_gone)];
 
-impl Stage {
+impl StoryRun {
     /// Each restart raises the term, after which all campaign at once. One more term must do.
     fn restart_followers_with_one_gone(&mut self, leader: &str) -> Result<(), String> {
         let mut live = self.others_than(leader);

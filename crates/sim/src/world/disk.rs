@@ -18,7 +18,7 @@ use super::Dice;
 const SECTOR_BYTES: u64 = 64;
 
 #[derive(Default)]
-pub struct State {
+pub struct DiskState {
     pub is_full: bool,
     /// The most that its snapshots can take together.
     pub snapshot_room_bytes: Option<u64>,
@@ -40,7 +40,7 @@ pub struct State {
 pub struct Disk {
     folder: PathBuf,
     dice: Dice,
-    state: Arc<Mutex<State>>,
+    state: Arc<Mutex<DiskState>>,
 }
 
 impl Disk {
@@ -48,7 +48,7 @@ impl Disk {
         Self {
             folder,
             dice,
-            state: Arc::new(Mutex::new(State { most_sync_ms: 2, ..State::default() })),
+            state: Arc::new(Mutex::new(DiskState { most_sync_ms: 2, ..DiskState::default() })),
         }
     }
 
@@ -56,7 +56,7 @@ impl Disk {
         &self.folder
     }
 
-    pub fn state(&self) -> MutexGuard<'_, State> {
+    pub fn state(&self) -> MutexGuard<'_, DiskState> {
         self.state.lock()
     }
 

@@ -50,7 +50,7 @@ impl Pipe {
 }
 
 #[derive(Default)]
-struct State {
+struct NetworkState {
     now_ms: u64,
     pipes: Vec<Arc<Mutex<Pipe>>>,
     listeners: BTreeMap<String, mpsc::Sender<Link>>,
@@ -65,7 +65,7 @@ struct State {
 
 #[derive(Clone)]
 pub struct Network {
-    state: Arc<Mutex<State>>,
+    state: Arc<Mutex<NetworkState>>,
     dice: Dice,
 }
 
@@ -127,7 +127,7 @@ impl Network {
         self.state.lock().blocked.contains(&(from.into(), to.into()))
     }
 
-    fn pipe(&self, from: &str, to: &str) -> (Reader, Writer) {
+    fn pipe(&self, from: &str, to: &str) -> (PipeReader, PipeWriter) {
         let distance_ms = self.distance_ms(from, to);
         let pipe = Arc::new(Mutex::new(Pipe {
             from: from.into(),
@@ -136,7 +136,7 @@ impl Network {
             ..Pipe::default()
         }));
         self.state.lock().pipes.push(pipe.clone());
-        (Reader(pipe.clone()), Writer(pipe, self.clone()))
+        (PipeReader(pipe.clone()), PipeWriter(pipe, self.clone()))
     }
 
     pub fn set_blocked(&self, from: &str, to: &str, is_blocked: bool) {
@@ -215,9 +215,9 @@ impl Simulation for Network {
     }
 }
 
-struct Reader(Arc<Mutex<Pipe>>);
+struct PipeReader(Arc<Mutex<Pipe>>);
 
-impl AsyncRead for Reader {
+impl AsyncRead for PipeReader {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -237,7 +237,7 @@ impl AsyncRead for Reader {
     }
 }
 
-impl Drop for Reader {
+impl Drop for PipeReader {
     /// The writer finds out, as from a reset.
     fn drop(&mut self) {
         let mut pipe = self.0.lock();
@@ -246,9 +246,9 @@ impl Drop for Reader {
     }
 }
 
-struct Writer(Arc<Mutex<Pipe>>, Network);
+struct PipeWriter(Arc<Mutex<Pipe>>, Network);
 
-impl Writer {
+impl PipeWriter {
     fn push(&self, bytes: &[u8]) {
         let due_ms = self.1.due_ms(bytes.len());
         let mut pipe = self.0.lock();
@@ -260,7 +260,7 @@ impl Writer {
     }
 }
 
-impl AsyncWrite for Writer {
+impl AsyncWrite for PipeWriter {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -292,7 +292,7 @@ impl AsyncWrite for Writer {
     }
 }
 
-impl Drop for Writer {
+impl Drop for PipeWriter {
     /// Draws no dice: a runtime drops its tasks in an order that the seed doesn't decide.
     fn drop(&mut self) {
         let mut pipe = self.0.lock();

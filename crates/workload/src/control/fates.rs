@@ -5,7 +5,7 @@
 //! which is itself an entry, so nearly every new finding shows there. The few that may show only further
 //! upstream are left open.
 
-use super::graph::{Graph, Links, each};
+use super::graph::{Links, MetricGraph, each};
 use crate::label::{BLACK_HOLE, Kinds, LOOP};
 use crate::wave::Planned;
 use hopcheck_model::Kind;
@@ -72,14 +72,14 @@ impl Found {
 }
 
 pub struct Walker<'a> {
-    graph: &'a Graph,
+    graph: &'a MetricGraph,
     /// For each switch, the last walk that came to it, and whether it is on the path so far.
     visits: Vec<(u64, bool)>,
     walk: u64,
 }
 
 impl<'a> Walker<'a> {
-    pub fn new(graph: &'a Graph) -> Self {
+    pub fn new(graph: &'a MetricGraph) -> Self {
         Walker { graph, visits: vec![(0, false); graph.links.len()], walk: 0 }
     }
 

@@ -27,7 +27,7 @@ pub struct Adjacency {
     pub metric: u32,
 }
 
-pub struct Graph {
+pub struct MetricGraph {
     pub network: Network,
     pub links: Vec<Vec<Link>>,
 }
@@ -58,11 +58,11 @@ impl Actions {
     }
 }
 
-impl Graph {
-    pub fn new() -> Graph {
+impl MetricGraph {
+    pub fn new() -> MetricGraph {
         let mut network = Network::default();
         network.add_vrf("default").expect(SOUND);
-        Graph { network, links: Vec::new() }
+        MetricGraph { network, links: Vec::new() }
     }
 
     pub fn add(&mut self, name: &str, transit: bool, edge_ports: &PortSet) -> usize {

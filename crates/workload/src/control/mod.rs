@@ -35,7 +35,7 @@ pub trait Base: Send + Sync {
 }
 
 #[derive(Clone, Copy)]
-enum Sort {
+enum JobSort {
     /// What the shape is about.
     Main,
     /// Single changes, which go on beside it. There is always one to be had.
@@ -66,7 +66,7 @@ trait Planner: Send + Sync {
     /// The share of changes that are the main jobs', and how many of those run at a time.
     fn main_jobs(&self) -> (f64, usize);
     /// A job in no busy lane. It may be empty.
-    fn plan(&mut self, sort: Sort, busy: &HashSet<Lane>, rng: &mut Rng) -> Job;
+    fn plan(&mut self, sort: JobSort, busy: &HashSet<Lane>, rng: &mut Rng) -> Job;
     fn boxed_clone(&self) -> Box<dyn Planner>;
 }
 
@@ -78,7 +78,7 @@ impl Clone for Box<dyn Planner> {
 
 /// The jobs that are under way.
 #[derive(Clone)]
-pub struct Mix {
+pub struct ControlledMix {
     planner: Box<dyn Planner>,
     /// By sort.
     jobs: [Vec<Job>; 4],
@@ -86,7 +86,7 @@ pub struct Mix {
     latest: HashMap<Lane, (SwitchId, Seq)>,
 }
 
-pub fn build(shape: Shape, scale: f64, seed: u64, rng: &mut Rng) -> (Arc<dyn Base>, Mix) {
+pub fn build(shape: Shape, scale: f64, seed: u64, rng: &mut Rng) -> (Arc<dyn Base>, ControlledMix) {
     let (base, planner) = match shape {
         Shape::Backhaul => backhaul::build(Size(scale), seed, rng),
         Shape::Cdn => cdn::build(Size(scale), seed, rng),
@@ -94,10 +94,10 @@ pub fn build(shape: Shape, scale: f64, seed: u64, rng: &mut Rng) -> (Arc<dyn Bas
         _ => unreachable!("{shape:?} has no control plane"),
     };
     let (jobs, busy, latest) = Default::default();
-    (base, Mix { planner, jobs, busy, latest })
+    (base, ControlledMix { planner, jobs, busy, latest })
 }
 
-impl Mix {
+impl ControlledMix {
     pub fn next(
         &mut self,
         scenario: &Scenario,
@@ -107,15 +107,15 @@ impl Mix {
     ) -> Event {
         let ((main_share, main_jobs), roll) = (self.planner.main_jobs(), rng.random::<f64>());
         let (sort, at_a_time) = if roll < scenario.broad {
-            (Sort::Broad, 3)
+            (JobSort::Broad, 3)
         } else if roll < scenario.broad + 2.0 * scenario.faults {
-            (Sort::Fault, 3)
+            (JobSort::Fault, 3)
         } else if rng.random_bool(main_share) {
-            (Sort::Main, main_jobs)
+            (JobSort::Main, main_jobs)
         } else {
-            (Sort::Routine, 1)
+            (JobSort::Routine, 1)
         };
-        let step = self.step(sort, at_a_time, rng).or_else(|| self.step(Sort::Routine, 1, rng));
+        let step = self.step(sort, at_a_time, rng).or_else(|| self.step(JobSort::Routine, 1, rng));
         let (lane, planned) = step.expect("there is always a routine change");
         let mut event = seqs.number(planned, now_us);
         let Change { switch, seq, .. } = event.change;
@@ -126,7 +126,7 @@ impl Mix {
 
     fn step(
         &mut self,
-        sort: Sort,
+        sort: JobSort,
         at_a_time: usize,
         rng: &mut Rng,
     ) -> Option<(Option<Lane>, Planned)> {

@@ -3,7 +3,7 @@
 //! A block has 1,024 slots. The first eighth is **plain**: no rule there strays from the block's own
 //! paths. The last eighth is **spare**, and has the faults. The longer prefixes of the base lie between.
 
-use super::draw::{Addresses, Routes};
+use super::draw::{DrawnAddresses, DrawnRoutes};
 use crate::fabric::{Rng, Space};
 use hopcheck_model::{Family, Masked, Match, Prefix};
 use rand::Rng as _;
@@ -23,7 +23,7 @@ pub const AGGREGATE_BITS: u8 = 6;
 pub const MOST_BLOCKS: usize = 1 << 18;
 
 #[derive(Clone, Debug)]
-pub struct Block {
+pub struct DrawnBlock {
     pub space: Space,
     pub prefix: Prefix,
     /// An index into the plan's floods.
@@ -35,7 +35,7 @@ pub struct Block {
     pub faulty: bool,
 }
 
-impl Block {
+impl DrawnBlock {
     fn slot_prefix(&self, slot: u32, bits: u8) -> Prefix {
         let first = u128::from(slot) << (128 - self.prefix.length() - SLOT_BITS);
         Prefix::new(self.space.family, self.prefix.bits() | first, self.prefix.length() + bits)
@@ -75,7 +75,7 @@ fn v4(octets: [u8; 4]) -> u128 {
     u128::from(u32::from_be_bytes(octets)) << 96
 }
 
-fn block_length(routes: &Routes, family: Family) -> u8 {
+fn block_length(routes: &DrawnRoutes, family: Family) -> u8 {
     match (family, routes.subnets) {
         (Family::V4, true) => 20,
         (Family::V4, false) => 22,
@@ -85,7 +85,7 @@ fn block_length(routes: &Routes, family: Family) -> u8 {
 }
 
 /// Every VRF draws on the same addresses.
-pub fn block_prefix(routes: &Routes, space: Space, number: usize) -> Prefix {
+pub fn block_prefix(routes: &DrawnRoutes, space: Space, number: usize) -> Prefix {
     assert!(number < MOST_BLOCKS, "the address plan has no room for block {number}");
     let length = block_length(routes, space.family);
     let (first, room) = match space.family {
@@ -93,7 +93,7 @@ pub fn block_prefix(routes: &Routes, space: Space, number: usize) -> Prefix {
         Family::V6 => (0xfd << 120, length - 8),
     };
     let mut number = number as u128;
-    if routes.addresses == Addresses::Scattered {
+    if routes.addresses == DrawnAddresses::Scattered {
         let offset = u128::from(space.vrf.0) * 7919;
         number = ((number + offset) * 0x9e37_79b9_7f4a_7c15) & ((1 << room) - 1);
     }
@@ -101,7 +101,7 @@ pub fn block_prefix(routes: &Routes, space: Space, number: usize) -> Prefix {
 }
 
 /// The lower half of every block.
-pub fn lower_halves(routes: &Routes, family: Family) -> Masked {
+pub fn lower_halves(routes: &DrawnRoutes, family: Family) -> Masked {
     Masked::new(family, 0, 1 << (127 - block_length(routes, family)))
 }
 

@@ -1,7 +1,7 @@
 //! A draw's starting state, in parts that can be made and loaded in any order.
 
 use super::Drawn;
-use super::addresses::{self, Block, PLAIN, REGULAR};
+use super::addresses::{self, DrawnBlock, PLAIN, REGULAR};
 use super::graph::{Role, mix};
 use super::lists::{OPEN_PORT, priority};
 use super::specifics::{self, Extent, Rules};
@@ -54,7 +54,7 @@ impl Drawn {
         Action::Ports(self.graph.ports(switch, &hops.ports))
     }
 
-    pub fn route(&self, switch: usize, block: &Block, slot: u32, hops: &Hops) -> Op {
+    pub fn route(&self, switch: usize, block: &DrawnBlock, slot: u32, hops: &Hops) -> Op {
         rule::set_route(block.space.vrf, block.specific(slot), self.forward(switch, hops))
     }
 
@@ -88,7 +88,7 @@ impl Drawn {
         &self,
         id: Name,
         switch: usize,
-        block: &Block,
+        block: &DrawnBlock,
         rng: &mut Rng,
     ) -> Filter {
         let matching = self.traffic(block, block.matching(block.part(PLAIN, rng)), rng);

@@ -3,7 +3,7 @@
 use super::Drawn;
 use super::addresses;
 use super::base::narrowed;
-use super::draw::Table;
+use super::draw::ChangedTable;
 use super::flood::Flood;
 use super::graph::{Role, edge_port};
 use super::lists::{OPEN_PORT, priority};
@@ -40,15 +40,15 @@ impl Drawn {
 
     /// A change that breaks nothing, though it may steer packets into a fault that stands.
     pub fn broad_change(&self, switch: usize, id: Name, rng: &mut Rng) -> [Planned; 2] {
-        let tables = [Table::Routes, Table::Filters, Table::Groups];
+        let tables = [ChangedTable::Routes, ChangedTable::Filters, ChangedTable::Groups];
         let table = match rng.random_range(0..6) {
             0..2 => Some(self.draw.changes.mostly),
             throw => tables.get(throw - 2).copied(),
         };
         let made = match table {
-            Some(Table::Routes) => None,
-            Some(Table::Groups) => self.regroup(switch, rng),
-            Some(Table::Filters) => {
+            Some(ChangedTable::Routes) => None,
+            Some(ChangedTable::Groups) => self.regroup(switch, rng),
+            Some(ChangedTable::Filters) => {
                 self.resteer(switch, rng).or_else(|| self.wide_deny(switch, id, rng))
             }
             None => self.flap_spare_ports(switch, rng),

@@ -4,9 +4,9 @@
 //! to a whole block, they keep off the spare addresses.
 
 use super::Drawn;
-use super::addresses::{Block, REGULAR};
+use super::addresses::{DrawnBlock, REGULAR};
 use super::base::narrowed;
-use super::draw::Table;
+use super::draw::ChangedTable;
 use super::graph::{FROM_FIREWALL, edge_port};
 use super::lists::priority;
 use super::specifics::Extent;
@@ -75,10 +75,10 @@ impl Churn {
             most if rng.random_bool(0.3) => rng.random_range(1..=most.min(8)),
             _ => 1,
         };
-        let usual = if rng.random_bool(0.75) { changes.mostly } else { Table::Routes };
+        let usual = if rng.random_bool(0.75) { changes.mostly } else { ChangedTable::Routes };
         let table = match rng.random_range(0..30) {
-            0 if drawn.list_entries > 0 => Table::Filters,
-            1 => Table::Groups,
+            0 if drawn.list_entries > 0 => ChangedTable::Filters,
+            1 => ChangedTable::Groups,
             _ => usual,
         };
         let mut draft =
@@ -88,10 +88,10 @@ impl Churn {
             self.names += 1;
             let name = || Name::from(format!("w{}", self.names));
             match table {
-                Table::Filters => draft.filter(name(), block, rng),
-                Table::Groups => draft.group(name(), &drawn.plan.blocks[block], rng),
-                Table::Routes if for_base => draft.new_route(&drawn.plan.blocks[block], rng),
-                Table::Routes => draft.route(block, rng),
+                ChangedTable::Filters => draft.filter(name(), block, rng),
+                ChangedTable::Groups => draft.group(name(), &drawn.plan.blocks[block], rng),
+                ChangedTable::Routes if for_base => draft.new_route(&drawn.plan.blocks[block], rng),
+                ChangedTable::Routes => draft.route(block, rng),
             }
         }
         let Draft { switch, ops, mut live, .. } = draft;
@@ -108,11 +108,11 @@ impl Draft<'_> {
         self.live.undo.ops.push(undo);
     }
 
-    fn hops(&self, block: &Block) -> Hops {
+    fn hops(&self, block: &DrawnBlock) -> Hops {
         self.drawn.plan.flood(block).hops(&self.drawn.graph, self.switch)
     }
 
-    fn new_route(&mut self, block: &Block, rng: &mut Rng) {
+    fn new_route(&mut self, block: &DrawnBlock, rng: &mut Rng) {
         let action = self.drawn.forward(self.switch, &narrowed(&self.hops(block), rng));
         let (vrf, dst) = (block.space.vrf, block.part(REGULAR, rng));
         self.push((rule::set_route(vrf, dst, action), Op::DeleteRoute { vrf, dst }));
@@ -173,7 +173,7 @@ impl Draft<'_> {
     }
 
     /// A new group, with a few routes.
-    fn group(&mut self, id: Name, block: &Block, rng: &mut Rng) {
+    fn group(&mut self, id: Name, block: &DrawnBlock, rng: &mut Rng) {
         let hops = self.hops(block);
         let ports = self.drawn.graph.ports(self.switch, &narrowed(&hops, rng).ports);
         self.push((Op::SetGroup { id: id.clone(), ports }, Op::DeleteGroup { id: id.clone() }));

@@ -29,7 +29,7 @@ pub struct Wiring {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Addresses {
+pub enum DrawnAddresses {
     Packed,
     /// Packed, under aggregates with null routes.
     Aggregated,
@@ -44,8 +44,8 @@ pub enum Families {
 }
 
 #[derive(Clone, Debug)]
-pub struct Routes {
-    pub addresses: Addresses,
+pub struct DrawnRoutes {
+    pub addresses: DrawnAddresses,
     pub families: Families,
     pub vrfs: usize,
     pub ecmp: usize,
@@ -79,7 +79,7 @@ pub enum Lists {
 }
 
 #[derive(Clone, Debug)]
-pub struct Filters {
+pub struct DrawnFilters {
     pub lists: Lists,
     pub on_edges: bool,
     pub on_transit: bool,
@@ -93,7 +93,7 @@ pub struct Filters {
 }
 
 #[derive(Clone, Debug)]
-pub struct State {
+pub struct DrawnState {
     pub faults: usize,
     /// Whether faults lie anywhere on a path, and not only at its end.
     pub midway: bool,
@@ -105,7 +105,7 @@ pub struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Table {
+pub enum ChangedTable {
     Routes,
     Filters,
     Groups,
@@ -113,7 +113,7 @@ pub enum Table {
 
 #[derive(Clone, Debug)]
 pub struct Changes {
-    pub mostly: Table,
+    pub mostly: ChangedTable,
     /// The most operations in a change.
     pub most_ops: usize,
     /// The share that has `after`, beyond those that need it.
@@ -144,9 +144,9 @@ impl Default for Habits {
 #[derive(Clone, Debug)]
 pub struct Draw {
     pub wiring: Wiring,
-    pub routes: Routes,
-    pub filters: Filters,
-    pub state: State,
+    pub routes: DrawnRoutes,
+    pub filters: DrawnFilters,
+    pub state: DrawnState,
     pub changes: Changes,
     pub habits: Habits,
 }
@@ -183,11 +183,11 @@ impl Draw {
             u_turns: dice.odds(0.65),
             borders: dice.one_of(&[1, 2, 4]),
         };
-        let routes = Routes {
+        let routes = DrawnRoutes {
             addresses: dice.one_of(&[
-                Addresses::Packed,
-                Addresses::Aggregated,
-                Addresses::Scattered,
+                DrawnAddresses::Packed,
+                DrawnAddresses::Aggregated,
+                DrawnAddresses::Scattered,
             ]),
             families: dice.one_of(&[
                 Families::Ipv4,
@@ -211,7 +211,7 @@ impl Draw {
         let lists =
             [Lists::None, Lists::Same, Lists::Respelled, Lists::Different, Lists::Different];
         let (on_edges, on_transit) = dice.one_of(&[(true, false), (false, true), (true, true)]);
-        let mut filters = Filters {
+        let mut filters = DrawnFilters {
             lists: dice.one_of(&lists),
             on_edges,
             on_transit,
@@ -224,7 +224,7 @@ impl Draw {
         if filters.lists == Lists::None {
             (filters.share, filters.by_destination, filters.by_source) = (0.0, 0.0, 0.0);
         }
-        let state = State {
+        let state = DrawnState {
             faults: dice.one_of(&[0, 10, 300, 3000]),
             midway: dice.odds(0.5),
             dead: dice.one_of(&[0.0, 0.001, 0.01]),
@@ -233,7 +233,12 @@ impl Draw {
             unmodelled: dice.one_of(&[0, 0, 0, 1, 6]),
         };
         let changes = Changes {
-            mostly: dice.one_of(&[Table::Routes, Table::Routes, Table::Filters, Table::Groups]),
+            mostly: dice.one_of(&[
+                ChangedTable::Routes,
+                ChangedTable::Routes,
+                ChangedTable::Filters,
+                ChangedTable::Groups,
+            ]),
             most_ops: dice.one_of(&[1, 1, 8, 4000]),
             after: dice.one_of(&[0.0, 0.05, 0.7]),
             faults: dice.one_of(&[0.001, 0.001, 0.003, 0.01, 0.05, 0.2]),
@@ -243,7 +248,7 @@ impl Draw {
     }
 }
 
-impl Filters {
+impl DrawnFilters {
     /// Whether a packet may meet a list after its first switch.
     pub fn are_on_the_way(&self) -> bool {
         self.lists != Lists::None && (self.on_transit || !self.bound)

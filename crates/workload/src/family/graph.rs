@@ -30,7 +30,7 @@ pub enum Role {
     Dead,
 }
 
-pub struct Node {
+pub struct DrawnSwitch {
     pub transit: bool,
     pub role: Role,
     /// Both by trunk.
@@ -38,7 +38,7 @@ pub struct Node {
     pub trunks: Vec<PortSet>,
 }
 
-impl Node {
+impl DrawnSwitch {
     pub fn is_site(&self) -> bool {
         !self.transit && matches!(self.role, Role::Relay | Role::Server)
     }
@@ -54,7 +54,7 @@ pub type Root = usize;
 
 pub struct Graph {
     pub network: Network,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<DrawnSwitch>,
     pub borders: Vec<usize>,
     /// The relays and servers that have hosts.
     pub sites: Vec<usize>,
@@ -192,7 +192,7 @@ impl Graph {
     }
 }
 
-fn search(nodes: &[Node], from: &[usize]) -> Vec<u8> {
+fn search(nodes: &[DrawnSwitch], from: &[usize]) -> Vec<u8> {
     let (mut distances, mut queue) = (vec![UNREACHED; nodes.len()], from.to_vec());
     from.iter().for_each(|&switch| distances[switch] = 0);
     let mut next = 0;
@@ -235,7 +235,7 @@ fn plug_in(
     edge_ports: &PortSet,
     draw: &Draw,
     rng: &mut Rng,
-) -> (Network, Vec<Node>) {
+) -> (Network, Vec<DrawnSwitch>) {
     let sound = "a generated network names nothing twice";
     let (mut network, mut nodes) = (Network::default(), Vec::new());
     for (switch, &transit) in cabling.transit.iter().enumerate() {
@@ -248,7 +248,7 @@ fn plug_in(
             network.add_link((id(switch), TO_FIREWALL), (id(switch), FROM_FIREWALL)).expect(sound);
         }
         let role = if cabling.has_servers && !transit { Role::Server } else { Role::Relay };
-        nodes.push(Node { transit, role, peers: Vec::new(), trunks: Vec::new() });
+        nodes.push(DrawnSwitch { transit, role, peers: Vec::new(), trunks: Vec::new() });
     }
     let mut used = vec![0; nodes.len()];
     for &(a, b) in &cabling.links {
@@ -270,7 +270,7 @@ fn plug_in(
 }
 
 /// Takes relays out of service, as long as all other switches are still reached, and not much later.
-fn take_out(nodes: &mut [Node], role: Role, share: f64, rng: &mut Rng) {
+fn take_out(nodes: &mut [DrawnSwitch], role: Role, share: f64, rng: &mut Rng) {
     const MOST_DEPTH: u8 = 100;
     let mut candidates: Vec<_> = (4..nodes.len()).collect();
     candidates.retain(|&switch| nodes[switch].role == Role::Relay);

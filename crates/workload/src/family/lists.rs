@@ -5,10 +5,10 @@
 //! would: a short list that every switch has on the ports where packets leave.
 
 use super::Drawn;
-use super::addresses::{self, Block, REGULAR};
+use super::addresses::{self, DrawnBlock, REGULAR};
 use super::draw::Lists;
 use super::graph::{FROM_FIREWALL, TO_FIREWALL, edge_port};
-use super::respell::{Entry, respell, split};
+use super::respell::{SpelledEntry, respell, split};
 use crate::fabric::{Rng, rng_for};
 use crate::rule::{self, TCP, UDP};
 use hopcheck_model::{Action, Filter, Interval, Masked, Match, Name, Op, PortSet, Prefix, Stage};
@@ -57,8 +57,8 @@ impl Guard {
         Match { proto, dport: Interval::new(first, last), ..matching }
     }
 
-    fn entries(&self, default_deny: bool) -> Vec<Entry> {
-        let deny = |matching| Entry { matching, permits: false };
+    fn entries(&self, default_deny: bool) -> Vec<SpelledEntry> {
+        let deny = |matching| SpelledEntry { matching, permits: false };
         let bogons = addresses::bogons().map(|src| Match { src: Some(src.into()), ..Match::ANY });
         let mut entries = Vec::from(bogons.map(deny));
         if default_deny {
@@ -72,7 +72,7 @@ impl Guard {
     }
 
     /// How a list with a default deny ends.
-    fn allowed_only(&self) -> Vec<Entry> {
+    fn allowed_only(&self) -> Vec<SpelledEntry> {
         let mut entries = Vec::new();
         for proto in [TCP, UDP] {
             let closed = || self.0.iter().filter(|it| it.0 == proto).map(|it| it.1);
@@ -82,8 +82,8 @@ impl Guard {
             entries.extend(open.map(|dport| Match { proto, dport, ..Match::ANY }));
         }
         entries.push(Match { proto: Interval::only(1), ..Match::ANY });
-        let permits = entries.into_iter().map(|matching| Entry { matching, permits: true });
-        permits.chain([Entry { matching: Match::ANY, permits: false }]).collect()
+        let permits = entries.into_iter().map(|matching| SpelledEntry { matching, permits: true });
+        permits.chain([SpelledEntry { matching: Match::ANY, permits: false }]).collect()
     }
 }
 
@@ -104,7 +104,7 @@ impl Drawn {
     }
 
     /// A source among the network's own addresses, so never one that is steered.
-    pub fn inside_source(&self, like: &Block, rng: &mut Rng) -> Masked {
+    pub fn inside_source(&self, like: &DrawnBlock, rng: &mut Rng) -> Masked {
         let mut tries = std::iter::repeat_with(|| self.any_block(rng)).take(8);
         let block = tries.find(|it| it.space.family == like.space.family).unwrap_or(like);
         let whole = block.prefix;
@@ -121,7 +121,7 @@ impl Drawn {
     }
 
     /// Some traffic to `dst`, as an entry of an access list describes it.
-    pub fn traffic(&self, block: &Block, dst: Match, rng: &mut Rng) -> Match {
+    pub fn traffic(&self, block: &DrawnBlock, dst: Match, rng: &mut Rng) -> Match {
         let mut matching = dst;
         if dst.dst.is_none() || rng.random_bool(0.55) {
             matching.src = Some(self.inside_source(block, rng));
@@ -146,7 +146,7 @@ impl Drawn {
     }
 
     /// Traffic that a block's own switch may deny. Steered packets leave elsewhere, so it has none.
-    pub fn own_traffic(&self, block: &Block, rng: &mut Rng) -> Match {
+    pub fn own_traffic(&self, block: &DrawnBlock, rng: &mut Rng) -> Match {
         let mut matching = self.traffic(block, block.matching(block.part(REGULAR, rng)), rng);
         if !self.policies.is_empty() && matching.src.is_none() {
             matching.src = Some(self.inside_source(block, rng));
@@ -154,7 +154,7 @@ impl Drawn {
         matching
     }
 
-    fn list(&self, entries: usize, is_free: bool, rng: &mut Rng) -> Vec<Entry> {
+    fn list(&self, entries: usize, is_free: bool, rng: &mut Rng) -> Vec<SpelledEntry> {
         let default_deny = self.draw.filters.default_deny;
         let mut list = Vec::with_capacity(entries + 32);
         while list.len() < entries {
@@ -171,7 +171,7 @@ impl Drawn {
             if !is_free && (!permits || rng.random()) {
                 matching = self.guard.within(matching, rng);
             }
-            let entry = Entry { matching, permits };
+            let entry = SpelledEntry { matching, permits };
             match split(&entry, rng).filter(|_| rng.random_bool(0.1)) {
                 Some(halves) => list.extend(halves),
                 None => list.push(entry),
@@ -182,18 +182,18 @@ impl Drawn {
     }
 
     /// The list of one of a dozen roles, for the one address that the port's user has.
-    fn port_list(&self, switch: usize, entries: usize, rng: &mut Rng) -> Vec<Entry> {
+    fn port_list(&self, switch: usize, entries: usize, rng: &mut Rng) -> Vec<SpelledEntry> {
         let home = self.owned[switch].choose(rng).map(|&it| &self.plan.blocks[it]);
         let home = home.unwrap_or_else(|| self.any_block(rng));
         let src = Some(home.specific(rng.random_range(REGULAR)).into());
         let role = &mut rng_for(&[self.seed, 0x401e, rng.random_range(0..12)]);
         let mut list = self.list(entries.saturating_sub(3), true, role);
-        list.push(Entry { matching: Match::ANY, permits: true });
+        list.push(SpelledEntry { matching: Match::ANY, permits: true });
         list.iter_mut().for_each(|entry| entry.matching.src = src);
         let dhcp = Match { proto: UDP, dport: Interval::only(67), ..Match::ANY };
         list.extend(
             [(dhcp, true), (Match::ANY, false)]
-                .map(|(matching, permits)| Entry { matching, permits }),
+                .map(|(matching, permits)| SpelledEntry { matching, permits }),
         );
         list
     }
@@ -207,7 +207,7 @@ impl Drawn {
             let divert = rule::filter("divert", priority::LIST, Match::ANY, action);
             ops.push(rule::set(Filter { ports: edges(), ..divert }));
         }
-        let mut bind = |binding, list: Vec<Entry>| self.write(switch, binding, list, ops);
+        let mut bind = |binding, list: Vec<SpelledEntry>| self.write(switch, binding, list, ops);
         if filters.are_on_the_way() && !node.transit {
             let binding = Binding {
                 name: "guard".into(),
@@ -230,7 +230,7 @@ impl Drawn {
         if is_own && is_free && !self.owned[switch].is_empty() {
             let deny = |_| {
                 let block = &self.plan.blocks[*self.owned[switch].choose(rng).expect("not empty")];
-                Entry { matching: self.own_traffic(block, rng), permits: false }
+                SpelledEntry { matching: self.own_traffic(block, rng), permits: false }
             };
             let top = priority::OWN_BLOCKS;
             let binding = Binding { name: "hosts".into(), stage: Stage::Out, ports: edges(), top };
@@ -263,14 +263,20 @@ impl Drawn {
         );
     }
 
-    fn write(&self, switch: usize, binding: Binding, mut list: Vec<Entry>, ops: &mut Vec<Op>) {
+    fn write(
+        &self,
+        switch: usize,
+        binding: Binding,
+        mut list: Vec<SpelledEntry>,
+        ops: &mut Vec<Op>,
+    ) {
         let rng = &mut rng_for(&[self.seed, 0x5be1, switch as u64]);
         for _ in 0..u8::from(self.draw.filters.lists == Lists::Respelled) + u8::from(self.respelled)
         {
             list = respell(&list, rng);
         }
         let Binding { name, stage, ports, top } = binding;
-        ops.extend((0..).zip(list).map(|(place, Entry { matching, permits })| {
+        ops.extend((0..).zip(list).map(|(place, SpelledEntry { matching, permits })| {
             let action = if permits { Action::Permit } else { Action::Deny };
             let entry = rule::filter(format!("{name}-{place}"), top - place, matching, action);
             rule::set(Filter { stage, ports: ports.clone(), ..entry })

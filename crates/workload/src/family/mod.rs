@@ -21,18 +21,18 @@ mod topology;
 mod wave;
 
 pub use draw::Draw;
-pub use wave::Mix;
+pub use wave::DrawnMix;
 
 use crate::fabric::{Rng, Space, rng_for};
 use crate::label::{EVERY_KIND, Kinds, LOOP};
-use addresses::{Block, STANDING};
+use addresses::{DrawnBlock, STANDING};
 use flood::Flood;
 use graph::{Graph, Role};
 use hopcheck_model::{Match, Network, Op, Prefix, VrfId};
 use lists::{Guard, MOST_ENTRIES};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
-use routes::Plan;
+use routes::RoutingPlan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -48,7 +48,7 @@ pub struct Drawn {
     /// Whether each switch's lists are written in yet another way.
     respelled: bool,
     graph: Graph,
-    plan: Plan,
+    plan: RoutingPlan,
     /// By switch, the blocks that it delivers.
     owned: Vec<Vec<usize>>,
     table_routers: Vec<usize>,
@@ -74,8 +74,9 @@ impl Drawn {
         let mut graph = Graph::new(&draw, switches as usize, &mut rng(1));
 
         let filters = &draw.filters;
-        let holds =
-            |node: &&graph::Node| if node.transit { filters.on_transit } else { filters.on_edges };
+        let holds = |node: &&graph::DrawnSwitch| {
+            if node.transit { filters.on_transit } else { filters.on_edges }
+        };
         let holders = graph.nodes.iter().filter(holds).count().max(1) as f64;
         let each = |share: f64| {
             ((rules * filters.share * share / holders).ceil() as usize).min(MOST_ENTRIES)
@@ -88,7 +89,7 @@ impl Drawn {
         let routes = rules - steering - (list_entries + forwarding_entries) as f64 * holders;
 
         let anycast = draw.habits.anycast * routes;
-        let mut plan = Plan::new(&graph, &draw.routes, scale, routes - anycast, &mut rng(3));
+        let mut plan = RoutingPlan::new(&graph, &draw.routes, scale, routes - anycast, &mut rng(3));
         plan.add_anycast(&mut graph, anycast, &mut rng(8));
         for vrf in 0..=plan.spaces[plan.spaces.len() - 1].vrf.0 {
             let name = if vrf == 0 { "default".into() } else { format!("tenant{vrf}") };
@@ -167,7 +168,7 @@ impl Drawn {
         self.plan.spaces[0]
     }
 
-    fn any_block(&self, rng: &mut Rng) -> &Block {
+    fn any_block(&self, rng: &mut Rng) -> &DrawnBlock {
         self.plan.blocks.choose(rng).expect("a draw has blocks")
     }
 
@@ -199,7 +200,7 @@ fn policies(graph: &Graph, rules: f64, rng: &mut Rng) -> Vec<Flood> {
     policies
 }
 
-fn batches(blocks: &[Block]) -> Vec<Range<usize>> {
+fn batches(blocks: &[DrawnBlock]) -> Vec<Range<usize>> {
     let (mut batches, mut first, mut count) = (Vec::new(), 0, 0);
     for (number, block) in blocks.iter().enumerate() {
         count += block.specifics;

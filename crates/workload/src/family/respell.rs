@@ -6,14 +6,14 @@ use rand::Rng as _;
 
 /// The first entry that matches acts.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Entry {
+pub struct SpelledEntry {
     pub matching: Match,
     pub permits: bool,
 }
 
 /// Merges, splits, shadows and reorders some of the entries.
-pub fn respell(list: &[Entry], rng: &mut Rng) -> Vec<Entry> {
-    let mut merged: Vec<Entry> = Vec::with_capacity(list.len());
+pub fn respell(list: &[SpelledEntry], rng: &mut Rng) -> Vec<SpelledEntry> {
+    let mut merged: Vec<SpelledEntry> = Vec::with_capacity(list.len());
     for entry in list {
         match merged.last_mut().and_then(|last| Some((merge(last, entry)?, last))) {
             Some((both, last)) if rng.random() => *last = both,
@@ -30,7 +30,7 @@ pub fn respell(list: &[Entry], rng: &mut Rng) -> Vec<Entry> {
         if rng.random_bool(0.07)
             && let Some([part, _]) = split(&merged[rng.random_range(0..=place)], rng)
         {
-            written.push(Entry { permits: rng.random(), ..part });
+            written.push(SpelledEntry { permits: rng.random(), ..part });
         }
     }
     for _ in 0..written.len() / 2 {
@@ -46,19 +46,19 @@ pub fn respell(list: &[Entry], rng: &mut Rng) -> Vec<Entry> {
     written
 }
 
-fn commute(a: &Entry, b: &Entry) -> bool {
+fn commute(a: &SpelledEntry, b: &SpelledEntry) -> bool {
     a.permits == b.permits || !a.matching.overlaps(&b.matching)
 }
 
-fn merge(first: &Entry, second: &Entry) -> Option<Entry> {
+fn merge(first: &SpelledEntry, second: &SpelledEntry) -> Option<SpelledEntry> {
     let (low, high) = (first.matching.dport, second.matching.dport);
-    let with = |dport| Entry { matching: Match { dport, ..first.matching }, ..*first };
+    let with = |dport| SpelledEntry { matching: Match { dport, ..first.matching }, ..*first };
     (with(high) == *second && low.last.checked_add(1) == Some(high.first))
         .then(|| with(Interval::new(low.first, high.last)))
 }
 
 /// Cuts a range of ports at a random point, or else a prefix in half.
-pub fn split(entry: &Entry, rng: &mut Rng) -> Option<[Entry; 2]> {
+pub fn split(entry: &SpelledEntry, rng: &mut Rng) -> Option<[SpelledEntry; 2]> {
     let whole = entry.matching;
     let Interval { first, last } = whole.dport;
     let by_port = (first < last && whole.dport != Interval::ANY_PORT).then(|| {
@@ -68,7 +68,12 @@ pub fn split(entry: &Entry, rng: &mut Rng) -> Option<[Entry; 2]> {
     });
     let by_dst = || Some(halves(whole.dst?)?.map(|dst| Match { dst: Some(dst), ..whole }));
     let by_src = || Some(halves(whole.src?)?.map(|src| Match { src: Some(src), ..whole }));
-    Some(by_port.or_else(by_dst).or_else(by_src)?.map(|matching| Entry { matching, ..*entry }))
+    Some(
+        by_port
+            .or_else(by_dst)
+            .or_else(by_src)?
+            .map(|matching| SpelledEntry { matching, ..*entry }),
+    )
 }
 
 fn halves(masked: Masked) -> Option<[Masked; 2]> {
@@ -94,14 +99,14 @@ mod tests {
                 let first = rng.random_range(0..8);
                 let dport = Interval::new(first, rng.random_range(first..8));
                 let matching = Match { dst: Some(dst.into()), dport, ..Match::ANY };
-                let entry = Entry { matching, permits: rng.random() };
+                let entry = SpelledEntry { matching, permits: rng.random() };
                 list.extend(split(&entry, rng).map_or(vec![entry], Vec::from));
             }
             let written = respell(&list, rng);
             changed += usize::from(written != list);
             for (dst, dport) in (0..32).flat_map(|dst| (0..9).map(move |dport| (dst, dport))) {
                 let header = Header { dport, ..Header::to(VrfId(0), Family::V4, dst << 123) };
-                let end = |list: &[Entry]| {
+                let end = |list: &[SpelledEntry]| {
                     list.iter().find(|it| it.matching.holds(&header)).map(|it| it.permits)
                 };
                 assert_eq!(end(&list), end(&written));

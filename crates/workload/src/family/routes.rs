@@ -1,7 +1,7 @@
 //! A draw's prefixes, in the numbers that bring it to its size.
 
-use super::addresses::{self, AGGREGATE_BITS, Block, HOSTS, MOST_BLOCKS};
-use super::draw::{Addresses, Families, Routes};
+use super::addresses::{self, AGGREGATE_BITS, DrawnBlock, HOSTS, MOST_BLOCKS};
+use super::draw::{DrawnAddresses, DrawnRoutes, Families};
 use super::flood::Flood;
 use super::graph::Graph;
 use super::specifics::{self, Blend, Extent};
@@ -24,25 +24,31 @@ pub struct Announced {
     pub aggregates: bool,
 }
 
-pub struct Plan {
+pub struct RoutingPlan {
     /// The first is the main space, which has most of the classes.
     pub spaces: Vec<Space>,
     /// The first has the default routes.
     pub announced: Vec<Announced>,
     /// Those of `announced` that lie outside the blocks: full tables, and anycast.
     pub public: Vec<usize>,
-    pub blocks: Vec<Block>,
+    pub blocks: Vec<DrawnBlock>,
     pub blend: Blend,
 }
 
-impl Plan {
+impl RoutingPlan {
     /// With about `rules` routes.
-    pub fn new(graph: &Graph, routes: &Routes, scale: f64, rules: f64, rng: &mut Rng) -> Plan {
+    pub fn new(
+        graph: &Graph,
+        routes: &DrawnRoutes,
+        scale: f64,
+        rules: f64,
+        rng: &mut Rng,
+    ) -> RoutingPlan {
         let switches = graph.nodes.len() as f64;
         let spaces = spaces(routes, routes.vrfs.min((0.2 * rules / switches) as usize + 2));
         let defaults = spaces.iter().map(|it| (it.vrf, Prefix::all(it.family))).collect();
         let flood = Flood::everywhere(graph.outside());
-        let mut plan = Plan {
+        let mut plan = RoutingPlan {
             announced: vec![Announced { flood, prefixes: defaults, aggregates: false }],
             spaces,
             public: Vec::new(),
@@ -61,7 +67,7 @@ impl Plan {
         plan
     }
 
-    pub fn flood(&self, block: &Block) -> &Flood {
+    pub fn flood(&self, block: &DrawnBlock) -> &Flood {
         &self.announced[block.flood].flood
     }
 
@@ -120,10 +126,13 @@ impl Plan {
 
     /// Two floods for each site: under its area's aggregate if there are any, and under the default.
     /// They are sorted by area.
-    fn add_sites(&mut self, graph: &Graph, routes: &Routes, rng: &mut Rng) -> Vec<Site> {
+    fn add_sites(&mut self, graph: &Graph, routes: &DrawnRoutes, rng: &mut Rng) -> Vec<Site> {
         let count = (graph.nodes.len() as f64 * routes.carried).ceil() as usize;
-        let areas =
-            if routes.addresses == Addresses::Aggregated { graph.nodes.len().isqrt() } else { 0 };
+        let areas = if routes.addresses == DrawnAddresses::Aggregated {
+            graph.nodes.len().isqrt()
+        } else {
+            0
+        };
         let hubs: Vec<_> = graph.relays.choose_multiple(rng, areas).copied().collect();
         let hubs: Vec<_> = hubs
             .into_iter()
@@ -144,7 +153,7 @@ impl Plan {
 
     /// Takes as many long and widespread prefixes as `room` rules for each allow, and returns how
     /// many rules each then has.
-    fn fit_blend(&mut self, graph: &Graph, routes: &Routes, room: f64, rng: &mut Rng) -> f64 {
+    fn fit_blend(&mut self, graph: &Graph, routes: &DrawnRoutes, room: f64, rng: &mut Rng) -> f64 {
         let mut cost = |extent| {
             let one = |_| {
                 let is_floating = rng.random_bool(routes.floating);
@@ -171,7 +180,7 @@ impl Plan {
     fn add_blocks(
         &mut self,
         graph: &Graph,
-        routes: &Routes,
+        routes: &DrawnRoutes,
         sites: &[Site],
         rules: f64,
         rng: &mut Rng,
@@ -210,12 +219,12 @@ impl Plan {
             let flood = if area.is_some() { site.in_area } else { site.alone };
             self.announced[flood].prefixes.push((space.vrf, prefix));
             let (subnets, faulty) = (routes.subnets, number < 2 || rng.random_bool(0.25));
-            self.blocks.push(Block { space, prefix, flood, specifics: 0, subnets, faulty });
+            self.blocks.push(DrawnBlock { space, prefix, flood, specifics: 0, subnets, faulty });
         }
     }
 
     /// The main space has five in six. Those that float, or find no room, get blocks with no route.
-    fn deal_specifics(&mut self, routes: &Routes, count: usize) {
+    fn deal_specifics(&mut self, routes: &DrawnRoutes, count: usize) {
         let main = self.spaces[0];
         let mut left = count;
         for (is_main, share) in [(false, 1.0 / 6.0), (true, 1.0 - routes.floating)] {
@@ -229,7 +238,7 @@ impl Plan {
             }
         }
         for number in 0..left.div_ceil(HOSTS.len()) {
-            self.blocks.push(Block {
+            self.blocks.push(DrawnBlock {
                 space: main,
                 prefix: addresses::block_prefix(routes, main, MOST_BLOCKS - 1 - number),
                 flood: 0,
@@ -249,7 +258,7 @@ struct Site {
 }
 
 /// With both families, the default VRF has both and each other VRF has one.
-fn spaces(routes: &Routes, vrfs: usize) -> Vec<Space> {
+fn spaces(routes: &DrawnRoutes, vrfs: usize) -> Vec<Space> {
     let families = |vrf: usize| match routes.families {
         Families::Ipv4 => &Family::ALL[..1],
         Families::Ipv6 => &Family::ALL[1..],

@@ -4,7 +4,7 @@
 //! entry, so whatever else changes, some packet meets it.
 
 use super::Drawn;
-use super::addresses::Block;
+use super::addresses::DrawnBlock;
 use super::graph::{Role, edge_port};
 use super::lists::priority;
 use super::specifics::{self, Rules};
@@ -26,7 +26,7 @@ pub struct Script {
 
 impl Drawn {
     /// Installs the last rule first, and removes it last.
-    fn make_before_break(&self, block: &Block, slot: u32, rules: &Rules) -> Script {
+    fn make_before_break(&self, block: &DrawnBlock, slot: u32, rules: &Rules) -> Script {
         let set = |(switch, hops): &(usize, Hops)| {
             Planned::safe(*switch, vec![self.route(*switch, block, slot, hops)])
         };
@@ -39,7 +39,7 @@ impl Drawn {
     pub fn reroute(
         &self,
         switch: usize,
-        block: &Block,
+        block: &DrawnBlock,
         slot: u32,
         rng: &mut Rng,
     ) -> Option<Script> {
@@ -57,7 +57,7 @@ impl Drawn {
     }
 
     /// The last step forth is the unsafe one.
-    pub fn fault(&self, block: &Block, slot: u32, rng: &mut Rng) -> Script {
+    pub fn fault(&self, block: &DrawnBlock, slot: u32, rng: &mut Rng) -> Script {
         let (graph, flood) = (&self.graph, self.plan.flood(block));
         let midway = self.draw.state.midway;
         let mut site = flood.origin;
@@ -105,7 +105,7 @@ impl Drawn {
     }
 
     /// Rules that lead from the site back to it. All but the first are harmless.
-    fn cycle(&self, block: &Block, site: usize, rng: &mut Rng) -> Option<Rules> {
+    fn cycle(&self, block: &DrawnBlock, site: usize, rng: &mut Rng) -> Option<Rules> {
         const LONGEST: usize = 8;
         const MOST_SEEN: usize = 400;
         let (graph, flood) = (&self.graph, self.plan.flood(block));

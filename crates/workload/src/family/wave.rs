@@ -32,7 +32,7 @@ type Address = (usize, u32);
 
 /// A script under way: its steps, each with the pause that follows it.
 #[derive(Clone)]
-struct Running {
+struct RunningScript {
     address: Address,
     steps: VecDeque<(Planned, u64)>,
 }
@@ -44,14 +44,14 @@ struct Use {
 }
 
 #[derive(Clone)]
-pub struct Mix {
+pub struct DrawnMix {
     drawn: Arc<Drawn>,
     popular: Popular,
     /// With the blocks that may have faults.
     faulty: Popular,
     churn: Churn,
     /// By when the next step is due, and then by a number of their own.
-    running: BTreeMap<(u64, u64), Running>,
+    running: BTreeMap<(u64, u64), RunningScript>,
     addresses: HashMap<Address, Use>,
     undoings: Vec<Planned>,
     /// Of the broad fault that stands, with its time.
@@ -63,9 +63,9 @@ pub struct Mix {
     owed: [f64; 2],
 }
 
-impl Mix {
+impl DrawnMix {
     /// Adds to the base the keys that the wave deletes first.
-    pub fn start(mut drawn: Drawn, scale: f64, rng: &mut Rng) -> (Arc<Drawn>, Mix) {
+    pub fn start(mut drawn: Drawn, scale: f64, rng: &mut Rng) -> (Arc<Drawn>, DrawnMix) {
         let mut switches: Vec<_> = (0..drawn.graph.nodes.len()).collect();
         switches.retain(|&switch| drawn.graph.nodes[switch].role != Role::Dead);
         let blocks: Vec<_> = (0..drawn.plan.blocks.len()).collect();
@@ -79,7 +79,7 @@ impl Mix {
         }
         let drawn = Arc::new(drawn);
         let (running, addresses, undoings, repair, start_us, made, owed) = Default::default();
-        let mix = Mix {
+        let mix = DrawnMix {
             drawn: drawn.clone(),
             popular,
             faulty,
@@ -165,7 +165,7 @@ impl Mix {
     }
 
     /// A script whose next step is due, or a new one.
-    fn script(&mut self, now_us: u64, rng: &mut Rng) -> Option<Running> {
+    fn script(&mut self, now_us: u64, rng: &mut Rng) -> Option<RunningScript> {
         if let Some(due) = self.running.first_entry().filter(|it| it.key().0 <= now_us) {
             return Some(due.remove());
         }
@@ -191,13 +191,13 @@ impl Mix {
         let mut steps: VecDeque<_> =
             forth.into_iter().chain(back).map(|it| (it, STEP_US)).collect();
         steps[set_up - 1].1 = rng.random_range(STAY_US);
-        Some(Running { address, steps })
+        Some(RunningScript { address, steps })
     }
 
     /// Also gives the change before it on its address, which it must follow.
     fn step(
         &mut self,
-        mut running: Running,
+        mut running: RunningScript,
         now_us: u64,
         at_us: u64,
         seqs: &mut Numbering,

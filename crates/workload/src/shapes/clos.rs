@@ -3,12 +3,12 @@
 //! Three planes are pinned, so that every entry always has a path through each. Plane 0 has the
 //! narrow faults and the strictest lists, plane 1 has neither, and plane 2 has the broad faults.
 
-use super::clos_routing::{Clos, Place, Pod};
+use super::clos_routing::{Clos, ClosPlace, Pod};
 use super::{
-    FLOATING_HOSTS, HOSTS_PER_FLOATING_BLOCK, MAIN_HOSTS, Mix, SIDE_HOSTS, Size, deal_hosts,
+    AddressMix, FLOATING_HOSTS, HOSTS_PER_FLOATING_BLOCK, MAIN_HOSTS, SIDE_HOSTS, Size, deal_hosts,
 };
 use crate::acl::Acl;
-use crate::fabric::{Block, Branch, Fabric, Hops, Layout, Port, Rng, Space, State, rng_for};
+use crate::fabric::{Block, Branch, Fabric, Hops, Layout, Port, Rng, Space, SwitchState, rng_for};
 use crate::overlay::Overlay;
 use hopcheck_model::{Family, Prefix};
 use rand::Rng as _;
@@ -19,31 +19,37 @@ const PLANES: usize = 8;
 const PINNED_PLANES: usize = 3;
 const TWINNED_PLANE: usize = 3;
 /// The second spine of these planes is out of service.
-const IDLE_SPINES: [(usize, State); 3] = [(4, State::Still), (5, State::Empty), (6, State::Down)];
+const IDLE_SPINES: [(usize, SwitchState); 3] =
+    [(4, SwitchState::Still), (5, SwitchState::Empty), (6, SwitchState::Down)];
 /// The first racks of a pod with broad faults: a bystander, two stubs, and two that are out.
-const STILL_RACKS: [State; 5] =
-    [State::Still, State::Still, State::Still, State::Empty, State::Down];
+const STILL_RACKS: [SwitchState; 5] = [
+    SwitchState::Still,
+    SwitchState::Still,
+    SwitchState::Still,
+    SwitchState::Empty,
+    SwitchState::Down,
+];
 
 #[derive(Clone, Copy)]
-pub struct Plan {
+pub struct ClosPlan {
     pub regions: usize,
     pub aggregates: bool,
-    pub mix: Mix,
+    pub mix: AddressMix,
     pub tenant_hosts: usize,
 }
 
-struct Builder {
-    plan: Plan,
+struct ClosBuilder {
+    plan: ClosPlan,
     size: Size,
     rng: Rng,
     layout: Layout,
     clos: Clos,
 }
 
-pub(super) fn build(plan: Plan, size: Size, seed: u64) -> Fabric {
+pub(super) fn build(plan: ClosPlan, size: Size, seed: u64) -> Fabric {
     let clos = Clos { aggregates: plan.aggregates, ..Clos::default() };
     let mut builder =
-        Builder { plan, size, rng: rng_for(&[seed]), layout: Layout::default(), clos };
+        ClosBuilder { plan, size, rng: rng_for(&[seed]), layout: Layout::default(), clos };
     plan.mix.declare(&mut builder.layout);
     let borders: Vec<_> = (0..plan.regions).map(|region| builder.add_region(region)).collect();
     builder.join_regions(&borders);
@@ -54,10 +60,10 @@ pub(super) fn build(plan: Plan, size: Size, seed: u64) -> Fabric {
     Fabric { overlay, ..Fabric::new(builder.layout, builder.clos, seed) }
 }
 
-impl Builder {
-    fn add_node(&mut self, region: usize, name: String, place: Place) -> usize {
+impl ClosBuilder {
+    fn add_node(&mut self, region: usize, name: String, place: ClosPlace) -> usize {
         let name = if self.plan.regions > 1 { format!("r{region}-{name}") } else { name };
-        let transit = matches!(place, Place::Agg { .. } | Place::Spine);
+        let transit = matches!(place, ClosPlace::Agg { .. } | ClosPlace::Spine);
         self.clos.add(region, place);
         let switch = self.layout.add_node(name, transit);
         self.layout.nodes[switch].grouped = self.rng.random();
@@ -69,7 +75,7 @@ impl Builder {
         let down = format!("d{}", self.clos.down[parent].len() + 1);
         let (near, far) = self.layout.link((child, format!("up{}", number + 1)), (parent, down));
         self.clos.down[parent].push(far);
-        if self.layout.nodes[parent].state == State::Busy || !self.clos.is_spine(parent) {
+        if self.layout.nodes[parent].state == SwitchState::Busy || !self.clos.is_spine(parent) {
             self.layout.nodes[child].default.get_or_insert_default().ports.push(near);
         }
         [(child, near), (parent, far)]
@@ -82,7 +88,7 @@ impl Builder {
     /// Returns its borders.
     fn add_region(&mut self, region: usize) -> Vec<usize> {
         let borders: Vec<_> = (0..self.size.side(16, 2))
-            .map(|number| self.add_node(region, format!("border{number}"), Place::Border))
+            .map(|number| self.add_node(region, format!("border{number}"), ClosPlace::Border))
             .collect();
         let planes: Vec<_> =
             (0..PLANES).map(|plane| self.add_plane(region, plane, &borders)).collect();
@@ -108,7 +114,7 @@ impl Builder {
     fn add_plane(&mut self, region: usize, plane: usize, borders: &[usize]) -> Vec<usize> {
         let width = self.size.side(48, 3);
         let add_spine = |number| {
-            let spine = self.add_node(region, format!("spine{plane}-{number}"), Place::Spine);
+            let spine = self.add_node(region, format!("spine{plane}-{number}"), ClosPlace::Spine);
             for (index, &border) in borders.iter().enumerate() {
                 self.link_up(spine, border, index);
             }
@@ -130,8 +136,8 @@ impl Builder {
         let mut hops = Hops::new([], PINNED_PLANES);
         for step in 0..width.min(8) {
             let spine = if step == 0 { 0 } else { 1 + (number * 7 + step) % (width - 1) };
-            let live =
-                (0..PLANES).filter(|&p| self.layout.nodes[planes[p][spine]].state == State::Busy);
+            let live = (0..PLANES)
+                .filter(|&p| self.layout.nodes[planes[p][spine]].state == SwitchState::Busy);
             hops.ports.extend(live.map(|plane| self.clos.down[border][plane * width + spine]));
         }
         self.clos.inward.insert(border, hops);
@@ -149,7 +155,8 @@ impl Builder {
         let entries = self.size.acl_entries(&mut self.rng);
         let mut aggs = Vec::new();
         for (plane, spines) in planes.iter().enumerate() {
-            let agg = self.add_node(region, format!("pod{number}-agg{plane}"), Place::Agg { pod });
+            let agg =
+                self.add_node(region, format!("pod{number}-agg{plane}"), ClosPlace::Agg { pod });
             let links: Vec<_> = (0..).zip(spines).map(|(i, &s)| self.link_up(agg, s, i)).collect();
             self.layout.twin(links[links.len() - 1]);
             self.pin(agg, 1);
@@ -161,25 +168,26 @@ impl Builder {
         }
         self.clos.pods.push(Pod { region, number, aggs: aggs.clone(), ..Pod::default() });
         for index in 0..self.size.side(48, 8).min(60) {
-            let state = STILL_RACKS[..still_racks].get(index).copied().unwrap_or(State::Busy);
+            let state = STILL_RACKS[..still_racks].get(index).copied().unwrap_or(SwitchState::Busy);
             let rack = self.add_rack(pod, index, state);
             self.layout.nodes[rack].shadowed = still_racks > 0;
         }
         if still_racks > 0 {
             let switch = aggs[PINNED_PLANES - 1];
-            self.layout.nodes[switch].state = State::Still;
+            self.layout.nodes[switch].state = SwitchState::Still;
             self.layout.branches.push(Branch { switch, back: self.clos.down[switch][0] });
         }
     }
 
-    fn add_rack(&mut self, pod: usize, index: usize, state: State) -> usize {
+    fn add_rack(&mut self, pod: usize, index: usize, state: SwitchState) -> usize {
         let Pod { region, number, aggs, .. } = self.clos.pods[pod].clone();
-        let rack = self.add_node(region, format!("pod{number}-rack{index}"), Place::Rack { index });
+        let rack =
+            self.add_node(region, format!("pod{number}-rack{index}"), ClosPlace::Rack { index });
         let links: Vec<_> = (0..).zip(aggs).map(|(i, agg)| self.link_up(rack, agg, i)).collect();
         self.pin(rack, PINNED_PLANES);
         self.layout.add_edges(rack, "h", 4);
         self.layout.nodes[rack].state = state;
-        let busy = state == State::Busy;
+        let busy = state == SwitchState::Busy;
         if busy {
             self.layout.twin(links[TWINNED_PLANE]);
             self.clos.pods[pod].racks.push(rack);

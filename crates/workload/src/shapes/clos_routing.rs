@@ -1,11 +1,11 @@
 //! Who forwards where in a three-tier fabric: up until above the destination, then down.
 
-use crate::fabric::{Block, Hops, Node, Port, Rng, Routing, Site, Space};
+use crate::fabric::{Block, FabricSwitch, FaultSite, Hops, Port, Rng, Routing, Space};
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy)]
-pub enum Place {
+pub enum ClosPlace {
     Rack { index: usize },
     Agg { pod: usize },
     Spine,
@@ -28,7 +28,7 @@ pub struct Pod {
 pub struct Clos {
     pub aggregates: bool,
     pub pods: Vec<Pod>,
-    pub places: Vec<Place>,
+    pub places: Vec<ClosPlace>,
     pub regions: Vec<usize>,
     /// By switch: its ports to the tier below, in the order of that tier.
     pub down: Vec<Vec<Port>>,
@@ -39,18 +39,18 @@ pub struct Clos {
 }
 
 impl Clos {
-    pub fn add(&mut self, region: usize, place: Place) {
+    pub fn add(&mut self, region: usize, place: ClosPlace) {
         self.places.push(place);
         self.regions.push(region);
         self.down.push(Vec::new());
     }
 
     pub fn is_spine(&self, switch: usize) -> bool {
-        matches!(self.places[switch], Place::Spine)
+        matches!(self.places[switch], ClosPlace::Spine)
     }
 
     pub fn is_above_pods(&self, switch: usize) -> bool {
-        matches!(self.places[switch], Place::Spine | Place::Border)
+        matches!(self.places[switch], ClosPlace::Spine | ClosPlace::Border)
     }
 
     /// For a spine or a border of the pod's region.
@@ -62,28 +62,28 @@ impl Clos {
     }
 
     fn toward_rack(&self, agg: usize, rack: usize) -> Hops {
-        let Place::Rack { index } = self.places[rack] else {
+        let ClosPlace::Rack { index } = self.places[rack] else {
             unreachable!("only racks own blocks")
         };
         Hops::only(self.down[agg][index])
     }
 }
 
-fn first_uplink(node: &Node) -> Port {
+fn first_uplink(node: &FabricSwitch) -> Port {
     node.default.as_ref().expect("every switch has a default").ports[0]
 }
 
 impl Routing for Clos {
-    fn hops(&self, nodes: &[Node], switch: usize, block: &Block) -> Option<Hops> {
+    fn hops(&self, nodes: &[FabricSwitch], switch: usize, block: &Block) -> Option<Hops> {
         let pod = &self.pods[block.zone];
         let at_home = self.regions[switch] == pod.region;
         match self.places[switch] {
             _ if block.owner == Some(switch) => Some(Hops::only(nodes[switch].edges[0])),
-            Place::Agg { pod } if pod == block.zone => {
+            ClosPlace::Agg { pod } if pod == block.zone => {
                 block.owner.map(|rack| self.toward_rack(switch, rack))
             }
-            Place::Spine | Place::Border if at_home => Some(self.toward_pod(switch, pod)),
-            Place::Border => Some(Hops::only(self.across[&(switch, pod.region)])),
+            ClosPlace::Spine | ClosPlace::Border if at_home => Some(self.toward_pod(switch, pod)),
+            ClosPlace::Border => Some(Hops::only(self.across[&(switch, pod.region)])),
             _ => nodes[switch].default.clone(),
         }
     }
@@ -94,15 +94,15 @@ impl Routing for Clos {
 
     fn falls_back(&self, switch: usize, block: &Block) -> bool {
         match self.places[switch] {
-            Place::Rack { .. } => block.owner != Some(switch),
-            Place::Agg { pod } => pod != block.zone,
-            Place::Spine | Place::Border => self.aggregates,
+            ClosPlace::Rack { .. } => block.owner != Some(switch),
+            ClosPlace::Agg { pod } => pod != block.zone,
+            ClosPlace::Spine | ClosPlace::Border => self.aggregates,
         }
     }
 
     fn host_rules(
         &self,
-        nodes: &[Node],
+        nodes: &[FabricSwitch],
         block: &Block,
         movable: bool,
         rng: &mut Rng,
@@ -119,12 +119,12 @@ impl Routing for Clos {
         rules
     }
 
-    fn site(&self, nodes: &[Node], block: &Block) -> Site {
+    fn site(&self, nodes: &[FabricSwitch], block: &Block) -> FaultSite {
         let switch = self.pods[block.zone].aggs[0];
-        Site { switch, back: first_uplink(&nodes[switch]), branch: true }
+        FaultSite { switch, back: first_uplink(&nodes[switch]), branch: true }
     }
 
-    fn way_back(&self, nodes: &[Node], block: &Block) -> Port {
+    fn way_back(&self, nodes: &[FabricSwitch], block: &Block) -> Port {
         first_uplink(&nodes[block.owner.expect("only asked of owned blocks")])
     }
 }

@@ -5,11 +5,12 @@
 //! owner, and follows the block until it meets that walk.
 
 use super::{
-    FLOATING_HOSTS, HOSTS_PER_FLOATING_BLOCK, MAIN_HOSTS, Mix, SIDE_HOSTS, Size, deal_hosts,
+    AddressMix, FLOATING_HOSTS, HOSTS_PER_FLOATING_BLOCK, MAIN_HOSTS, SIDE_HOSTS, Size, deal_hosts,
 };
 use crate::acl::Acl;
 use crate::fabric::{
-    Block, Fabric, Hops, Layout, Node, Port, Rng, Routing, Site, Space, State, rng_for,
+    Block, Fabric, FabricSwitch, FaultSite, Hops, Layout, Port, Rng, Routing, Space, SwitchState,
+    rng_for,
 };
 use hopcheck_model::{Family, Prefix, VrfId};
 use rand::Rng as _;
@@ -30,7 +31,7 @@ struct Mesh {
     paths: Vec<Vec<(usize, Port)>>,
 }
 
-struct Builder {
+struct MeshBuilder {
     rng: Rng,
     layout: Layout,
     mesh: Mesh,
@@ -41,11 +42,11 @@ struct Builder {
 }
 
 pub(super) fn mesh(size: Size, seed: u64) -> Fabric {
-    let mut builder = Builder::new(size.side(77, 8), size.side(78, 8), size, seed);
-    Mix::DualStack.declare(&mut builder.layout);
+    let mut builder = MeshBuilder::new(size.side(77, 8), size.side(78, 8), size, seed);
+    AddressMix::DualStack.declare(&mut builder.layout);
     let main = builder.layout.spaces[0];
     for (number, owner) in builder.owners.clone().into_iter().enumerate() {
-        let side = Mix::DualStack.side_space(&builder.layout.spaces, &mut builder.rng);
+        let side = AddressMix::DualStack.side_space(&builder.layout.spaces, &mut builder.rng);
         let space = if number % 9 < 2 { main } else { side };
         builder.add_block(space, if space.family == Family::V4 { 22 } else { 64 }, owner, true);
     }
@@ -62,7 +63,7 @@ pub(super) fn mesh(size: Size, seed: u64) -> Fabric {
 }
 
 pub(super) fn wan(size: Size, seed: u64) -> Fabric {
-    let mut builder = Builder::new(10, 5, size, seed);
+    let mut builder = MeshBuilder::new(10, 5, size, seed);
     builder.layout.vrfs = vec!["default".into()];
     builder.layout.spaces = Family::ALL.map(|family| Space { vrf: VrfId(0), family }).into();
     let tables =
@@ -88,9 +89,9 @@ pub(super) fn wan(size: Size, seed: u64) -> Fabric {
     Fabric::new(builder.layout, builder.mesh, seed)
 }
 
-impl Builder {
-    fn new(width: usize, height: usize, size: Size, seed: u64) -> Builder {
-        let mut builder = Builder {
+impl MeshBuilder {
+    fn new(width: usize, height: usize, size: Size, seed: u64) -> MeshBuilder {
+        let mut builder = MeshBuilder {
             rng: rng_for(&[seed]),
             layout: Layout::default(),
             mesh: Mesh::default(),
@@ -99,7 +100,7 @@ impl Builder {
         };
         builder.add_switches(width, height, size);
         builder.add_links(width, height);
-        let Builder { mesh, layout, .. } = &mut builder;
+        let MeshBuilder { mesh, layout, .. } = &mut builder;
         let all = (0..layout.nodes.len()).into_par_iter();
         mesh.distances = all.map(|owner| mesh.distances_to(&layout.nodes, owner)).collect();
         for switch in 0..layout.nodes.len() {
@@ -111,13 +112,18 @@ impl Builder {
     /// Those out of service lie on a coarse grid, so that none is next to another.
     fn add_switches(&mut self, width: usize, height: usize, size: Size) {
         let spacing = (width / 4).max(3);
-        let mut roles = [(State::Still, false), (State::Empty, false), (State::Still, false)]
-            .into_iter()
-            .chain([(State::Still, true), (State::Empty, true), (State::Down, true)])
-            .chain(std::iter::repeat((State::Still, false)));
+        let mut roles =
+            [(SwitchState::Still, false), (SwitchState::Empty, false), (SwitchState::Still, false)]
+                .into_iter()
+                .chain([
+                    (SwitchState::Still, true),
+                    (SwitchState::Empty, true),
+                    (SwitchState::Down, true),
+                ])
+                .chain(std::iter::repeat((SwitchState::Still, false)));
         for (x, y) in (0..height).flat_map(|y| (0..width).map(move |x| (x, y))) {
             let on_grid = x % spacing == 1 && y % spacing == 1 && x + 1 < width && y + 1 < height;
-            let busy = (State::Busy, x + y > 0 && self.rng.random_bool(0.2));
+            let busy = (SwitchState::Busy, x + y > 0 && self.rng.random_bool(0.2));
             let (state, transit) = if on_grid { roles.next().expect("endless") } else { busy };
             let switch = self.layout.add_node(format!("sw{y}-{x}"), transit);
             if !transit {
@@ -125,11 +131,11 @@ impl Builder {
             }
             let node = &mut self.layout.nodes[switch];
             (node.state, node.grouped) = (state, self.rng.random());
-            if state == State::Busy && (self.rng.random_bool(0.1) || switch == 5) {
+            if state == SwitchState::Busy && (self.rng.random_bool(0.1) || switch == 5) {
                 let entries = size.acl_entries(&mut self.rng);
                 node.acl = if transit { Acl::Early { entries } } else { Acl::Relay { entries } };
             }
-            if state == State::Busy && !transit {
+            if state == SwitchState::Busy && !transit {
                 self.owners.push(switch);
             }
         }
@@ -145,9 +151,12 @@ impl Builder {
                 self.link(at(x, y), "se", at(x + 1, y + 1), "nw");
             }
             let [near, far] = east.map(|(switch, _)| &self.layout.nodes[switch]);
-            if near.state == State::Still && !near.transit {
+            if near.state == SwitchState::Still && !near.transit {
                 self.layout.add_stub(east);
-            } else if x % 3 == 0 && near.state == State::Busy && far.state == State::Busy {
+            } else if x % 3 == 0
+                && near.state == SwitchState::Busy
+                && far.state == SwitchState::Busy
+            {
                 self.layout.twin(east);
             }
         }
@@ -177,7 +186,7 @@ impl Builder {
 
     /// A prefix that is still routed to a switch whose tables are gone.
     fn add_empty_owner(&mut self, length: u8) {
-        let empty = |node: &Node| node.state == State::Empty && !node.transit;
+        let empty = |node: &FabricSwitch| node.state == SwitchState::Empty && !node.transit;
         if let Some(owner) = self.layout.nodes.iter().position(empty) {
             self.add_block(self.layout.spaces[1], length, owner, false);
         }
@@ -209,14 +218,17 @@ struct MeshLink {
     peer: usize,
 }
 
-fn has_twin(node: &Node, port: Port) -> bool {
+fn has_twin(node: &FabricSwitch, port: Port) -> bool {
     node.twins.iter().any(|&(own, _)| own == port)
 }
 
 impl Mesh {
     /// A switch's links to those in service.
-    fn live(&self, nodes: &[Node], switch: usize) -> impl Iterator<Item = MeshLink> {
-        self.neighbours[switch].iter().copied().filter(|link| nodes[link.peer].state == State::Busy)
+    fn live(&self, nodes: &[FabricSwitch], switch: usize) -> impl Iterator<Item = MeshLink> {
+        self.neighbours[switch]
+            .iter()
+            .copied()
+            .filter(|link| nodes[link.peer].state == SwitchState::Busy)
     }
 
     fn port_to(&self, switch: usize, peer: usize) -> Port {
@@ -227,7 +239,7 @@ impl Mesh {
             .port
     }
 
-    fn distances_to(&self, nodes: &[Node], owner: usize) -> Vec<u16> {
+    fn distances_to(&self, nodes: &[FabricSwitch], owner: usize) -> Vec<u16> {
         let mut distances = vec![FAR; nodes.len()];
         distances[owner] = 0;
         let mut queue = VecDeque::from([owner]);
@@ -242,7 +254,7 @@ impl Mesh {
         distances
     }
 
-    fn toward(&self, nodes: &[Node], switch: usize, owner: usize) -> Hops {
+    fn toward(&self, nodes: &[FabricSwitch], switch: usize, owner: usize) -> Hops {
         let distances = &self.distances[owner];
         match distances[switch] {
             0 => Hops::only(nodes[switch].edges[0]),
@@ -256,7 +268,12 @@ impl Mesh {
         }
     }
 
-    fn path_from_root(&self, nodes: &[Node], owner: usize, rng: &mut Rng) -> Vec<(usize, Port)> {
+    fn path_from_root(
+        &self,
+        nodes: &[FabricSwitch],
+        owner: usize,
+        rng: &mut Rng,
+    ) -> Vec<(usize, Port)> {
         let (mut path, mut switch) = (Vec::new(), owner);
         while switch != ROOT {
             let port = *self.toward(nodes, switch, ROOT).ports.choose(rng).expect("connected");
@@ -273,7 +290,7 @@ fn owner_of(block: &Block) -> usize {
 }
 
 impl Routing for Mesh {
-    fn hops(&self, nodes: &[Node], switch: usize, block: &Block) -> Option<Hops> {
+    fn hops(&self, nodes: &[FabricSwitch], switch: usize, block: &Block) -> Option<Hops> {
         if block.dense || switch == owner_of(block) {
             return Some(self.toward(nodes, switch, owner_of(block)));
         }
@@ -291,7 +308,7 @@ impl Routing for Mesh {
 
     fn host_rules(
         &self,
-        nodes: &[Node],
+        nodes: &[FabricSwitch],
         block: &Block,
         _: bool,
         rng: &mut Rng,
@@ -311,11 +328,11 @@ impl Routing for Mesh {
         rules
     }
 
-    fn site(&self, nodes: &[Node], block: &Block) -> Site {
-        Site { switch: owner_of(block), back: self.way_back(nodes, block), branch: false }
+    fn site(&self, nodes: &[FabricSwitch], block: &Block) -> FaultSite {
+        FaultSite { switch: owner_of(block), back: self.way_back(nodes, block), branch: false }
     }
 
-    fn way_back(&self, nodes: &[Node], block: &Block) -> Port {
+    fn way_back(&self, nodes: &[FabricSwitch], block: &Block) -> Port {
         let owner = owner_of(block);
         if !block.dense {
             return self.port_to(owner, self.paths[block.zone][0].0);

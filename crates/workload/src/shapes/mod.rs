@@ -76,18 +76,22 @@ impl Shape {
 
 pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
     let size = Size(scale);
-    let larkspur =
-        clos::Plan { regions: 1, aggregates: true, mix: Mix::DualStack, tenant_hosts: 0 };
+    let larkspur = clos::ClosPlan {
+        regions: 1,
+        aggregates: true,
+        mix: AddressMix::DualStack,
+        tenant_hosts: 0,
+    };
     let plan = match shape {
         Shape::Mesh => return mesh::mesh(size, seed),
         Shape::Wan => return mesh::wan(size, seed),
         Shape::Peer => return peer::build(size, seed),
         Shape::Larkspur => larkspur,
-        Shape::Overlay => clos::Plan { tenant_hosts: size.count(100_000, 200), ..larkspur },
-        Shape::NoAggregates => clos::Plan { aggregates: false, ..larkspur },
-        Shape::Ipv6Only => clos::Plan { mix: Mix::Ipv6Only, ..larkspur },
-        Shape::ManyVrfs => clos::Plan { mix: Mix::Vrfs(size.side(1000, 5)), ..larkspur },
-        Shape::FiveRegions => clos::Plan { regions: 5, ..larkspur },
+        Shape::Overlay => clos::ClosPlan { tenant_hosts: size.count(100_000, 200), ..larkspur },
+        Shape::NoAggregates => clos::ClosPlan { aggregates: false, ..larkspur },
+        Shape::Ipv6Only => clos::ClosPlan { mix: AddressMix::Ipv6Only, ..larkspur },
+        Shape::ManyVrfs => clos::ClosPlan { mix: AddressMix::Vrfs(size.side(1000, 5)), ..larkspur },
+        Shape::FiveRegions => clos::ClosPlan { regions: 5, ..larkspur },
         _ => unreachable!("{shape:?} is built elsewhere"),
     };
     clos::build(plan, size, seed)
@@ -120,22 +124,22 @@ impl Size {
 
 /// Which VRFs and families the blocks are in.
 #[derive(Clone, Copy)]
-enum Mix {
+enum AddressMix {
     DualStack,
     Ipv6Only,
     Vrfs(usize),
 }
 
-impl Mix {
+impl AddressMix {
     fn declare(self, layout: &mut Layout) {
         layout.vrfs = ["default", "blue", "green", "red"].map(String::from).into();
-        if let Mix::Vrfs(count) = self {
+        if let AddressMix::Vrfs(count) = self {
             layout.vrfs.extend((4..count).map(|number| format!("tenant{number}")));
         }
         for vrf in (0..layout.vrfs.len() as u32).map(VrfId) {
             let families: &[Family] = match self {
-                Mix::Ipv6Only => &[Family::V6],
-                Mix::Vrfs(_) if vrf.0 > 0 => &Family::ALL[vrf.index() % 2..][..1],
+                AddressMix::Ipv6Only => &[Family::V6],
+                AddressMix::Vrfs(_) if vrf.0 > 0 => &Family::ALL[vrf.index() % 2..][..1],
                 _ => &Family::ALL,
             };
             layout.spaces.extend(families.iter().map(|&family| Space { vrf, family }));
@@ -145,12 +149,12 @@ impl Mix {
     /// A space other than the main one. IPv6 has most, to make up for the IPv4 hosts.
     fn side_space(self, spaces: &[Space], rng: &mut Rng) -> Space {
         let index = match self {
-            Mix::DualStack => match rng.random_range(0..78) {
+            AddressMix::DualStack => match rng.random_range(0..78) {
                 0..50 => 1,
                 50..74 => 3 + 2 * rng.random_range(0..3),
                 _ => 2 + 2 * rng.random_range(0..3),
             },
-            Mix::Ipv6Only | Mix::Vrfs(_) => rng.random_range(1..spaces.len()),
+            AddressMix::Ipv6Only | AddressMix::Vrfs(_) => rng.random_range(1..spaces.len()),
         };
         spaces[index]
     }

@@ -1,8 +1,8 @@
 //! The plain fabric on which other verifiers were measured: a /24 for each rack on every switch.
 
 use super::Size;
-use super::clos_routing::{Clos, Place, Pod};
-use crate::fabric::{Block, Fabric, Layout, Space, State};
+use super::clos_routing::{Clos, ClosPlace, Pod};
+use crate::fabric::{Block, Fabric, Layout, Space, SwitchState};
 use hopcheck_model::{Family, Prefix, VrfId};
 
 const PLANES: usize = 4;
@@ -12,9 +12,9 @@ pub(super) fn build(size: Size, seed: u64) -> Fabric {
     let mut layout =
         Layout { vrfs: vec!["default".into()], spaces: vec![space], ..Layout::default() };
     let mut clos = Clos::default();
-    let mut add = |layout: &mut Layout, name: String, place: Place, parents: &[usize]| {
+    let mut add = |layout: &mut Layout, name: String, place: ClosPlace, parents: &[usize]| {
         clos.add(0, place);
-        let switch = layout.add_node(name, !matches!(place, Place::Rack { .. }));
+        let switch = layout.add_node(name, !matches!(place, ClosPlace::Rack { .. }));
         for (number, &parent) in (1..).zip(parents) {
             let down = format!("d{}", clos.down[parent].len() + 1);
             let (near, far) = layout.link((switch, format!("up{number}")), (parent, down));
@@ -26,19 +26,24 @@ pub(super) fn build(size: Size, seed: u64) -> Fabric {
     let mut planes = vec![Vec::new(); PLANES];
     for (plane, spines) in planes.iter_mut().enumerate() {
         for number in 0..size.side(48, 2) {
-            spines.push(add(&mut layout, format!("spine{plane}-{number}"), Place::Spine, &[]));
+            spines.push(add(&mut layout, format!("spine{plane}-{number}"), ClosPlace::Spine, &[]));
         }
     }
     let mut pods = Vec::new();
     for pod in 0..size.side(112, 4) {
         let aggs: Vec<_> = (0..PLANES)
             .map(|plane| {
-                add(&mut layout, format!("pod{pod}-agg{plane}"), Place::Agg { pod }, &planes[plane])
+                add(
+                    &mut layout,
+                    format!("pod{pod}-agg{plane}"),
+                    ClosPlace::Agg { pod },
+                    &planes[plane],
+                )
             })
             .collect();
         for index in 0..size.side(48, 6) {
             let rack =
-                add(&mut layout, format!("pod{pod}-rack{index}"), Place::Rack { index }, &aggs);
+                add(&mut layout, format!("pod{pod}-rack{index}"), ClosPlace::Rack { index }, &aggs);
             layout.add_edges(rack, "h", 1);
             let prefix =
                 Prefix::new(Family::V4, ((10 << 16 | pod << 8 | index) as u128) << 104, 24);
@@ -57,7 +62,7 @@ pub(super) fn build(size: Size, seed: u64) -> Fabric {
     }
     clos.pods = pods;
     // The last rack is where the broad changes are made.
-    layout.nodes.last_mut().expect("there are racks").state = State::Still;
+    layout.nodes.last_mut().expect("there are racks").state = SwitchState::Still;
     layout.blocks.last_mut().expect("each has a block").busy = false;
     Fabric { plain: true, ..Fabric::new(layout, clos, seed) }
 }

@@ -4,7 +4,7 @@
 //! A repair can be unsafe too: traffic that was lost or denied gets through to the faults that stand.
 
 use super::{BLACK_HOLE, EVERY_KIND, INCONSISTENT, Kinds, LOOP, Planned};
-use crate::fabric::{Branch, Fabric, Node, Port, Rng, Stub, UPLINK_GROUP};
+use crate::fabric::{Branch, Fabric, FabricSwitch, Port, Rng, Stub, UPLINK_GROUP};
 use crate::rule::{self, UNPLUGGED, dports, priority};
 use hopcheck_model::{Action, Family, Filter, Interval, Kind, Match, Op, PortSet, Prefix, Stage};
 use rand::Rng as _;
@@ -82,11 +82,11 @@ fn single_flow(fabric: &Fabric, number: u16) -> Match {
     rule::tcp(dports::SINGLE_FLOW + number, flow)
 }
 
-fn uplink_ports(node: &Node) -> &[Port] {
+fn uplink_ports(node: &FabricSwitch) -> &[Port] {
     &node.default.as_ref().expect("a site has a default").ports
 }
 
-fn uplinks(node: &Node) -> PortSet {
+fn uplinks(node: &FabricSwitch) -> PortSet {
     node.port_set(uplink_ports(node))
 }
 

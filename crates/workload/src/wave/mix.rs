@@ -44,7 +44,7 @@ impl Preset {
 }
 
 #[derive(Clone)]
-pub(crate) struct Mix {
+pub(crate) struct FixedMix {
     fabric: Arc<Fabric>,
     scale: f64,
     popular: Popular,
@@ -57,8 +57,8 @@ pub(crate) struct Mix {
     owed: [f64; 2],
 }
 
-impl Mix {
-    pub fn start(fabric: Arc<Fabric>, scale: f64, rng: &mut Rng) -> (Mix, Preset) {
+impl FixedMix {
+    pub fn start(fabric: Arc<Fabric>, scale: f64, rng: &mut Rng) -> (FixedMix, Preset) {
         let popular = Popular::new(&fabric, rng);
         let steady = ((100_000.0 * scale) as usize).max(40);
         let (mut churn, mut faults) = (Churn::new(steady), NarrowFaults::default());
@@ -72,7 +72,10 @@ impl Mix {
             preset.faults = faults.lasting(&fabric, rng);
         }
         let (broad, tenants, handovers, owed) = Default::default();
-        (Mix { fabric, scale, popular, churn, broad, faults, tenants, handovers, owed }, preset)
+        (
+            FixedMix { fabric, scale, popular, churn, broad, faults, tenants, handovers, owed },
+            preset,
+        )
     }
 
     pub(super) fn storm(&self, kind: Storm, rng: &mut Rng) -> Vec<(u64, Planned)> {
@@ -103,7 +106,7 @@ impl Mix {
         if with_faults && rng.random_bool(HANDOVERS.max(scenario.faults / 6.0)) {
             self.start_handover(now_us, rng);
         }
-        let Mix { fabric, popular, .. } = self;
+        let FixedMix { fabric, popular, .. } = self;
         let planned = match self.owed.iter().position(|&owed| owed >= 1.0) {
             Some(which) => {
                 self.owed[which] -= 1.0;

@@ -11,7 +11,7 @@ mod tenants;
 mod timing;
 
 pub(crate) use broad_faults::standing_ops;
-pub(crate) use mix::{Mix, Preset};
+pub(crate) use mix::{FixedMix, Preset};
 pub(crate) use popular::Popular;
 pub use storm::Storm;
 pub use timing::Timing;
@@ -142,16 +142,16 @@ impl Numbering {
 }
 
 #[derive(Clone)]
-pub(crate) enum Source {
-    Fixed(Box<Mix>),
-    Drawn(Box<family::Mix>),
-    Controlled(Box<control::Mix>),
+pub(crate) enum WaveMix {
+    Fixed(Box<FixedMix>),
+    Drawn(Box<family::DrawnMix>),
+    Controlled(Box<control::ControlledMix>),
 }
 
 /// Where a wave has got to. Each scenario goes on from the state that the last one left.
 #[derive(Clone)]
 pub struct Wave {
-    source: Source,
+    source: WaveMix,
     tables: Tables,
     seed: u64,
     rng: Rng,
@@ -159,7 +159,7 @@ pub struct Wave {
 }
 
 impl Wave {
-    pub(crate) fn new(source: Source, tables: Tables, seed: u64, rng: Rng) -> Wave {
+    pub(crate) fn new(source: WaveMix, tables: Tables, seed: u64, rng: Rng) -> Wave {
         let seqs = Numbering(vec![Seq(0); tables.network().switch_slots()]);
         Wave { source, tables, seed, rng, seqs }
     }
@@ -199,20 +199,20 @@ impl Wave {
             }
             let Wave { seqs, rng, .. } = self;
             let (event, delay) = match &mut self.source {
-                Source::Fixed(mix) => mix.next(scenario, now_us, seqs, rng),
-                Source::Drawn(mix) => (mix.next(scenario, now_us, seqs, rng), Delay::Random),
-                Source::Controlled(mix) => (mix.next(scenario, now_us, seqs, rng), Delay::Random),
+                WaveMix::Fixed(mix) => mix.next(scenario, now_us, seqs, rng),
+                WaveMix::Drawn(mix) => (mix.next(scenario, now_us, seqs, rng), Delay::Random),
+                WaveMix::Controlled(mix) => (mix.next(scenario, now_us, seqs, rng), Delay::Random),
             };
             delays.push(delay);
             events.push(event);
         }
         match &mut self.source {
-            Source::Fixed(mix) => mix.end_scenario(span_us),
-            Source::Drawn(mix) => {
+            WaveMix::Fixed(mix) => mix.end_scenario(span_us),
+            WaveMix::Drawn(mix) => {
                 events.extend(mix.end_scenario(span_us).map(|it| self.seqs.number(it, span_us)));
                 delays.resize(events.len(), Delay::Random);
             }
-            Source::Controlled(_) => {}
+            WaveMix::Controlled(_) => {}
         }
         aftermath.apply(&mut events);
         match &scenario.timing {
@@ -224,8 +224,8 @@ impl Wave {
 
     fn tie(&mut self, events: &mut [Event], share: Option<f64>) {
         let share = share.unwrap_or(match &self.source {
-            Source::Fixed(_) | Source::Controlled(_) => 0.0,
-            Source::Drawn(mix) => mix.usual_after(),
+            WaveMix::Fixed(_) | WaveMix::Controlled(_) => 0.0,
+            WaveMix::Drawn(mix) => mix.usual_after(),
         });
         for index in (1..events.len()).filter(|_| share > 0.0) {
             let earlier = self.rng.random_range(index.saturating_sub(RECENT)..index);
@@ -243,8 +243,8 @@ impl Wave {
         let mut extras = Vec::new();
         for &(kind, start_s) in &scenario.storms {
             let changes = match &self.source {
-                Source::Fixed(mix) => mix.storm(kind, &mut self.rng),
-                Source::Drawn(_) | Source::Controlled(_) => Vec::new(),
+                WaveMix::Fixed(mix) => mix.storm(kind, &mut self.rng),
+                WaveMix::Drawn(_) | WaveMix::Controlled(_) => Vec::new(),
             };
             extras.extend(changes.into_iter().map(|(after_us, planned)| {
                 ((start_s * 1e6) as u64 + after_us, Planned { storm: Some(kind), ..planned })

@@ -30,7 +30,7 @@ enum Use {
 }
 
 #[derive(Clone)]
-struct Standing {
+struct PlantedFault {
     address: Address,
     repair: Planned,
 }
@@ -38,7 +38,7 @@ struct Standing {
 #[derive(Clone, Default)]
 pub struct NarrowFaults {
     taken: HashSet<Address>,
-    standing: VecDeque<Standing>,
+    standing: VecDeque<PlantedFault>,
     planted: usize,
 }
 
@@ -46,7 +46,7 @@ impl NarrowFaults {
     /// Plants a fault, or repairs the oldest.
     pub fn next(&mut self, fabric: &Fabric, popular: &Popular, rng: &mut Rng) -> Option<Planned> {
         if self.standing.len() >= STANDING_AT_ONCE {
-            let Standing { address, repair } = self.standing.pop_front()?;
+            let PlantedFault { address, repair } = self.standing.pop_front()?;
             self.taken.remove(&address);
             return Some(repair);
         }
@@ -54,7 +54,7 @@ impl NarrowFaults {
         let (address, plant, repair) =
             (0..1000).find_map(|_| self.plant(fabric, popular.block(rng), kinds, rng))?;
         self.planted += 1;
-        self.standing.push_back(Standing { address, repair });
+        self.standing.push_back(PlantedFault { address, repair });
         Some(plant)
     }
 

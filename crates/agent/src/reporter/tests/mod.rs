@@ -106,7 +106,7 @@ fn the_time_that_no_agent_saw_is_unchecked_until_the_resync() {
     let mut scene = Scene::unreported();
     scene.reporter.handle_unseen_since(100);
     observe_at(&mut scene, 500, vec![added(0)]);
-    assert_eq!(scene.reporter.progress(), Some(Progress { time_us: 99, seq: Seq(0) }));
+    assert_eq!(scene.reporter.progress(), Some(SentThrough { time_us: 99, seq: Seq(0) }));
     assert_eq!(scene.settle()[..2], unchecked());
     assert_eq!(times(&scene.log), [100, 501, 502]);
     assert!(scene.log[2].resync);
@@ -159,7 +159,10 @@ fn progress_does_not_pass_the_end_of_a_rule_until_the_tables_under_it_are_sent()
     assert!(scene.reporter.progress().unwrap().time_us < 100);
     scene.deliver(end);
     assert!(scene.sent()[0].1.resync);
-    assert!(matches!(scene.reporter.progress(), Some(Progress { time_us: 5000.., seq: Seq(3) })));
+    assert!(matches!(
+        scene.reporter.progress(),
+        Some(SentThrough { time_us: 5000.., seq: Seq(3) })
+    ));
 }
 
 #[test]

@@ -117,7 +117,7 @@ impl Scene {
 
     /// Answers the reading that is due, if any is.
     pub fn read(&mut self) -> bool {
-        let Some(Reading { after, .. }) = self.reporter.poll_fetch() else { return false };
+        let Some(DueReading { after, .. }) = self.reporter.poll_fetch() else { return false };
         let changes = &self.log[self.log.partition_point(|it| it.seq <= after)..];
         self.reporter.handle_read(self.last_seq(), changes, after <= self.last_seq(), self.now_us);
         self.readings += 1;

@@ -5,12 +5,12 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Hook, Match, Name, Prefix, Stage};
 
-use super::line::{self, Line};
-use super::{BOTH_WAYS, Config, UNKNOWN, doubt, is_harmless, known, packets_of, svis, to};
+use super::line::{self, ConfigLine};
+use super::{BOTH_WAYS, RunningConfig, UNKNOWN, doubt, is_harmless, known, packets_of, svis, to};
 use crate::device::{Address, Device, InterfaceKind, gateway, host};
 
 /// Gives an interface what only its configuration says: its VRF, its VLAN and its virtual addresses.
-pub(super) fn describe(device: &mut Device, name: &str, config: &Line) {
+pub(super) fn describe(device: &mut Device, name: &str, config: &ConfigLine) {
     let lists_interfaces = device.lists_interfaces;
     let Some(own) = device.interfaces.get_mut(name) else { return };
     for line in &config.children {
@@ -32,7 +32,7 @@ pub(super) fn describe(device: &mut Device, name: &str, config: &Line) {
 }
 
 /// The VLAN of a subinterface that takes frames with just that tag.
-fn single_tag(line: &Line) -> Option<u16> {
+fn single_tag(line: &ConfigLine) -> Option<u16> {
     match (&line.words[..], &line.children[..]) {
         (["encapsulation", "dot1q", "vlan", tag], _) => tag.parse().ok(),
         (["encapsulation", "vlan"], [only]) if let ["client", "dot1q", tag] = only.words[..] => {
@@ -66,8 +66,8 @@ fn stages(words: &[&str]) -> &'static [Stage] {
     }
 }
 
-impl Config<'_> {
-    pub(super) fn doubt_interface(&self, device: &mut Device, name: &str, config: &Line) {
+impl RunningConfig<'_> {
+    pub(super) fn doubt_interface(&self, device: &mut Device, name: &str, config: &ConfigLine) {
         let kind = InterfaceKind::by_name(name);
         // Routes by a tunnel are unmodelled already, and the others carry none of the network's traffic.
         if !matches!(kind, InterfaceKind::Port | InterfaceKind::Vxlan) {
@@ -96,15 +96,15 @@ impl Config<'_> {
         }
     }
 
-    fn may_act(&self, line: &Line) -> bool {
+    fn may_act(&self, line: &ConfigLine) -> bool {
         let words = &line.words[..];
         let is_named =
-            |it: &&Line| words[0] == "service-profile" || it.words.last() == words.last();
-        let steers = |it: &Line| words[0] == "service-policy" && it.words.contains(&"pbr");
+            |it: &&ConfigLine| words[0] == "service-profile" || it.words.last() == words.last();
+        let steers = |it: &ConfigLine| words[0] == "service-policy" && it.words.contains(&"pbr");
         let mut policies = self.lines.iter().filter(|it| it.words[0] == "policy-map");
         match words {
             ["encapsulation", ..] => single_tag(line).is_none(),
-            _ if Line::is_among(words, known::ACTING_ON_INTERFACE) => true,
+            _ if ConfigLine::is_among(words, known::ACTING_ON_INTERFACE) => true,
             _ if !is_harmless(words, known::HARMLESS_ON_INTERFACE) => true,
             // A class of service may be dropped outright, and a policy that isn't for QoS may steer it.
             ["service-policy" | "service-profile", ..] => {
@@ -126,7 +126,8 @@ impl Config<'_> {
         let mut ports = BTreeSet::from_iter(device.interfaces.keys().filter(is_above).cloned());
         ports.extend([name.into(), carrier.into()]);
         let config = self.interfaces.get(carrier);
-        let says_routed = |it: &Line| it.children.iter().any(|it| it.words == ["no", "switchport"]);
+        let says_routed =
+            |it: &ConfigLine| it.children.iter().any(|it| it.words == ["no", "switchport"]);
         let is_routed = device.interfaces.get(carrier).is_some_and(|it| it.is_port());
         if !is_routed && !config.is_some_and(says_routed) {
             match config.and_then(|it| self.switched_vlans(device, it)) {

@@ -7,13 +7,13 @@ use std::ops::RangeInclusive;
 const DEEPEST: usize = 16;
 
 #[derive(Clone)]
-pub(super) struct Line<'a> {
+pub(super) struct ConfigLine<'a> {
     pub words: Vec<&'a str>,
-    pub children: Vec<Line<'a>>,
+    pub children: Vec<ConfigLine<'a>>,
 }
 
 /// Leaves out comments, banners, and the prompt of a pasted session.
-pub(super) fn parse(text: &str) -> anyhow::Result<Vec<Line<'_>>> {
+pub(super) fn parse(text: &str) -> anyhow::Result<Vec<ConfigLine<'_>>> {
     let mut is_in_banner = false;
     let is_a_command = |line: &&str| {
         let first = line.split_whitespace().next().unwrap_or("!");
@@ -31,17 +31,17 @@ fn block<'a>(
     lines: &mut Peekable<impl Iterator<Item = &'a str>>,
     parents_indent: Option<usize>,
     depth: usize,
-) -> Vec<Line<'a>> {
+) -> Vec<ConfigLine<'a>> {
     let indent = |line: &str| Some(line.len() - line.trim_start().len());
     let mut all = Vec::new();
     while let Some(line) = lines.next_if(|it| indent(it) > parents_indent && depth < DEEPEST) {
         let children = block(lines, indent(line), depth + 1);
-        all.push(Line { words: line.split_whitespace().collect(), children });
+        all.push(ConfigLine { words: line.split_whitespace().collect(), children });
     }
     all
 }
 
-impl<'a> Line<'a> {
+impl<'a> ConfigLine<'a> {
     pub fn text(&self) -> String {
         self.words.join(" ")
     }

@@ -14,26 +14,26 @@ use std::ops::RangeInclusive;
 
 use hopcheck_model::{Family, Hook, Match, Name, Prefix, Stage};
 
-use self::line::Line;
+use self::line::ConfigLine;
 use crate::device::{DEFAULT_VRF, Device, Resolution, host};
 
 const UNKNOWN: &str = "this line of its configuration isn't read";
 const BOTH_WAYS: &[Stage] = &[Stage::In, Stage::Out];
 
-pub(super) struct Config<'a> {
-    lines: Vec<Line<'a>>,
+pub(super) struct RunningConfig<'a> {
+    lines: Vec<ConfigLine<'a>>,
     /// Each with its profile's commands among its own.
-    interfaces: BTreeMap<&'a str, Line<'a>>,
+    interfaces: BTreeMap<&'a str, ConfigLine<'a>>,
     trunk_groups: BTreeMap<u16, Vec<&'a str>>,
 }
 
-impl<'a> Config<'a> {
-    pub fn parse(text: &'a str) -> anyhow::Result<Config<'a>> {
-        let (mut lines, mut interfaces) = (Vec::new(), BTreeMap::<_, Line>::new());
+impl<'a> RunningConfig<'a> {
+    pub fn parse(text: &'a str) -> anyhow::Result<RunningConfig<'a>> {
+        let (mut lines, mut interfaces) = (Vec::new(), BTreeMap::<_, ConfigLine>::new());
         for line in line::parse(text)? {
             match line.words[..] {
                 ["interface", name] if name != "defaults" => {
-                    let empty = Line { words: line.words.clone(), children: Vec::new() };
+                    let empty = ConfigLine { words: line.words.clone(), children: Vec::new() };
                     interfaces.entry(name).or_insert(empty).children.extend(line.children);
                 }
                 _ => lines.push(line),
@@ -44,15 +44,15 @@ impl<'a> Config<'a> {
             "it has no interface; run `show running-config` again"
         );
         for own in interfaces.values_mut() {
-            let is_its = |it: &&Line| {
+            let is_its = |it: &&ConfigLine| {
                 let name = it.words.strip_prefix(&["interface", "profile"]);
                 own.settings(&["profile"]).any(|own| Some(own) == name)
             };
             let commands = lines.iter().filter(is_its).flat_map(|it| it.settings(&["command"]));
-            let commands = commands.map(|it| Line { words: it.into(), children: Vec::new() });
+            let commands = commands.map(|it| ConfigLine { words: it.into(), children: Vec::new() });
             own.children.extend(Vec::from_iter(commands));
         }
-        Ok(Config { trunk_groups: switched::trunk_groups(&lines), lines, interfaces })
+        Ok(RunningConfig { trunk_groups: switched::trunk_groups(&lines), lines, interfaces })
     }
 
     /// Old releases leave it out of `show interfaces`.
@@ -85,7 +85,7 @@ impl<'a> Config<'a> {
         self.lines.iter().for_each(|line| self.add_global(device, line));
     }
 
-    fn add_global(&self, device: &mut Device, line: &Line) {
+    fn add_global(&self, device: &mut Device, line: &ConfigLine) {
         let doubt_ports = |device: &mut Device, ports: BTreeSet<Name>| {
             doubt(device, &ports, BOTH_WAYS, packets_of(&line.words), &line.text())
         };
@@ -162,9 +162,10 @@ impl<'a> Config<'a> {
 fn is_harmless(words: &[&str], harmless: &[&str]) -> bool {
     match words {
         ["no" | "default", rest @ ..] => {
-            Line::is_among(rest, harmless) || Line::is_among(rest, known::OFF_BY_DEFAULT)
+            ConfigLine::is_among(rest, harmless)
+                || ConfigLine::is_among(rest, known::OFF_BY_DEFAULT)
         }
-        _ => Line::is_among(words, harmless),
+        _ => ConfigLine::is_among(words, harmless),
     }
 }
 
@@ -198,7 +199,7 @@ fn svis(device: &Device, vlans: &[RangeInclusive<u16>]) -> BTreeSet<Name> {
 }
 
 /// `None` if the group names none, or takes those of an interface.
-fn decap_addresses(group: &Line) -> Option<Vec<Prefix>> {
+fn decap_addresses(group: &ConfigLine) -> Option<Vec<Prefix>> {
     let all = group.settings(&["tunnel", "decap-ip"]).map(|it| it.first()?.parse().ok());
     let all = all.collect::<Option<Vec<_>>>()?;
     (!all.is_empty() && !group.has(&["tunnel", "decap-interface"])).then_some(all)

@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::Name;
 
-use super::Config;
-use super::line::{self, Line};
+use super::RunningConfig;
+use super::line::{self, ConfigLine};
 use crate::device::Device;
 
 const DEFAULT_VLAN: u16 = 1;
 
-impl Config<'_> {
+impl RunningConfig<'_> {
     /// The VLAN interfaces whose frames take a port, each with their tag. `None` if it has a setting that isn't read.
     pub(super) fn switched_vlans(
         &self,
         device: &Device,
-        port: &Line,
+        port: &ConfigLine,
     ) -> Option<BTreeMap<Name, Option<u16>>> {
         let (mut is_a_trunk, mut access, mut native) = (false, DEFAULT_VLAN, Some(DEFAULT_VLAN));
         let (mut allowed, mut groups) = (line::vlans("all"), Vec::new());
@@ -49,7 +49,7 @@ impl Config<'_> {
 }
 
 /// By VLAN. With any, only the trunks in one of them carry it.
-pub(super) fn trunk_groups<'a>(lines: &[Line<'a>]) -> BTreeMap<u16, Vec<&'a str>> {
+pub(super) fn trunk_groups<'a>(lines: &[ConfigLine<'a>]) -> BTreeMap<u16, Vec<&'a str>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
     for line in lines {
         let ["vlan", list] = line.words[..] else { continue };

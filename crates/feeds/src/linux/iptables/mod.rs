@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 /// The tables of all the dumps of one router.
 #[derive(Default)]
 pub struct Saved {
-    tables: Vec<Table>,
+    tables: Vec<IptablesTable>,
     /// What a dump says that it leaves out.
     lacks_legacy: bool,
     lacks_nft: bool,
@@ -28,7 +28,7 @@ enum Backend {
     Either,
 }
 
-struct Table {
+struct IptablesTable {
     family: &'static str,
     name: String,
     backend: Backend,
@@ -52,7 +52,7 @@ impl Saved {
     ) -> anyhow::Result<()> {
         self.has_legacy_dump |= is_legacy;
         let mut backend = if is_legacy { Backend::Legacy } else { Backend::Either };
-        let mut open: Option<Table> = None;
+        let mut open: Option<IptablesTable> = None;
         for (line, number) in text.lines().map(str::trim).zip(1..) {
             match (line.split_at_checked(1), &mut open) {
                 (None, _) if line.is_empty() => {}
@@ -69,7 +69,12 @@ impl Saved {
                     }
                 }
                 (Some(("*", name)), None) if priority(name, "").is_some() => {
-                    open = Some(Table { family, name: name.into(), backend, chains: [].into() })
+                    open = Some(IptablesTable {
+                        family,
+                        name: name.into(),
+                        backend,
+                        chains: [].into(),
+                    })
                 }
                 (_, Some(_)) if line == "COMMIT" => self.tables.extend(open.take()),
                 (_, Some(table)) => table.read(line).with_context(|| format!("line {number}"))?,
@@ -82,8 +87,8 @@ impl Saved {
 
     /// Adds the tables to what nft has listed, if it has. Returns the commands whose output is missing.
     pub fn merge(self, objects: &mut Vec<Value>, has_nft_dump: bool) -> Vec<&'static str> {
-        let is_legacy_too = |table: &Table| {
-            let is_same = |it: &Table| (it.family, &it.name) == (table.family, &table.name);
+        let is_legacy_too = |table: &IptablesTable| {
+            let is_same = |it: &IptablesTable| (it.family, &it.name) == (table.family, &table.name);
             self.tables.iter().any(|it| it.backend == Backend::Legacy && is_same(it))
         };
         for table in &self.tables {
@@ -123,7 +128,7 @@ fn priority(table: &str, chain: &str) -> Option<i64> {
     })
 }
 
-impl Table {
+impl IptablesTable {
     fn read(&mut self, line: &str) -> anyhow::Result<()> {
         if let Some(declaration) = line.strip_prefix(':') {
             let mut words = declaration.split_whitespace();

@@ -8,12 +8,12 @@ use std::net::IpAddr;
 use hopcheck_model::{Action, Family, Match, Name, Prefix, Stage};
 use serde_json::Value;
 
-use super::matching::Comparison;
+use super::matching::NftComparison;
 use super::{
-    CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Reading, Ruleset, UNTRACKED, in_order, one_or_many,
+    CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, PacketSort, Ruleset, UNTRACKED, in_order, one_or_many,
 };
 use crate::device::{Address, Device, Interface, InterfaceKind, host};
-use crate::policy::{Case, Condition, Exit, OWN, Packet, Rule, Step, Test, Walk};
+use crate::policy::{Case, ChainExit, ChainRule, Condition, OWN, Packet, RuleStep, Test, Walk};
 
 const ICMPV6: u16 = 58;
 
@@ -60,7 +60,7 @@ impl Message {
     }
 
     /// `None` unless the comparison is of a field that is the same in all such messages.
-    pub(super) fn passes(self, comparison: &Comparison, hook: Hook) -> Option<bool> {
+    pub(super) fn passes(self, comparison: &NftComparison, hook: Hook) -> Option<bool> {
         let (kind, body) = comparison.left.as_object()?.iter().next()?;
         let field = match one_or_many(&body["flags"]) {
             [side] if kind == "fib" && body["result"] == "type" => side,
@@ -158,7 +158,7 @@ pub(super) fn doubt_ports(device: &mut Device, objects: &[Value]) -> anyhow::Res
 pub fn marking_discovery(device: &Device, objects: &[Value]) -> anyhow::Result<BTreeSet<Name>> {
     let mask = u32::MAX.into();
     let is_marked = Test { variable: MARK, mask, ranges: vec![(1, mask)] };
-    let last = [Rule::new("mark", is_marked, [Step::End(Action::Deny)])];
+    let last = [ChainRule::new("mark", is_marked, [RuleStep::End(Action::Deny)])];
     let mut ports = BTreeSet::new();
     for is_question in [true, false] {
         let message = Message { family: Family::V6, is_question };
@@ -172,16 +172,16 @@ fn dropping(
     device: &Device,
     objects: &[Value],
     message: Message,
-    last: &[Rule],
+    last: &[ChainRule],
 ) -> anyhow::Result<Vec<(Name, Name)>> {
-    let (mut bases, chains) = Ruleset::read(device, objects, Reading::Discovery(message))?;
+    let (mut bases, chains) = Ruleset::read(device, objects, PacketSort::Discovery(message))?;
     if bases.is_empty() {
         return Ok(Vec::new());
     }
     bases.retain(|it| it.hook != Hook::Forward);
     let hooks = in_order(&bases, false);
     // The kernel tracks no connection for these.
-    let untrack = [Rule::always("", [Step::assign(CT_STATE, UNTRACKED)])];
+    let untrack = [ChainRule::always("", [RuleStep::assign(CT_STATE, UNTRACKED)])];
     let ways = [(Stage::In, hooks.arriving), (Stage::Out, hooks.leaving)]
         .map(|(stage, rules)| (stage == Stage::In, [&untrack[..], &rules, last].concat()));
     let read = &BTreeSet::from([MARK, CT_MARK, CT_STATE, CT_STATUS]);
@@ -196,7 +196,8 @@ fn dropping(
                 let Ok(walked) = walk.run(rules, &packets, &Packet::default()) else {
                     return Some("the firewall".into());
                 };
-                let drops = |exit: &Exit| matches!(exit, Exit::End(None | Some(Action::Deny)));
+                let drops =
+                    |exit: &ChainExit| matches!(exit, ChainExit::End(None | Some(Action::Deny)));
                 // No neighbour sends from the router's own address.
                 let own = port.addresses.iter().filter(|_| *arrives);
                 let from_itself =

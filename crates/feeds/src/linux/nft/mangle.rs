@@ -3,31 +3,35 @@
 use hopcheck_model::{Fields, Name};
 use serde_json::Value;
 
-use super::statements::{Place, Statement};
+use super::statements::{RuleContext, Statement};
 use super::values::{self, Type, ip};
 use super::{CT_MARK, CT_STATE, MARK, NEW, Ruleset, UNTRACKED};
 use crate::device::host;
-use crate::policy::{self, Case, Field, Rule, Step, Test, both};
+use crate::policy::{self, Case, ChainRule, Field, RuleStep, Test, both};
 use crate::special_addresses::is_forwarded;
 
 /// Not zero once a tracked packet's address or port has been set, behind the back of its connection.
 pub(super) const UNTOLD: Name = Name::new_static("untold");
 
-pub(super) fn unknown(variable: Name) -> Step {
-    Step::Assign { variable, mask: u32::MAX.into(), value: policy::Value::Unknown }
+pub(super) fn unknown(variable: Name) -> RuleStep {
+    RuleStep::Assign { variable, mask: u32::MAX.into(), value: policy::Value::Unknown }
 }
 
-pub(super) fn write(fields: Fields) -> Step {
+pub(super) fn write(fields: Fields) -> RuleStep {
     match fields.dst.is_none_or(|it| is_forwarded(host(it)) && !it.is_unspecified()) {
-        true => Step::Set(fields),
-        false => Step::unmodelled("it writes a destination that no route is for"),
+        true => RuleStep::Set(fields),
+        false => RuleStep::unmodelled("it writes a destination that no route is for"),
     }
 }
 
 /// It has no effect once the packet is tracked.
-pub(super) fn untrack(id: &Name) -> [Step; 1] {
+pub(super) fn untrack(id: &Name) -> [RuleStep; 1] {
     let is_unseen = Test::equals(CT_STATE, u128::MAX, 0);
-    [Step::Block(vec![Rule::new(id.clone(), is_unseen, [Step::assign(CT_STATE, UNTRACKED)])])]
+    [RuleStep::Block(vec![ChainRule::new(
+        id.clone(),
+        is_unseen,
+        [RuleStep::assign(CT_STATE, UNTRACKED)],
+    )])]
 }
 
 fn variable(expression: &Value) -> Option<Name> {
@@ -36,10 +40,10 @@ fn variable(expression: &Value) -> Option<Name> {
 }
 
 /// Sets a mark to a constant, or to a mark with some of its bits cleared and set.
-fn assignment(target: &Name, value: &Value) -> Option<Vec<Step>> {
-    let assign = |mask, value| Step::Assign { variable: target.clone(), mask, value };
+fn assignment(target: &Name, value: &Value) -> Option<Vec<RuleStep>> {
+    let assign = |mask, value| RuleStep::Assign { variable: target.clone(), mask, value };
     if let Some(constant) = Type::Number.number(value) {
-        return Some(vec![Step::assign(target.clone(), constant)]);
+        return Some(vec![RuleStep::assign(target.clone(), constant)]);
     }
     if let Some(source) = variable(value) {
         return Some(vec![assign(u128::MAX, policy::Value::Of(source))]);
@@ -60,7 +64,11 @@ fn assignment(target: &Name, value: &Value) -> Option<Vec<Step>> {
 }
 
 impl Ruleset<'_> {
-    pub(super) fn mangle(&self, body: &Value, Place { id, hook, .. }: Place) -> Statement {
+    pub(super) fn mangle(
+        &self,
+        body: &Value,
+        RuleContext { id, hook, .. }: RuleContext,
+    ) -> Statement {
         let (key, value) = (&body["key"], &body["value"]);
         let mut having = self.having(value, hook);
         // With no connection, writing to it does nothing.
@@ -70,13 +78,13 @@ impl Ruleset<'_> {
             let steps = match body["bits"].as_u64().zip(variable(value)) {
                 Some((bits, source)) => {
                     let value = policy::Value::Of(source);
-                    vec![Step::Assign { variable: target, mask: bits.into(), value }]
+                    vec![RuleStep::Assign { variable: target, mask: bits.into(), value }]
                 }
                 None => assignment(&target, value).unwrap_or_else(|| vec![unknown(target)]),
             };
             return Statement::Do(
                 having,
-                vec![Step::Block(vec![Rule::new(id.clone(), when, steps)])],
+                vec![RuleStep::Block(vec![ChainRule::new(id.clone(), when, steps)])],
             );
         }
         if key.get("tcp option").is_some() {
@@ -112,12 +120,17 @@ impl Ruleset<'_> {
             }
             _ => {
                 let why = format!("it sets {}", key.to_string().replace('"', ""));
-                return Statement::Do(having, vec![Step::unmodelled(why)]);
+                return Statement::Do(having, vec![RuleStep::unmodelled(why)]);
             }
         };
-        let write = if set == none { Step::Scramble(written) } else { write(set) };
-        let untold = (field != "dscp")
-            .then(|| Step::Block(vec![Rule::new(id.clone(), tracked, [Step::assign(UNTOLD, 1)])]));
+        let write = if set == none { RuleStep::Scramble(written) } else { write(set) };
+        let untold = (field != "dscp").then(|| {
+            RuleStep::Block(vec![ChainRule::new(
+                id.clone(),
+                tracked,
+                [RuleStep::assign(UNTOLD, 1)],
+            )])
+        });
         Statement::Do(having, [write].into_iter().chain(untold).collect())
     }
 }

@@ -5,15 +5,15 @@ use serde_json::Value;
 
 use super::values::{self, Type};
 use super::{
-    CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Reading, Ruleset, UNTRACKED, one_or_many,
+    CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, PacketSort, Ruleset, UNTRACKED, one_or_many,
 };
-use crate::device::{Device, LOCAL_TABLE, Route, Target, host};
+use crate::device::{Device, DeviceRoute, LOCAL_TABLE, RouteTarget, host};
 use crate::policy::ranges::{self, Number, holds};
 use crate::policy::{Case, OWN, Test, both};
 use crate::special_addresses::is_forwarded;
 
 /// What the left side of a comparison reads.
-enum Field {
+enum LeftOperand {
     Address {
         is_source: bool,
         family: Family,
@@ -26,7 +26,7 @@ enum Field {
     Constant(u128),
 }
 
-pub(super) struct Comparison<'v> {
+pub(super) struct NftComparison<'v> {
     pub left: &'v Value,
     pub op: &'v str,
     pub members: &'v [&'v Value],
@@ -47,7 +47,7 @@ fn tracks_as_routed(hook: Hook) -> bool {
     (Hook::Ingress..=Hook::Postrouting).contains(&hook)
 }
 
-fn field(left: &Value) -> Option<(Field, Type)> {
+fn field(left: &Value) -> Option<(LeftOperand, Type)> {
     let (payload, text) =
         (&left["payload"], |value: &Value| value.as_str().unwrap_or_default().to_owned());
     let protocol = text(&payload["protocol"]);
@@ -57,29 +57,30 @@ fn field(left: &Value) -> Option<(Field, Type)> {
     Some(match (kind.as_str(), name.as_str(), values::family(&protocol)) {
         _ if payload.get("tunnel").is_some() => return None,
         ("payload", "saddr" | "daddr", Some(family)) => {
-            (Field::Address { is_source: name == "saddr", family }, Type::Address)
+            (LeftOperand::Address { is_source: name == "saddr", family }, Type::Address)
         }
-        ("payload", "saddr ip" | "daddr ip", _) => {
-            (Field::Address { is_source: name == "saddr ip", family: Family::V4 }, Type::Address)
-        }
+        ("payload", "saddr ip" | "daddr ip", _) => (
+            LeftOperand::Address { is_source: name == "saddr ip", family: Family::V4 },
+            Type::Address,
+        ),
         ("payload", "protocol" | "nexthdr", Some(_)) | ("meta", "l4proto", _) => {
-            (Field::Number(Number::Proto), Type::Protocol)
+            (LeftOperand::Number(Number::Proto), Type::Protocol)
         }
-        ("payload", "dscp", Some(_)) => (Field::Number(Number::Dscp), Type::Dscp),
-        ("payload", "sport", _) if has_ports => (Field::Number(Number::Sport), Type::Number),
-        ("payload", "dport", _) if has_ports => (Field::Number(Number::Dport), Type::Number),
-        ("payload", "flags", _) if protocol == "tcp" => (Field::Constant(2), Type::TcpFlags),
-        ("payload", "type", _) if protocol == "ether" => (Field::Family, Type::Ether),
-        ("meta", "protocol", _) => (Field::Family, Type::Ether),
-        ("meta", "nfproto", _) => (Field::Family, Type::Family),
-        ("meta", "mark", _) => (Field::Variable(MARK), Type::Number),
-        ("meta", "pkttype", _) => (Field::Constant(0), Type::Cast),
-        ("ct", "state", _) => (Field::State, Type::State),
-        ("ct", "status", _) => (Field::Variable(CT_STATUS), Type::Status),
-        ("ct", "mark", _) => (Field::Variable(CT_MARK), Type::Number),
-        ("ct", "direction", _) => (Field::Constant(0), Type::Direction),
+        ("payload", "dscp", Some(_)) => (LeftOperand::Number(Number::Dscp), Type::Dscp),
+        ("payload", "sport", _) if has_ports => (LeftOperand::Number(Number::Sport), Type::Number),
+        ("payload", "dport", _) if has_ports => (LeftOperand::Number(Number::Dport), Type::Number),
+        ("payload", "flags", _) if protocol == "tcp" => (LeftOperand::Constant(2), Type::TcpFlags),
+        ("payload", "type", _) if protocol == "ether" => (LeftOperand::Family, Type::Ether),
+        ("meta", "protocol", _) => (LeftOperand::Family, Type::Ether),
+        ("meta", "nfproto", _) => (LeftOperand::Family, Type::Family),
+        ("meta", "mark", _) => (LeftOperand::Variable(MARK), Type::Number),
+        ("meta", "pkttype", _) => (LeftOperand::Constant(0), Type::Cast),
+        ("ct", "state", _) => (LeftOperand::State, Type::State),
+        ("ct", "status", _) => (LeftOperand::Variable(CT_STATUS), Type::Status),
+        ("ct", "mark", _) => (LeftOperand::Variable(CT_MARK), Type::Number),
+        ("ct", "direction", _) => (LeftOperand::Constant(0), Type::Direction),
         ("numgen", ..) if object["mod"] == 1 => {
-            (Field::Constant(object["offset"].as_u64().unwrap_or(0).into()), Type::Number)
+            (LeftOperand::Constant(object["offset"].as_u64().unwrap_or(0).into()), Type::Number)
         }
         _ => return None,
     })
@@ -147,7 +148,7 @@ impl Ruleset<'_> {
     }
 
     /// Less the conditions that the left side implies.
-    pub(super) fn compare(&self, comparison: &Comparison, hook: Hook) -> Vec<Case> {
+    pub(super) fn compare(&self, comparison: &NftComparison, hook: Hook) -> Vec<Case> {
         if let Some(passes) = self.reading.message().and_then(|it| it.passes(comparison, hook)) {
             return Vec::from_iter(passes.then(Case::default));
         }
@@ -169,25 +170,25 @@ impl Ruleset<'_> {
 }
 
 fn by_number(
-    &Comparison { left, op, members, is_set }: &Comparison,
-    reading: Reading,
+    &NftComparison { left, op, members, is_set }: &NftComparison,
+    reading: PacketSort,
 ) -> Option<Vec<Case>> {
     let (field, kind) = field(left.get("&").map_or(left, |it| &it[0]))?;
     let (tested, ranges) = kind.compared(op, members, is_set)?;
     let mask = tested & left.get("&").map_or(Some(u128::MAX), |it| kind.number(&it[1]))?;
     let passes = |value: u128| holds(&ranges, value & mask);
     Some(match field {
-        Field::Number(number) => number.cases(mask, &ranges),
-        Field::Constant(value) => Vec::from_iter(passes(value).then(Case::default)),
-        Field::Family => Family::ALL
+        LeftOperand::Number(number) => number.cases(mask, &ranges),
+        LeftOperand::Constant(value) => Vec::from_iter(passes(value).then(Case::default)),
+        LeftOperand::Family => Family::ALL
             .into_iter()
             .filter(|&it| passes(kind.of_family(it)))
             .map(Case::from)
             .collect(),
-        Field::Variable(variable) => vec![Test { variable, mask, ranges }.into()],
-        Field::State => {
+        LeftOperand::Variable(variable) => vec![Test { variable, mask, ranges }.into()],
+        LeftOperand::State => {
             // In every reading, the variable has `NEW` for a packet that is tracked.
-            let tracked = if let Reading::Later(state) = reading { state } else { NEW };
+            let tracked = if let PacketSort::Later(state) = reading { state } else { NEW };
             let states = [(0, 1), (NEW, tracked), (UNTRACKED, UNTRACKED)].into_iter();
             let states = states.filter(|it| passes(it.1)).map(|it| it.0);
             let ranges = Vec::from_iter(states.map(|it| (it, it)));
@@ -196,7 +197,7 @@ fn by_number(
                     .then(|| Test { variable: CT_STATE, mask: u128::MAX, ranges }.into()),
             )
         }
-        Field::Address { is_source, family } => {
+        LeftOperand::Address { is_source, family } => {
             let all: Vec<Masked> = match (left.get("&"), op, members) {
                 (None, ..) => ranges
                     .iter()
@@ -231,7 +232,7 @@ fn is_negated(op: &str) -> Option<bool> {
 fn by_interface(
     device: &Device,
     key: &str,
-    comparison: &Comparison,
+    comparison: &NftComparison,
     hook: Hook,
 ) -> Option<Vec<Case>> {
     let (is_negated, is_arrival) = (is_negated(comparison.op)?, key.starts_with('i'));
@@ -283,7 +284,7 @@ fn by_interface(
 }
 
 /// `fib daddr type local` asks whether the packet is for the router itself.
-fn by_address_type(device: &Device, comparison: &Comparison) -> Option<Vec<Case>> {
+fn by_address_type(device: &Device, comparison: &NftComparison) -> Option<Vec<Case>> {
     let fib = &comparison.left["fib"];
     let is_source = match one_or_many(&fib["flags"]) {
         [only] if fib["result"] == "type" && device.vrfs().len() == 1 => only == "saddr",
@@ -297,8 +298,8 @@ fn by_address_type(device: &Device, comparison: &Comparison) -> Option<Vec<Case>
     let names_local =
         comparison.members.iter().map(is_local).collect::<Option<Vec<bool>>>()?.contains(&true);
     // IPv4 asks only the table `local`, and IPv6 makes a whole lookup.
-    let is_odd = |it: &Route| {
-        (it.table == LOCAL_TABLE) != (it.target == Target::Deliver) && is_forwarded(it.dst)
+    let is_odd = |it: &DeviceRoute| {
+        (it.table == LOCAL_TABLE) != (it.target == RouteTarget::Deliver) && is_forwarded(it.dst)
     };
     let has_rules = device
         .route_rules

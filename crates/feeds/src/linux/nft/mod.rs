@@ -24,7 +24,7 @@ use self::discovery::Message;
 pub(super) use self::discovery::{discovery_headers, marking_discovery};
 use crate::device::{Device, host};
 use crate::files;
-use crate::policy::{self, Case, Hooks, OWN, Policy, Rule, Step, Test, both};
+use crate::policy::{self, Case, ChainRule, Hooks, OWN, Policy, RuleStep, Test, both};
 
 pub const MARK: Name = Name::new_static("mark");
 const CT_MARK: Name = Name::new_static("ct mark");
@@ -74,7 +74,7 @@ fn one_or_many(value: &Value) -> &[Value] {
 
 /// Which packets the chains are read for.
 #[derive(Clone, Copy)]
-enum Reading {
+enum PacketSort {
     /// A flow's first.
     Routed,
     /// Those that follow it, in this `ct state`.
@@ -84,12 +84,12 @@ enum Reading {
     Bridged(Option<Message>),
 }
 
-impl Reading {
+impl PacketSort {
     fn message(self) -> Option<Message> {
         match self {
-            Reading::Discovery(message) => Some(message),
-            Reading::Bridged(message) => message,
-            Reading::Routed | Reading::Later(_) => None,
+            PacketSort::Discovery(message) => Some(message),
+            PacketSort::Bridged(message) => message,
+            PacketSort::Routed | PacketSort::Later(_) => None,
         }
     }
 }
@@ -98,7 +98,7 @@ impl Reading {
 struct Ruleset<'a> {
     device: &'a Device,
     objects: &'a [Value],
-    reading: Reading,
+    reading: PacketSort,
     rules: BTreeMap<Key<'a>, Vec<&'a Value>>,
     /// Maps too.
     sets: BTreeMap<Key<'a>, &'a Value>,
@@ -118,7 +118,7 @@ pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
 }
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
-    let (bases, chains) = Ruleset::read(device, objects, Reading::Routed)?;
+    let (bases, chains) = Ruleset::read(device, objects, PacketSort::Routed)?;
     let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
     // Chains of one priority run in the reverse of the order that they were added in, which isn't listed.
     if order_matters(&bases, &policy.chains) {
@@ -131,19 +131,23 @@ pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Res
     discovery::doubt_ports(device, objects)
 }
 
-struct Base {
+struct BaseChain {
     hook: Hook,
     /// NAT chains all run at one priority of the hook, in the order of their own.
     priority: (i64, i64),
     family: Option<Family>,
-    rule: Rule,
+    rule: ChainRule,
 }
 
-fn in_order(bases: &[Base], reverses_ties: bool) -> Hooks {
-    let status = Step::Assign { variable: CT_STATUS, mask: UNSURE, value: policy::Value::Unknown };
-    let track =
-        Rule::new("", Test::equals(CT_STATE, u128::MAX, 0), [Step::assign(CT_STATE, NEW), status]);
-    let conntrack = Base {
+fn in_order(bases: &[BaseChain], reverses_ties: bool) -> Hooks {
+    let status =
+        RuleStep::Assign { variable: CT_STATUS, mask: UNSURE, value: policy::Value::Unknown };
+    let track = ChainRule::new(
+        "",
+        Test::equals(CT_STATE, u128::MAX, 0),
+        [RuleStep::assign(CT_STATE, NEW), status],
+    );
+    let conntrack = BaseChain {
         hook: Hook::Prerouting,
         priority: (CONNTRACK_PRIORITY, i64::MIN),
         family: None,
@@ -157,7 +161,7 @@ fn in_order(bases: &[Base], reverses_ties: bool) -> Hooks {
         (it.hook, it.priority.0, (it.priority.1 == i64::MIN) == reverses_ties, it.priority.1)
     });
     let mut hooks = Hooks { originating: vec![track], ..Hooks::default() };
-    for Base { hook, rule, .. } in bases {
+    for BaseChain { hook, rule, .. } in bases {
         match hook.cmp(&Hook::Forward) {
             std::cmp::Ordering::Less => hooks.arriving.push(rule.clone()),
             std::cmp::Ordering::Equal => hooks.forwarding.push(rule.clone()),
@@ -168,21 +172,21 @@ fn in_order(bases: &[Base], reverses_ties: bool) -> Hooks {
 }
 
 /// Chains that only accept and drop come to the same in any order.
-fn order_matters(bases: &[Base], chains: &[Vec<Rule>]) -> bool {
-    let writes = |base: &Base| {
+fn order_matters(bases: &[BaseChain], chains: &[Vec<ChainRule>]) -> bool {
+    let writes = |base: &BaseChain| {
         let (mut open, mut seen, mut writes) = (vec![&base.rule], BTreeSet::new(), false);
         while let Some(rule) = open.pop() {
             rule.visit(&mut |rule| {
                 for step in &rule.steps {
                     match step {
-                        Step::Call(chain) | Step::Goto(chain) if seen.insert(*chain) => {
+                        RuleStep::Call(chain) | RuleStep::Goto(chain) if seen.insert(*chain) => {
                             open.extend(&chains[*chain])
                         }
-                        Step::Set(_)
-                        | Step::Assign { .. }
-                        | Step::Masquerade(_)
-                        | Step::Scramble(_) => writes = true,
-                        Step::Unmodelled(_) | Step::End(Action::Deliver) => writes = true,
+                        RuleStep::Set(_)
+                        | RuleStep::Assign { .. }
+                        | RuleStep::Masquerade(_)
+                        | RuleStep::Scramble(_) => writes = true,
+                        RuleStep::Unmodelled(_) | RuleStep::End(Action::Deliver) => writes = true,
                         _ => {}
                     }
                 }
@@ -190,8 +194,8 @@ fn order_matters(bases: &[Base], chains: &[Vec<Rule>]) -> bool {
         }
         writes
     };
-    let tie = |a: &Base, b: &Base| {
-        let is_nat = |it: &Base| it.priority.1 != i64::MIN;
+    let tie = |a: &BaseChain, b: &BaseChain| {
+        let is_nat = |it: &BaseChain| it.priority.1 != i64::MIN;
         let is_level =
             a.priority.0 == b.priority.0 && (!is_nat(a) || !is_nat(b) || a.priority == b.priority);
         a.hook == b.hook
@@ -200,7 +204,7 @@ fn order_matters(bases: &[Base], chains: &[Vec<Rule>]) -> bool {
             && (writes(a) || writes(b))
     };
     let ties_with_conntrack =
-        |it: &Base| (it.hook, it.priority.0) == (Hook::Prerouting, CONNTRACK_PRIORITY);
+        |it: &BaseChain| (it.hook, it.priority.0) == (Hook::Prerouting, CONNTRACK_PRIORITY);
     bases
         .iter()
         .enumerate()
@@ -212,8 +216,8 @@ impl<'a> Ruleset<'a> {
     fn read(
         device: &'a Device,
         objects: &'a [Value],
-        reading: Reading,
-    ) -> anyhow::Result<(Vec<Base>, Vec<Vec<Rule>>)> {
+        reading: PacketSort,
+    ) -> anyhow::Result<(Vec<BaseChain>, Vec<Vec<ChainRule>>)> {
         let (rules, sets, dynamic, numbers, unread) = Default::default();
         let mut ruleset =
             Ruleset { device, objects, reading, rules, sets, dynamic, numbers, unread };
@@ -258,9 +262,9 @@ impl<'a> Ruleset<'a> {
     }
 
     /// `None` if no routed packet comes to it.
-    fn base_chain(&mut self, chain: &'a Value) -> Option<Base> {
+    fn base_chain(&mut self, chain: &'a Value) -> Option<BaseChain> {
         let own @ [family, table, name] = key(chain, &chain["name"]);
-        let is_bridged = matches!(self.reading, Reading::Bridged(_));
+        let is_bridged = matches!(self.reading, PacketSort::Bridged(_));
         let hook = match (family, chain["hook"].as_str()?) {
             _ if !self.reading.message().map_or(family != "arp", |it| it.meets(family)) => {
                 return None;
@@ -317,10 +321,10 @@ impl<'a> Ruleset<'a> {
                 ((at, priority.0), both(&cases, &[Case { tests, ..Case::default() }]));
         }
         let id = Name::from(format!("nft {table} {name} policy"));
-        let mut steps = vec![Step::Call(self.chain(own, hook))];
-        steps.extend((chain["policy"] == "drop").then_some(Step::End(Action::Deny)));
-        let steps = vec![Step::Stage(vec![Rule::always(id.clone(), steps)])];
-        Some(Base { hook, priority, family, rule: Rule { id, cases, steps } })
+        let mut steps = vec![RuleStep::Call(self.chain(own, hook))];
+        steps.extend((chain["policy"] == "drop").then_some(RuleStep::End(Action::Deny)));
+        let steps = vec![RuleStep::Stage(vec![ChainRule::always(id.clone(), steps)])];
+        Some(BaseChain { hook, priority, family, rule: ChainRule { id, cases, steps } })
     }
 
     /// The packets that the router takes or sends as the end of a tunnel.

@@ -4,14 +4,14 @@ use hopcheck_model::{Action, Family, Fields, Hook, Interval, Match, Name, Prefix
 use serde_json::Value;
 
 use super::mangle::{UNTOLD, write};
-use super::statements::{Place, Statement};
+use super::statements::{RuleContext, Statement};
 use super::values::{self, ip};
 use super::{CT_STATUS, DNAT, Ruleset, SNAT, TRANSLATED, one_or_many};
 use crate::device::{Device, Interface, LOCAL_TABLE, RouteRule, RuleAction, host};
-use crate::policy::{self, Case, Field, Rule, Step, Test, both, ranges};
+use crate::policy::{self, Case, ChainRule, Field, RuleStep, Test, both, ranges};
 
 impl Ruleset<'_> {
-    pub(super) fn nat(&self, word: &str, body: &Value, place: Place) -> Statement {
+    pub(super) fn nat(&self, word: &str, body: &Value, place: RuleContext) -> Statement {
         let (address, port) = body["addr"]["concat"]
             .as_array()
             .and_then(|it| it.first().zip(it.last()))
@@ -43,37 +43,42 @@ impl Ruleset<'_> {
             ),
         };
         let (mut writes, mut same) = (vec![write(set)], vec![Case::from(same)]);
-        writes.extend((ip.is_none() && !address.is_null()).then(|| Step::Scramble(&fields[..1])));
+        writes
+            .extend((ip.is_none() && !address.is_null()).then(|| RuleStep::Scramble(&fields[..1])));
         let picks_port = number.is_none() && (!port.is_null() || is_random(body));
-        writes.extend(picks_port.then(|| Step::Scramble(&fields[1..])));
+        writes.extend(picks_port.then(|| RuleStep::Scramble(&fields[1..])));
         if word == "masquerade" {
-            let rule = |family| Rule::new(place.id.clone(), family, [Step::Masquerade(family)]);
-            writes.push(Step::Block(Family::ALL.map(rule).into()));
+            let rule =
+                |family| ChainRule::new(place.id.clone(), family, [RuleStep::Masquerade(family)]);
+            writes.push(RuleStep::Block(Family::ALL.map(rule).into()));
             let from = |it| Case::from(Match { src: Some(host(it).into()), ..any });
             same = both(&same, &Vec::from_iter(self.device.addresses().map(from)));
         }
         let why = "it translates a connection whose packet another rule has rewritten";
-        let stale =
-            Rule::new(place.id.clone(), Test::equals(UNTOLD, 1, 1), [Step::unmodelled(why)]);
+        let stale = ChainRule::new(
+            place.id.clone(),
+            Test::equals(UNTOLD, 1, 1),
+            [RuleStep::unmodelled(why)],
+        );
         let status = status(place.id, bit, same, writes.len() == 1);
-        let steps = [vec![Step::Block(vec![stale])], status, writes, vec![Step::Accept]];
+        let steps = [vec![RuleStep::Block(vec![stale])], status, writes, vec![RuleStep::Accept]];
         Statement::Verdict(having, steps.concat())
     }
 
     /// A redirect is to an address of the arrival port, and drops the packet if there is none.
-    fn unaddressed(&self, id: &Name) -> Step {
+    fn unaddressed(&self, id: &Name) -> RuleStep {
         let rule = |family| {
             let lacks =
                 |it: &Interface| !it.addresses.iter().any(|it| it.subnet.family() == family);
             let ports = self.device.ports().filter(|it| lacks(it.1)).map(|it| it.0.clone());
             let why = Case::maybe("it redirects on a port with no address");
             let cases = both(&both(&[why], &[family.into()]), &[Case::arriving(ports)]);
-            Rule { id: id.clone(), cases, steps: vec![Step::End(Action::Deny)] }
+            ChainRule { id: id.clone(), cases, steps: vec![RuleStep::End(Action::Deny)] }
         };
-        Step::Block(Family::ALL.map(rule).into())
+        RuleStep::Block(Family::ALL.map(rule).into())
     }
 
-    fn redirect(&self) -> Step {
+    fn redirect(&self) -> RuleStep {
         let is_later = |it: &Value| {
             it["hook"] == "prerouting"
                 && it["family"] != "bridge"
@@ -89,10 +94,10 @@ impl Ruleset<'_> {
         let checks_sources = self.device.interfaces.values().any(|it| it.reverse_path.is_some());
         let is_local = self.device.route_rules.values().all(asks_local_first);
         match self.all("chain").any(is_later) || checks_sources || !is_local {
-            true => {
-                Step::unmodelled("it redirects packets that a later chain or the lookup may drop")
-            }
-            false => Step::End(Action::Deliver),
+            true => RuleStep::unmodelled(
+                "it redirects packets that a later chain or the lookup may drop",
+            ),
+            false => RuleStep::End(Action::Deliver),
         }
     }
 }
@@ -131,13 +136,13 @@ fn is_random(body: &Value) -> bool {
 
 /// Ends the NAT chains of a hook. The connection has the `bit` only if NAT changes something, which it
 /// doesn't in the `same` packets, or may not unless it `is_exact`.
-fn status(id: &Name, bit: u128, same: Vec<Case>, is_exact: bool) -> Vec<Step> {
-    let assign = |variable, mask, value| Step::Assign { variable, mask, value };
+fn status(id: &Name, bit: u128, same: Vec<Case>, is_exact: bool) -> Vec<RuleStep> {
+    let assign = |variable, mask, value| RuleStep::Assign { variable, mask, value };
     let set = |variable, bits| assign(variable, bits, policy::Value::Constant(bits));
     let value = if is_exact { policy::Value::Constant(0) } else { policy::Value::Unknown };
     let unchanged =
-        Rule { id: id.clone(), cases: same, steps: vec![assign(CT_STATUS, bit, value)] };
+        ChainRule { id: id.clone(), cases: same, steps: vec![assign(CT_STATUS, bit, value)] };
     // The bit that says that this kind of NAT is done.
     let done = bit << 3;
-    vec![set(TRANSLATED, bit), set(CT_STATUS, bit | done), Step::Block(vec![unchanged])]
+    vec![set(TRANSLATED, bit), set(CT_STATUS, bit | done), RuleStep::Block(vec![unchanged])]
 }

@@ -2,8 +2,8 @@
 
 use serde_json::Value;
 
-use super::matching::Comparison;
-use super::statements::{Place, Statement, maybe};
+use super::matching::NftComparison;
+use super::statements::{RuleContext, Statement, maybe};
 use super::values::bare;
 use super::{Hook, Ruleset, one_or_many};
 use crate::policy::{Case, both};
@@ -38,13 +38,13 @@ pub(super) fn updated_by(statement: &Value) -> impl Iterator<Item = &str> {
 
 impl<'a> Ruleset<'a> {
     /// The set that `@NAME` stands for.
-    fn named(&self, name: &Value, place: Place) -> Option<&'a Value> {
+    fn named(&self, name: &Value, place: RuleContext) -> Option<&'a Value> {
         let [family, table, _] = place.chain;
         self.sets.get(&[family, table, name.as_str()?.strip_prefix('@')?]).copied()
     }
 
     /// Why adding a packet's key to a set may end the rule.
-    pub(super) fn doubt_of_update(&self, body: &Value, place: Place) -> Option<&'static str> {
+    pub(super) fn doubt_of_update(&self, body: &Value, place: RuleContext) -> Option<&'static str> {
         let set = self.named(body.get("set").unwrap_or(&body["map"]), place).unwrap_or(body);
         let size = set["size"].as_u64().unwrap_or(USUAL_SIZE);
         let count = set["elem"].as_array().map_or(0, Vec::len) as u64;
@@ -59,7 +59,7 @@ impl<'a> Ruleset<'a> {
     }
 
     /// Those of a set or map, or the one value. `None` if they aren't known.
-    fn members<'v>(&self, right: &'v Value, place: Place) -> Option<Members<'v>>
+    fn members<'v>(&self, right: &'v Value, place: RuleContext) -> Option<Members<'v>>
     where
         'a: 'v,
     {
@@ -88,7 +88,7 @@ impl<'a> Ruleset<'a> {
     /// The packets whose key is one member of a set.
     fn equal(&self, left: &Value, member: &Value, hook: Hook) -> Vec<Case> {
         let one = |left, member| {
-            self.compare(&Comparison { left, op: "==", members: &[member], is_set: true }, hook)
+            self.compare(&NftComparison { left, op: "==", members: &[member], is_set: true }, hook)
         };
         match (left["concat"].as_array(), bare(member)["concat"].as_array()) {
             _ if bare(member) == "*" => vec![Case::default()],
@@ -100,7 +100,7 @@ impl<'a> Ruleset<'a> {
         }
     }
 
-    pub(super) fn comparison(&self, body: &Value, place: Place) -> Statement {
+    pub(super) fn comparison(&self, body: &Value, place: RuleContext) -> Statement {
         let (left, op) = (&body["left"], body["op"].as_str().unwrap_or_default());
         let having = self.having(left, place.hook);
         let doubted = |why| Statement::Select(both(&having, &[Case::maybe(why)]));
@@ -111,7 +111,7 @@ impl<'a> Ruleset<'a> {
         let cases = match (left.get("concat").is_some() || has_catch_all, op) {
             (false, _) => {
                 let members = &Vec::from_iter(all.iter().map(bare));
-                self.compare(&Comparison { left, op, members, is_set }, place.hook)
+                self.compare(&NftComparison { left, op, members, is_set }, place.hook)
             }
             (_, "!=") if has_catch_all => {
                 return doubted("kernels differ on `!=` with a catch-all");
@@ -134,7 +134,7 @@ impl<'a> Ruleset<'a> {
     pub(super) fn mappings<'v>(
         &self,
         lookup: &'v Value,
-        place: Place,
+        place: RuleContext,
     ) -> Option<Vec<(i64, Vec<Case>, &'v Value)>>
     where
         'a: 'v,

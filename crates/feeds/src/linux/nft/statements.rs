@@ -9,11 +9,11 @@ use serde_json::{Value, json};
 use super::mangle::{unknown, untrack};
 use super::values::bare;
 use super::{CT_MARK, Hook, Key, MARK, Ruleset, key, one_or_many};
-use crate::policy::{self, Case, Rule, Step, both};
+use crate::policy::{self, Case, ChainRule, RuleStep, both};
 
 /// Where a rule stands.
 #[derive(Clone, Copy)]
-pub(super) struct Place<'a, 'r> {
+pub(super) struct RuleContext<'a, 'r> {
     pub chain: Key<'a>,
     pub hook: Hook,
     pub id: &'r Name,
@@ -24,14 +24,14 @@ pub(super) enum Statement {
     Select(Vec<Case>),
     /// Of the first, all but the second go on.
     Except(Vec<Case>, Vec<Case>),
-    Do(Vec<Case>, Vec<Step>),
+    Do(Vec<Case>, Vec<RuleStep>),
     /// Nothing of the rule follows it, even when a jump comes back.
-    Verdict(Vec<Case>, Vec<Step>),
+    Verdict(Vec<Case>, Vec<RuleStep>),
     /// Each member of a map, with its priority. No other packet goes on.
     Lookup(Vec<Case>, Vec<(i64, Vec<Case>, Statement)>),
 }
 
-pub(super) fn always(steps: impl Into<Vec<Step>>) -> Statement {
+pub(super) fn always(steps: impl Into<Vec<RuleStep>>) -> Statement {
     Statement::Do(vec![Case::default()], steps.into())
 }
 
@@ -41,35 +41,36 @@ pub(super) fn maybe(why: impl Into<Name>) -> Statement {
 
 impl Statement {
     /// The rule that has this, and then the statements of `rest`.
-    fn before(self, rest: Rule) -> Rule {
+    fn before(self, rest: ChainRule) -> ChainRule {
         let id = rest.id.clone();
-        let block = |rules| vec![Step::Block(rules)];
+        let block = |rules| vec![RuleStep::Block(rules)];
         match self {
-            Statement::Select(cases) => Rule { cases: both(&cases, &rest.cases), ..rest },
+            Statement::Select(cases) => ChainRule { cases: both(&cases, &rest.cases), ..rest },
             Statement::Do(cases, steps) if steps.is_empty() => {
                 Statement::Select(cases).before(rest)
             }
-            Statement::Verdict(cases, steps) => Rule { id, cases, steps },
-            Statement::Do(cases, steps) if rest.steps.is_empty() => Rule { id, cases, steps },
+            Statement::Verdict(cases, steps) => ChainRule { id, cases, steps },
+            Statement::Do(cases, steps) if rest.steps.is_empty() => ChainRule { id, cases, steps },
             Statement::Do(cases, steps) => {
-                Rule { id, cases, steps: [steps, block(vec![rest])].concat() }
+                ChainRule { id, cases, steps: [steps, block(vec![rest])].concat() }
             }
             Statement::Except(..) if rest.steps.is_empty() => rest,
             Statement::Except(cases, except) => {
-                let skip = Rule { id: id.clone(), cases: except, steps: vec![Step::Break] };
-                Rule { id, cases, steps: block(vec![skip, rest]) }
+                let skip =
+                    ChainRule { id: id.clone(), cases: except, steps: vec![RuleStep::Break] };
+                ChainRule { id, cases, steps: block(vec![skip, rest]) }
             }
             Statement::Lookup(cases, members) => {
                 let mut acts = false;
                 let rules = members.into_iter().map(|(priority, cases, statement)| {
                     let own = statement.before(rest.clone());
                     acts |= !own.steps.is_empty();
-                    let steps = [Step::Block(vec![own]), Step::Break].into();
-                    (priority, Rule { id: id.clone(), cases, steps })
+                    let steps = [RuleStep::Block(vec![own]), RuleStep::Break].into();
+                    (priority, ChainRule { id: id.clone(), cases, steps })
                 });
                 let rules = Vec::from_iter(rules);
                 let steps = if acts { block(policy::by_priority(rules)) } else { Vec::new() };
-                Rule { id, cases, steps }
+                ChainRule { id, cases, steps }
             }
         }
     }
@@ -107,10 +108,10 @@ fn has_one_family(tables: &str, statements: &[Value]) -> bool {
 
 impl<'a> Ruleset<'a> {
     /// `None` for a rule that only counts or logs.
-    pub(super) fn rule(&mut self, rule: &'a Value, hook: Hook) -> Option<Rule> {
+    pub(super) fn rule(&mut self, rule: &'a Value, hook: Hook) -> Option<ChainRule> {
         let chain @ [_, table, name] = key(rule, &rule["chain"]);
         let id = Name::from(format!("nft {table} {name} {}", rule["handle"]));
-        let place = Place { chain, hook, id: &id };
+        let place = RuleContext { chain, hook, id: &id };
         let listed = one_or_many(&rule["expr"]);
         let mut statements = Vec::from_iter(listed.iter().map(|it| self.statement(it, place)));
         // nft puts a `reject`'s condition first, unless the rule had it somewhere already.
@@ -128,13 +129,14 @@ impl<'a> Ruleset<'a> {
             let unsure = Statement::Except(vec![Case::protocol(6)], vec![Case::maybe(why)]);
             statements.insert(statements.len() - 1, unsure);
         }
-        let whole = statements.into_iter().rfold(Rule::always(id, []), |rest, it| it.before(rest));
+        let whole =
+            statements.into_iter().rfold(ChainRule::always(id, []), |rest, it| it.before(rest));
         (!whole.steps.is_empty()).then_some(whole)
     }
 
-    fn statement(&mut self, statement: &'a Value, place: Place<'a, '_>) -> Statement {
+    fn statement(&mut self, statement: &'a Value, place: RuleContext<'a, '_>) -> Statement {
         let Some((word, body)) = statement.as_object().and_then(|it| it.iter().next()) else {
-            return always([Step::unmodelled(format!("it has the statement {statement}"))]);
+            return always([RuleStep::unmodelled(format!("it has the statement {statement}"))]);
         };
         let (case, step) = match word.as_str() {
             "match" => return self.comparison(body, place),
@@ -145,24 +147,24 @@ impl<'a> Ruleset<'a> {
                 };
                 return Statement::Select(one_or_many(body).iter().flat_map(cases).collect());
             }
-            "accept" => (Case::default(), Step::Accept),
-            "drop" => (Case::default(), Step::End(Action::Deny)),
-            "return" => (Case::default(), Step::Return),
+            "accept" => (Case::default(), RuleStep::Accept),
+            "drop" => (Case::default(), RuleStep::End(Action::Deny)),
+            "return" => (Case::default(), RuleStep::Return),
             "jump" | "goto" => {
                 let [family, table, _] = place.chain;
                 let target = [family, table, body["target"].as_str().unwrap_or_default()];
                 let chain = self.chain(target, place.hook);
                 (
                     Case::default(),
-                    if word == "jump" { Step::Call(chain) } else { Step::Goto(chain) },
+                    if word == "jump" { RuleStep::Call(chain) } else { RuleStep::Goto(chain) },
                 )
             }
-            "reject" => (rejectable(body), Step::End(Action::Deny)),
+            "reject" => (rejectable(body), RuleStep::End(Action::Deny)),
             "vmap" => {
                 let having = self.having(&body["key"], place.hook);
                 let Some(members) = self.mappings(body, place) else {
                     let why = "packets fill its map, or the dump lacks it";
-                    return Statement::Do(having, vec![Step::unmodelled(why)]);
+                    return Statement::Do(having, vec![RuleStep::unmodelled(why)]);
                 };
                 let members =
                     members.into_iter().map(|it| (it.0, it.1, self.statement(it.2, place)));
@@ -174,7 +176,7 @@ impl<'a> Ruleset<'a> {
     }
 
     /// The statement once for each value that its maps can give it.
-    fn with_maps(&self, word: &str, mut body: Value, place: Place) -> Statement {
+    fn with_maps(&self, word: &str, mut body: Value, place: RuleContext) -> Statement {
         let Some(slot) = lookup_in(&mut body) else { return self.action(word, &body, place) };
         let lookup = std::mem::replace(slot, json!({"map": {"key": null}}));
         let (lookup, unknown) = (&lookup["map"], json!("any value"));
@@ -190,7 +192,7 @@ impl<'a> Ruleset<'a> {
         Statement::Lookup(having, members.into_iter().map(member).collect())
     }
 
-    fn action(&self, word: &str, body: &Value, place: Place) -> Statement {
+    fn action(&self, word: &str, body: &Value, place: RuleContext) -> Statement {
         match word {
             "notrack" => always(untrack(place.id)),
             "mangle" => self.mangle(body, place),
@@ -215,12 +217,12 @@ impl<'a> Ruleset<'a> {
             "continue" | "counter" | "log" | "last" | "secmark" | "ct helper" | "ct timeout" => {
                 always([])
             }
-            _ => always([Step::unmodelled(format!("it has the statement {word:?}"))]),
+            _ => always([RuleStep::unmodelled(format!("it has the statement {word:?}"))]),
         }
     }
 
     /// What iptables has added, where the dumps have only its name.
-    fn extension(&self, body: &Value, place: Place) -> Statement {
+    fn extension(&self, body: &Value, place: RuleContext) -> Statement {
         let name = body["name"].as_str().unwrap_or("?");
         match (body["type"].as_str(), name) {
             (Some("match"), "comment") => always([]),
@@ -234,13 +236,13 @@ impl<'a> Ruleset<'a> {
             (Some("match"), _) => maybe(format!("it has iptables's match {name:?}")),
             (_, "LOG" | "NFLOG" | "TRACE" | "AUDIT" | "IDLETIMER" | "SECMARK" | "CONNSECMARK")
             | (_, "TCPMSS" | "TCPOPTSTRIP" | "CHECKSUM" | "CLASSIFY") => always([]),
-            (_, "REJECT") => always([Step::End(Action::Deny)]),
+            (_, "REJECT") => always([RuleStep::End(Action::Deny)]),
             (_, "NOTRACK") => always(untrack(place.id)),
             (_, "MARK") => always([unknown(MARK)]),
             (_, "CONNMARK") => always([unknown(MARK), unknown(CT_MARK)]),
             (_, "MASQUERADE") => self.nat("masquerade", &json!({"port": "any"}), place),
             (_, "SNAT") => self.nat("snat", &json!({"addr": "any", "port": "any"}), place),
-            _ => always([Step::unmodelled(format!("it has iptables's extension {name:?}"))]),
+            _ => always([RuleStep::unmodelled(format!("it has iptables's extension {name:?}"))]),
         }
     }
 }

@@ -7,9 +7,9 @@ use hopcheck_model::{Action, Family, Hook, Name, PortSet, Stage};
 use serde_json::Value;
 
 use super::discovery::Message;
-use super::{CT_MARK, CT_STATE, CT_STATUS, MARK, Reading, Ruleset, in_order};
+use super::{CT_MARK, CT_STATE, CT_STATUS, MARK, PacketSort, Ruleset, in_order};
 use crate::device::{Device, is_host};
-use crate::policy::{Case, Condition, Exit, Packet, Rule, Walk};
+use crate::policy::{Case, ChainExit, ChainRule, Condition, Packet, Walk};
 use crate::special_addresses::is_forwarded;
 
 /// The bits of `ct state`.
@@ -24,12 +24,12 @@ struct Dropped {
 
 /// The chains of one reading, in the order in which they act.
 struct Chains {
-    rules: Vec<Rule>,
-    called: Vec<Vec<Rule>>,
+    rules: Vec<ChainRule>,
+    called: Vec<Vec<ChainRule>>,
 }
 
 impl Chains {
-    fn read(device: &Device, objects: &[Value], reading: Reading) -> anyhow::Result<Chains> {
+    fn read(device: &Device, objects: &[Value], reading: PacketSort) -> anyhow::Result<Chains> {
         let (bases, called) = Ruleset::read(device, objects, reading)?;
         let hooks = in_order(&bases, false);
         Ok(Chains { rules: [hooks.arriving, hooks.forwarding, hooks.leaving].concat(), called })
@@ -53,7 +53,7 @@ impl Chains {
         };
         let (mut drops, mut passed) = (Vec::new(), Vec::<Condition>::new());
         for entry in walked {
-            if !matches!(entry.then.0, Exit::End(None | Some(Action::Deny))) {
+            if !matches!(entry.then.0, ChainExit::End(None | Some(Action::Deny))) {
                 passed.extend(entry.doubt.is_none().then_some(entry.condition));
             } else if !passed.iter().any(|it| it.covers(&entry.condition)) {
                 drops.push(Dropped { rule: entry.id, packets: entry.condition });
@@ -73,7 +73,7 @@ pub(super) fn doubt_bridged(device: &mut Device, objects: &[Value]) -> anyhow::R
     if !{ chains }.any(|it| it["family"] == "bridge" && it["hook"] == "forward") {
         return Ok(());
     }
-    let read = |message| Chains::read(device, objects, Reading::Bridged(message));
+    let read = |message| Chains::read(device, objects, PacketSort::Bridged(message));
     let (frames, mut doubts) = (read(None)?, Vec::new());
     for family in Family::ALL {
         let [questions, answers] = [true, false].map(|it| read(Some(Message::new(family, it))));
@@ -112,8 +112,9 @@ pub(super) fn doubt_later_packets(device: &mut Device, objects: &[Value]) -> any
     if !rules.any(|it| it["expr"].to_string().contains(r#""key":"state""#)) {
         return Ok(());
     }
-    let first = Chains::read(device, objects, Reading::Routed)?;
-    let later = [ESTABLISHED, RELATED].map(|it| Chains::read(device, objects, Reading::Later(it)));
+    let first = Chains::read(device, objects, PacketSort::Routed)?;
+    let later =
+        [ESTABLISHED, RELATED].map(|it| Chains::read(device, objects, PacketSort::Later(it)));
     let later = later.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
     let ports = Vec::from_iter(device.ports().map(|it| it.0.clone()));
     let arriving = Case::arriving(device.interfaces.keys().cloned()).condition;

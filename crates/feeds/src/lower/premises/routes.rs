@@ -7,12 +7,12 @@ use hopcheck_model::{Subject, Tables, VrfId};
 
 use super::Leaving;
 use crate::device::{Device, InterfaceKind, ReversePath};
-use crate::lower::fib::{Effect, Exits, Fib, Fibs};
+use crate::lower::fib::{Exits, Fib, Fibs, RouteEffect};
 use crate::lower::lookup::longest_first;
 use crate::lower::{DECAP_LINK, Surroundings};
 
 /// The model's routes for one VRF and family, with what they were made from.
-pub(super) struct Routes<'a> {
+pub(super) struct VrfRoutes<'a> {
     device: &'a Device,
     has_decap_link: bool,
     pub name: &'a Name,
@@ -25,10 +25,10 @@ pub(super) fn each_table<'a>(
     device: &'a Device,
     around: &'a Surroundings,
     fibs: &'a Fibs,
-) -> impl Iterator<Item = Routes<'a>> {
+) -> impl Iterator<Item = VrfRoutes<'a>> {
     fibs.merged().iter().filter_map(move |((name, family), fib)| {
         let (vrf, has_decap_link) = (around.vrf(name).ok()?, around.has_decap_link());
-        Some(Routes { device, has_decap_link, name, vrf, family: *family, fib })
+        Some(VrfRoutes { device, has_decap_link, name, vrf, family: *family, fib })
     })
 }
 
@@ -45,7 +45,7 @@ pub struct AtStake {
 /// The `each` and `never` of [`Leads::By`].
 type Ports = (Vec<PortSet>, PortSet);
 
-impl Routes<'_> {
+impl VrfRoutes<'_> {
     pub fn of<'t>(
         &self,
         tables: &'t Tables,
@@ -143,7 +143,7 @@ impl Routes<'_> {
             let fits = self.claim(dst, onward.clone(), &at_stake);
             let fits = fits.admits(Some((dst, action)), &tables.groups);
             let is_forwarded = self.fib.routes.get(&dst).is_some_and(|it| {
-                matches!((&it.exits, &it.effect), (Exits::By(_), Effect::Act(Action::Deliver)))
+                matches!((&it.exits, &it.effect), (Exits::By(_), RouteEffect::Act(Action::Deliver)))
             });
             let leads = match fits {
                 true if is_inside_own(&outer) => onward.clone(),

@@ -45,7 +45,7 @@ pub struct Args {
 /// What a line has beside its verdict.
 #[derive(Default, serde::Deserialize)]
 #[serde(default)]
-struct Line {
+struct HistoryFields {
     time: Option<String>,
     sender: Option<String>,
     late_findings: Vec<Notice>,
@@ -79,7 +79,7 @@ impl Args {
             let lines = client.lines(async |mut stub| stub.history(request.clone()).await).await?;
             request.cursor.clear();
             for text in lines {
-                let line: Line = serde_json::from_str(&text)?;
+                let line: HistoryFields = serde_json::from_str(&text)?;
                 if let Some(next) = line.next {
                     request.cursor = next;
                     continue;
@@ -108,7 +108,7 @@ impl Args {
     }
 }
 
-fn plain(verdict: &Verdict, line: &Line) -> String {
+fn plain(verdict: &Verdict, line: &HistoryFields) -> String {
     let mut text = line.time.as_deref().unwrap_or("at an unrecorded time").to_owned();
     text.extend(line.sender.iter().map(|it| format!(", from {}", Escaped(it))));
     text += &format!(": {}", Plain(verdict));

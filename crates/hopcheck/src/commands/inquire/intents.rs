@@ -18,7 +18,7 @@ const MOST_BYTES: usize = 32 << 20;
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
     #[command(subcommand)]
-    action: Option<Action>,
+    action: Option<IntentsAction>,
     #[command(flatten)]
     server: Option<Server>,
     /// Let an empty file remove all the intents
@@ -29,13 +29,13 @@ pub struct Args {
 }
 
 #[derive(clap::Subcommand)]
-enum Action {
+enum IntentsAction {
     Suggest(suggest::Args),
 }
 
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        if let Some(Action::Suggest(args)) = self.action {
+        if let Some(IntentsAction::Suggest(args)) = self.action {
             return args.run(printer);
         }
         let server = self.server.expect("it is required without a subcommand");

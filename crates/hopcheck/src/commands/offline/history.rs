@@ -20,7 +20,7 @@ struct Placed {
 
 /// The line that a change came on.
 #[derive(Clone, Copy)]
-struct Origin {
+struct InputPlace {
     line: u64,
     step: Option<u64>,
 }
@@ -37,7 +37,7 @@ pub struct History<J> {
     file: String,
     network: Arc<Network>,
     judge: J,
-    sequencer: Sequencer<Origin>,
+    sequencer: Sequencer<InputPlace>,
     open: Option<OpenStep>,
     /// For each switch, in `seq` order.
     placed: HashMap<SwitchId, Vec<Placed>>,
@@ -100,7 +100,7 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
 
     /// `parsed` is the line's change, if it has been read already with the present network.
     fn handle_line(&mut self, line: &Line, step: Option<u64>, parsed: Option<Change>) {
-        let origin = Origin { line: line.number, step };
+        let origin = InputPlace { line: line.number, step };
         match parsed.map_or_else(|| json::parse_change(&self.network, &line.bytes), Ok) {
             Ok(change) => _ = self.sequencer.handle_change(change, origin, 0),
             Err(_) if json::is_edit_line(&line.bytes) => self.handle_edit_line(line),
@@ -109,7 +109,10 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         while let Some(event) = self.sequencer.poll(0) {
             let verdict = match event {
                 Event::Placed {
-                    position, change, tag: Origin { step: Some(number), .. }, ..
+                    position,
+                    change,
+                    tag: InputPlace { step: Some(number), .. },
+                    ..
                 } => {
                     self.add_to_step(number, position, change);
                     continue;

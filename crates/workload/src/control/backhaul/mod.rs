@@ -9,8 +9,8 @@
 mod episode;
 mod reroute;
 
-use super::graph::{Actions, Graph, Links};
-use super::{Base, Job, Lane, Planner, Sort, VRF, inside, tagged, v4, v6};
+use super::graph::{Actions, Links, MetricGraph};
+use super::{Base, Job, JobSort, Lane, Planner, VRF, inside, tagged, v4, v6};
 use crate::fabric::{Rng, rng_for};
 use crate::rule::{TCP, UDP, deny, filter, set, set_and_delete, set_route};
 use crate::shapes::Size;
@@ -38,14 +38,14 @@ struct Destination {
 }
 
 impl Destination {
-    fn next_hops(&self, graph: &Graph, router: usize) -> Links {
+    fn next_hops(&self, graph: &MetricGraph, router: usize) -> Links {
         graph.next_hops(router, |it| self.distances[it])
     }
 }
 
 struct Backhaul {
     seed: u64,
-    graph: Graph,
+    graph: MetricGraph,
     /// The default routes, the anycast services, and then each router's own.
     destinations: Vec<Destination>,
     subscribers: usize,
@@ -65,10 +65,10 @@ fn pool(router: usize) -> Prefix {
 }
 
 /// Returns each metro's two core routers.
-fn cable(graph: &mut Graph, size: Size, rng: &mut Rng) -> Vec<[usize; 2]> {
+fn cable(graph: &mut MetricGraph, size: Size, rng: &mut Rng) -> Vec<[usize; 2]> {
     let customers = customer_ports();
     let core_ports: PortSet = customers.iter().chain([INTERNET]).collect();
-    let ring = |graph: &mut Graph, name: String, ends: [usize; 2], metrics: Vec<u32>| {
+    let ring = |graph: &mut MetricGraph, name: String, ends: [usize; 2], metrics: Vec<u32>| {
         let inner =
             (1..metrics.len()).map(|at| graph.add(&format!("{name}n{at}"), false, &customers));
         let routers: Vec<_> = [ends[0]].into_iter().chain(inner).chain([ends[1]]).collect();
@@ -100,7 +100,7 @@ fn cable(graph: &mut Graph, size: Size, rng: &mut Rng) -> Vec<[usize; 2]> {
 }
 
 pub(super) fn build(size: Size, seed: u64, rng: &mut Rng) -> (Arc<dyn Base>, Box<dyn Planner>) {
-    let mut graph = Graph::new();
+    let mut graph = MetricGraph::new();
     let cores = cable(&mut graph, size, rng);
     let routers = graph.links.len();
     let mut some_cores = |count| cores.iter().flatten().copied().choose_multiple(rng, count);
@@ -221,16 +221,16 @@ impl Planner for Operations {
         (0.7, 1)
     }
 
-    fn plan(&mut self, sort: Sort, _: &HashSet<Lane>, rng: &mut Rng) -> Job {
+    fn plan(&mut self, sort: JobSort, _: &HashSet<Lane>, rng: &mut Rng) -> Job {
         match sort {
-            Sort::Main => {
+            JobSort::Main => {
                 let faults = self.net.uneven_denies(std::mem::take(&mut self.faults_due) / 2, rng);
                 let at_rest = self.to_lift.drain(..).chain(faults);
                 Job::in_lane(ROUTING, at_rest.chain(self.net.episode(rng)))
             }
-            Sort::Routine => Job::free([self.session(rng)]),
-            Sort::Broad => Job::free([self.block_attack(rng)]),
-            Sort::Fault => {
+            JobSort::Routine => Job::free([self.session(rng)]),
+            JobSort::Broad => Job::free([self.block_attack(rng)]),
+            JobSort::Fault => {
                 self.faults_due += 1;
                 Job::default()
             }

@@ -1,6 +1,6 @@
 //! Shortest paths without one link, worked out only for the routers whose paths crossed it.
 
-use crate::control::graph::{Graph, Links, UNREACHED};
+use crate::control::graph::{Links, MetricGraph, UNREACHED};
 use foldhash::{HashMap, HashSet};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,7 +16,7 @@ impl Span {
 }
 
 /// The routers whose next hops change, each with the new ones. The link must be no bridge.
-pub fn without(graph: &Graph, distances: &[u32], span: Span) -> Vec<(usize, Links)> {
+pub fn without(graph: &MetricGraph, distances: &[u32], span: Span) -> Vec<(usize, Links)> {
     let old_hops = |router| graph.next_hops(router, |it| distances[it]);
     let working = |router| graph.routed(router).filter(move |it| span.at(router) != 1 << it.link);
 

@@ -4,7 +4,7 @@ use super::policies::{TRANSIT_PORTS, edge_ports, from, on_port, priority};
 use super::{Cdn, Service, Tier};
 use crate::control::fates::{Hop, Walker};
 use crate::control::graph::Actions;
-use crate::control::{Job, Lane, Planner, Sort, VRF, tagged, v4};
+use crate::control::{Job, JobSort, Lane, Planner, VRF, tagged, v4};
 use crate::fabric::Rng;
 use crate::label::{EVERY_KIND, INCONSISTENT};
 use crate::rule::{set_and_delete, set_route};
@@ -177,15 +177,15 @@ impl Planner for Operations {
         (0.7, (self.services.len() / 4).min(100))
     }
 
-    fn plan(&mut self, sort: Sort, busy: &HashSet<Lane>, rng: &mut Rng) -> Job {
+    fn plan(&mut self, sort: JobSort, busy: &HashSet<Lane>, rng: &mut Rng) -> Job {
         let mut numbers = std::iter::repeat_with(|| self.popular.block(rng));
         let number = numbers.find(|it| !busy.contains(it)).expect("it goes on for ever");
         let steps = match sort {
-            Sort::Main if rng.random_bool(0.03) => self.change_policy(number),
-            Sort::Main => self.move_service(number, rng),
-            Sort::Routine => vec![self.routine(number, rng)],
-            Sort::Fault => self.null_route(number, rng),
-            Sort::Broad => return Job::free(self.broad(rng)),
+            JobSort::Main if rng.random_bool(0.03) => self.change_policy(number),
+            JobSort::Main => self.move_service(number, rng),
+            JobSort::Routine => vec![self.routine(number, rng)],
+            JobSort::Fault => self.null_route(number, rng),
+            JobSort::Broad => return Job::free(self.broad(rng)),
         };
         Job::in_lane(number, steps)
     }

@@ -9,7 +9,7 @@ mod jobs;
 mod policies;
 
 use super::fates::Hop;
-use super::graph::{Actions, Graph, Links};
+use super::graph::{Actions, Links, MetricGraph};
 use super::{Base, Planner, VRF, v4, v6};
 use crate::fabric::{Rng, rng_for};
 use crate::rule::{deny, set, set_route};
@@ -53,7 +53,7 @@ struct Pop {
 struct Cdn {
     seed: u64,
     /// The routers come first.
-    graph: Graph,
+    graph: MetricGraph,
     pops: Vec<Pop>,
     /// Each switch's tier and point of presence.
     places: Vec<(Tier, usize)>,
@@ -69,7 +69,7 @@ struct Cdn {
 
 pub(super) fn build(size: Size, seed: u64, rng: &mut Rng) -> (Arc<dyn Base>, Box<dyn Planner>) {
     let (count, peer_ports, server_ports) = (size.side(150, 4), size.side(48, 6), size.side(32, 3));
-    let (mut graph, mut places) = (Graph::new(), Vec::new());
+    let (mut graph, mut places) = (MetricGraph::new(), Vec::new());
     let mut add = |tier, name: &str, each, ports: PortSet| -> Vec<Vec<usize>> {
         let mut switch = |pop, number| {
             places.push((tier, pop));

@@ -4,7 +4,7 @@
 use super::terms::{FIRST_USUAL_SLOT, Term, WIDE_SLOTS};
 use super::{FAULTY_HOSTS, Region, SERVERS, Tier};
 use crate::control::graph::Actions;
-use crate::control::{Job, Lane, Planner, Sort, VRF, inside, tagged};
+use crate::control::{Job, JobSort, Lane, Planner, VRF, inside, tagged};
 use crate::fabric::Rng;
 use crate::rule::set_route;
 use crate::wave::{Planned, Popular};
@@ -113,10 +113,10 @@ impl Planner for Operations {
         (0.4, (self.terms.len() / 8).min(200))
     }
 
-    fn plan(&mut self, sort: Sort, busy: &HashSet<Lane>, rng: &mut Rng) -> Job {
+    fn plan(&mut self, sort: JobSort, busy: &HashSet<Lane>, rng: &mut Rng) -> Job {
         let broad = |step| Planned { broad: true, ..step };
         match sort {
-            Sort::Main => {
+            JobSort::Main => {
                 let slot = rng.random_range(FIRST_USUAL_SLOT..self.terms.len());
                 if busy.contains(&slot) {
                     Job::default()
@@ -124,10 +124,10 @@ impl Planner for Operations {
                     Job::in_lane(slot, self.roll_out(slot, rng))
                 }
             }
-            Sort::Routine if rng.random_bool(0.002) => Job::free([self.recompile(rng)]),
-            Sort::Routine => Job::free([self.reroute(rng)]),
-            Sort::Fault => self.fault(busy, rng),
-            Sort::Broad => match (0..WIDE_SLOTS).find(|slot| !busy.contains(slot)) {
+            JobSort::Routine if rng.random_bool(0.002) => Job::free([self.recompile(rng)]),
+            JobSort::Routine => Job::free([self.reroute(rng)]),
+            JobSort::Fault => self.fault(busy, rng),
+            JobSort::Broad => match (0..WIDE_SLOTS).find(|slot| !busy.contains(slot)) {
                 Some(slot) => Job::in_lane(slot, self.roll_out(slot, rng).into_iter().map(broad)),
                 None => Job::free(self.move_default(rng).map(broad)),
             },

@@ -11,7 +11,7 @@ mod jobs;
 mod templates;
 mod terms;
 
-use super::graph::{Actions, Graph, Links, ports};
+use super::graph::{Actions, Links, MetricGraph, ports};
 use super::{Base, Planner, VRF, inside, v4, v6};
 use crate::fabric::{Rng, rng_for};
 use crate::label::{BLACK_HOLE, Kinds, LOOP};
@@ -56,7 +56,7 @@ impl Site {
 }
 
 /// Switches that stand side by side and share an ACL.
-struct Row {
+struct TierRow {
     tier: Tier,
     site: Site,
     /// The strictest is first, and the laxest last.
@@ -64,7 +64,7 @@ struct Row {
 }
 
 #[derive(Clone, Copy)]
-struct Node {
+struct TierSwitch {
     row: usize,
     plane: usize,
     /// Among its row's switches of the same plane.
@@ -74,9 +74,9 @@ struct Node {
 struct Region {
     seed: u64,
     /// A switch's first links lead down, in the order of the sites.
-    graph: Graph,
-    nodes: Vec<Node>,
-    rows: Vec<Row>,
+    graph: MetricGraph,
+    nodes: Vec<TierSwitch>,
+    rows: Vec<TierRow>,
     racks: Vec<Site>,
     /// Spines in each plane of a data centre.
     width: usize,
@@ -101,7 +101,7 @@ pub(super) fn build(size: Size, seed: u64, rng: &mut Rng) -> (Arc<dyn Base>, Box
     let (nodes, rows, terms, terms_at) = Default::default();
     let mut net = Region {
         seed,
-        graph: Graph::new(),
+        graph: MetricGraph::new(),
         nodes,
         rows,
         racks: Vec::new(),
@@ -147,23 +147,23 @@ impl Region {
                     self.graph.link(switch, lower, None);
                 }
             }
-            self.nodes.push(Node { row, plane, index });
+            self.nodes.push(TierSwitch { row, plane, index });
             switches.push(switch);
         }
         if planes > 1 {
             switches.swap(width, planes * width - 1);
         }
-        self.rows.push(Row { tier, site, switches });
+        self.rows.push(TierRow { tier, site, switches });
         row
     }
 
-    fn row_of(&self, switch: usize) -> &Row {
+    fn row_of(&self, switch: usize) -> &TierRow {
         &self.rows[self.nodes[switch].row]
     }
 
     fn row_above(&self, rack: Site, tier: Tier) -> usize {
         let own = rack.prefix(SERVERS, tier);
-        let holds = |row: &Row| row.tier == tier && row.site.prefix(SERVERS, tier) == own;
+        let holds = |row: &TierRow| row.tier == tier && row.site.prefix(SERVERS, tier) == own;
         self.rows.iter().position(holds).expect("each tier covers every rack")
     }
 
@@ -181,7 +181,7 @@ impl Region {
 
     /// None at the rack itself.
     fn toward(&self, switch: usize, rack: Site) -> Links {
-        let Row { tier, site, .. } = *self.row_of(switch);
+        let TierRow { tier, site, .. } = *self.row_of(switch);
         match tier {
             Tier::Rack if site == rack => 0,
             Tier::Leaf if (site.centre, site.cluster) == (rack.centre, rack.cluster) => {
@@ -227,7 +227,7 @@ impl Region {
     }
 
     fn routes(&self, switch: usize, rng: &mut Rng) -> Vec<Op> {
-        let (Row { tier, site, .. }, mut actions) = (self.row_of(switch), Actions::default());
+        let (TierRow { tier, site, .. }, mut actions) = (self.row_of(switch), Actions::default());
         let edge = Action::Ports(edge_ports(*tier));
         let mut via = |links| if links == 0 { edge.clone() } else { actions.via(links) };
         let mut routes =

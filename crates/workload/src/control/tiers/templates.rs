@@ -3,7 +3,7 @@
 //! No entry but the last few matches a packet to a high port from 10.127.255.0/24, which no rack has, and
 //! those let it through. It is the witness of every fault.
 
-use super::{INFRASTRUCTURE, Region, Row, SERVERS, Tier};
+use super::{INFRASTRUCTURE, Region, SERVERS, Tier, TierRow};
 use crate::control::{inside, v4};
 use crate::fabric::{Rng, rng_for};
 use crate::rule::{TCP, UDP, filter};
@@ -35,7 +35,7 @@ impl Region {
         Match { dst, src, proto, dport: Interval::new(first, first + more), ..Match::ANY }
     }
 
-    fn entry(&self, Row { tier, site, .. }: &Row, rng: &mut Rng) -> Match {
+    fn entry(&self, TierRow { tier, site, .. }: &TierRow, rng: &mut Rng) -> Match {
         let (space, longer) =
             (if rng.random_bool(0.85) { SERVERS } else { INFRASTRUCTURE }, rng.random_range(0..=8));
         let own = site.prefix(space, *tier);

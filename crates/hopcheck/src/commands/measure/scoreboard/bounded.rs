@@ -12,7 +12,7 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
-pub struct Limits {
+pub struct RunLimits {
     pub time: Duration,
     pub memory_bytes: u64,
 }
@@ -28,7 +28,7 @@ pub struct Run {
 pub fn bench<'a>(
     source: &OsStr,
     flags: impl Iterator<Item = &'a str>,
-    limits: Limits,
+    limits: RunLimits,
 ) -> anyhow::Result<Run> {
     let [mut stdout, mut stderr] = [tempfile::tempfile()?, tempfile::tempfile()?];
     let mut command = Command::new(std::env::current_exe()?);

@@ -9,14 +9,14 @@ use super::options::{name_of, positive, scale};
 use super::subject::Source;
 use crate::output::{Printer, progress};
 use anyhow::Context;
-use bounded::Limits;
+use bounded::RunLimits;
 use figures::{Figures, Summary};
 use rows::{Mode, Picker, Row};
 use std::ffi::OsString;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
-use table::Table;
+use table::ScoreTable;
 
 const GIB: f64 = (1 << 30) as f64;
 /// `bench` stops the engine at this share of the limit on memory, which leaves it room to report.
@@ -85,7 +85,7 @@ pub struct Args {
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let (rows, next) = (self.rows()?, AtomicUsize::new(0));
-        let (table, bar) = (Table::new(&rows), progress::bar("rows", rows.len() as u64));
+        let (table, bar) = (ScoreTable::new(&rows), progress::bar("rows", rows.len() as u64));
         let (tell, told) = mpsc::channel();
         let mut all = Vec::new();
         bar.suspend(|| printer.text(table.heading()).and_then(|()| printer.flush()))?;
@@ -169,7 +169,7 @@ impl Args {
         let run = |more: Option<&str>| {
             let flags =
                 own.split_whitespace().chain(more).chain(self.flags.iter().map(String::as_str));
-            let run = bounded::bench(&source, flags, Limits { time, memory_bytes })?;
+            let run = bounded::bench(&source, flags, RunLimits { time, memory_bytes })?;
             anyhow::Ok(Figures::read(row, &run))
         };
         let mut figures = run(None)?;

@@ -19,13 +19,13 @@ const COLUMNS: [(&str, &str); 11] = [
 ];
 const LEAST_WIDTH: usize = 7;
 
-pub struct Table {
+pub struct ScoreTable {
     name_width: usize,
     columns: Vec<(&'static str, &'static str)>,
 }
 
-impl Table {
-    pub fn new(rows: &[Row]) -> Table {
+impl ScoreTable {
+    pub fn new(rows: &[Row]) -> ScoreTable {
         let is_engine = rows.iter().all(|row| row.mode == Mode::Engine);
         let is_shown = |(name, _): &(&str, &str)| match *name {
             "suspect_percent" | "reached_percent" => is_engine,
@@ -34,7 +34,7 @@ impl Table {
             _ => true,
         };
         let name_width = rows.iter().map(|row| row.to_string().len()).fold(LEAST_WIDTH, usize::max);
-        Table { name_width, columns: COLUMNS.into_iter().filter(is_shown).collect() }
+        ScoreTable { name_width, columns: COLUMNS.into_iter().filter(is_shown).collect() }
     }
 
     fn line(&self, name: &str, cell: impl Fn(&str, &str) -> String) -> String {

@@ -17,7 +17,7 @@ use crate::output::{Exit, Printer, progress};
 use hopcheck_model::Position;
 use hopcheck_workload::Scenario;
 use parking_lot::Mutex;
-use report::Report;
+use report::EngineReport;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -109,7 +109,7 @@ pub fn run(args: &Args, subject: &Subject, printer: &mut Printer) -> anyhow::Res
         decided: None,
     }));
     let network = subject.network();
-    let report = Report::new(loaded, network, (events, cablings), scenario.seconds, &steps);
+    let report = EngineReport::new(loaded, network, (events, cablings), scenario.seconds, &steps);
     publish(printer, "engine", &report)?;
     if let Waited::Limit(limit) = waited
         && answers.len() < events.len()

@@ -19,7 +19,7 @@ const SLOWEST: usize = 10;
 const OPS_CHARS: usize = 200;
 
 #[derive(Serialize)]
-pub struct Report {
+pub struct EngineReport {
     #[serde(flatten)]
     loaded: Loaded,
     narrow_per_s: f64,
@@ -99,14 +99,14 @@ fn suspects<'a>(steps: impl IntoIterator<Item = &'a Timed>) -> usize {
     steps.into_iter().filter(|step| step.decided.is_none_or(|it| it.was_suspect)).count()
 }
 
-impl Report {
+impl EngineReport {
     pub fn new(
         loaded: Loaded,
         network: &Network,
         (events, cablings): (&[Event], &[Cabling]),
         wave_s: f64,
         steps: &[Timed],
-    ) -> Report {
+    ) -> EngineReport {
         let sort = |step: &Timed| match step.which {
             Which::Change(index) => sort_of(&events[index]),
             Which::Edit(_) => [INCIDENT, "edit", ""],
@@ -154,7 +154,7 @@ impl Report {
         let begun_s =
             events.get(changes().count()).map_or(wave_s, |it| it.installed_us as f64 / 1e6);
         let percent = |some: usize, all: usize| 100.0 * some as f64 / all.max(1) as f64;
-        Report {
+        EngineReport {
             loaded,
             narrow_per_s: narrow().count() as f64 / total_s(narrow()),
             all,
@@ -180,9 +180,9 @@ impl Display for Loaded {
     }
 }
 
-impl Display for Report {
+impl Display for EngineReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Report { cores, suspect_percent, all, details, .. } = self;
+        let EngineReport { cores, suspect_percent, all, details, .. } = self;
         let rate = HumanCount(self.narrow_per_s as u64);
         write!(f, "{rate} narrow changes a second; the wave would keep {cores:.2} cores busy; ")?;
         writeln!(f, "{suspect_percent:.2}% were left suspect")?;

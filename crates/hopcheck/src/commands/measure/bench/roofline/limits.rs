@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 /// Each is a thread's CPU time, unless it is called a wait.
 #[derive(Clone, Copy, Serialize)]
-pub struct Limits {
+pub struct MachineCosts {
     pub cache_miss_us: f64,
     pub system_call_us: f64,
     /// On one of many connections.
@@ -25,15 +25,15 @@ pub struct Limits {
     pub sync_wait_us: f64,
 }
 
-impl Limits {
+impl MachineCosts {
     /// The disk is that of `folder`.
-    pub fn measure(folder: &Path) -> io::Result<Limits> {
+    pub fn measure(folder: &Path) -> io::Result<MachineCosts> {
         let (hop, sync) = (hop()?, sync(folder)?);
         let ask_kernel = |_| {
             black_box(std::os::unix::process::parent_id());
             Ok(())
         };
-        Ok(Limits {
+        Ok(MachineCosts {
             cache_miss_us: cache_miss_us()?,
             system_call_us: time(200_000, ask_kernel)?.cpu_us,
             read_and_answer_us: read_and_answer_us()?,
@@ -119,7 +119,7 @@ fn sync(folder: &Path) -> io::Result<Timing> {
     })
 }
 
-impl Display for Limits {
+impl Display for MachineCosts {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "  {:<44}{:>9} {:>9}", "this machine, in us", "CPU", "wait")?;
         for (name, cpu_us, wait_us) in [

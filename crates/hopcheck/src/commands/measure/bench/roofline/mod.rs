@@ -11,7 +11,7 @@ use crate::commands::measure::local::Process;
 use counters::{Counter, Counts};
 use foldhash::HashSet;
 use hopcheck_workload::Event;
-pub use limits::Limits;
+pub use limits::MachineCosts;
 use serde::Serialize;
 use std::fmt::{self, Display, Formatter};
 
@@ -26,7 +26,7 @@ const MISSES_IN_VERIFIERS: f64 = 8.0;
 
 #[derive(Serialize)]
 pub struct Roofline {
-    limits: Limits,
+    limits: MachineCosts,
     least_wait_ms: f64,
     roles: Vec<RoleCost>,
 }
@@ -48,7 +48,7 @@ impl Tally {
         Tally(nodes.iter().map(Counter::start).collect())
     }
 
-    pub fn finish(mut self, limits: Limits, leader: &str, events: &[Event]) -> Roofline {
+    pub fn finish(mut self, limits: MachineCosts, leader: &str, events: &[Event]) -> Roofline {
         let counted: Vec<_> = self.0.iter_mut().map(|it| (it.finish(), &it.node)).collect();
         let changes = events.len() as f64;
         let round = |event: &Event| event.change.at_us.unwrap_or_default() / ROUND_US;
