@@ -38,6 +38,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [commit-path](commit-path.md), [leader-cost](leader-cost.md), [high-rates](high-rates.md): what a change costs the leader and the shards.
 - [gateway-path](gateway-path.md), [gateways-in-rounds](gateways-in-rounds.md), [one-feed-for-watchers](one-feed-for-watchers.md): what it costs a gateway.
 - [client-failover](client-failover.md): leaving a failed gateway.
+- [restarts-under-up](restarts-under-up.md): `up` leaves a dead node down.
 - [held-changes](held-changes.md), [limits-while-reading](limits-while-reading.md): back-pressure, and limits on input.
 
 **Superseded** by [off-the-line](off-the-line.md): [slow-steps](slow-steps.md), [dealing](dealing.md), [question-lanes](question-lanes.md).
