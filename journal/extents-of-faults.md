@@ -11,18 +11,27 @@ so sweeps made do with sample headers and wider sets. `engine/src/audit/extents.
 
 The model's nine headers differ only in their destinations, which is why it saw none of these. No cost was measured at full size.
 
-## What is left, and why
+## An overlap for more classes than a sweep replays
 
-Each of these errs towards a page.
+A sweep replays 5,000 classes on four switches, and 16 at full size. An acceptance may return only when each class has lost its own unexpected findings, and a rack that is cut off on purpose has a million.
+`paging::many::an_expected_fault_of_very_many_...` has 2,600 prefixes.
 
-- **An overlap for more classes than a sweep replays** (`paging::many::known_issue_...`: 2,600 prefixes on four switches, and 16 classes at full size). The acceptance may return only when each class has lost
-  its own unexpected findings. Those are known only from a walk of that class, on the tables before and after the mistake. A rack that is cut off on purpose has a million classes.
-- **A class that is too complex to tell apart** counts whole: past 4,096 matches, or after about 700 walks in one sweep at full size. That matters only if the older fault had just some of its headers.
-
-| option for the overlap | why it lost, on paper |
+| option | outcome |
 |---|---|
-| Let one header speak for the others, as it does for an acceptance | Mending only that header's prefix would silence the rest: a missed page |
-| Replay every class | A sweep could take a day, and pages that no verdict shows wait for it |
-| Replay some more in each sweep | It needs the history for as long, and would never finish |
-| Keep the mistake's inverse, and accept again once taking it back changes nothing | A second mistake behind the first is `safe`, and would be silenced |
-| Judge the tables before the mistake against today's, as one step | The best lead. It needs the history back to the mistake, and can't see a fault that ended and came back |
+| Let one header speak for the others, as it does for an acceptance | On paper: mending only that header's prefix would silence the rest |
+| Replay every class, at once or some in each sweep | On paper: it could take a day, and pages that no verdict shows wait for a sweep |
+| Accept what lies outside the extents of unexpected causes | On paper: the mistake has the same root cause |
+| Keep the mistake's inverse, and accept again once taking it back changes nothing | On paper: a second mistake behind the first is `safe`, and would be silenced |
+| Judge all that has changed since the acceptance last held, as one step | Chosen (`sweep/lapses.rs`). It costs three reads of the tables, in each sweep in which no replayed header has the overlap |
+
+**Wrong guess:** that this couldn't be closed without a walk of each class. A verdict is just such a comparison, in bulk.
+
+For those classes the rule is thus that nothing stands which wasn't accepted. A finding that ends and comes back during the overlap pages only for its verdict's witness, as it does past the replays without one.
+
+## What is left
+
+Each of these errs towards a page, and has no test.
+
+- The history no longer reaches back to the mistake, although sweeps hold it while there is room, or a restore came between.
+- The same prefixes have another newer fault of the same kind. They page until that ends.
+- A class is too complex to tell apart: past 4,096 matches, or after about 700 walks in one sweep at full size. That matters only if an older fault had just some of its headers.

@@ -7,6 +7,7 @@
 //! There may be too many classes to replay. Then a cause that is meant for one header is accepted
 //! for all that the same `expect` covers and the same step moved, less the classes that said no.
 //! Either way it is accepted for no header that had it before: `older` sees to that.
+//! No header speaks for the others once an unexpected fault has overlapped the cause: see `lapses`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
@@ -19,14 +20,13 @@ use hopcheck_model::{
 };
 use hopcheck_oracle::Oracle;
 
-use super::Witnessed;
 use super::audits::{lacks_a_route, reach_of};
-use super::debts::{Accepted, Headers, Overlap, Suspended, tidy};
+use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, tidy};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
-use super::stand_in;
 use super::supply::{Source, Supplier, Unsupplied, Window};
 use super::trail::{Meant, Sight, Trail, has};
+use super::{Sweep, Witnessed, lapses, stand_in};
 
 /// A look at one header takes time in proportion to the switches. A sweep replays as many classes,
 /// and looks at as many steps that it could skip, as come to these numbers of switches.
@@ -71,18 +71,21 @@ pub(super) struct Acceptances<'a> {
     refused: Vec<Accepted>,
     pub current: Vec<Accepted>,
     pub suspended: Vec<Suspended>,
+    pub lapsed: Vec<Lapsed>,
 }
 
 /// What a trail says of the headers that it speaks for.
 enum Ruling {
     Accept(String),
     Suspend(Overlap),
+    /// With the position at which it last held.
+    Lapse(Overlap, Position),
 }
 
 impl<'a> Acceptances<'a> {
     pub fn new(
         (window, from): (&'a Window, Position),
-        (accepted, old_suspended): (Vec<Accepted>, Vec<Suspended>),
+        (accepted, old_suspended, mut lapsed): (Vec<Accepted>, Vec<Suspended>, Vec<Lapsed>),
         expectations: Vec<Expectation>,
         witnesses: &'a [Witnessed],
         wanted: Scope,
@@ -90,6 +93,7 @@ impl<'a> Acceptances<'a> {
         let old = accepted.iter().map(|it| (it.cause.clone(), Arc::new(it.headers.clone())));
         let (decided, undecided, replayed, refused, suspended) = Default::default();
         let old = old.collect();
+        lapsed.iter_mut().for_each(|it| it.edits.extend(window.edits_after(from)));
         Self {
             window,
             from,
@@ -104,6 +108,7 @@ impl<'a> Acceptances<'a> {
             refused,
             current: accepted,
             suspended,
+            lapsed,
         }
     }
 
@@ -121,7 +126,10 @@ impl<'a> Acceptances<'a> {
         let rerouted = intersection(&accepted, rerouted);
         // A suspension lasts only while every sweep follows it.
         let suspended = union(self.old_suspended.iter().map(|it| &it.headers.within));
-        let whole = union([&intersection(&accepted, touched), &expected, &suspended]);
+        let lapsed = union(self.lapsed.iter().map(|it| &it.headers.within));
+        let shown = self.witnesses.iter().map(|it| host_of(&it.header));
+        let shown = shown.flat_map(|it| lapsed.within(it)).collect();
+        let whole = union([&intersection(&accepted, touched), &expected, &suspended, &shown]);
         if whole.ranges().is_empty() {
             return Ok(());
         }
@@ -134,11 +142,11 @@ impl<'a> Acceptances<'a> {
         let mut headers = BTreeSet::from_iter(moved().filter_map(first_of));
         let witnesses = self.witnesses.iter().rev().map(|it| it.header);
         headers.extend(witnesses.filter(|it| whole.holds(Key::of(it))).take(most));
-        let in_order =
-            [&rerouted, &expected, &suspended, &whole].into_iter().flat_map(Scope::ranges);
-        let mut chosen = BTreeSet::new();
+        let in_order = [&rerouted, &expected, &whole].into_iter().flat_map(Scope::ranges);
+        let followed = suspended.ranges().iter().flat_map(|it| classes.range(it.first..=it.last));
+        let mut chosen = BTreeSet::from_iter(followed.map(|it| *it.1));
         for class in in_order.flat_map(|it| classes.range(it.first..=it.last)).map(|it| *it.1) {
-            if chosen.len() == most {
+            if chosen.len() >= most {
                 break;
             }
             chosen.insert(class);
@@ -170,6 +178,16 @@ impl<'a> Acceptances<'a> {
             }
         }
         self.replay(source, headers).await
+    }
+
+    pub async fn review_lapses(
+        &mut self,
+        sweep: &Sweep,
+        source: &mut Source<'_, impl Supplier>,
+    ) -> Result<(), Unsupplied> {
+        let back = lapses::review(sweep, source, &mut self.lapsed, &self.suspended).await?;
+        self.current = tidy(self.current.drain(..).chain(back));
+        Ok(())
     }
 
     /// Cuts a scope wherever a rule, an `expect` or an acceptance begins or ends. Also says how many
@@ -251,6 +269,20 @@ impl<'a> Acceptances<'a> {
                 Ruling::Accept(cause) => self
                     .current
                     .extend(parts.map(|headers| Accepted { cause: cause.clone(), headers })),
+                Ruling::Lapse(Overlap { cause, kind, intent, .. }, since) => {
+                    let (cause, edits) =
+                        (cause.expect("only a known one lapses"), self.window.edits_after(since));
+                    for headers in parts {
+                        let own = self.current.iter_mut().filter(|it| {
+                            (&it.cause, it.headers.matching) == (&cause, headers.matching)
+                        });
+                        own.for_each(|it| {
+                            it.headers.within = difference(&it.headers.within, &headers.within)
+                        });
+                        let (cause, intent, edits) = (cause.clone(), intent.clone(), edits.clone());
+                        self.lapsed.push(Lapsed { cause, kind, intent, headers, since, edits });
+                    }
+                }
                 Ruling::Suspend(overlap) => {
                     let own = parts.find(|it| it.hold(&header));
                     self.suspended.extend(own.map(|headers| Suspended {
@@ -277,6 +309,7 @@ impl<'a> Acceptances<'a> {
         let waiting = waiting.chain(self.suspended.iter().map(|it| (it.header, it.overlap.kind)));
         let waiting =
             BTreeSet::from_iter(waiting.map(|(header, kind)| (self.class_of(&header), kind)));
+        let overlapped = BTreeSet::from_iter(trails.iter().flat_map(Trail::overlapped).cloned());
         let (mut rulings, mut generalised, mut spoiled) = (Vec::new(), BTreeSet::new(), Vec::new());
         for Trail { header, meant, suspended, seen, harmed } in trails {
             let class = self.class_of(&header);
@@ -310,27 +343,43 @@ impl<'a> Acceptances<'a> {
             };
             let suspend =
                 |overlap, meant| Some((Ruling::Suspend(overlap), candidate(meant, class?.into())));
+            let mut for_the_undecided = |overlap: &Overlap, meant: &Meant, reach: &Scope| {
+                let cause = overlap.cause.clone()?;
+                generalised
+                    .insert((cause.clone(), Arc::as_ptr(&meant.all) as usize))
+                    .then_some(())?;
+                let alike = intersection(&intersection(&meant.all.within, reach), &self.undecided);
+                let since = meant.expected_at.unwrap_or(self.from);
+                let ruling = match overlapped.contains(&cause) {
+                    true => Ruling::Lapse(overlap.clone(), since),
+                    false => Ruling::Accept(cause),
+                };
+                (!alike.ranges().is_empty()).then(|| (ruling, candidate(meant, alike)))
+            };
             for (overlap, meant) in &suspended {
                 if overlap.kind == Kind::Loop
                     || faults.iter().any(|it| overlap.is_about(it) && lasts(it))
                 {
                     rulings.extend(suspend(overlap.clone(), meant));
+                    rulings.extend(for_the_undecided(overlap, meant, &Scope::everything()));
                 }
             }
             for fault in faults.iter().filter(|it| lasts(it)) {
-                let Some(meant @ Meant { all, .. }) = meant.get(&fault.cause) else { continue };
+                let Some(meant) = meant.get(&fault.cause) else { continue };
+                let reach = reach_of(&header, &fault.witness);
+                rulings.extend(for_the_undecided(&Overlap::over(fault), meant, &reach));
                 // A class is accepted again only when the last of its headers is.
                 if meant.was_suspended && waiting.contains(&(class, fault.witness.kind)) {
                     rulings.extend(suspend(Overlap::over(fault), meant));
                     continue;
                 }
-                let mut within = Scope::from(class.unwrap_or_else(|| listed_range(&header, fault)));
-                if generalised.insert((fault.cause.clone(), Arc::as_ptr(all) as usize)) {
-                    let alike = intersection(&all.within, &reach_of(&header, &fault.witness));
-                    within = union([&within, &intersection(&alike, &self.undecided)]);
-                }
+                let within = class.unwrap_or_else(|| listed_range(&header, fault)).into();
                 rulings.push((Ruling::Accept(fault.cause.clone()), candidate(meant, within)));
             }
+        }
+        for Accepted { cause, headers } in &spoiled {
+            let own = self.lapsed.iter_mut().filter(|it| it.cause == *cause);
+            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
         // A suspension would come to cover a header for which its cause was never meant.
         rulings.retain(|(ruling, Candidate { header, .. })| {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_cluster::message::Restore;
 use hopcheck_ledger::{Entry, Ledger};
 use hopcheck_model::{
-    Fault, Header, Interval, Key, KeyRange, Kind, Masked, Match, Moment, Name, Network, Position,
-    Prefix, Scope, VrfId,
+    Edit, Fault, Header, Interval, Key, KeyRange, Kind, Masked, Match, Moment, Name, Network,
+    Position, Prefix, Scope, VrfId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,7 @@ pub struct Debts {
     pub(super) owed: Vec<Owed>,
     pub(super) accepted: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
+    pub(super) lapsed: Vec<Lapsed>,
     /// Holds every destination that has a loss which counts, and isn't accepted.
     #[serde(with = "as_prefixes")]
     pub(super) losing: Scope,
@@ -103,6 +104,19 @@ pub(super) struct Suspended {
     /// The one that has those findings. It speaks for the others.
     pub header: Header,
     pub headers: Headers,
+}
+
+/// The same for the classes that no sweep has replayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lapsed {
+    pub cause: String,
+    pub kind: Kind,
+    pub intent: Option<Name>,
+    pub headers: Headers,
+    /// When it last held.
+    pub since: Position,
+    /// Those of the network since then.
+    pub edits: Vec<Edit>,
 }
 
 /// Unexpected findings that share a root cause with expected ones.
@@ -251,12 +265,14 @@ impl Debts {
     /// Whether it differs in more than how far it has got.
     pub fn has_news_for(&self, older: &Debts) -> bool {
         (self.load, self.unread) != (older.load, older.unread)
-            || (&self.owed, &self.accepted) != (&older.owed, &older.accepted)
+            || (&self.owed, &self.accepted, &self.lapsed)
+                != (&older.owed, &older.accepted, &older.lapsed)
     }
 
     /// Once this is in the log, retention keeps the steps that the next sweep needs, if it has room.
     pub fn hold(&self) -> Entry {
-        Ledger::hold_for_sweeps(self.unread.unwrap_or(self.swept))
+        let lapsed = self.lapsed.iter().map(|it| it.since);
+        Ledger::hold_for_sweeps(lapsed.chain(self.unread).fold(self.swept, Position::min))
     }
 
     /// For a destination that is known to have been delivered, though not from this log's steps.
@@ -337,6 +353,8 @@ impl Debts {
                     ..it
                 })
             };
+            // The lost log knew what became of these, and its own name positions that are gone.
+            self.lapsed.clear();
             self.suspended = lost.suspended.into_iter().filter_map(renumbered).collect();
             self.losing = union([&self.losing, &own_scope(lost.losing)]);
             self.denied.extend(lost.denied.into_iter().map(own_headers));
@@ -379,6 +397,7 @@ impl Debts {
         self.owed = owed.into_values().collect();
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
         self.suspended.extend(other.suspended);
+        self.lapsed.extend(other.lapsed);
         self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));
         self.losing = union([&self.losing, &other.losing]);
         self.denied.extend(other.denied);

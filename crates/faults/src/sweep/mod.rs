@@ -17,6 +17,7 @@
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
+//! | `lapses` | which of many are expected again after an overlap |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `lookback` | which destinations were broken before |
 //! | `supply`, `ranges` | reading the log; sets of destinations |
@@ -27,6 +28,7 @@ mod audits;
 mod claims;
 mod debts;
 mod denials;
+mod lapses;
 mod lookback;
 mod moves;
 mod older;
@@ -178,6 +180,7 @@ impl Sweep {
             debts = Debts::default();
         }
         let oldest = ledger.oldest();
+        debts.lapsed.retain(|it| it.since >= oldest);
         let has_gap = debts.swept < oldest;
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
         let verdicts = Verdicts::read(ledger, network, debts.swept, at)?;

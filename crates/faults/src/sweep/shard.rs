@@ -80,7 +80,8 @@ pub(super) async fn sweep(
     for Headers { within, .. } in sets.chain(suspended.iter_mut().map(|it| &mut it.headers)) {
         *within = intersection(within, &scope);
     }
-    let old = (tidy(accepted), suspended);
+    let lapsed = sweep.debts.lapsed.iter().filter_map(|it| it.within(&scope));
+    let old = (tidy(accepted), suspended, lapsed.collect());
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
@@ -91,6 +92,7 @@ pub(super) async fn sweep(
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
+    acceptances.review_lapses(sweep, source).await?;
 
     let mut audits_left = MOST_AUDITS;
     let findings = loop {
@@ -119,6 +121,10 @@ pub(super) async fn sweep(
         }
     });
     let owed = owed.collect();
+    // A loop has another cause while it is overlapped.
+    acceptances.lapsed.retain(|it| {
+        findings.counted.contains(&it.cause) || it.is_overlapped_by(&acceptances.suspended)
+    });
     let accepted = audits::lasting(&mut engine, acceptances.current, &findings.counted);
     let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
@@ -132,6 +138,7 @@ pub(super) async fn sweep(
             owed,
             accepted,
             suspended: acceptances.suspended,
+            lapsed: acceptances.lapsed,
             denied: denials::within(denied, &losing),
             losing,
             adopted_ms: sweep.debts.adopted_ms,

@@ -6,8 +6,8 @@
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Edit, Fault, Filter, Header, Kind, Match, Op, Prefix, Scope, Seq, Stage, Step,
-    SwitchId,
+    Action, Change, Edit, Fault, Filter, Header, Kind, Match, Network, Op, Prefix, Scope, Seq,
+    Stage, Step, SwitchId,
 };
 
 use super::audits::{last_switch, reach_of};
@@ -25,9 +25,17 @@ pub(super) fn want(engine: &mut Engine, matches: impl IntoIterator<Item = Match>
 
 /// The same for whole destinations.
 pub(super) fn want_all(engine: &mut Engine, scope: &Scope) {
-    let network = engine.network().clone();
+    engine.apply(&wanting_all(engine.network(), scope));
+}
+
+/// The step that does that.
+pub(super) fn wanting_all(network: &Network, scope: &Scope) -> Step {
     let all = scope.ranges().iter().copied().flat_map(prefixes).filter(|it| network.has_vrf(it.0));
-    want(engine, all.map(|(vrf, dst)| Match::route(vrf, dst)));
+    installing(
+        network,
+        true,
+        all.map(|(vrf, dst)| Op::SetRoute { vrf, dst, action: Action::Deliver }),
+    )
 }
 
 /// Those of some prefixes for which a real switch delivers a header with these fields. For this the
@@ -52,12 +60,16 @@ pub(super) fn delivered(engine: &mut Engine, parts: &[Part], fields: Match) -> S
 }
 
 fn install(engine: &mut Engine, transit: bool, rules: impl Iterator<Item = Op>) {
-    let known = engine.network().switch_id(NAME);
-    let id = known.unwrap_or(SwitchId(engine.network().switch_slots() as u32));
+    engine.apply(&installing(engine.network(), transit, rules));
+}
+
+fn installing(network: &Network, transit: bool, rules: impl Iterator<Item = Op>) -> Step {
+    let known = network.switch_id(NAME);
+    let id = known.unwrap_or(SwitchId(network.switch_slots() as u32));
     let added = Edit::AddSwitch { id, name: NAME.into(), transit, u_turns: true };
     let ops = [Op::Clear].into_iter().chain(rules).collect();
     let edits = Vec::from_iter(known.is_none().then_some(added));
-    engine.apply(&Step { edits, entangled: true, ..Change::new(id, Seq(0), ops).into() });
+    Step { edits, entangled: true, ..Change::new(id, Seq(0), ops).into() }
 }
 
 /// Applies a step of the log.

@@ -7,7 +7,7 @@ use hopcheck_cluster::message::{Assignment, Need, Supply};
 use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Ledger, Placed, Setup};
-use hopcheck_model::{Op, Position, Scope, Step, SwitchId, Targets};
+use hopcheck_model::{Edit, Op, Position, Scope, Step, SwitchId, Targets};
 
 /// A log node that meets one need at a time.
 pub trait Supplier: Send {
@@ -61,6 +61,13 @@ pub(super) struct Window {
 }
 
 impl Window {
+    pub fn edits_after(&self, position: Position) -> Vec<Edit> {
+        self.steps()
+            .filter(|it| it.position > position)
+            .flat_map(|it| it.step.edits.clone())
+            .collect()
+    }
+
     pub fn steps(&self) -> impl Iterator<Item = Placed> + Send {
         let steps = self.feeds.iter().flat_map(|feed| {
             let mut rest = &feed[..];

@@ -32,6 +32,8 @@ pub(super) struct Meant {
     pub all: Arc<Headers>,
     /// Its own since the last sweep, and those of the causes that it took over from.
     pub onsets: Vec<Onset>,
+    /// The step that expected it, unless an earlier sweep read that.
+    pub expected_at: Option<Position>,
     pub was_suspended: bool,
 }
 
@@ -55,7 +57,7 @@ pub(super) struct Sight {
 
 impl Meant {
     pub fn new(all: Arc<Headers>) -> Self {
-        Self { all, onsets: Vec::new(), was_suspended: false }
+        Self { all, onsets: Vec::new(), expected_at: None, was_suspended: false }
     }
 
     /// The entry for a fault that a step has begun.
@@ -70,6 +72,12 @@ impl Trail {
     /// Whether it has anything to say.
     pub fn is_followed(&self) -> bool {
         !(self.meant.is_empty() && self.suspended.is_empty() && self.harmed.is_empty())
+    }
+
+    /// The meant causes that an unexpected finding has joined, even if it has left again.
+    pub fn overlapped(&self) -> impl Iterator<Item = &String> {
+        let resumed = self.meant.iter().filter(|(_, it)| it.was_suspended).map(|(cause, _)| cause);
+        resumed.chain(self.suspended.iter().filter_map(|(overlap, _)| overlap.cause.as_ref()))
     }
 
     pub fn unmeant(&self) -> BTreeSet<String> {
@@ -153,7 +161,7 @@ impl Trail {
         let is_about_it = |it: &&Expectation| is_worse || !Expect::is_blanket(from_ref(&it.expect));
         let mut expectations = expectations.iter().filter(is_about_it);
         if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
-            let meant = Meant::new(all);
+            let meant = Meant { expected_at: step, ..Meant::new(all) };
             if kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
                 let steps = before.findings_of(topic).filter(|it| it.row == Row::On);
                 self.suspended

@@ -131,24 +131,32 @@ fn so_it_is_if_many_filters_pick_the_older_ones_by_their_ports() {
     assert_eq!(scene.settle(), 0);
 }
 
-/// Returns how many alerts fire once a mistake has come to an expected null route, and gone.
-fn alerts_after_an_overlap(prefixes: usize) -> usize {
-    let mut scene = with_subnets(&subnets(prefixes));
+/// More prefixes than a sweep replays meet a null route from one port, as expected. A mistake then sends
+/// them there from all, by the filters `all` and `few`.
+fn overlapped(is_swept_between: bool) -> Scene {
+    let mut scene = with_subnets(&subnets(2600));
     scene.world.submit("spine1", vec![route(ALL, "discard".into())]);
-    let astray = filter("web", json!({"dst": ALL}), json!({"ports": ["up1"]}));
-    let mut from_one_port = astray.clone();
-    from_one_port["ports"] = json!(["h"]);
-    scene.world.submit_expecting("tor1", vec![from_one_port.clone()], json!({"dst": ALL}));
-    assert_eq!(scene.settle(), 0);
-    scene.world.submit("tor1", vec![astray]);
+    let astray = |id, dst| filter(id, json!({"dst": dst}), json!({"ports": ["up1"]}));
+    let mut meant = astray("meant", ALL);
+    meant["ports"] = json!(["h"]);
+    scene.world.submit_expecting("tor1", vec![meant], json!({"dst": ALL}));
+    if is_swept_between {
+        assert_eq!(scene.settle(), 0);
+    }
+    scene.world.submit("tor1", vec![astray("all", ALL)]);
+    scene.world.submit("tor1", vec![astray("few", "10.83.192.0/22")]);
     assert_ne!(scene.settle(), 0);
-    scene.world.submit("tor1", vec![from_one_port]);
-    scene.settle()
+    scene
 }
 
 #[test]
-#[should_panic = "it was expected"]
-fn known_issue_an_overlap_ends_an_acceptance_for_more_prefixes_than_a_sweep_replays() {
-    assert_eq!(alerts_after_an_overlap(20), 0);
-    assert_eq!(alerts_after_an_overlap(2600), 0, "it was expected");
+fn an_expected_fault_of_very_many_prefixes_pages_just_until_all_of_an_overlap_is_mended() {
+    for is_swept_between in [true, false] {
+        let mut scene = overlapped(is_swept_between);
+        scene.leader.fail_over();
+        scene.world.submit("tor1", vec![unfilter("all")]);
+        assert_ne!(scene.settle(), 0, "prefixes that no sweep replays still have the mistake");
+        scene.world.submit("tor1", vec![unfilter("few")]);
+        assert_eq!(scene.settle(), 0, "it was expected");
+    }
 }
