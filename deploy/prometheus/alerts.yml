@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't write its log"
           description: "Free space on its disk. Its /readyz has the error."
+      - alert: HopcheckWrongVerdict
+        expr: hopcheck_verifier_rechecked_total{outcome="different"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a new fault in a change that it had judged safe"
+          description: "This is a bug in hopcheck. Its log has the position and the witness. Restart it to clear this alert."
       - alert: HopcheckCannotPage
         expr: max by (job) (hopcheck_cluster_failing_webhooks) > 0
         for: 2m

@@ -1,11 +1,15 @@
 //! What the cores need from a ledger. These calls block on files, so a shell makes them on a
 //! thread of their own and hands the results in.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use hopcheck_engine::{Engine, Settings};
 use hopcheck_gate::FORGOTTEN;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement, Query};
-use hopcheck_model::{Change, Judgement, KeyRange, Op, Position, Scope, Targets};
+use hopcheck_model::{
+    Change, Judgement, KeyRange, Notice, Op, Position, Scope, Seq, SwitchId, Targets,
+};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
@@ -256,6 +260,36 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
         mode: FeedMode::StandBy,
         steps: steps.into(),
     })
+}
+
+/// For [`Output::ReadMissed`](crate::Output::ReadMissed): a late finding. A stamped step's cut may
+/// never have existed, so that is only called unchecked. `None` if the step is no longer retained.
+pub fn missed(
+    ledger: &Ledger,
+    position: Position,
+    mut found: Judgement,
+) -> Result<Option<Notice>, Error> {
+    let sifted = ledger.sift_steps(Position(position.0 - 1), position, |_, _, _| true);
+    let (mut steps, cut) = match sifted.and_then(|(steps, _)| Ok((steps, ledger.cut(position)?))) {
+        Err(Error::NotRetained { .. }) => return Ok(None),
+        read => read?,
+    };
+    let Some((placed, setup)) = steps.pop().zip(ledger.head().setup) else { return Ok(None) };
+    let name = |switch| setup.network.switch_name(switch).clone();
+    let about = match placed.step.changes.first() {
+        Some(change) => {
+            Notice { switch: name(change.switch), seq: change.seq, ..Notice::default() }
+        }
+        None => Notice { edit: Some(position), ..Notice::default() },
+    };
+    if placed.stamp.is_some() {
+        return Ok(Some(Notice { unchecked: true, ..about }));
+    }
+    let cut = (0..).map(SwitchId).zip(cut).filter(|&(_, seq)| seq > Seq(0));
+    let seqs = BTreeMap::from_iter(cut.map(|(switch, seq)| (name(switch), seq)));
+    found.fill_seqs(|switch| seqs.get(switch).copied().unwrap_or_default());
+    let (expected, violations) = (!found.unexpected, found.violations);
+    Ok(Some(Notice { late: true, seqs, violations, expected, ..about }))
 }
 
 /// For [`Output::ReadFeeds`](crate::Output::ReadFeeds). Steps that are no longer retained are no

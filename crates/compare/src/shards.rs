@@ -5,7 +5,7 @@ use crate::deferring::Deferring;
 use crate::{Case, Tally};
 use hopcheck_engine::{Audit, Blind, Depth, Engine, Settings};
 use hopcheck_model::{
-    Change, Fault, Judgement, Key, KeyRange, Scope, Seq, Step, SwitchId, Tables, Targets,
+    Change, Fault, Judgement, Key, KeyRange, Kind, Scope, Seq, Step, SwitchId, Tables, Targets,
 };
 use std::collections::BTreeMap;
 
@@ -153,13 +153,20 @@ impl Shards {
     }
 }
 
-/// It also screens the step, and judges it in parts.
+/// It also screens the step, judges it in parts, and by the search alone.
 fn judge_as_for_the_gate(engine: &mut Engine, step: &Step) -> Judgement {
     let inverse = engine.inverse(step);
     let screened = engine.judge_and_meet(step, Depth::Alarm, &Default::default()).0;
     engine.apply(&inverse);
     let pieced = judge_in_two_parts(engine, step, &inverse);
+    let rechecked = engine.snapshot().recheck(step, 100_000);
     let judgement = engine.judge(step);
+    if let Some(rechecked) = rechecked.filter(|_| judgement.doubt.is_none()) {
+        let has = |it: &Judgement| {
+            [Kind::Loop, Kind::BlackHole, Kind::Inconsistent].map(|kind| it.kinds().contains(&kind))
+        };
+        assert_eq!(has(&rechecked), has(&judgement), "the search alone differs");
+    }
     let is_decided = screened.doubt.is_none() && judgement.doubt.is_none();
     assert!(!is_decided || screened.unexpected == judgement.unexpected, "screening differs");
     let gist = |it: &Judgement| (it.kinds(), it.unexpected);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hopcheck_model::{Change, KeyRange, Position};
+use hopcheck_model::{Change, Judgement, KeyRange, Position};
 use hopcheck_order::review::Memory;
 
 use crate::ShardId;
@@ -45,6 +45,8 @@ pub enum Output {
     /// Read the shard's steps from each of these positions to the next, and pass them to
     /// `handle_feeds`.
     ReadFeeds(ShardId, KeyRange, Vec<Position>),
+    /// Spell out the notice for this finding, and pass it to `handle_missed`.
+    ReadMissed(Position, Judgement),
     /// Read back the recent steps, through this position, and pass them to `handle_recall`.
     Recall(Memory, Position),
 }

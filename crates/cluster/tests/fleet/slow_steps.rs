@@ -46,6 +46,21 @@ fn later_steps_are_answered_while_one_is_open() {
 }
 
 #[test]
+fn a_wrong_safe_that_is_judged_again_becomes_a_late_finding() {
+    let (mut world, _) = start(1, 2, 1, Settings::default());
+    world.verifiers.values_mut().for_each(|it| it.has_a_bug = true);
+    world.submit(route(1, 1, "10.0.8.0/24", "right"));
+    world.run_until("it is stored", |it| it.ledger.head().stored == Position(1));
+    (0..100).for_each(|_| world.tick());
+    world.submit(looping(1));
+    world.run_until("there is a notice", |it| it.ledger.head().notices > 0);
+    assert_eq!(world.ledger.notices_at(Position(1)).unwrap(), []);
+    let notice = &world.ledger.notices_at(Position(2)).unwrap()[0];
+    assert!(notice.late && notice.violations[0].kind == Kind::Loop, "{notice:?}");
+    assert_eq!((&*notice.switch, notice.seq, notice.seqs.len()), ("s2", Seq(1), 2));
+}
+
+#[test]
 fn replicas_share_the_slow_steps_and_judge_each_once() {
     let (mut world, mut ring) =
         start(2, 2, 1, Settings { work_in_order: 0, ..Settings::default() });

@@ -27,6 +27,8 @@ thread_local! {
 
 pub struct Verifier {
     pub paused: bool,
+    /// Whether it takes every step for safe, and then judges a sample again.
+    pub has_a_bug: bool,
     /// The load that each of its replicas claims.
     pub load: f32,
     /// What it adds to that for each step that the replica has applied since it last said.
@@ -181,6 +183,7 @@ impl World {
         self.kill_verifier(name);
         let verifier = Verifier {
             paused: false,
+            has_a_bug: false,
             load: 0.0,
             load_per_step: 0.0,
             applied_lately: BTreeMap::new(),
@@ -436,6 +439,9 @@ impl World {
                 self.leader
                     .handle_feeds(shard, reads::feeds(&self.ledger, range, &bounds).unwrap());
             }
+            Output::ReadMissed(position, found) => {
+                self.leader.handle_missed(reads::missed(&self.ledger, position, found).unwrap());
+            }
             Output::Weigh(load) => {
                 self.leader.handle_weights(load, reads::weights(&self.ledger).unwrap_or_default());
             }
@@ -511,6 +517,7 @@ impl Verifier {
     fn poll_pool(&mut self) {
         for (&shard, (_, replica)) in &mut self.replicas {
             let Some(replica) = replica else { continue };
+            replica.poll_rechecked(|it| self.outbox.push_back(FromVerifier::Replica(shard, it)));
             replica.poll_pool(|message| {
                 if let FromReplica::Judged(Judged { through, exceptions, .. }) = &message {
                     self.judged.push(*through);
@@ -548,7 +555,11 @@ impl Verifier {
             _ if self.stopped.iter().any(is_own) => {
                 self.stopped.push(ToVerifier::Replica(shard, message));
             }
-            ToReplica::Feed(feed) => {
+            ToReplica::Feed(mut feed) => {
+                if self.has_a_bug {
+                    feed.mode = hopcheck_cluster::message::FeedMode::Answered(Vec::new());
+                    replica.handle_spare_time();
+                }
                 *self.applied_lately.entry(shard).or_default() += steps_in(&feed.steps);
                 self.applied += steps_in(&feed.steps);
                 replica.handle_feed(&feed).into_iter().for_each(send);
