@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hdrhistogram::Histogram;
-use hopcheck_log::{Index, Leadership, Log, Machine, SnapshotWriter, Term};
+use hopcheck_log::{Index, LeaderState, Log, Machine, SnapshotWriter, Term};
 use hopcheck_net::{Config, Node, Role, Transport};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -36,7 +36,7 @@ async fn leader(slots: &[Slot]) -> (usize, Log, Term) {
     loop {
         for (number, slot) in slots.iter().enumerate() {
             if let Some(log) = slot.borrow().clone()
-                && let Leadership::Leading(term) = *log.leadership().borrow()
+                && let LeaderState::Leading(term) = *log.leadership().borrow()
             {
                 return (number, log, term);
             }

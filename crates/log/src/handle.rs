@@ -16,7 +16,7 @@ use crate::folder::Folder;
 use crate::host::{RealHost, STOP_PATIENCE, SharedHost};
 use crate::lead::Order;
 use crate::run::{Inbox, Launch};
-use crate::{Deposed, Host, Index, Leadership, LogError, LogStatus, Machine, Term};
+use crate::{Deposed, Host, Index, LeaderState, LogError, LogStatus, Machine, Term};
 
 /// The service of the links that belong to the log. Pass them to [`Log::serve`].
 pub const SERVICE: &str = hopcheck_net::LOG_SERVICE;
@@ -34,7 +34,7 @@ impl Future for Proposal {
 
 /// What the running node shows to its handles.
 pub(crate) struct Shared {
-    pub leadership: watch::Sender<Leadership>,
+    pub leadership: watch::Sender<LeaderState>,
     pub status: Mutex<LogStatus>,
     pub wants_snapshot: AtomicBool,
     /// See [`Log::set_reached`].
@@ -51,20 +51,20 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn announce(&self, now: Leadership) {
+    pub fn announce(&self, now: LeaderState) {
         self.leadership.send_if_modified(|known| std::mem::replace(known, now.clone()) != now);
     }
 
     /// Withdraws this node's own claim to lead, and leaves news of another leader alone.
     pub fn resign(&self) {
-        if matches!(self.leadership.borrow().clone(), Leadership::Leading(_)) {
-            self.announce(Leadership::Unknown);
+        if matches!(self.leadership.borrow().clone(), LeaderState::Leading(_)) {
+            self.announce(LeaderState::Unknown);
         }
     }
 
     fn end(&self, outcome: Result<(), LogError>) {
         *self.error.lock() = outcome.err();
-        self.announce(Leadership::Unknown);
+        self.announce(LeaderState::Unknown);
         self.ended.send_replace(true);
     }
 }
@@ -147,7 +147,7 @@ impl Log {
         spawn: impl FnOnce(Unstarted) -> Result<(), LogError>,
     ) -> Result<Self, LogError> {
         let shared = Arc::new(Shared {
-            leadership: watch::Sender::new(Leadership::Unknown),
+            leadership: watch::Sender::new(LeaderState::Unknown),
             status: Mutex::default(),
             wants_snapshot: AtomicBool::default(),
             is_reached: AtomicBool::new(true),
@@ -180,7 +180,7 @@ impl Log {
         _ = self.links.send(link);
     }
 
-    pub fn leadership(&self) -> watch::Receiver<Leadership> {
+    pub fn leadership(&self) -> watch::Receiver<LeaderState> {
         self.shared.leadership.subscribe()
     }
 
@@ -199,7 +199,7 @@ impl Log {
 
     fn order(&self, term: Term, entry: Option<Bytes>) -> Proposal {
         let (done, outcome) = oneshot::channel();
-        if *self.shared.leadership.borrow() == Leadership::Leading(term) {
+        if *self.shared.leadership.borrow() == LeaderState::Leading(term) {
             _ = self.orders.send(Order { term, entry, done });
         }
         Proposal(outcome)

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::applier::Waiting;
 use crate::raft::{Data, LogId, Raft, Types};
 use crate::replica::Replica;
-use crate::{Index, Leadership, Term};
+use crate::{Index, LeaderState, Term};
 
 const RETRY: Duration = Duration::from_millis(1);
 const BATCH: usize = 1024;
@@ -51,7 +51,7 @@ pub(crate) async fn lead(
             _ = office.changed() => {}
             () = working => {}
         }
-        if matches!(*replica.shared.leadership.borrow(), Leadership::Leading(_)) {
+        if matches!(*replica.shared.leadership.borrow(), LeaderState::Leading(_)) {
             tracing::info!("no longer leading the log");
         }
         replica.shared.resign();
@@ -70,7 +70,7 @@ impl Office<'_> {
     async fn hold(&self, orders: &mut mpsc::UnboundedReceiver<Order>) {
         let term = self.begin().await;
         tracing::info!(term = term.0, "leading the log");
-        self.replica.shared.announce(Leadership::Leading(term));
+        self.replica.shared.announce(LeaderState::Leading(term));
         let mut reads = JoinSet::new();
         let mut batch = Vec::new();
         while orders.recv_many(&mut batch, BATCH).await > 0 {

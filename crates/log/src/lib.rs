@@ -54,5 +54,5 @@ pub use history::History;
 pub use host::{Host, Job, Lane};
 pub use machine::{Index, Machine, SnapshotWriter};
 pub use recover::{Holdings, StoppedNode, replay_folder};
-pub use status::{Leadership, LogStatus, MemberStatus, Term};
+pub use status::{LeaderState, LogStatus, MemberStatus, Term};
 pub use store::Condition;

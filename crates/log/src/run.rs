@@ -27,7 +27,7 @@ use crate::store::{Record, Store};
 use crate::supervise::{Supervisor, hand_over};
 use crate::survey::survey;
 use crate::votes::abstention;
-use crate::{Condition, History, Leadership, LogError, LogStatus, tail};
+use crate::{Condition, History, LeaderState, LogError, LogStatus, tail};
 
 /// How often a node that can't rejoin says why.
 const REMINDER: Duration = Duration::from_secs(5);
@@ -71,7 +71,7 @@ impl Launch {
                     Folder::discard
                 }
             };
-            self.shared.announce(Leadership::Unknown);
+            self.shared.announce(LeaderState::Unknown);
             let folder = self.folder.clone();
             let emptying = self.folder.host.offload(Lane::Write, move || empty(&folder));
             emptying.await.map_err(LogError::disk(self.folder.root()))?;

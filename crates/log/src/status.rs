@@ -15,7 +15,7 @@ pub struct Term(pub u64);
 
 /// Who leads the log, as far as this node knows.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Leadership {
+pub enum LeaderState {
     /// This node leads, and its machine has applied every entry of earlier terms.
     Leading(Term),
     /// Another node leads.

@@ -16,7 +16,7 @@ use crate::replica::Replica;
 use crate::store::Record;
 use crate::timers::{Standing, Timers};
 use crate::wire::{LeastTerm, Report};
-use crate::{Condition, History, Leadership, LogError, LogStatus};
+use crate::{Condition, History, LeaderState, LogError, LogStatus};
 
 /// For how long a handover may hold up a shutdown, and how often one is tried by a leader that
 /// can't do its job.
@@ -194,7 +194,7 @@ impl<'a> Supervisor<'a> {
         replica.shared.announce(
             leader
                 .map(|member| replica.node_of(member))
-                .map_or(Leadership::Unknown, Leadership::Following),
+                .map_or(LeaderState::Unknown, LeaderState::Following),
         );
         let may_campaign = !leads && replica.is_caught_up() && !replica.store.is_disk_full();
         may_campaign && self.is_founded() && self.timers.poll_campaign(heard_at)
@@ -216,7 +216,7 @@ impl<'a> Supervisor<'a> {
     /// The peer to hand over to, if this node leads and can't do the job.
     fn better_leader(&mut self, metrics: &Metrics) -> Option<NodeId> {
         let (replica, since) = (self.replica, self.outdone_since.take());
-        let unwanted = replica.shared.unwanted_term.lock().map(Leadership::Leading);
+        let unwanted = replica.shared.unwanted_term.lock().map(LeaderState::Leading);
         if unwanted.is_some_and(|it| it == *replica.shared.leadership.borrow()) {
             // Raft ends a handover that nobody takes up with an election.
             return Some(heir(replica, metrics).unwrap_or(replica.id));
@@ -280,9 +280,9 @@ impl<'a> Supervisor<'a> {
 
     fn publish_status(&mut self, metrics: &Metrics) {
         let leader = match &*self.replica.shared.leadership.borrow() {
-            Leadership::Leading(_) => Some(self.replica.name.clone()),
-            Leadership::Following(node) => Some(node.name.clone()),
-            Leadership::Unknown => None,
+            LeaderState::Leading(_) => Some(self.replica.name.clone()),
+            LeaderState::Following(node) => Some(node.name.clone()),
+            LeaderState::Unknown => None,
         };
         let (since, goal) = self.applying;
         let has_applied = metrics.last_applied >= goal;
@@ -355,7 +355,7 @@ pub(crate) async fn hand_over(replica: &Replica, raft: &Raft) {
     let handing = async {
         _ = raft.trigger().transfer_leader(heir).await;
         let mut leadership = replica.shared.leadership.subscribe();
-        _ = leadership.wait_for(|now| matches!(now, Leadership::Following(_))).await;
+        _ = leadership.wait_for(|now| matches!(now, LeaderState::Following(_))).await;
     };
     _ = timeout(HANDOVER, handing).await;
 }

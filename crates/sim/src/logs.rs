@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use hopcheck_log::{Admin, Condition, Leadership, Log, LogError, LogStatus, Machine};
+use hopcheck_log::{Admin, Condition, LeaderState, Log, LogError, LogStatus, Machine};
 use hopcheck_net::{Config, NamedLog, Node, Role};
 use parking_lot::Mutex;
 
@@ -139,14 +139,14 @@ impl Logs {
     /// Whether this node leads or follows.
     pub fn has_leader(&self, name: &str) -> bool {
         let running = self.running.lock();
-        running.get(name).is_some_and(|it| *it.log.leadership().borrow() != Leadership::Unknown)
+        running.get(name).is_some_and(|it| *it.log.leadership().borrow() != LeaderState::Unknown)
     }
 
     pub fn leader(&self) -> Option<String> {
         let running = self.running.lock();
         let terms =
             running.iter().filter_map(|(name, node)| match *node.log.leadership().borrow() {
-                Leadership::Leading(term) => Some((term, name.clone())),
+                LeaderState::Leading(term) => Some((term, name.clone())),
                 _ => None,
             });
         terms.max().map(|(_, name)| name)

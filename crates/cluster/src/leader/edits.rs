@@ -71,7 +71,7 @@ impl Leader {
         read: Result<(Arc<[Intent]>, Option<Base>), String>,
         sender: Option<Name>,
     ) -> Result<Taken, String> {
-        if self.loads.is_spent(attempt) {
+        if self.base.is_spent(attempt) {
             return Ok(Taken::Done);
         }
         if let Some((position, _)) = self.gating.gate.memory.recorded(attempt) {

@@ -45,9 +45,7 @@ impl Leader {
         let weight = self.sequencer.held_weight().max(self.gating.gate.held_count() * GATED_WEIGHT);
         self.holding.is_crowded = weight > limit;
         if self.holding.is_crowded != was_crowded {
-            for &link in self.gateways.keys() {
-                self.outbox.tell_gateway(link, ToGateway::Crowded(!was_crowded));
-            }
+            self.gateways.tell_all(|| ToGateway::Crowded(!was_crowded), &mut self.outbox);
         }
     }
 

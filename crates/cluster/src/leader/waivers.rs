@@ -1,8 +1,10 @@
 //! Waivers. Those in force are written into each step that they may concern, so a verdict still
 //! follows from the log alone, whoever judges it and whenever.
 
+use std::ops::Range;
+
 use hopcheck_ledger::{Entry, Head};
-use hopcheck_model::{Expect, Footprint, Name, Step, Targets, Waiver};
+use hopcheck_model::{Expect, Footprint, Name, Outline, Step, Targets, Waiver};
 
 use super::Leader;
 
@@ -49,10 +51,83 @@ pub fn waivers_in(head: &Head) -> Vec<Waiver> {
     }
 }
 
+pub struct Waivers {
+    /// Oldest first, the expired too.
+    all: Vec<Waiver>,
+    /// None is in force from this time on.
+    until_us: u64,
+}
+
+impl Waivers {
+    pub fn new(head: &Head) -> Self {
+        let all = waivers_in(head);
+        Self { until_us: last_expiry_us(&all), all }
+    }
+
+    /// Those that are in force and may concern the step.
+    pub fn concerning(&self, step: &Step, targets: &Targets, now_us: u64) -> Vec<&Waiver> {
+        if now_us >= self.until_us {
+            return Vec::new();
+        }
+        let is_entangled = targets.is_written_by(step) || targets.lacks_one_of(step);
+        let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
+        self.all.iter().filter(|it| it.is_in_force(now_us) && it.concerns(&footprint)).collect()
+    }
+
+    /// The same for a step that isn't entangled: whether there are any.
+    pub fn concern(&self, outline: &Outline, now_us: u64) -> bool {
+        now_us < self.until_us && {
+            let footprint = outline.footprint();
+            self.all.iter().any(|it| it.is_in_force(now_us) && it.concerns(&footprint))
+        }
+    }
+
+    /// From when to when each runs, of those that haven't ended.
+    pub fn spans_us(&self) -> impl Iterator<Item = Range<u64>> {
+        self.all.iter().filter(|it| !it.has_ended).map(|it| it.granted_us..it.expires_us)
+    }
+
+    /// Runs `alter` on each that hasn't ended. If that says that it has altered any, returns what to log.
+    pub fn alter_running(&mut self, alter: impl FnMut(&mut Waiver) -> bool) -> Option<Entry> {
+        let running = self.all.iter_mut().filter(|it| !it.has_ended);
+        let altered = running.map(alter).filter(|&is_altered| is_altered).count();
+        (altered > 0).then(|| self.entry())
+    }
+
+    fn grant(&mut self, waiver: Waiver) -> Result<Entry, String> {
+        let now_us = waiver.granted_us;
+        if self.all.iter().filter(|it| it.is_in_force(now_us)).count() >= MOST_ACTIVE {
+            return Err(format!("{MOST_ACTIVE} waivers are in force; withdraw one"));
+        }
+        if self.all.len() >= MOST_KEPT {
+            let oldest = self.all.iter().position(|it| !it.is_in_force(now_us));
+            self.all.remove(oldest.expect("fewer are active"));
+        }
+        self.all.push(waiver);
+        Ok(self.entry())
+    }
+
+    fn withdraw(&mut self, id: &str, sender: Option<Name>, now_us: u64) -> Result<Entry, String> {
+        let waiver = self.all.iter_mut().find(|waiver| waiver.id == id);
+        let waiver = waiver.ok_or_else(|| format!("there is no waiver {id:?}"))?;
+        if waiver.is_in_force(now_us) {
+            (waiver.expires_us, waiver.withdrawn_by) = (now_us, sender);
+        }
+        waiver.has_ended = true;
+        Ok(self.entry())
+    }
+
+    /// Call this after every alteration.
+    fn entry(&mut self) -> Entry {
+        self.until_us = last_expiry_us(&self.all);
+        Entry::value(BLOB, FORMAT_VERSION, &self.all)
+    }
+}
+
 impl Leader {
     /// Oldest first, the expired too.
     pub fn waivers(&self) -> &[Waiver] {
-        &self.waivers
+        &self.waivers.all
     }
 
     /// The id must be new.
@@ -64,81 +139,39 @@ impl Leader {
         length_us: u64,
         sender: Option<Name>,
     ) -> Result<(), String> {
-        let now_us = self.now_us;
-        if self.waivers.iter().filter(|it| it.is_in_force(now_us)).count() >= MOST_ACTIVE {
-            return Err(format!("{MOST_ACTIVE} waivers are in force; withdraw one"));
-        }
-        if self.waivers.len() >= MOST_KEPT {
-            let oldest = self.waivers.iter().position(|it| !it.is_in_force(now_us));
-            self.waivers.remove(oldest.expect("fewer are active"));
-        }
-        let after = self.sequencer.position();
-        self.waivers.push(Waiver {
+        let entry = self.waivers.grant(Waiver {
             id,
             expect,
             reason,
-            after,
-            granted_us: now_us,
-            expires_us: now_us + length_us,
+            after: self.sequencer.position(),
+            granted_us: self.now_us,
+            expires_us: self.now_us + length_us,
             granted_by: sender,
             withdrawn_by: None,
             is_for_unmodelled,
             has_ended: false,
-        });
-        self.log_waivers();
+        })?;
+        self.log(&entry);
         self.next_dating_us = 0;
         Ok(())
     }
 
     /// Has it expire now.
     pub fn withdraw_waiver(&mut self, id: &str, sender: Option<Name>) -> Result<(), String> {
-        let waiver = self.waivers.iter_mut().find(|waiver| waiver.id == id);
-        let waiver = waiver.ok_or_else(|| format!("there is no waiver {id:?}"))?;
-        if waiver.is_in_force(self.now_us) {
-            (waiver.expires_us, waiver.withdrawn_by) = (self.now_us, sender);
-        }
-        waiver.has_ended = true;
-        self.log_waivers();
+        let entry = self.waivers.withdraw(id, sender, self.now_us)?;
+        self.log(&entry);
         Ok(())
     }
 
     /// What the waivers in force add to the step's `expect`.
     pub(super) fn waived_for(&self, step: &Step) -> Vec<Expect> {
-        if self.now_us >= self.waived_until_us {
-            return Vec::new();
-        }
-        let waivers = concerning(&self.waivers, step, &self.targets, self.now_us);
+        let waivers = self.waivers.concerning(step, &self.targets, self.now_us);
         waivers.into_iter().map(|waiver| waiver.expect.clone()).collect()
     }
-
-    /// Whether a waiver in force may concern a step that isn't entangled.
-    pub(super) fn is_waived(&self, footprint: &Footprint) -> bool {
-        self.waivers.iter().any(|it| it.is_in_force(self.now_us) && it.concerns(footprint))
-    }
-
-    pub(super) fn log_waivers(&mut self) {
-        self.waived_until_us = last_expiry_us(&self.waivers);
-        self.log(&Entry::value(BLOB, FORMAT_VERSION, &self.waivers));
-    }
-}
-
-/// Those of the waivers that are in force and may concern the step.
-pub fn concerning<'a>(
-    all: &'a [Waiver],
-    step: &Step,
-    targets: &Targets,
-    now_us: u64,
-) -> Vec<&'a Waiver> {
-    if all.is_empty() {
-        return Vec::new();
-    }
-    let is_entangled = targets.is_written_by(step) || targets.lacks_one_of(step);
-    let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
-    all.iter().filter(|it| it.is_in_force(now_us) && it.concerns(&footprint)).collect()
 }
 
 /// 0 if all have ended.
-pub fn last_expiry_us(waivers: &[Waiver]) -> u64 {
+fn last_expiry_us(waivers: &[Waiver]) -> u64 {
     waivers.iter().filter(|it| !it.has_ended).map(|waiver| waiver.expires_us).max().unwrap_or(0)
 }
 

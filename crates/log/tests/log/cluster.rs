@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use hopcheck_log::{Index, Leadership, Log, LogError, Machine, SnapshotWriter, Term};
+use hopcheck_log::{Index, LeaderState, Log, LogError, Machine, SnapshotWriter, Term};
 use hopcheck_net::{Config, Node, Role, Transport};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -129,7 +129,7 @@ impl Cluster {
         let running = self.running.lock();
         let leaders =
             running.iter().filter_map(|(name, (log, _))| match *log.leadership().borrow() {
-                Leadership::Leading(term) => Some((name.clone(), term)),
+                LeaderState::Leading(term) => Some((name.clone(), term)),
                 _ => None,
             });
         leaders.max_by_key(|(_, term)| *term)

@@ -12,9 +12,9 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
     // It has every acknowledged step, since a quorum has just confirmed that this node leads.
     let came_at = serving.node.ledger.progress().borrow().position;
     let is_gated = file.mode.is_some();
-    let (office, attempt) = (serving.office, file.attempt);
-    let pending = office.call_when(move |it| it.recalls(attempt), |it| it.edit(file)).await?;
-    let outcome = office.outcome_of(pending).await?;
+    let (leadership, attempt) = (serving.leadership, file.attempt);
+    let pending = leadership.call_when(move |it| it.recalls(attempt), |it| it.edit(file)).await?;
+    let outcome = leadership.outcome_of(pending).await?;
     if is_gated
         && let EditOutcome::Placed(position) = outcome
         && let Some(detail) = serving.read(move |it| reads::undoing(it, position, came_at)).await?
@@ -30,7 +30,7 @@ pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
     let Taken::AsStep(pending) = serving.obey(Order::Undo, attempt, begin).await? else {
         unreachable!("an undo is a step")
     };
-    let outcome = serving.office.outcome_of(pending).await?;
+    let outcome = serving.leadership.outcome_of(pending).await?;
     send_outcome(serving, outcome).await
 }
 
@@ -62,7 +62,8 @@ pub async fn changes(
     let (last, changes) = serving.read(read).await?;
     let mut claim = None;
     if let Some(after) = after
-        && let Some(seq) = serving.office.call(move |leader| leader.latest_claim(switch)).await?
+        && let Some(seq) =
+            serving.leadership.call(move |leader| leader.latest_claim(switch)).await?
         && after < seq
         && seq <= last
     {

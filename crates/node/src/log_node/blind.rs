@@ -24,7 +24,7 @@ impl<S> Serving<'_, S> {
     /// For an answer about every switch, on the latest cut from now on. Waits for those that are
     /// merely behind, if `is_patient`, and returns the line that ends the answer if some stay blind.
     pub async fn await_all_switches(&self, is_patient: bool) -> Result<Option<String>, Stop> {
-        let asked = self.office.call(|leader| leader.moment()).await?;
+        let asked = self.leadership.call(|leader| leader.moment()).await?;
         let blind = self.await_switches(asked, |_| is_patient).await?;
         let listed: Vec<_> = blind.iter().map(|(spot, _)| spot).take(MOST_LISTED).collect();
         let (listed, count) = (line(&listed), blind.len());
@@ -36,7 +36,7 @@ impl<S> Serving<'_, S> {
     pub async fn lasting_blind_spots(
         &self,
     ) -> Result<impl Iterator<Item = BlindSpot> + use<S>, Stop> {
-        let asked = self.office.call(|leader| leader.moment()).await?;
+        let asked = self.leadership.call(|leader| leader.moment()).await?;
         Ok(self.await_switches(asked, |_| true).await?.into_iter().map(|(spot, _)| spot))
     }
 
@@ -45,7 +45,7 @@ impl<S> Serving<'_, S> {
     where
         F: Future<Output = Result<Trace, Stop>>,
     {
-        let asked = self.office.call(|leader| leader.moment()).await?;
+        let asked = self.leadership.call(|leader| leader.moment()).await?;
         let mut blind = self.await_switches(asked, |_| false).await?;
         loop {
             let mut trace = trace_at(self.node.ledger.head().position).await?;
@@ -76,9 +76,9 @@ impl<S> Serving<'_, S> {
     ) -> Result<Blind, Stop> {
         loop {
             let look = move |it: &mut Leader| (blind_to(it, asked), it.last_placed());
-            let (blind, last) = self.office.call(look).await?;
+            let (blind, last) = self.leadership.call(look).await?;
             if !blind.iter().any(|(spot, is_awaited)| *is_awaited && matters(spot)) {
-                self.office.until(move |it| (it.committed() >= last).then_some(())).await?;
+                self.leadership.until(move |it| (it.committed() >= last).then_some(())).await?;
                 return Ok(blind);
             }
             tokio::time::sleep(POLL).await;

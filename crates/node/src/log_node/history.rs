@@ -122,7 +122,7 @@ pub async fn serve(
         }
         given.extend(unknown.iter().map(|&it| (it, None)));
         let (stored, verdicts) =
-            serving.office.until(move |it| it.given_verdicts(&unknown)).await?;
+            serving.leadership.until(move |it| it.given_verdicts(&unknown)).await?;
         given.extend(verdicts.into_iter().map(|it| (it.position.unwrap_or_default(), Some(it))));
         let mut progress = serving.node.ledger.progress();
         progress.wait_for(|it| it.stored >= stored).await.map_err(|_| Stop::Retry)?;

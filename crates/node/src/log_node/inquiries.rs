@@ -107,7 +107,7 @@ pub async fn work<T: Send + 'static>(
     serving: &Serving<'_>,
     work: impl FnOnce(&Ledger) -> Result<T, Stop> + Send + 'static,
 ) -> Result<T, Stop> {
-    let turn = serving.office.desk.turns.clone().acquire_owned().await;
+    let turn = serving.leadership.desk.turns.clone().acquire_owned().await;
     serving.read(move |ledger| Ok((work(ledger), drop(turn)).0)).await?
 }
 
@@ -116,11 +116,11 @@ async fn trust(
     serving: &Serving<'_>,
     order: hopcheck_cluster::message::TrustOrder,
 ) -> Result<Vec<String>, Stop> {
-    let (office, named) = (serving.office, order.switches.clone());
+    let (leadership, named) = (serving.leadership, order.switches.clone());
     let is_agentless = order.term == hopcheck_cluster::message::TrustTerm::Agentless;
     let attempt = order.attempt;
     serving.obey(Order::Trust, attempt, |it| it.set_trust(order).map(|()| Taken::Done)).await?;
-    let status = office.call(|leader| leader.status()).await?;
+    let status = leadership.call(|leader| leader.status()).await?;
     let trusted = if is_agentless { status.agentless } else { status.trusted };
     serving.flush().await?;
     Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
@@ -131,7 +131,7 @@ async fn work_long<T: Send + 'static>(
     serving: &Serving<'_>,
     work: impl FnOnce(&Ledger) -> Result<T, Stop> + Send + 'static,
 ) -> Result<T, Stop> {
-    let turn = serving.office.desk.long_turns.clone().acquire_owned().await;
+    let turn = serving.leadership.desk.long_turns.clone().acquire_owned().await;
     let ledger = serving.node.ledger.clone();
     let task = async move { (work(&ledger), drop(turn)).0 };
     in_background("diff".into(), STACK_BYTES, task).await.ok_or(Stop::Retry)?
@@ -152,20 +152,20 @@ async fn declare(
         Ok(intents.map(|it| (it, is_empty.then_some(head.base))))
     })
     .await?;
-    let office = serving.office;
+    let leadership = serving.leadership;
     match serving.obey(Order::Intents, attempt, move |it| it.declare(attempt, read, sender)).await?
     {
         Taken::Done => {
-            if !office.until(|it| it.base_within(0).map(|_| it.has_base())).await? {
+            if !leadership.until(|it| it.base_within(0).map(|_| it.has_base())).await? {
                 return Ok(Vec::new());
             }
             let is_over =
                 move |it: &mut Leader| (it.has_loaded(attempt) != Ok(false)).then_some(());
-            office.until(is_over).await?;
+            leadership.until(is_over).await?;
         }
-        Taken::AsStep(pending) => match office.outcome_of(pending).await? {
+        Taken::AsStep(pending) => match leadership.outcome_of(pending).await? {
             EditOutcome::Placed(at) => {
-                office.until(move |it| (it.committed() >= at).then_some(())).await?
+                leadership.until(move |it| (it.committed() >= at).then_some(())).await?
             }
             EditOutcome::NotRecorded(verdict) => {
                 return Err(verdict.reason.unwrap_or_default().into());

@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::office::{Event, Office};
+use super::leadership::{Event, Leadership};
 use super::{LogNode, lineage, restores};
 
 /// Far more than a peer that is reading ever has waiting.
@@ -24,34 +24,35 @@ const GATHER_BYTES: usize = 256 << 10;
 pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     link.move_here()?;
     let mut revoked = follow_revocations(&node);
-    let (office, id) = await_office(&node, &mut link, &mut revoked).await?;
+    let (leadership, id) = await_leadership(&node, &mut link, &mut revoked).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
-    office.send(Event::Gateway(id, link.peer.into(), queue)).await?;
+    leadership.send(Event::Gateway(id, link.peer.into(), queue)).await?;
     // The gateway may have let a frame through before it heard of a revocation. So one ends the link,
     // and on the next the gateway checks each unanswered line again.
     let read = async {
         while let Ok(frame) = link.receiver.recv_frame().await
             && revoked.has_changed().is_ok_and(|has_grown| !has_grown)
-            && office.changes.send((id, frame)).await.is_ok()
+            && leadership.changes.send((id, frame)).await.is_ok()
         {}
     };
-    relay(&office, id, read, write(&node, link.sender, queued)).await
+    relay(&leadership, id, read, write(&node, link.sender, queued)).await
 }
 
 pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     link.move_here()?;
-    let (office, id) = await_office(&node, &mut link, &mut follow_revocations(&node)).await?;
+    let (leadership, id) =
+        await_leadership(&node, &mut link, &mut follow_revocations(&node)).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     let read = async {
         let Ok(FromVerifier::Report(report)) = link.receiver.recv().await else { return };
         let mut event = Event::Verifier(id, link.peer.into(), report, queue);
-        while office.send(event).await.is_ok()
+        while leadership.send(event).await.is_ok()
             && let Ok(message) = link.receiver.recv().await
         {
             event = Event::Heard(id, message);
         }
     };
-    relay(&office, id, read, write(&node, link.sender, queued)).await
+    relay(&leadership, id, read, write(&node, link.sender, queued)).await
 }
 
 pub async fn serve_lineage(node: Arc<LogNode>, mut link: Link) -> Result<(), LinkError> {
@@ -59,19 +60,19 @@ pub async fn serve_lineage(node: Arc<LogNode>, mut link: Link) -> Result<(), Lin
 }
 
 /// Leaves `revoked` at the list that the peer has been sent.
-async fn await_office(
+async fn await_leadership(
     node: &LogNode,
     Link { sender, receiver, .. }: &mut Link,
     revoked: &mut watch::Receiver<Revoked>,
-) -> anyhow::Result<(Office, LinkId)> {
+) -> anyhow::Result<(Leadership, LinkId)> {
     static LINKS: AtomicU32 = AtomicU32::new(0);
-    let mut offices = node.office.subscribe();
-    let office = loop {
+    let mut leaderships = node.leadership.subscribe();
+    let leadership = loop {
         pass_on(revoked, sender);
-        if let Some(office) = offices.borrow_and_update().clone() {
-            break office;
+        if let Some(leadership) = leaderships.borrow_and_update().clone() {
+            break leadership;
         }
-        if tokio::time::timeout(4 * BEAT, offices.changed()).await.is_err() {
+        if tokio::time::timeout(4 * BEAT, leaderships.changed()).await.is_err() {
             restores::halt(node)
                 .into_iter()
                 .for_each(|it| sender.feed(&Downward::<()>::Halted(it)));
@@ -81,7 +82,7 @@ async fn await_office(
     super::revocations::refresh(node);
     pass_on(revoked, sender);
     let lead = Lead {
-        term: office.term.0,
+        term: leadership.term.0,
         lineage: lineage::of(node),
         is_named: node.config.log_id.get().is_some(),
         members: members(node),
@@ -89,9 +90,9 @@ async fn await_office(
     };
     sender.send(&Downward::<()>::Lead(lead)).await?;
     if let Some(reached) = receiver.recv().await? {
-        restores::hear(node, &office, reached).await?;
+        restores::hear(node, &leadership, reached).await?;
     }
-    Ok((office, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
+    Ok((leadership, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
 }
 
 fn members(node: &LogNode) -> Vec<Node> {
@@ -114,7 +115,7 @@ fn pass_on(revoked: &mut watch::Receiver<Revoked>, sender: &mut LinkSender) {
 }
 
 async fn relay(
-    office: &Office,
+    leadership: &Leadership,
     id: LinkId,
     read: impl Future<Output = ()>,
     write: impl Future<Output = Result<(), LinkError>>,
@@ -123,9 +124,9 @@ async fn relay(
         biased;
         _ = write => {}
         () = read => {}
-        () = office.ended() => {}
+        () = leadership.ended() => {}
     }
-    Ok(office.send(Event::Closed(id)).await?)
+    Ok(leadership.send(Event::Closed(id)).await?)
 }
 
 /// Writes whatever is queued, in as few writes as it can, the beats, and any change of members.

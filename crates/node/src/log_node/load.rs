@@ -5,7 +5,7 @@ use hopcheck_cluster::message::{Load, Reply};
 use hopcheck_ledger::Entry;
 use hopcheck_net::LinkReceiver;
 
-use super::office::Office;
+use super::leadership::Leadership;
 use super::requests::{Serving, Stop};
 
 /// Enough to keep the log's disks busy, and few enough not to hold up its heartbeats.
@@ -16,7 +16,7 @@ pub async fn serve(
     link: &mut LinkReceiver,
     id: u64,
 ) -> Result<(), Stop> {
-    let office = serving.office;
+    let leadership = serving.leadership;
     // Only chunks that have come on this link are confirmed, since an id may have been used for others.
     let (mut taken, mut told) = (0, 0);
     serving.send(Reply::Loaded { chunks: told }).await?;
@@ -28,7 +28,7 @@ pub async fn serve(
         let message: Load = tokio::select! {
             biased;
             message = link.recv() => message?,
-            chunks = office.until(news), if told < taken => {
+            chunks = leadership.until(news), if told < taken => {
                 told = chunks??;
                 serving.send(Reply::Loaded { chunks: told }).await?;
                 continue;
@@ -38,7 +38,7 @@ pub async fn serve(
         | Load::Finish { chunks: 0 }
         | Load::Abort { chunks: 0 } = message
         {
-            office.call(move |leader| leader.begin_load(id)).await??;
+            leadership.call(move |leader| leader.begin_load(id)).await??;
         }
         match message {
             Load::Chunk { index, rules, is_whole } => {
@@ -49,37 +49,41 @@ pub async fn serve(
                 let (Entry::BaseRules(_), chunk) = serving.read(check).await? else {
                     return Err(format!("chunk {index} of the load holds no rules").into());
                 };
-                office.call(move |leader| leader.load_chunk(id, index, (rules, chunk))).await??;
+                leadership
+                    .call(move |leader| leader.load_chunk(id, index, (rules, chunk)))
+                    .await??;
                 taken = taken.max(index + 1);
                 let with_room = move |it: &mut hopcheck_cluster::Leader| {
                     it.base_within(CHUNKS_UNDER_WAY).map(|_| it.chunks_committed(id))
                 };
-                told = office.until(with_room).await??.min(taken);
+                told = leadership.until(with_room).await??.min(taken);
                 serving.send(Reply::Loaded { chunks: told }).await?;
             }
             Load::Finish { chunks } => {
-                let finished = office.call(move |leader| leader.finish_load(id, chunks)).await?;
+                let finished =
+                    leadership.call(move |leader| leader.finish_load(id, chunks)).await?;
                 if let Err(why) = finished {
                     // The sender has yet to hear of its last chunks' malformed lines.
-                    office.until(|leader| leader.base_within(0)).await?;
-                    let chunks = office.call(move |leader| leader.chunks_committed(id)).await??;
+                    leadership.until(|leader| leader.base_within(0)).await?;
+                    let chunks =
+                        leadership.call(move |leader| leader.chunks_committed(id)).await??;
                     serving.send(Reply::Loaded { chunks: chunks.min(taken) }).await?;
                     return Err(why.into());
                 }
-                return await_replicas(office, id).await;
+                return await_replicas(leadership, id).await;
             }
             Load::Abort { .. } => {
-                office.call(move |leader| leader.abort_load(id)).await?;
-                office.until(|leader| leader.base_within(0)).await?;
+                leadership.call(move |leader| leader.abort_load(id)).await?;
+                leadership.until(|leader| leader.base_within(0)).await?;
                 return Ok(());
             }
         }
     }
 }
 
-async fn await_replicas(office: &Office, id: u64) -> Result<(), Stop> {
+async fn await_replicas(leadership: &Leadership, id: u64) -> Result<(), Stop> {
     let ended =
-        office.until(move |leader| Some(leader.has_loaded(id)).filter(|it| *it != Ok(false)));
+        leadership.until(move |leader| Some(leader.has_loaded(id)).filter(|it| *it != Ok(false)));
     ended.await??;
     Ok(())
 }

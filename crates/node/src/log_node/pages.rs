@@ -145,7 +145,7 @@ pub async fn follow(serving: &Background<'_>) {
     let (pages, now): (Pages, _) =
         (load(&serving.node.ledger, BLOB).unwrap_or_default(), Instant::now());
     serving
-        .office
+        .leadership
         .desk
         .pager
         .latest
@@ -166,7 +166,7 @@ pub async fn follow(serving: &Background<'_>) {
         let swept = tokio::select! {
             biased;
             Some(swept) = OptionFuture::from(driver.sweep.as_mut()) => Some(swept),
-            () = serving.office.desk.pager.bell.notified() => None,
+            () = serving.leadership.desk.pager.bell.notified() => None,
             () = sleep(ROUND_EVERY) => None,
         };
         if let Err(stop) = driver.round(serving, swept).await {
@@ -204,7 +204,7 @@ impl<'a> Driver<'a> {
         serving: &'a Background<'_>,
         answer: Option<Answer>,
     ) -> Result<(), Stop> {
-        let (ledger, pager) = (&serving.node.ledger, &serving.office.desk.pager);
+        let (ledger, pager) = (&serving.node.ledger, &serving.leadership.desk.pager);
         let mut swept = None;
         if let Some(answer) = answer {
             (self.sweep, self.swept_at) = (None, Instant::now());
@@ -286,13 +286,13 @@ impl<'a> Driver<'a> {
         }
         if std::mem::take(&mut self.has_changed) {
             let paging = self.pages.lock().paging(&serving.node.ledger.head());
-            serving.office.desk.pager.latest.send_replace(Some(paging.into()));
+            serving.leadership.desk.pager.latest.send_replace(Some(paging.into()));
         }
         Ok(())
     }
 
     async fn consider_a_sweep(&mut self, serving: &'a Background<'_>) -> Result<(), Stop> {
-        let (ledger, desk) = (&serving.node.ledger, &serving.office.desk);
+        let (ledger, desk) = (&serving.node.ledger, &serving.leadership.desk);
         // They are taken first, so that the sweep has all that they have seen.
         self.waiting.append(&mut desk.pager.waiting.lock());
         self.waiting.retain(|it| !it.is_closed());
@@ -346,9 +346,9 @@ async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
     let settings = settings(&serving.node.ledger);
     let after_ms = (!settings.urls().is_empty()).then_some(settings.after_ms);
     // Listing the blind switches takes the leader's time, and matters only after a restore.
-    let is_restored = serving.office.desk.pager.latest().is_some_and(|it| !it.has_inherited);
+    let is_restored = serving.leadership.desk.pager.latest().is_some_and(|it| !it.has_inherited);
     let restore = ancestry(serving.node).restores.pop();
-    let conditions = serving.office.call(move |leader| Conditions {
+    let conditions = serving.leadership.call(move |leader| Conditions {
         waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
         after_ms,
         restore,
@@ -365,7 +365,7 @@ async fn store(serving: &Background<'_>, pages: Pages) -> Result<Pages, Stop> {
     let has_alarms = serving.node.ledger.blob(ALARMS_BLOB).is_some();
     let alarms = has_alarms.then(|| Entry::Blob { name: ALARMS_BLOB.into(), value: None });
     for entry in [record, pages.debts().hold()].into_iter().chain(alarms) {
-        serving.node.log.propose(serving.office.term, entry.encode()).await?;
+        serving.node.log.propose(serving.leadership.term, entry.encode()).await?;
     }
     Ok(pages)
 }

@@ -63,7 +63,7 @@ pub async fn serve(
     let switches =
         serving.lasting_blind_spots().await?.filter_map(|it| network.switch_id(&it.switch));
     let switches = switches.collect();
-    let _turn = serving.office.desk.plans.acquire().await;
+    let _turn = serving.leadership.desk.plans.acquire().await;
     let (head, seqs) = serving.node.ledger.head_and_cut();
     let (scripts, mut asked) = mpsc::channel(1);
     let (names, targets) = (network.clone(), head.targets.clone());
@@ -111,8 +111,8 @@ async fn blind_spot(
     serving: &Serving<'_>,
     dry_run: impl FnOnce(&mut Leader) -> PendingEdit + Send + 'static,
 ) -> Result<Option<Report>, Stop> {
-    let pending = serving.office.call(dry_run).await?;
-    match serving.office.outcome_of(pending).await? {
+    let pending = serving.leadership.call(dry_run).await?;
+    match serving.leadership.outcome_of(pending).await? {
         EditOutcome::NotRecorded(it) if it.result == Outcome::Refused => {
             Err(it.reason.unwrap_or_default().into())
         }

@@ -11,7 +11,7 @@ use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Position;
 use hopcheck_uplink::{LastStep, Reached};
 
-use super::office::{Event, Office};
+use super::leadership::{Event, Leadership};
 use super::{LogNode, lineage};
 use crate::process::blocking;
 
@@ -77,19 +77,23 @@ fn settled_through(ledger: &Ledger) -> Position {
 
 /// Hears how far a gateway or a verifier knows a log to have got, before anything else that it sends.
 /// If this very log lacks that step, the term ends, and no leader serves the log again.
-pub async fn hear(node: &LogNode, office: &Office, reached: Reached) -> Result<(), Deposed> {
+pub async fn hear(
+    node: &LogNode,
+    leadership: &Leadership,
+    reached: Reached,
+) -> Result<(), Deposed> {
     if reached.lineage != lineage::of(node) {
-        return note_loss(node, office.term, reached).await;
+        return note_loss(node, leadership.term, reached).await;
     }
     if !lacks(node, reached.last).await {
         return Ok(());
     }
     // This leader may have been deposed, and the peer have heard its successor.
-    node.log.read_index(office.term).await?;
+    node.log.read_index(leadership.term).await?;
     if lacks(node, reached.last).await {
         let entry = Entry::value(ROLLED_BACK, FORMAT_VERSION, &reached);
-        let logging = node.log.propose(office.term, entry.encode());
-        office.send(Event::Failed(Error::Interrupted)).await?;
+        let logging = node.log.propose(leadership.term, entry.encode());
+        leadership.send(Event::Failed(Error::Interrupted)).await?;
         logging.await?;
         tracing::error!("{}", halt(node).unwrap_or_default());
         return Err(Deposed);

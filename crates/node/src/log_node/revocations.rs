@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hopcheck_cluster::{Leader, Order, Taken};
 use hopcheck_ledger::Entry;
-use hopcheck_log::Leadership;
+use hopcheck_log::LeaderState;
 use hopcheck_model::Name;
 use hopcheck_net::{Link, Revoked, unix_s};
 
@@ -65,7 +65,7 @@ pub async fn follow(node: &LogNode) -> Infallible {
             saved = known.clone();
         }
         let leadership = node.log.leadership().borrow().clone();
-        if let Leadership::Leading(term) = leadership {
+        if let LeaderState::Leading(term) = leadership {
             let lacking = known.iter().filter(|(name, at)| logged.get(*name) < Some(at));
             let entries = lacking.map(|(name, at)| entry(name, *at).encode());
             if let Some(last) = entries.fold(None, |_, it| Some(node.log.propose(term, it))) {
@@ -79,7 +79,7 @@ pub async fn follow(node: &LogNode) -> Infallible {
 
 pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     let (name, through_s): (Name, u64) = link.receiver.recv().await?;
-    let Some(office) = node.office.borrow().clone() else { return Ok(()) };
+    let Some(leadership) = node.leadership.borrow().clone() else { return Ok(()) };
     let known = logged(&node);
     let checked = if through_s > unix_s() + MOST_AHEAD_S {
         Err("this machine's clock is over five minutes ahead of the cluster's".to_owned())
@@ -91,7 +91,7 @@ pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     let revoke = |leader: &mut Leader| checked.map(|it| leader.log(&it)).map(|()| Taken::Done);
     // Every copy has the time at which its command began.
     let attempt = xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), through_s);
-    let serving = Serving { node: &node, office: &office, sender: () };
+    let serving = Serving { node: &node, leadership: &leadership, sender: () };
     let answer = match serving.obey(Order::Revocation, attempt, revoke).await {
         Ok(_) => Ok(()),
         Err(Stop::Failed(why)) => Err(why),
@@ -110,7 +110,7 @@ pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
 pub async fn serve_standing(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     loop {
         let hello: Vec<u8> = link.receiver.recv().await?;
-        anyhow::ensure!(node.office.borrow().is_some(), "this node doesn't lead");
+        anyhow::ensure!(node.leadership.borrow().is_some(), "this node doesn't lead");
         link.sender.send(&node.transport.answer_standing(&hello)).await?;
     }
 }

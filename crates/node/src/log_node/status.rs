@@ -5,17 +5,17 @@ use hopcheck_log::Deposed;
 use hopcheck_net::Role;
 
 use super::LogNode;
-use super::office::Office;
+use super::leadership::Leadership;
 use crate::process::memory_bytes;
 
-pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> {
-    let mut status = office.call(|leader| leader.status()).await?;
+pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, Deposed> {
+    let mut status = leadership.call(|leader| leader.status()).await?;
     status.leader = node.name.clone();
     let ancestry = super::restores::ancestry(node);
     (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
     (status.open_faults, status.faults_may_be_missing) =
-        super::faults::count(node, office, &status);
-    status.webhooks = office.desk.delivery.statuses(&node.ledger);
+        super::faults::count(node, leadership, &status);
+    status.webhooks = leadership.desk.delivery.statuses(&node.ledger);
     status.retained_from = node.ledger.oldest();
     status.history_cut_short = node.ledger.is_cut_short();
     let log = node.log.status();

@@ -7,7 +7,7 @@ use hopcheck_order::HandedTime;
 use hopcheck_uplink::{BEAT, Timekeeper, ToldTime};
 use tokio::time::{Instant, sleep};
 
-use super::office::Office;
+use super::leadership::Leadership;
 
 /// The leader's own clock never steps, so it takes a new term to follow the nodes' further than this.
 const MOST_ERROR_US: u64 = 1_000_000;
@@ -22,11 +22,11 @@ pub fn handed_time(keeper: &Timekeeper) -> Option<HandedTime> {
     Some(time)
 }
 
-pub async fn follow(keeper: Timekeeper, office: Office, log: Log) -> Result<(), Deposed> {
+pub async fn follow(keeper: Timekeeper, leadership: Leadership, log: Log) -> Result<(), Deposed> {
     let mut right_at = Instant::now();
     while right_at.elapsed() < HANDOVER_DELAY {
         let ahead_us = keeper.nodes_ahead_us();
-        let time = office.call(move |leader| {
+        let time = leadership.call(move |leader| {
             leader.handle_nodes_time(ahead_us);
             leader.handed_time()
         });
@@ -38,6 +38,6 @@ pub async fn follow(keeper: Timekeeper, office: Office, log: Log) -> Result<(), 
         }
         sleep(BEAT).await;
     }
-    log.end_term(office.term);
+    log.end_term(leadership.term);
     Ok(())
 }

@@ -17,7 +17,7 @@ const MOST_SECONDS: u64 = 366 * 86_400;
 
 /// Answers with the waiver that the order concerns, or with all.
 pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<Vec<String>, Stop> {
-    let (network, office) = (serving.network()?, serving.office);
+    let (network, leadership) = (serving.network()?, serving.leadership);
     let concerned = match order {
         None => None,
         Some(WaiverOrder::Grant { attempt, expect, reason, seconds, sender }) => {
@@ -40,12 +40,12 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
         // It needs no attempt: an id is granted once, and nothing takes its end back.
         Some(WaiverOrder::Withdraw(id, sender)) => {
             let own = id.clone();
-            office.call(move |leader| leader.withdraw_waiver(&own, sender)).await??;
+            leadership.call(move |leader| leader.withdraw_waiver(&own, sender)).await??;
             Some(id)
         }
     };
     let (waivers, now_us) =
-        office.call(|it: &mut Leader| (it.waivers().to_vec(), it.now_us())).await?;
+        leadership.call(|it: &mut Leader| (it.waivers().to_vec(), it.now_us())).await?;
     if concerned.is_some() {
         serving.flush().await?;
     }

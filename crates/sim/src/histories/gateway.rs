@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_log::{Leadership, Log};
+use hopcheck_log::{LeaderState, Log};
 use hopcheck_net::{Config, HistoryId, Link, Role, Transport};
 use hopcheck_uplink::{BEAT, Downward, Event, Lead, Lineage, Reached, Uplink};
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ pub async fn serve(
 ) -> Option<()> {
     let term = loop {
         sleep(BEAT).await;
-        if let Leadership::Leading(term) = log.leadership().borrow().clone() {
+        if let LeaderState::Leading(term) = log.leadership().borrow().clone() {
             break term;
         }
         link.sender.send(&Downward::<()>::Beat).await.ok()?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use hopcheck_log::{Index, Leadership, Log, Machine, SERVICE, SnapshotWriter, Term};
+use hopcheck_log::{Index, LeaderState, Log, Machine, SERVICE, SnapshotWriter, Term};
 use hopcheck_net::HistoryId;
 use parking_lot::Mutex;
 
@@ -77,7 +77,7 @@ pub async fn run(opener: &Opener, record: Arc<Mutex<Record>>) -> anyhow::Result<
     let proposing = async {
         loop {
             environment.dice.sleep_ms(1, 20).await;
-            let Leadership::Leading(term) = log.leadership().borrow().clone() else { continue };
+            let LeaderState::Leading(term) = log.leadership().borrow().clone() else { continue };
             propose(&log, term, &record).await;
         }
     };

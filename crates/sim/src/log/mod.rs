@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use hopcheck_log::{Leadership, Log, Term};
+use hopcheck_log::{LeaderState, Log, Term};
 use parking_lot::Mutex;
 
 use crate::faults::Faults;
@@ -104,7 +104,7 @@ impl Run {
         let leading = async {
             loop {
                 let now = leadership.borrow_and_update().clone();
-                if let Leadership::Leading(term) = now {
+                if let LeaderState::Leading(term) = now {
                     // They go on until the log refuses them, whatever the watch says meanwhile.
                     let dice = &environment.dice;
                     tokio::spawn(self.clone().propose(log.clone(), term, dice.clone()));
@@ -157,7 +157,7 @@ impl Run {
             let needed = self.history.lock().last_acknowledged;
             let is_confirmed = match self.bug {
                 Some(Bug::ReadWithoutQuorum) => {
-                    *log.leadership().borrow() == Leadership::Leading(term)
+                    *log.leadership().borrow() == LeaderState::Leading(term)
                 }
                 _ => log.read_index(term).await.is_ok(),
             };

@@ -26,9 +26,8 @@ impl Leader {
             [*since_us, *until_us] = [*since_us, *until_us].map(|it| it.saturating_sub(ahead_us));
             ahead_us > 0
         };
-        let running = self.waivers.iter_mut().filter(|it| !it.has_ended);
-        let moved = running.map(|it| move_back(&mut it.granted_us, &mut it.expires_us));
-        let have_waivers_moved = moved.fold(false, |any, it| any | it);
+        let moved =
+            self.waivers.alter_running(|it| move_back(&mut it.granted_us, &mut it.expires_us));
         let vouches = self.sequencer.vouches().map(|(switch, trust)| (switch, trust.clone()));
         for (switch, mut trust) in Vec::from_iter(vouches) {
             if trust.until_us.as_mut().is_some_and(|it| move_back(&mut trust.since_us, it)) {
@@ -36,9 +35,7 @@ impl Leader {
             }
         }
         self.log_together(|leader| {
-            if have_waivers_moved {
-                leader.log_waivers();
-            }
+            moved.iter().for_each(|entry| leader.log(entry));
             leader.log_roster();
             if reading_us > now_us {
                 leader.log_reading();
@@ -53,14 +50,14 @@ impl Leader {
         if now_us < self.next_dating_us {
             return;
         }
-        let expired = self.waivers.iter_mut().filter(|it| !it.has_ended && !it.is_in_force(now_us));
-        if expired.map(|it| it.has_ended = true).count() > 0 {
-            self.log_waivers();
-        }
-        let waivers = self.waivers.iter().filter(|it| !it.has_ended);
+        let ended = self.waivers.alter_running(|it| {
+            it.has_ended = !it.is_in_force(now_us);
+            it.has_ended
+        });
+        ended.iter().for_each(|entry| self.log(entry));
         let vouches =
             self.sequencer.vouches().filter_map(|(_, it)| Some(it.since_us..it.until_us?));
-        let running = waivers.map(|it| it.granted_us..it.expires_us).chain(vouches);
+        let running = self.waivers.spans_us().chain(vouches);
         let due = running.filter(|it| now_us < it.end).map(|it| {
             let gap_us = it.end.saturating_sub(it.start) / READINGS;
             it.end.min(now_us + gap_us.clamp(SHORTEST_GAP_US, LONGEST_GAP_US))

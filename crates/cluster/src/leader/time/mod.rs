@@ -5,13 +5,13 @@ mod grants;
 mod stored;
 mod trust;
 
-use hopcheck_ledger::{Entry, Error, Head};
+use hopcheck_ledger::{Entry, Error, Head, Placed};
 use hopcheck_model::Position;
 use hopcheck_order::HandedTime;
 use hopcheck_order::review::{Action, Memory, Recall};
 
 use super::batches::Proposed;
-use super::{Leader, Output, verdicts};
+use super::{Leader, Output};
 use crate::message::Status;
 
 const CHECKED: &str = "a leader starts only from a time state that it can read";
@@ -78,18 +78,9 @@ impl Leader {
         if !self.can_place() {
             return;
         }
-        while let Some(position) = self.window.pop_accused() {
-            let placed = self.window.placed(position);
-            let slot = self.window.slot_mut(position);
-            let stamp = placed.stamp.expect("only stamped steps are weighed");
-            let judgement = *slot.judgement.take().expect("only unsafe steps are weighed");
-            self.reviewer.handle_judgement(
-                position,
-                &placed.step,
-                stamp,
-                judgement,
-                &self.sequencer,
-            );
+        while let Some((Placed { position, step, stamp }, judgement)) = self.verdicts.poll_alarm() {
+            let stamp = stamp.expect("only stamped steps are weighed");
+            self.reviewer.handle_judgement(position, &step, stamp, judgement, &self.sequencer);
         }
         while let Some((id, found)) = self.fleet.take_review() {
             self.reviewer.handle_reply(id, found);
@@ -97,7 +88,7 @@ impl Leader {
         self.reviewer.note_outage(|| self.fleet.is_ready(), &self.sequencer);
         // Notices wait for stored verdicts, so that none is about a verdict that could yet change.
         while let Some(action) =
-            self.reviewer.poll(&mut self.sequencer, &self.network, self.window.stored())
+            self.reviewer.poll(&mut self.sequencer, &self.network, self.verdicts.stored())
         {
             match action {
                 Action::Ask { id, review, footprint } => {
@@ -105,8 +96,7 @@ impl Leader {
                 }
                 Action::Abandon(id) => self.fleet.forget_review(id),
                 Action::Rule { position, judgement } => {
-                    verdicts::note_answer(
-                        &mut self.window,
+                    self.verdicts.handle_answer(
                         position,
                         Some(judgement),
                         &self.network,

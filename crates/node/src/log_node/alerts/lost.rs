@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use hopcheck_faults::stored;
-use hopcheck_log::Leadership;
+use hopcheck_log::LeaderState;
 use hopcheck_net::{Link, Transport, replace_privately};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -94,7 +94,7 @@ async fn hand_over(
         let own = path.clone();
         let bytes = Bytes::from(blocking(move || fs::read(own)).await??);
         let leadership = node.log.leadership().borrow().clone();
-        if let Leadership::Following(leader) = leadership {
+        if let LeaderState::Following(leader) = leadership {
             let mut link = transport.connect(&leader, SERVICE).await?;
             link.sender.send(&(name, bytes)).await?;
             link.receiver.recv::<()>().await?;
@@ -107,14 +107,14 @@ async fn hand_over(
 }
 
 async fn take(node: &LogNode, name: &str, bytes: Bytes) -> anyhow::Result<()> {
-    let office = node.office.borrow().clone().context("this node doesn't lead")?;
+    let leadership = node.leadership.borrow().clone().context("this node doesn't lead")?;
     let (giver, taken) = oneshot::channel();
     let is_whole = if name == OUTBOX_BLOB {
         let outbox = blocking(move || stored::decode(&bytes)).await?;
-        outbox.map(|it| office.desk.delivery.lost.lock().push((it, giver))).is_some()
+        outbox.map(|it| leadership.desk.delivery.lost.lock().push((it, giver))).is_some()
     } else {
         let pages = blocking(move || stored::decode(&bytes)).await?;
-        pages.map(|it| office.desk.pager.hand_over(it, giver)).is_some()
+        pages.map(|it| leadership.desk.pager.hand_over(it, giver)).is_some()
     };
     if !is_whole {
         tracing::warn!("a log node's copy of the alerts is damaged, and is passed over");
@@ -123,7 +123,7 @@ async fn take(node: &LogNode, name: &str, bytes: Bytes) -> anyhow::Result<()> {
     tokio::select! {
         biased;
         taken = taken => Ok(taken?),
-        () = office.ended() => anyhow::bail!("this node no longer leads"),
+        () = leadership.ended() => anyhow::bail!("this node no longer leads"),
     }
 }
 

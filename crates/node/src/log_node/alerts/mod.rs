@@ -80,7 +80,7 @@ pub async fn serve(
     serving: &Serving<'_>,
     new: Option<(AlertSettings, u64)>,
 ) -> Result<Vec<String>, Stop> {
-    let delivery = &serving.office.desk.delivery;
+    let delivery = &serving.leadership.desk.delivery;
     if let Some((new, attempt)) = new {
         check(&new.urls())?;
         let value = Some(hopcheck_faults::stored::encode(&new).into());
@@ -104,7 +104,7 @@ pub async fn serve(
 
 /// Posts a trial to each webhook, whose failure then says how that went.
 pub async fn test(serving: &Serving<'_>) -> Result<Vec<String>, Stop> {
-    let (settings, delivery) = (settings(&serving.node.ledger), &serving.office.desk.delivery);
+    let (settings, delivery) = (settings(&serving.node.ledger), &serving.leadership.desk.delivery);
     if settings.urls().is_empty() {
         return Err("alerts are off; set a webhook first".to_owned().into());
     }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::{ByUrl, DRILL, OUTBOX_BLOB, settings, stored_outbox, web};
 use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
-use crate::log_node::office::Desk;
+use crate::log_node::leadership::Desk;
 use crate::log_node::requests::Stop;
 use crate::log_node::{lineage, restores};
 use crate::process::blocking;
@@ -108,7 +108,7 @@ impl Sender {
         }
         let is_restored = self.outbox.generation() != lineage.generation;
         if !urls.is_empty() && self.ask_at <= Instant::now() || is_restored {
-            let listed = serving.office.call(|it| (it.blind_statuses(), it.last_placed()));
+            let listed = serving.leadership.call(|it| (it.blind_statuses(), it.last_placed()));
             (self.blind_spots, self.placed) = listed.await?;
             self.ask_at = Instant::now() + ASK_EVERY;
         }
@@ -119,9 +119,9 @@ impl Sender {
         }
         self.outbox.handle_settings(&urls, now_ms);
 
-        let Desk { tracking, pager, delivery, .. } = &*serving.office.desk;
+        let Desk { tracking, pager, delivery, .. } = &*serving.leadership.desk;
         if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {
-            let accepted = serving.office.call(|leader| {
+            let accepted = serving.leadership.call(|leader| {
                 let active = leader.waivers().iter().filter(|it| it.is_in_force(leader.now_us()));
                 Vec::from_iter(
                     active.filter(|it| it.is_for_unmodelled).map(|it| it.expect.matching),
@@ -171,7 +171,7 @@ impl Sender {
         let calls = self.poll_calls(&source, now_ms);
         if !calls.is_empty() {
             // A leader that has been cut off must not go on speaking for the cluster.
-            serving.node.log.read_index(serving.office.term).await?;
+            serving.node.log.read_index(serving.leadership.term).await?;
         }
         for (url, call) in calls {
             self.contacts.entry(url.clone()).or_default().is_busy = true;
@@ -188,9 +188,9 @@ impl Sender {
         let failing_s = self.began.elapsed().as_secs();
         let status = WebhookStatus { failure, failing_s, ..Default::default() };
         let statuses = urls.iter().map(|url| (url.clone(), status.clone())).collect();
-        serving.office.desk.delivery.webhooks.send_replace((urls, statuses));
+        serving.leadership.desk.delivery.webhooks.send_replace((urls, statuses));
         // Their givers have timed out, and will ask again.
-        serving.office.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
+        serving.leadership.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
     }
 
     fn poll_calls(&mut self, source: &str, now_ms: u64) -> Vec<(String, Call)> {

@@ -15,7 +15,7 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 
 /// Never returns.
 pub async fn follow_unmodelled(serving: &Background<'_>) {
-    let shared = &serving.office.desk.delivery.unmodelled;
+    let shared = &serving.leadership.desk.delivery.unmodelled;
     let mut routes_due = Instant::now();
     loop {
         let old = shared.borrow().clone();
@@ -36,8 +36,8 @@ async fn read(
     if settings(&serving.node.ledger).urls().is_empty() {
         return Ok(None);
     }
-    let now_ms = serving.office.call(|leader| leader.now_us()).await? / 1000;
-    let switches = serving.office.call(|leader| leader.status().unmodelled_switches).await?;
+    let now_ms = serving.leadership.call(|leader| leader.now_us()).await? / 1000;
+    let switches = serving.leadership.call(|leader| leader.status().unmodelled_switches).await?;
     let started = Instant::now();
     let reads_routes =
         started >= *routes_due && old.as_ref().is_none_or(|it| it.may_lack_outdated(switches));

@@ -22,7 +22,7 @@ pub enum Event {
 
 /// A handle on the leader of one term. Its queues close when the term ends.
 #[derive(Clone)]
-pub struct Office {
+pub struct Leadership {
     pub term: Term,
     pub desk: std::sync::Arc<Desk>,
     pub events: mpsc::Sender<Event>,
@@ -59,7 +59,7 @@ impl Default for Desk {
     }
 }
 
-impl Office {
+impl Leadership {
     pub async fn ended(&self) {
         self.events.closed().await;
     }

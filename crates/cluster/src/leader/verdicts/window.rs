@@ -12,7 +12,7 @@ use hopcheck_model::{Judgement, Position, Reason, Seq, SwitchId};
 use hopcheck_order::Stamp;
 use smallvec::SmallVec;
 
-use super::Tag;
+use crate::leader::Tag;
 
 const KEPT_SEQS: usize = 512;
 const KEPT_SLOTS: usize = 1 << 17;
@@ -31,7 +31,8 @@ pub struct Slot {
     pub judgement: Option<Box<Judgement>>,
     /// The shards found it unsafe, and the reviewer has the last word.
     pub weighed: bool,
-    was_near_a_limit: bool,
+    /// Another leader's verifiers might judge it otherwise.
+    pub may_differ: bool,
     /// Its verdict is in the log already, ahead of an earlier step's.
     pub is_stored: bool,
     pub waiters: Waiters,
@@ -42,7 +43,7 @@ pub struct Slot {
 impl Slot {
     /// Adds to what has been found.
     pub fn add(&mut self, mut found: Judgement) {
-        self.was_near_a_limit |= std::mem::take(&mut found.was_near_a_limit);
+        self.may_differ |= std::mem::take(&mut found.was_near_a_limit);
         if found != Judgement::default() {
             self.judgement.get_or_insert_default().merge(found);
         }
@@ -54,7 +55,7 @@ impl Slot {
     pub fn must_be_stored_first(&self) -> bool {
         let gave_up =
             self.judgement.as_ref().is_some_and(|it| it.doubt == Some(Reason::TooComplex));
-        !self.is_stored && (self.weighed || self.was_near_a_limit || gave_up)
+        !self.is_stored && (self.weighed || self.may_differ || gave_up)
     }
 }
 
@@ -175,7 +176,7 @@ impl Window {
             needs,
             judgement: None,
             weighed: false,
-            was_near_a_limit: false,
+            may_differ: false,
             is_stored: false,
             waiters,
             end: self.encoded_start + self.encoded.len() as u64,
