@@ -28,6 +28,13 @@ The stamp names the time that the clock keeps: that of sources which don't measu
 In `crates/truth/tests/time/clocks.rs`. With fast nodes, 48% of the stalls need an `unchecked`. With right clocks none does, whichever sources measure.
 My first version still had 3 phantoms in 400: the search through close orders asked only whether a switch was known at the report's date.
 
+Nodes that come back fast from a restart had the same fault, in 4 of 3,500 stalls. Both tests now pass 4,000 seeds.
+
+## Slow nodes, just after a restart
+
+Running the older tests on 4,000 seeds showed two phantoms that the old code had too. Nodes that come back slow need some 20 ms to learn the sources' time. A change that came before then
+seemed far ahead, and was dated by the slow clock, before steps that it followed. Such a change now waits out the takeover's 250 ms, and gets its own date back if the time has jumped past it.
+
 ## Cost
 
 - The older test of fast nodes proves 22% of its traces, where it proved 28%.

@@ -47,6 +47,7 @@ pub(crate) struct Clock {
     /// The present and the told time at the last count, and the steady time at which either last jumped.
     counted_offsets_us: Option<[i64; 2]>,
     jumped_us: Option<u64>,
+    jumped_to_us: u64,
     /// Until this steady time, lag may be the backlog of a restart.
     catching_up_until_us: u64,
     /// When this leader took over, by the steady time and by the present.
@@ -131,6 +132,7 @@ impl Clock {
             reached_offset_us: None,
             counted_offsets_us: None,
             jumped_us: None,
+            jumped_to_us: 0,
             catching_up_until_us: 0,
             inherited_us: 0,
             took_over_us: 0,
@@ -218,6 +220,11 @@ impl Clock {
 
     pub fn present_us(&self) -> u64 {
         self.steady_us.saturating_add_signed(self.present_offset_us())
+    }
+
+    /// The present just after its last jump, or 0.
+    pub fn jumped_to_us(&self) -> u64 {
+        self.jumped_to_us
     }
 
     pub fn present_at_us(&self, wall_us: u64) -> u64 {
@@ -322,6 +329,7 @@ impl Clock {
             (self.jumped_us, self.catching_up_until_us) = (Some(self.steady_us), 0);
         }
         if has_present_jumped {
+            self.jumped_to_us = self.present_us();
             let abreast = Some(present.saturating_sub_unsigned(self.settings.patience_us()));
             for voter in self.voters.iter_mut().filter(|it| it.is_in_step.is_some()) {
                 voter.is_in_step = Some(voter.best >= abreast);

@@ -16,6 +16,7 @@ impl Sources {
     /// Call this after [`Self::resume`].
     pub fn resume_time(&mut self, handed: Option<HandedTime>, was_level: bool) {
         let switches = Vec::from_iter(self.iter().map(|it| it.0.index()));
+        self.is_time_new = handed.is_none() && self.count() > 0;
         match handed {
             Some(handed) => self.clock.resume(&switches, handed),
             None if was_level && self.count() > 0 => self.clock.expect_backlog(),
@@ -32,6 +33,22 @@ impl Sources {
     pub fn correct(&self, moment: Moment) -> Moment {
         let guess = Moment { time_us: self.clock.reached_us(), timing: Timing::Guessed };
         if moment.time_us > self.horizon_us() { guess } else { moment }
+    }
+
+    /// Whether a date that seems far ahead may be right, since the nodes may have come back slow from a
+    /// restart, and the sources have yet to show that.
+    pub fn may_be_slow(&self) -> bool {
+        self.is_time_new && self.clock.steady_us() < self.grace_until_us
+    }
+
+    /// As [`Self::correct`], for a change that is being placed. If it was dated by its arrival, and the
+    /// time has since jumped to the switch's own date, it gets that back.
+    pub fn settle(&self, moment: Moment, own_us: i64) -> Moment {
+        let time_us = own_us.max(0).unsigned_abs();
+        let was_right = moment.timing == Timing::Guessed
+            && moment.time_us < time_us
+            && time_us <= self.clock.jumped_to_us().min(self.horizon_us());
+        if was_right { Moment { time_us, timing: Timing::Reported } } else { self.correct(moment) }
     }
 
     /// The switches that showed a wrong clock within the rewind window.

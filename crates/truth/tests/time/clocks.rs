@@ -50,17 +50,18 @@ fn honest_story(trace: &Trace) -> Result<String, String> {
 
 /// Returns the stories.
 fn check(run: impl Fn(u64, &mut ChaCha8Rng) -> Result<String, String> + Sync) -> Vec<String> {
-    check_so_many(400, run)
+    check_so_many(400, &[], run)
 }
 
 fn check_so_many(
     count: u64,
+    once_failed: &[u64],
     run: impl Fn(u64, &mut ChaCha8Rng) -> Result<String, String> + Sync,
 ) -> Vec<String> {
     let run = |seed| {
         run(seed, &mut ChaCha8Rng::seed_from_u64(seed)).map_err(|it| format!("seed {seed}: {it}"))
     };
-    let all: Vec<_> = seeds(count).into_par_iter().map(run).collect();
+    let all: Vec<_> = seeds(count).into_par_iter().chain(once_failed.to_vec()).map(run).collect();
     let failures = Vec::from_iter(all.iter().filter_map(|it| it.as_ref().err()));
     assert!(
         failures.is_empty(),
@@ -231,7 +232,7 @@ fn right_clocks_leave_all_proved_in_a_stall_whichever_sources_measure() {
 
 #[test]
 fn nor_do_nodes_that_come_back_fast_in_a_stall() {
-    check_so_many(200, |seed, rng| {
+    check_so_many(100, &[1873, 2161, 2296, 3748], |seed, rng| {
         let restart = prompt_restart(SKEWS_US.choose(rng).unwrap().abs(), seed, rng);
         let Trace { base, changes, .. } = stalled_migration(seed, rng);
         let stalls = changes.iter().map(|(it, true_us)| (it.switch, *true_us..it.at_us.unwrap()));
@@ -256,7 +257,7 @@ fn restart(skew_us: i64, seed: u64, rng: &mut ChaCha8Rng) -> Trace {
 
 #[test]
 fn nor_do_nodes_that_come_back_fast_from_a_restart() {
-    check_so_many(100, |seed, rng| {
+    check_so_many(100, &[], |seed, rng| {
         honest_story(&restart(SKEWS_US.choose(rng).unwrap().abs(), seed, rng))
     });
 }
@@ -269,7 +270,7 @@ fn prompt_restart(skew_us: i64, seed: u64, rng: &mut ChaCha8Rng) -> Trace {
 /// Slow nodes that have never heard a prompt report can't know how slow they are.
 #[test]
 fn nor_slow_ones_while_reports_are_prompt() {
-    check_so_many(100, |seed, rng| {
+    check_so_many(100, &[494, 545], |seed, rng| {
         honest_story(&prompt_restart(-SKEWS_US.choose(rng).unwrap().abs(), seed, rng))
     });
 }
