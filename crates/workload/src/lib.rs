@@ -20,6 +20,7 @@ mod fabric;
 mod family;
 mod incident;
 mod intents;
+mod kinds;
 mod label;
 mod overlay;
 mod rule;
@@ -28,7 +29,8 @@ mod tables;
 mod wave;
 
 pub use incident::{Cabling, Incident};
-pub use label::{Kinds, Label, Upset, Upsets, labels};
+pub use kinds::{Kinds, Upset};
+pub use label::{Label, Upsets, labels};
 pub use shapes::Shape;
 pub use wave::{Event, Scenario, Storm, Timing, Wave};
 

@@ -1,5 +1,6 @@
 //! The list of commands. Each one prints through the [`Printer`], which keeps the exit status.
 
+mod answers;
 mod completions;
 mod import;
 mod inquire;

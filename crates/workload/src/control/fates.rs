@@ -6,7 +6,7 @@
 //! upstream are left open.
 
 use super::graph::{Links, MetricGraph, each};
-use crate::label::{BLACK_HOLE, Kinds, LOOP};
+use crate::kinds::{BLACK_HOLE, Kinds, LOOP};
 use crate::wave::Planned;
 use hopcheck_model::Kind;
 use std::ops::BitOr;

@@ -8,7 +8,7 @@ use super::flood::Flood;
 use super::graph::{Role, edge_port};
 use super::lists::{OPEN_PORT, priority};
 use crate::fabric::{Hops, Rng};
-use crate::label::{BLACK_HOLE, EVERY_KIND, Kinds, LOOP};
+use crate::kinds::{BLACK_HOLE, EVERY_KIND, Kinds, LOOP};
 use crate::rule::{self, TCP};
 use crate::wave::Planned;
 use hopcheck_model::{Action, Filter, Interval, Match, Name, Op, Prefix, Stage};

@@ -24,7 +24,7 @@ pub use draw::Draw;
 pub use wave::DrawnMix;
 
 use crate::fabric::{Rng, Space, rng_for};
-use crate::label::{EVERY_KIND, Kinds, LOOP};
+use crate::kinds::{EVERY_KIND, Kinds, LOOP};
 use addresses::{DrawnBlock, STANDING};
 use flood::Flood;
 use graph::{Graph, Role};

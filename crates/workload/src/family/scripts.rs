@@ -9,7 +9,7 @@ use super::graph::{Role, edge_port};
 use super::lists::priority;
 use super::specifics::{self, Rules};
 use crate::fabric::{Hops, Rng};
-use crate::label::{BLACK_HOLE, INCONSISTENT, Kinds, LOOP};
+use crate::kinds::{BLACK_HOLE, INCONSISTENT, Kinds, LOOP};
 use crate::rule::{self, UNPLUGGED};
 use crate::wave::Planned;
 use foldhash::HashMap;

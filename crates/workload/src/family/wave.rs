@@ -6,7 +6,7 @@ use super::churn::Churn;
 use super::graph::Role;
 use super::scripts::Script;
 use crate::fabric::Rng;
-use crate::label::{EVERY_KIND, Upset};
+use crate::kinds::{EVERY_KIND, Upset};
 use crate::wave::{Event, Numbering, Planned, Popular, Scenario};
 use foldhash::HashMap;
 use hopcheck_model::{Expect, Match, Seq, SwitchId};

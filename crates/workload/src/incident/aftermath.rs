@@ -1,7 +1,7 @@
 //! The parts of an incident that depend on the wave around it.
 
 use crate::Event;
-use crate::label::EVERY_KIND;
+use crate::kinds::EVERY_KIND;
 use hopcheck_model::{Op, Prefix, Tables, VrfId};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;

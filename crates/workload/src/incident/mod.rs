@@ -9,7 +9,7 @@ mod parts;
 pub(crate) use aftermath::Aftermath;
 
 use crate::fabric::{Rng, Space, id, rng_for};
-use crate::label::{BLACK_HOLE, EVERY_KIND, Kinds, Upset};
+use crate::kinds::{BLACK_HOLE, EVERY_KIND, Kinds, Upset};
 use crate::rule::{self, UNPLUGGED};
 use crate::tables::Tables;
 use crate::wave::Planned;

@@ -18,7 +18,7 @@ pub use timing::Timing;
 
 use crate::fabric::{Rng, id};
 use crate::incident::{Cabling, Day, Incident};
-use crate::label::{BLACK_HOLE, EVERY_KIND, INCONSISTENT, Kinds, LOOP, Upset};
+use crate::kinds::{BLACK_HOLE, EVERY_KIND, INCONSISTENT, Kinds, LOOP, Upset};
 use crate::tables::Tables;
 use crate::{control, family};
 use hopcheck_model::{Change, Expect, Op, Seq};

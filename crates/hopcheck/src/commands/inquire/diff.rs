@@ -1,6 +1,7 @@
 //! `hopcheck diff`.
 
 use super::source::{Source, Within};
+use crate::commands::answers::{admit_incomplete, parse_lines};
 use crate::commands::block_on;
 use crate::output::{Escaped, Plain, Printer, progress};
 use hopcheck_api::{Change, DiffRequest};
@@ -45,7 +46,7 @@ impl Args {
                 Ok(client.lines(async |mut stub| stub.diff(request.clone()).await).await?)
             })?;
             drop(spinner);
-            super::parse_lines(lines, printer)?
+            parse_lines(lines, printer)?
         } else {
             let network = self.source.network()?;
             let (step, edited) = json::parse_step(&network, &lines, json::parse_proposal)
@@ -62,7 +63,7 @@ impl Args {
         };
         shifts.iter().try_for_each(|shift| printer.either(shift, plain(shift)))?;
         if !is_complete {
-            super::admit_incomplete(printer, "too many destinations differ; narrow it with --dst");
+            admit_incomplete(printer, "too many destinations differ; narrow it with --dst");
         } else if shifts.is_empty() {
             printer.text("No entry gains or loses reachability.")?;
         }

@@ -1,5 +1,6 @@
 //! `hopcheck faults`.
 
+use crate::commands::answers::parse_faults;
 use crate::commands::remote::Server;
 use crate::output::{Escaped, Exit, Plain, Printer, progress};
 use hopcheck_api::FaultsRequest;
@@ -27,7 +28,7 @@ impl Args {
             self.server.connect()?.lines(async |mut stub| stub.faults(request).await).await?;
         drop(spinner);
         let is_whole = !lines.iter().any(|line| hopcheck_api::tells_of_a_gap(line));
-        let faults: Vec<TrackedFault> = super::parse_faults(lines, printer)?;
+        let faults: Vec<TrackedFault> = parse_faults(lines, printer)?;
         faults.iter().try_for_each(|fault| printer.either(fault, plain(fault)))?;
         if !self.cleared && !faults.is_empty() {
             printer.raise(Exit::Unsafe);

@@ -1,6 +1,7 @@
 //! `hopcheck intents`.
 
 use super::suggest;
+use crate::commands::answers::parse_faults;
 use crate::commands::block_on;
 use crate::commands::remote::Server;
 use crate::output::{Plain, Printer, progress};
@@ -81,7 +82,7 @@ async fn replace(
     let spinner = progress::spinner("checking the intents");
     let lines = client.alter(request, async |mut stub, it| stub.intents(it).await).await?;
     drop(spinner);
-    let broken: Vec<Fault> = super::parse_faults(lines, printer)?;
+    let broken: Vec<Fault> = parse_faults(lines, printer)?;
     broken.iter().try_for_each(|fault| printer.either(fault, Plain(fault)))?;
     Ok(printer
         .text(format_args!("Intents in force: {count}. Already broken: {}.", broken.len()))?)

@@ -1,6 +1,7 @@
 //! `hopcheck cut`, `hopcheck watch` and `hopcheck audit --server`.
 
 use super::{Server, status_of};
+use crate::commands::answers::parse_faults;
 use crate::output::{Escaped, Printer, progress};
 use hopcheck_api::WatchRequest;
 use hopcheck_client::{Client, Watched};
@@ -115,6 +116,6 @@ pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()>
     let client = server.connect()?;
     let lines = client.lines(call).await?;
     drop(spinner);
-    let faults = crate::commands::inquire::parse_faults(lines, printer)?;
+    let faults = parse_faults(lines, printer)?;
     Ok(printer.faults(&faults)?)
 }

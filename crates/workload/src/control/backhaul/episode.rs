@@ -6,7 +6,7 @@ use crate::control::fates::{Found, Hop, Walker};
 use crate::control::graph::{Actions, Links, each, port_name, ports};
 use crate::control::{VRF, tagged};
 use crate::fabric::Rng;
-use crate::label::{BLACK_HOLE, INCONSISTENT};
+use crate::kinds::{BLACK_HOLE, INCONSISTENT};
 use crate::rule::{deny, set_and_delete, set_route, tcp};
 use crate::wave::Planned;
 use foldhash::HashMap;

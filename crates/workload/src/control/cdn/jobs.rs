@@ -6,7 +6,7 @@ use crate::control::fates::{Hop, Walker};
 use crate::control::graph::Actions;
 use crate::control::{Job, JobSort, Lane, Planner, VRF, tagged, v4};
 use crate::fabric::Rng;
-use crate::label::{EVERY_KIND, INCONSISTENT};
+use crate::kinds::{EVERY_KIND, INCONSISTENT};
 use crate::rule::{set_and_delete, set_route};
 use crate::wave::{Planned, Popular};
 use foldhash::{HashMap, HashSet};

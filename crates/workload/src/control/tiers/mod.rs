@@ -14,7 +14,7 @@ mod terms;
 use super::graph::{Actions, Links, MetricGraph, ports};
 use super::{Base, Planner, VRF, inside, v4, v6};
 use crate::fabric::{Rng, rng_for};
-use crate::label::{BLACK_HOLE, Kinds, LOOP};
+use crate::kinds::{BLACK_HOLE, Kinds, LOOP};
 use crate::rule::{set, set_route};
 use crate::shapes::Size;
 use hopcheck_model::{Action, Family, Filter, Network, Op, PortSet, Prefix, Stage};

@@ -4,7 +4,7 @@ use super::templates::{HIGH_PORTS, TOP_PRIORITY};
 use super::{Region, SERVERS, Site, Tier};
 use crate::control::{VRF, inside, tagged, v4, v6};
 use crate::fabric::Rng;
-use crate::label::INCONSISTENT;
+use crate::kinds::INCONSISTENT;
 use crate::rule::{UDP, filter, tcp};
 use crate::wave::Planned;
 use hopcheck_model::{Action, Expect, Filter, Kind, Match, Op};
