@@ -168,13 +168,11 @@ impl Leader {
         let encoded = &mut self.encoded;
         encoded.clear();
         postcard::to_io(placed, &mut *encoded).expect("a step is plain data");
-        // Reviews count on every shard to have a timed filter, and replicas that have tried a gated
-        // one keep it applied until it comes.
-        let may_narrow = placed.stamp.is_none() && known.is_none();
         let narrowed =
             self.filters.narrow(placed.position, &placed.step).filter(|_| self.targets.is_empty());
+        // Replicas that have tried a gated filter keep it applied until it comes.
         let footprint =
-            narrowed.clone().filter(|_| may_narrow).unwrap_or_else(|| placed.step.footprint());
+            narrowed.clone().filter(|_| known.is_none()).unwrap_or_else(|| placed.step.footprint());
         let shards = self.fleet.route(placed.position, &footprint, encoded, known);
         let digests = placed.step.changes.iter().map(|it| (it.switch, it.seq, it.ops_digest()));
         self.verdicts.handle_placed(

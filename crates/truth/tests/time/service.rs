@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Change, Intent, Judgement, Key, KeyRange, Network, Notice, Outcome, Position, Seq, Step,
+    Change, Intent, Judgement, Key, KeyRange, Network, Notice, Op, Outcome, Position, Seq, Step,
     SwitchId,
 };
 use hopcheck_oracle::Oracle;
@@ -270,7 +270,7 @@ impl<'a> Service<'a> {
             log.amid_rewinds += usize::from(!self.rewinding.is_empty());
             let (position, mut judgement) = (Position(self.fed as u64), Judgement::default());
             for (engine, history) in
-                self.shards.iter_mut().filter(|it| placed.step.footprint().touches(it.0.scope()))
+                self.shards.iter_mut().filter(|it| is_sent_to(&it.0, &placed.step))
             {
                 match placed.answer {
                     Some(_) => history.apply(engine, position, &placed.step, placed.stamp),
@@ -367,6 +367,23 @@ impl<'a> Service<'a> {
             shards.iter().flat_map(|(engine, history)| history.rewind(engine, &review, steps));
         self.reviewer.handle_reply(id, found);
     }
+}
+
+/// Like the leader, it spares a shard the filters that can't match there, and replace none that can.
+fn is_sent_to(shard: &Engine, step: &Step) -> bool {
+    let is_elsewhere = |(_, op): (_, &Op)| match op {
+        Op::SetFilter(filter) => {
+            let bound = filter.matching.vrf.zip(filter.matching.dst);
+            bound.is_some_and(|(vrf, dst)| !shard.scope().touches(vrf, dst.enclosing()))
+                && !filter.may_be_a_piece()
+                && op.rewrite().is_none()
+        }
+        op => matches!(op, Op::DeleteFilter { .. }),
+    };
+    let is_spared = !step.changes.is_empty()
+        && !shard.has_rewrites()
+        && step.ops().chain(shard.inverse(step).ops()).all(is_elsewhere);
+    !is_spared && step.footprint().touches(shard.scope())
 }
 
 impl Trace {
