@@ -1,7 +1,8 @@
 //! How a step was decided, in the few words and sizes that an operator is shown.
 
-use hopcheck_model::{Judgement, Kinds, Reason, SwitchId};
+use hopcheck_model::{Judgement, Kinds, Prefix, Reason, SwitchId, VrfId};
 
+use crate::store::Plane;
 use crate::walk::Walker;
 use crate::{Engine, Hits};
 
@@ -47,6 +48,8 @@ pub struct Decided {
     pub met: Option<SwitchId>,
     /// True only if the step is [idle](Engine::stirs), whatever intents it bears on.
     pub is_idle: bool,
+    /// If not, a few prefixes outside which it is.
+    pub stirred: Option<Vec<(VrfId, Prefix)>>,
     /// The judgement is whole only once it is merged with those of the shards that have
     /// [shown](crate::Witnesses) these kinds.
     pub spared: Kinds,
@@ -68,10 +71,18 @@ impl Odometer {
     }
 
     /// For the one step that the walker has judged since.
-    pub(crate) fn decided(self, walker: &Walker, mut judgement: Judgement) -> Decided {
+    pub(crate) fn decided(
+        self,
+        plane: &Plane,
+        walker: &Walker,
+        mut judgement: Judgement,
+    ) -> Decided {
         let now = Self::of(walker);
         judgement.was_near_a_limit = now.close_calls > self.close_calls;
+        let is_plain = judgement.is_safe() && !plane.unmodelled.have_changed();
+        let stirred = plane.suspects().stirred.as_ref().filter(|_| is_plain);
         Decided {
+            stirred: stirred.map(|all| all.iter().map(|it| (it.vrf, it.prefix)).collect()),
             decision: self.decision(now, &judgement),
             judgement,
             met: None,

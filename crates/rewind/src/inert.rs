@@ -9,15 +9,19 @@
 //! beyond it is the same in every cut, so its outcomes turn on its own tables alone, and each
 //! version of those was found to give what the one before gave. Findings follow from outcomes. So
 //! an inert step brings no finding, and alters none of another step's, wherever it is put.
+//! All of this goes header by header, so a step may be idle, and inert, for only some of its headers.
 //!
 //! An idle step may move the losses of a header that no rule delivers. So no step is inert if one
 //! that isn't idle may make it wanted, wherever that one is.
+//!
+//! No state leads to an entry. So a step that only denies or permits at edge ports keeps no other from
+//! being inert, though it isn't idle.
 
 use std::ops::ControlFlow;
 
 use foldhash::HashMap;
 use hopcheck_engine::{Engine, Flow, Region};
-use hopcheck_model::{Action, KeyRange, Match, Network, Op, Port, Position, SwitchId};
+use hopcheck_model::{Action, KeyRange, Match, Network, Op, Port, Position, Stage, SwitchId};
 
 use crate::history::Past;
 use crate::reach::{self, Part};
@@ -42,7 +46,7 @@ pub(crate) struct Mix<'a> {
     flow: Option<Flow<'a>>,
     /// What this rewind has found so far, for the addresses at hand, and what earlier ones did.
     pub stirred: Stirred,
-    pub stirred_earlier: Option<&'a Stirred>,
+    stirred_earlier: Stirred,
     /// How many steps have been looked at so far.
     pub looks: usize,
 }
@@ -56,7 +60,7 @@ pub(crate) struct Stretch<'a> {
 }
 
 impl<'a> Mix<'a> {
-    pub fn new(engine: &'a Engine, steps: &'a [Past]) -> Self {
+    pub fn new(engine: &'a Engine, steps: &'a [Past], stirred_earlier: Stirred) -> Self {
         let is_local = steps.iter().all(|past| past.is_local);
         let versions = steps.iter().flat_map(|past| [&past.step, &past.undo]);
         Self {
@@ -66,7 +70,7 @@ impl<'a> Mix<'a> {
             network: engine.network(),
             flow: is_local.then(|| engine.flow(versions)),
             stirred: Stirred::new(),
-            stirred_earlier: None,
+            stirred_earlier,
             looks: 0,
         }
     }
@@ -159,20 +163,20 @@ impl<'a> Mix<'a> {
         let (part, network) = (stretch.part, self.network);
         let Some(flow) = self.flow.as_mut() else { return visit(part) };
         let region = flow.region(part.0, part.1);
-        let overlaps = |it: &Part| it.0 == part.0 && it.1.overlaps(part.1);
-        let stirs = |past: &Past| {
+        let stirred = |past: &Past| {
             if past.stamp.as_of_us() <= stretch.to_us {
-                return !past.was_idle;
+                return past.stirred_in(part);
             }
-            let mut known = [&self.stirred].into_iter().chain(self.stirred_earlier);
-            known.find_map(|it| it.get(&past.position)).is_none_or(|it| it.iter().any(overlaps))
+            let mut known = [&self.stirred, &self.stirred_earlier].into_iter();
+            match known.find_map(|it| it.get(&past.position)) {
+                Some(parts) => reach::shared_parts(parts, part).collect(),
+                None => reach::parts_within(&past.reach, part).collect(),
+            }
         };
         if !may_act(flow, region, own) {
             return ControlFlow::Continue(());
         }
-        if stirs(own) {
-            return visit(part);
-        }
+        stirred(own).into_iter().try_for_each(&mut *visit)?;
         self.looks += LOOKS_PER_QUESTION * stretch.steps.len();
         let steps = stretch.steps.iter().copied().filter(|past| may_act(flow, region, past));
         let steps: Vec<&Past> = steps.collect();
@@ -184,13 +188,18 @@ impl<'a> Mix<'a> {
         let ports = steps.iter().flat_map(|past| sites(past, network));
         let mut writers: HashMap<SwitchId, SwitchId> = ports.filter(|it| it.0 != it.1).collect();
         for past in &steps {
-            let stirs = stirs(past);
+            let mut stirred = stirred(past);
+            stirred.retain(|_| !only_filters_entries(past, network));
             for (site, writer) in sites(past, network) {
                 // Two switches' steps on one's states give it versions that were never judged.
                 let is_shared = *writers.entry(site).or_insert(writer) != writer;
-                if (stirs || is_shared) && (flow.may_deliver(region, site) || is_below(flow, site))
+                if (is_shared || !stirred.is_empty())
+                    && (flow.may_deliver(region, site) || is_below(flow, site))
                 {
-                    reach::parts_within(&past.reach, part).try_for_each(&mut *visit)?;
+                    match is_shared {
+                        true => reach::parts_within(&past.reach, part).try_for_each(&mut *visit)?,
+                        false => stirred.iter().copied().try_for_each(&mut *visit)?,
+                    }
                 }
             }
         }
@@ -234,6 +243,19 @@ impl<'a> Stretch<'a> {
         };
         Self { steps: steps.filter(touches).collect(), part, to_us }
     }
+}
+
+fn only_filters_entries(past: &Past, network: &Network) -> bool {
+    past.step.ops().chain(past.undo.ops()).all(|(switch, op)| match op {
+        Op::SetFilter(filter) => {
+            let is_edge = |port| network.switch(switch).ports.get(port) == Some(&Port::Edge);
+            filter.stage == Stage::In
+                && matches!(filter.action, Action::Permit | Action::Deny)
+                && !filter.may_be_a_piece()
+                && filter.ports.as_ref().is_some_and(|it| it.iter().all(is_edge))
+        }
+        op => matches!(op, Op::DeleteFilter { .. }),
+    })
 }
 
 fn may_act(flow: &Flow, region: Region, past: &Past) -> bool {

@@ -63,9 +63,9 @@ pub(crate) type Asked = BTreeMap<Position, (Ground, Vec<Part>)>;
 
 pub(crate) struct Planner<'a, 'm> {
     pub network: &'a Network,
-    pub review: &'a Review,
+    pub review: &'m Review,
     /// The addresses at hand.
-    pub within: &'a Scope,
+    pub within: &'m Scope,
     /// It has all the steps that touch the headers in question, from [`Review::look_back_us`] before
     /// the earliest step in question.
     pub mix: &'m mut Mix<'a>,
@@ -187,7 +187,7 @@ impl<'a> Planner<'a, '_> {
                     .filter(|it| reach::covers(&it.reach, cell))
                     .partition(|it| self.mix.may_rest_on(own, it, cell));
                 below.retain(|it| !self.mix.is_inert(it, &longer));
-                if ground == Ground::Fresh && own.was_idle && below.is_empty() {
+                if ground == Ground::Fresh && below.is_empty() && own.stirred_in(cell).is_empty() {
                     continue;
                 }
                 others.retain(|it| !self.mix.is_inert(it, &longer));

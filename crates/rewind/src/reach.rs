@@ -130,6 +130,12 @@ pub(crate) fn parts_within(reach: &[Match], (vrf, part): Part) -> impl Iterator<
     shared.map(move |prefix| (vrf, if prefix.covers(part) { part } else { prefix }))
 }
 
+/// What these parts have in common with another.
+pub(crate) fn shared_parts(parts: &[Part], (vrf, part): Part) -> impl Iterator<Item = Part> {
+    let shared = parts.iter().filter(move |it| it.0 == vrf && it.1.overlaps(part));
+    shared.map(move |&(_, prefix)| (vrf, if prefix.covers(part) { part } else { prefix }))
+}
+
 pub(crate) fn covers(reach: &[Match], part: Part) -> bool {
     parts_within(reach, part).any(|it| it == part)
 }

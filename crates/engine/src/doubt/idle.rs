@@ -1,7 +1,7 @@
 //! Whether a step is *idle*: each state has the same outcome on both sides, and no changed one loops.
 //! Of a header that no rule would deliver, only loops and dead ends count.
 
-use hopcheck_model::{Header, Key, Match, Step, SwitchId};
+use hopcheck_model::{Header, Key, Match, Scope, Step, SwitchId};
 use hopcheck_tables::{ActionId, Does};
 
 use super::firm::all_switches;
@@ -37,7 +37,17 @@ impl Engine {
     /// rewrites. It is exact where [`Engine::stirs`] may err, but walks each class, and says no if the
     /// step touches more than so many.
     pub fn apply_and_is_idle(&mut self, step: &Step, most_classes: usize) -> bool {
-        self.across(step, |plane, walker| {
+        self.apply_and_is_idle_within(step, None, most_classes)
+    }
+
+    /// Likewise for a part of the scope.
+    pub fn apply_and_is_idle_within(
+        &mut self,
+        step: &Step,
+        scope: Option<&Scope>,
+        most_classes: usize,
+    ) -> bool {
+        self.across_within(step, scope, |plane, walker| {
             let areas = areas(plane);
             let classes = || areas.iter().flat_map(|area| area.classes(plane));
             classes().nth(most_classes).is_none()

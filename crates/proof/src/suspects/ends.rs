@@ -3,10 +3,24 @@
 use std::collections::BTreeSet;
 
 use hopcheck_core::{Kinds, Suspect};
-use hopcheck_model::SwitchId;
-use hopcheck_tables::{ActionId, Cube, Does, RouteEdit, Side};
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{ActionId, Cube, Dest, Does, RouteEdit, Side};
 
 use super::{Among, Effect, Sifter};
+
+const MOST_STIRRED: usize = 64;
+
+/// Adds the cubes' prefixes. `None` if one has none, or they are too many.
+pub(super) fn with_dests<'a>(
+    mut dests: Vec<Dest>,
+    cubes: impl Iterator<Item = &'a Cube>,
+) -> Option<Vec<Dest>> {
+    for cube in cubes {
+        let dest = cube.dest().filter(|_| dests.len() < MOST_STIRRED)?;
+        dests.extend((!dests.contains(&dest)).then_some(dest));
+    }
+    Some(dests)
+}
 
 impl Sifter<'_> {
     /// The cube has one VRF and one family.
@@ -28,11 +42,26 @@ impl Sifter<'_> {
 
     /// Once the step's suspects have been listed.
     pub(super) fn is_step_idle(&self) -> bool {
-        let (touches, changed) = (&self.proof.touches, &self.tables.delta.switches);
+        if self.only_swaps_edge_ports() {
+            return true;
+        }
         if self.has_met_a_mark || !self.suspects.is_empty() {
             return self.only_swaps_parallel_links()
                 && !self.suspects.iter().any(|it| it.kinds.contains(Kinds::LOOP));
         }
+        self.is_idle_outside_marks()
+    }
+
+    /// Likewise. See [`Suspects::stirred`](super::Suspects::stirred).
+    pub(super) fn stirred(&mut self) -> Option<Vec<Dest>> {
+        let is_plain = self.proof.marks.rewrites.is_empty() && !self.tables.delta.edited;
+        let marked = self.marked.take().filter(|_| is_plain && self.is_idle_outside_marks())?;
+        let unsifted = self.proof.touches.cubes.iter().filter(|it| it.1 == Effect::Harmless);
+        with_dests(marked, unsifted.map(|it| &it.0))
+    }
+
+    fn is_idle_outside_marks(&self) -> bool {
+        let (touches, changed) = (&self.proof.touches, &self.tables.delta.switches);
         let is_plain = |&id: &SwitchId| {
             self.tables.switch(id).wiring(Side::After).u_turns
                 && self.tables.delta.filters_of(id).is_empty()
@@ -57,16 +86,47 @@ impl Sifter<'_> {
             (switch.actions.get(action).does == Does::Forward && live.is_within(&wiring.links))
                 .then(|| BTreeSet::from_iter(live.iter().map(|it| wiring.peer(it).0)))
         };
-        !delta.edited
-            && delta.filters.is_empty()
-            && delta.groups.is_empty()
-            && delta.rewired.is_empty()
+        self.only_writes_routes()
             && delta.routes.iter().all(|edit| {
                 is_plain(edit.switch)
                     && peers(edit, Side::Before).is_some_and(|old| {
                         old.iter().all(|&it| is_plain(it)) && Some(old) == peers(edit, Side::After)
                     })
             })
+    }
+
+    /// Whether it only writes routes that deliver on both sides, by edge ports that no filter tells apart.
+    fn only_swaps_edge_ports(&self) -> bool {
+        let tables = self.tables;
+        let swaps = |edit: &RouteEdit| {
+            let switch = tables.switch(edit.switch);
+            let wiring = switch.wiring(Side::After);
+            let exits = |side| {
+                let action = tables.longest(side, &tables.layers.chain(edit.layer), edit.switch)?.1;
+                let live = tables.live_ports(side, edit.switch, action);
+                // A packet that may not turn back needs another port than its own.
+                let has_enough = live.len() > usize::from(!wiring.u_turns);
+                let forwards = switch.actions.get(action).does == Does::Forward;
+                (forwards && has_enough && live.is_within(&wiring.edges)).then_some(live)
+            };
+            exits(Side::Before).zip(exits(Side::After)).is_some_and(|(old, new)| {
+                switch.filters.lists(Stage::Out).all(|list| {
+                    let bound = old.iter().chain(new.iter()).filter(|&it| list.binds(Some(it)));
+                    [0, old.len() + new.len()].contains(&bound.count())
+                })
+            })
+        };
+        !self.proof.touches.is_steady
+            && self.only_writes_routes()
+            && tables.delta.routes.iter().all(swaps)
+    }
+
+    fn only_writes_routes(&self) -> bool {
+        let delta = &self.tables.delta;
+        !delta.edited
+            && delta.filters.is_empty()
+            && delta.groups.is_empty()
+            && delta.rewired.is_empty()
     }
 
     /// A state that no packet comes to has no mark if it lacks a route, or any port but its arrival.

@@ -41,7 +41,7 @@ impl Sifter<'_> {
     pub fn of_step_past_losses(mut self, most: usize) -> Option<Suspects> {
         // A rewritten packet may bring a loss's flaw back to other headers, among others.
         self.minds_losses = !self.proof.marks.rewrites.is_empty();
-        Some(Suspects { is_idle: false, ..self.of_step(most)? })
+        Some(Suspects { is_idle: false, stirred: None, ..self.of_step(most)? })
     }
 
     /// The parts of a touch that meet a mark which is no plain loss. A step that only takes paths away

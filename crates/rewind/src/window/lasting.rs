@@ -85,7 +85,8 @@ impl Window<'_> {
             let mut cells = parts.iter().flat_map(|&part| reach::parts_within(&past.reach, part));
             reach::overlap(&past.reach, &own.reach)
                 && cells.any(|cell| {
-                    let mix = mix.get_or_insert_with(|| Mix::new(self.engine, self.all));
+                    let mix = mix
+                        .get_or_insert_with(|| Mix::new(self.engine, self.all, Default::default()));
                     let stretch = mix.stretch(own, cell, span.0, span.1);
                     scope.touches(cell.0, cell.1) && !mix.is_inert(past, &stretch)
                 })

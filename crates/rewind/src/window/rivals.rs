@@ -32,7 +32,12 @@ struct Trial<'k> {
 impl Window<'_> {
     /// It keeps only findings that may have lasted, and whose topics aren't among the `known` ones,
     /// to which it adds them.
-    pub fn try_rivalry(&mut self, rivalry: &Rivalry, known: &mut Vec<Violation>) -> Vec<Found> {
+    pub fn try_rivalry(
+        &mut self,
+        rivalry: &Rivalry,
+        mix: &mut Mix,
+        known: &mut Vec<Violation>,
+    ) -> Vec<Found> {
         let (below, others) = (self.places(&rivalry.below), self.places(&rivalry.others));
         let left_out = rivalry.below.len() + rivalry.others.len() - below.len() - others.len();
         self.is_crowded |= self.is_cut_short && left_out > 0;
@@ -46,7 +51,7 @@ impl Window<'_> {
         let mut rivals = [below, others].concat();
         rivals.sort_unstable();
         if self.choices(&rivals, FEW_CUTS).is_none() {
-            self.drop_idle(&mut rivals, rivalry.cell);
+            self.drop_idle(&mut rivals, rivalry.cell, mix);
         }
         if !self.try_all(&rivals, &mut trial) {
             self.is_crowded = true;
@@ -135,8 +140,8 @@ impl Window<'_> {
     }
 
     /// Leaves out the rivals that are idle on every cut of the window.
-    fn drop_idle(&mut self, rivals: &mut Vec<usize>, cell: Part) {
-        let Some(belows) = self.below_each(rivals, cell) else { return };
+    fn drop_idle(&mut self, rivals: &mut Vec<usize>, cell: Part, mix: &mut Mix) {
+        let Some(belows) = self.below_each(rivals, cell, mix) else { return };
         let mut belows = belows.into_iter();
         rivals.retain(|&rival| {
             let below = belows.next().expect("each has its list");
@@ -150,13 +155,13 @@ impl Window<'_> {
 
     /// For each rival, the steps on either side of it that its packets may come to. `None` if an
     /// idle step could matter: it may move the losses of a header that no rule delivers yet.
-    fn below_each(&self, rivals: &[usize], cell: Part) -> Option<Vec<Vec<usize>>> {
+    fn below_each(&self, rivals: &[usize], cell: Part, mix: &mut Mix) -> Option<Vec<Vec<usize>>> {
         if rivals.len() > self.budget.cuts_left()
             || self.engine.stirs_for([Match::route(cell.0, cell.1)]).is_none()
         {
             return None;
         }
-        let (mut mix, (from_us, to_us)) = (Mix::new(self.engine, self.all), self.span_us());
+        let (from_us, to_us) = self.span_us();
         let stretch = mix.stretch(self.steps[self.own], cell, from_us, to_us);
         let touches = |past: &Past| reach::parts_within(&past.reach, cell).next().is_some();
         let mut steps: Vec<usize> = (0..self.steps.len()).collect();
