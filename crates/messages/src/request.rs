@@ -64,6 +64,8 @@ pub enum Request {
     Inquire(super::Inquiry),
     /// Is answered like [`Request::Edit`].
     Undo(Undo),
+    /// Has the cluster use at least this format, if every node knows it.
+    RaiseFormat(u32),
 }
 
 impl Request {
@@ -72,7 +74,7 @@ impl Request {
         use super::Inquiry::{Alerts, Declare, Trust, Waivers};
         match self {
             Self::Edit(file) => file.mode != Some(GateMode::DryRun),
-            Self::Load { .. } | Self::Retire { .. } | Self::Undo(_) => true,
+            Self::Load { .. } | Self::Retire { .. } | Self::Undo(_) | Self::RaiseFormat(_) => true,
             Self::Inquire(it) => {
                 matches!(it, Declare { .. } | Waivers(Some(_)) | Alerts(Some(_)) | Trust(_))
             }
@@ -107,7 +109,7 @@ pub enum Reply {
     Failed(String),
     /// Names the ids in the replies that follow.
     Network(#[serde(with = "super::packed")] Arc<Network>),
-    Status(Box<Status>),
+    Status(#[serde(with = "super::status::as_json")] Box<Status>),
     /// Switches that are at 0 are left out.
     Cut {
         position: Position,

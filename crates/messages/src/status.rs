@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct Status {
     pub leader: String,
     pub term: u64,
+    /// The number of the format that nodes send and store in.
+    #[serde(default)]
+    pub format: u32,
     /// When the log was founded, which tells a cluster from an earlier one at the same address.
     #[serde(default)]
     pub founded_us: u64,
@@ -116,6 +119,11 @@ pub struct NodeStatus {
     /// Whether the leader hears from it.
     pub up: bool,
     pub caught_up: bool,
+    /// The version that it runs.
+    #[serde(default)]
+    pub release: Option<String>,
+    #[serde(default)]
+    pub newest_format: Option<u32>,
     /// Resident memory, of the leader and of verifiers.
     pub memory_bytes: Option<u64>,
     /// How far its clock is ahead of most machines', if it is off by more than the clock error.
@@ -225,4 +233,19 @@ pub enum BlindCause {
     Stale,
     /// The cluster has agents, and this switch has never had one.
     NoAgent,
+}
+
+/// Nodes send a status as JSON, so that a release can add a field with no new format.
+pub(crate) mod as_json {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+
+    use super::Status;
+
+    pub fn serialize<S: Serializer>(status: &Status, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(status).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Box<Status>, D::Error> {
+        serde_json::from_str(<&str>::deserialize(from)?).map_err(de::Error::custom)
+    }
 }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -14,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use crate::socket::Socket;
-use crate::{ConfigError, TlsError};
+use crate::{ConfigError, Release, TlsError};
 
 /// The largest message that a link carries.
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
@@ -78,7 +79,12 @@ impl Link {
             peer: peer.into(),
             service: service.into(),
             access: None,
-            sender: LinkSender { writer: Box::new(writer), buffer: Vec::new(), compresses: false },
+            sender: LinkSender {
+                writer: Box::new(writer),
+                buffer: Vec::new(),
+                compresses: false,
+                peer_release: None,
+            },
             receiver: LinkReceiver {
                 reader: Box::new(reader),
                 buffer: BytesMut::new(),
@@ -141,6 +147,8 @@ pub struct LinkSender {
     writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: Vec<u8>,
     compresses: bool,
+    /// Kept so that [`Releases`](crate::Releases) knows that the link is open.
+    pub(crate) peer_release: Option<Arc<Release>>,
 }
 
 impl LinkSender {

@@ -1,7 +1,7 @@
 //! Opening links: TCP, then TLS if the cluster has it, then the greeting.
 //!
-//! A link comes out only if both ends belong to the same cluster, and the node that answered is
-//! the one that was wanted. Without TLS, nothing here touches an address beyond loopback.
+//! A link comes out only if both ends belong to the same cluster and share a format, and the node that
+//! answered is the one that was wanted. Without TLS, nothing here touches an address beyond loopback.
 
 use std::io;
 use std::net::SocketAddr;
@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::socket::Socket;
 use crate::{
     Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, REVOKE_SERVICE,
-    Revocations, Role, SERVER_NAME, TlsError, simulation,
+    Release, Releases, Revocations, Role, SERVER_NAME, TlsError, simulation,
 };
 
 /// The service by which the log replicates. With TLS, it takes log nodes and administrators only.
@@ -28,8 +28,8 @@ pub const LOG_SERVICE: &str = "log";
 pub const LINEAGE_SERVICE: &str = "lineage";
 /// A node serves these before it knows all revocations, which it learns only from a running log.
 const EARLY_SERVICES: [&str; 2] = [LOG_SERVICE, LINEAGE_SERVICE];
-/// Changes only if nodes of two releases can no longer work together.
-const PROTOCOL: u32 = 11;
+/// The version of the greeting alone. What follows it has a [`Format`](crate::Format).
+const PROTOCOL: u32 = 12;
 const GREETING_BYTES: usize = 4096;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKLOG: u32 = 32 << 10;
@@ -41,6 +41,7 @@ struct Greeting {
     from: String,
     to: String,
     service: String,
+    release: Release,
 }
 
 /// One node's means to reach the others and be reached. Cheap to clone.
@@ -50,6 +51,7 @@ pub struct Transport {
     name: Arc<str>,
     credential: Option<Credential>,
     revocations: Revocations,
+    releases: Releases,
 }
 
 impl Transport {
@@ -77,7 +79,13 @@ impl Transport {
             }
             tracing::warn!(%error, "the revocations will come from the log");
         }
-        Ok(Self { cluster, name: name.into(), credential, revocations })
+        Ok(Self {
+            cluster,
+            name: name.into(),
+            credential,
+            revocations,
+            releases: Releases::default(),
+        })
     }
 
     pub fn name(&self) -> &str {
@@ -92,6 +100,10 @@ impl Transport {
     /// Whose links, and clients, this node turns away. Clones of the transport share them.
     pub fn revocations(&self) -> &Revocations {
         &self.revocations
+    }
+
+    pub fn releases(&self) -> &Releases {
+        &self.releases
     }
 
     /// Opens a link to `service` on `node`. Tries once, for at most five seconds.
@@ -129,6 +141,7 @@ impl Transport {
             from: self.name.to_string(),
             to: node.name.clone(),
             service: service.into(),
+            release: self.releases.own(),
         };
         link.sender.feed(&greeting);
         if self.credential.is_some() {
@@ -136,7 +149,9 @@ impl Transport {
         }
         link.sender.flush().await?;
         link.receiver.limit = GREETING_BYTES;
-        link.receiver.recv::<Result<(), String>>().await?.map_err(LinkError::Refused)?;
+        let answer = link.receiver.recv::<Result<Release, String>>().await?;
+        let release = answer.map_err(LinkError::Refused)?;
+        link.sender.peer_release = Some(self.releases.meet(&node.name, release));
         link.receiver.limit = MAX_FRAME_BYTES;
         if self.credential.is_some() {
             self.revocations.compare(&mut link).await?;
@@ -212,12 +227,12 @@ impl Transport {
             }
         };
         link.receiver.limit = GREETING_BYTES;
-        let greeting: Greeting = link.receiver.recv().await?;
+        let greeting = self.read_greeting(&mut link).await?;
         let mut answer = self.vet(&greeting, holder.as_ref());
         let access = holder.as_ref().map(|it| it.access.clone());
         let mut digest = None;
         // Read even from one that is turned away: a socket closed with unread data is reset.
-        if holder.is_some() && greeting.protocol == PROTOCOL {
+        if holder.is_some() {
             digest = Some(link.receiver.recv().await?);
         }
         if let (Ok(()), Some(holder)) = (&answer, holder) {
@@ -236,8 +251,9 @@ impl Transport {
                 _ => self.trust(holder, &socket),
             };
         }
-        link.sender.send(&answer).await?;
+        link.sender.send(&answer.as_ref().map(|()| self.releases.own())).await?;
         answer.map_err(LinkError::Refused)?;
+        link.sender.peer_release = Some(self.releases.meet(&greeting.from, greeting.release));
         link.receiver.limit = MAX_FRAME_BYTES;
         if let Some(digest) = digest {
             let is_believed = access != Some(Access::Node(Role::Verifier));
@@ -252,6 +268,20 @@ impl Transport {
         })
     }
 
+    async fn read_greeting(&self, link: &mut Link) -> Result<Greeting, LinkError> {
+        let frame = link.receiver.recv_frame().await?;
+        let protocol: u32 = frame.decode()?;
+        if protocol == PROTOCOL {
+            return frame.decode();
+        }
+        let refusal =
+            format!("`{}` speaks protocol {PROTOCOL}, and its caller {protocol}", self.name);
+        link.sender.send(&Err::<(), _>(&refusal)).await?;
+        // A socket closed with unread data is reset.
+        while link.receiver.recv_frame().await.is_ok() {}
+        Err(LinkError::Refused(refusal))
+    }
+
     /// Lets the peer use the socket for as long as its credential holds.
     fn trust(&self, holder: Identity, socket: &Socket) -> Result<(), String> {
         let peer = self.revocations.caller(holder);
@@ -261,17 +291,17 @@ impl Transport {
     }
 
     fn vet(&self, greeting: &Greeting, holder: Option<&Identity>) -> Result<(), String> {
-        let Greeting { protocol, cluster, from, to, service } = greeting;
+        let Greeting { cluster, from, to, service, release, .. } = greeting;
         let name = &*self.name;
-        if *protocol != PROTOCOL {
-            return Err(format!("`{name}` speaks protocol {PROTOCOL}, and `{from}` {protocol}"));
-        }
         if **cluster != *self.cluster {
             return Err(format!("`{from}` is of cluster `{cluster}`, and `{name}` is of another"));
         }
         if to != name {
             return Err(format!("`{from}` wanted `{to}`, but this address is that of `{name}`"));
         }
+        let own = self.releases.own();
+        release.check_against(from, &own)?;
+        own.check_against(name, release)?;
         match holder {
             Some(holder) if holder.name != *from || holder.cluster != *cluster => {
                 Err(format!("`{from}` showed the certificate of `{}`", holder.name))

@@ -3,11 +3,13 @@
 //! These are shells: they own the sockets, threads and clocks, and relay between them and the state
 //! machines of `hopcheck-cluster`, which make every decision.
 
+mod admin;
 mod log_node;
 mod process;
 mod verifier;
 
+pub use admin::order;
 pub use log_node::{
     Kept, cluster_named_in, drill_mark, kept_by, lost_lines, run_log, run_log_with,
 };
-pub use verifier::{retire, run_verifier};
+pub use verifier::run_verifier;

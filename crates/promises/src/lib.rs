@@ -51,10 +51,37 @@ pub async fn record_local(
     log_nodes: u8,
     load: Load,
 ) -> anyhow::Result<Record> {
-    let mut cluster = faults::Local::start(hopcheck, dir, port, log_nodes).await?;
+    let cluster = faults::Local::start(hopcheck, dir, port, log_nodes).await?;
+    record_under(cluster, load, async |cluster, stage| {
+        faults::inflict(cluster, stage, load.length).await
+    })
+    .await
+}
+
+/// Starts a cluster on the program `old`, and records it while its nodes go one by one to `new`, back,
+/// and to `new` again, whose later format is then taken up.
+pub async fn record_upgrade(
+    [old, new]: [&Path; 2],
+    dir: &Path,
+    port: u16,
+    log_nodes: u8,
+    load: Load,
+) -> anyhow::Result<Record> {
+    let cluster = faults::Local::start(old, dir, port, log_nodes).await?;
+    record_under(cluster, load, async |cluster, stage| {
+        faults::upgrade(cluster, stage, old, new).await
+    })
+    .await
+}
+
+async fn record_under(
+    mut cluster: faults::Local,
+    load: Load,
+    hurt: impl AsyncFnOnce(&mut faults::Local, &Stage) -> anyhow::Result<()>,
+) -> anyhow::Result<Record> {
     let stage = Stage::new(&Remote { server: cluster.server(), credential: None }, load)?;
     stage.load().await.context("can't load the base")?;
-    stage.perform(faults::inflict(&mut cluster, &stage, load.length)).await?;
+    stage.perform(hurt(&mut cluster, &stage)).await?;
     // What is read back has to have come from the disks.
     cluster.restart_all(&stage).await?;
     stage.read_back().await;

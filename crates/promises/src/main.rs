@@ -3,7 +3,7 @@
 use clap::{Parser, Subcommand};
 use hopcheck_promises::{
     Load, Mix, Record, Remote, check, network_file, record_local, record_remote, record_scenes,
-    tamper,
+    record_upgrade, tamper,
 };
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -32,6 +32,9 @@ enum Command {
         /// Leave out the other part
         #[arg(long, value_enum, value_name = "PART")]
         only: Option<Part>,
+        /// In place of random faults, upgrade the nodes to this program, which must know a later format
+        #[arg(long, value_name = "FILE", conflicts_with = "only")]
+        upgrade_to: Option<PathBuf>,
         #[command(flatten)]
         run: Settings,
     },
@@ -96,15 +99,17 @@ async fn main() -> ExitCode {
 
 async fn run(command: Command) -> anyhow::Result<bool> {
     let record = match command {
-        Command::Run { hopcheck, port, log_nodes, only, run } => {
+        Command::Run { hopcheck, port, log_nodes, only, upgrade_to, run } => {
             let beside = std::env::current_exe()?.with_file_name("hopcheck");
             let hopcheck = hopcheck.unwrap_or(beside);
             let load = run.begin()?;
             let mut record = Record::default();
-            if only != Some(Part::Scenes) {
+            if let Some(new) = &upgrade_to {
+                record = record_upgrade([&hopcheck, new], &run.dir, port, log_nodes, load).await?;
+            } else if only != Some(Part::Scenes) {
                 record = record_local(&hopcheck, &run.dir, port, log_nodes, load).await?;
             }
-            if only != Some(Part::Load) {
+            if only != Some(Part::Load) && upgrade_to.is_none() {
                 let dir = run.dir.join("scenes");
                 std::fs::create_dir(&dir)?;
                 record.append(record_scenes(&hopcheck, &dir, port, log_nodes).await?);

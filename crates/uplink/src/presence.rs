@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use hopcheck_net::{Config, Link, LinkError, Node, Role, Transport};
+use hopcheck_net::{Config, Format, Link, LinkError, Node, Releases, Role, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +23,12 @@ const MISSED_BEATS: u32 = 5;
 const MISSED: Duration = BEAT.saturating_mul(MISSED_BEATS);
 /// A log node that has just started gives the others this long to be measured.
 const FIRST_SURVEY: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct Ping {
+    format: Format,
+    told: Option<Told>,
+}
 
 /// A leader's ping says when, by the cluster's time, the last was answered.
 #[derive(Serialize, Deserialize)]
@@ -63,9 +69,13 @@ async fn answer(
         let mut link = transport.connect(node, PRESENCE_SERVICE).await?;
         let mut answered_us = 0;
         loop {
-            let ping = timeout(SILENCE, link.receiver.recv::<Option<Told>>()).await;
+            let ping = timeout(SILENCE, link.receiver.recv::<Ping>()).await;
             let ours = answered_us..=answered_us;
-            let told = ping.map_err(std::io::Error::from)??;
+            let Ping { format, told } = ping.map_err(std::io::Error::from)??;
+            // Only a leader tells the time. A log node has the format from its own log.
+            if told.is_some() && own.role != Role::Log {
+                transport.releases().set_format(format);
+            }
             heard(told.map(|it| MeasuredTime {
                 offset: Offset::of(it.answered_us, ours),
                 note: it.note,
@@ -161,13 +171,13 @@ impl Presence {
 
     /// Serves a link for [`PRESENCE_SERVICE`]. Only an answer to a ping counts, so that a cut in
     /// either direction shows.
-    pub async fn ping(&self, mut link: Link) -> Result<(), LinkError> {
+    pub async fn ping(&self, mut link: Link, releases: &Releases) -> Result<(), LinkError> {
         let mut last_trip = None;
         loop {
             let next = sleep(BEAT);
             let told = last_trip.and_then(|it| self.tell(it));
             let sent_us = self.steady.now_us();
-            link.sender.send(&told).await?;
+            link.sender.send(&Ping { format: releases.format(), told }).await?;
             let pong = timeout(SILENCE, link.receiver.recv()).await;
             let Pong { role, machine, unix_us } = pong.map_err(std::io::Error::from)??;
             let trip = sent_us..=self.steady.now_us();

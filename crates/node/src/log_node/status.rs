@@ -29,12 +29,12 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
             up: member.reachable,
             caught_up: member.caught_up,
             memory_bytes: leads.then(memory_bytes),
-            clock_ahead_us: None,
             note: match (leads, member.voter) {
                 (true, _) => log.disk_trouble.clone(),
                 (false, true) => None,
                 (false, false) => Some("being added".into()),
             },
+            ..NodeStatus::default()
         }
     });
     status.nodes.splice(..0, members);
@@ -51,5 +51,6 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
         }
     }
     status.nodes.iter_mut().for_each(|it| it.clock_ahead_us = node.presence.wrong_by_us(&it.name));
+    super::upgrades::describe(node, &mut status);
     Ok(status)
 }

@@ -28,7 +28,7 @@ pub struct Node {
     pub role: Role,
     pub address: String,
     data_dir: Option<PathBuf>,
-    command: Vec<String>,
+    pub command: Vec<String>,
     log: PathBuf,
     #[serde(skip)]
     child: Option<Child>,
@@ -191,6 +191,27 @@ impl Local {
     pub fn ask_for_shards(&self, count: usize) -> anyhow::Result<()> {
         let config = Config { shards: Some(count), ..Config::load(&self.config)? };
         Ok(config.save(&self.config)?)
+    }
+
+    /// Says whether the cluster has taken up that program's newest format.
+    pub async fn raise_format(&self, program: &Path) -> anyhow::Result<bool> {
+        let mut command = Command::new(program);
+        command.args(["log", "raise-format", "--config"]).arg(&self.config).kill_on_drop(true);
+        Ok(timeout(PATIENCE, command.output()).await??.status.success())
+    }
+
+    /// Waits until a node has said that its release is too old, and ends it.
+    pub async fn until_turned_away(&mut self, node: usize) -> anyhow::Result<()> {
+        let Node { name, log, child, .. } = &mut self.nodes[node];
+        let said = async {
+            while !fs::read_to_string(&*log).is_ok_and(|it| it.contains("knows formats up to")) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(PATIENCE, said)
+            .await
+            .with_context(|| format!("{name} never says that it is too old"))?;
+        Ok(child.take().context("the node was started")?.kill().await?)
     }
 
     /// Starts to move every replica off a verifier.

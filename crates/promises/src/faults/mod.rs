@@ -2,8 +2,10 @@
 
 mod local;
 mod proxy;
+mod upgrade;
 
 pub use local::Local;
+pub use upgrade::upgrade;
 
 use crate::clients::{PATIENCE, Stage};
 use crate::record::Event;

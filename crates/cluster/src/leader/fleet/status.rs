@@ -43,6 +43,8 @@ impl Fleet {
                 if self.is_empty(name) { "retired: it can be stopped" } else { "retiring" };
             status.nodes.push(NodeStatus {
                 clock_ahead_us: None,
+                release: None,
+                newest_format: None,
                 name: name.to_string(),
                 role: "verifier".into(),
                 address: Some(verifier.report.address.clone()).filter(|it| !it.is_empty()),

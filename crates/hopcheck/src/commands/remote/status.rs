@@ -52,6 +52,7 @@ impl Display for Overview<'_> {
         };
         writeln!(f, "{health} The leader is {leader}.")?;
         writeln!(f, "Position {position}, lag {lag}, retained from {retained_from}.")?;
+        self.releases(f)?;
         if self.0.history_cut_short {
             writeln!(f, "The history is shorter than `[retention]` asks; `max_mib` limits it.")?;
         }
@@ -93,6 +94,26 @@ impl Display for Overview<'_> {
 }
 
 impl Overview<'_> {
+    /// Says nothing unless an upgrade is under way.
+    fn releases(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Status { nodes, format, .. }, mut names) = (self.0, BTreeMap::<_, Vec<_>>::new());
+        for NodeStatus { name, release, .. } in nodes {
+            release.iter().for_each(|it| names.entry(it).or_default().push(name.as_str()));
+        }
+        for (release, its) in names.iter().filter(|_| names.len() > 1) {
+            writeln!(f, "Release {} runs on {}.", Escaped(release), Escaped(&its.join(", ")))?;
+        }
+        if let Some(Some(known)) = nodes.iter().map(|it| it.newest_format).min()
+            && known > *format
+        {
+            writeln!(
+                f,
+                "Every node knows format {known}. To finish the upgrade, run `hopcheck log raise-format`."
+            )?;
+        }
+        Ok(())
+    }
+
     fn alerts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let is_on = self.0.webhooks.iter().any(|it| !it.former);
         write!(f, "\nAlerts are {}.", if is_on { "on" } else { "off" })?;

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
+use hopcheck_cluster::message::Request;
 use hopcheck_log::{Admin, Condition, Holdings, LogStatus, StoppedNode};
 use hopcheck_model::Position;
-use hopcheck_net::{Config, Node, Role};
+use hopcheck_net::{Config, Format, Node, Role};
 use hopcheck_node::Kept;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -32,6 +33,11 @@ enum Action {
     /// Edit the cluster file and start the new node first. It copies the log without a vote, and
     /// the voters change once it has caught up. Then stop any node that the file no longer lists.
     Members(Cluster),
+    /// Finish an upgrade: have the cluster use this release's newest format
+    ///
+    /// Every node must be up, and run a release that knows the format. Afterwards none can go back to
+    /// one that doesn't.
+    RaiseFormat(Cluster),
     /// Copy everything acknowledged so far from the running log into a new folder
     Backup {
         #[command(flatten)]
@@ -119,6 +125,7 @@ impl Args {
             match self.action {
                 Action::Status(cluster) => status(&cluster.admin()?, printer).await,
                 Action::Members(cluster) => members(&cluster, printer).await,
+                Action::RaiseFormat(cluster) => raise_format(&cluster, printer).await,
                 Action::Backup { cluster, folder } => backup(&cluster, folder, printer).await,
                 Action::Restore { source, purpose, backup } => {
                     source.restore(purpose, backup, printer).await
@@ -181,6 +188,13 @@ fn describe(name: &str, status: &LogStatus) -> String {
         "{role}; last entry {last_index} of term {last_term}, snapshot at {snapshot_index}\
          {disk}{troubles}"
     )
+}
+
+async fn raise_format(cluster: &Cluster, printer: &mut Printer) -> anyhow::Result<()> {
+    let (config, Format(format)) = (Config::load(&cluster.config)?, Format::NEWEST);
+    let raised = hopcheck_node::order(&config, &cluster.holder, Request::RaiseFormat(format)).await;
+    raised.with_context(|| format!("can't raise the format to {format}"))?;
+    Ok(printer.either(&json!({"format": format}), format!("The cluster uses format {format}."))?)
 }
 
 async fn members(cluster: &Cluster, printer: &mut Printer) -> anyhow::Result<()> {

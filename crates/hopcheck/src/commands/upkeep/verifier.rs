@@ -1,9 +1,9 @@
 //! `hopcheck verifier`: adding a verifier to a running cluster, and taking one out.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use hopcheck_cluster::message::Request;
 use hopcheck_net::{Config, Node, Role};
 use serde_json::json;
 
@@ -11,9 +11,6 @@ use super::certs::ADMIN;
 use crate::commands::block_on;
 use crate::commands::operate::node;
 use crate::output::{Printer, progress};
-
-/// How long to look for a leader before saying that the cluster is down.
-const PATIENCE: Duration = Duration::from_secs(15);
 
 /// Add a verifier to a running cluster, or take one out
 #[derive(clap::Args)]
@@ -74,13 +71,8 @@ impl Args {
             Action::Retire { config, name, holder } => {
                 let config = Config::load(&config)?;
                 let spinner = progress::spinner(&format!("moving replicas off {name}"));
-                let retired = block_on(hopcheck_node::retire(
-                    &config,
-                    &holder,
-                    &name,
-                    rand::random(),
-                    PATIENCE,
-                ));
+                let request = Request::Retire { verifier: name.clone(), attempt: rand::random() };
+                let retired = block_on(hopcheck_node::order(&config, &holder, request));
                 spinner.finish_and_clear();
                 retired.with_context(|| format!("can't retire `{name}`"))?;
                 let plain = format!("{name} runs no replicas now, and can be stopped.");

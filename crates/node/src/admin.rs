@@ -1,4 +1,4 @@
-//! Asks the leader to empty a verifier.
+//! Takes an administrator's request straight to the leader, with no gateway.
 
 use std::time::Duration;
 
@@ -8,25 +8,23 @@ use hopcheck_net::{Config, Transport};
 use hopcheck_uplink::{Event, Uplink};
 use tokio::time::timeout;
 
-/// Returns once `verifier` runs no replicas. `holder` names the caller's credential, and
-/// `patience` is how long the cluster may be without a leader. `attempt` is random.
-pub async fn retire(
-    config: &Config,
-    holder: &str,
-    verifier: &str,
-    attempt: u64,
-    patience: Duration,
-) -> anyhow::Result<()> {
+/// How long to look for a leader before saying that the cluster is down.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// Returns once the leader has done it. `holder` names the caller's credential.
+pub async fn order(config: &Config, holder: &str, request: Request) -> anyhow::Result<()> {
     // It never reports, so the leader doesn't take it for a verifier.
     let mut uplink =
         Uplink::<(), ToVerifier>::open(Transport::new(config, holder)?, config, VERIFIER_SERVICE);
-    let (directory, request) =
-        (uplink.directory(), Request::Retire { verifier: verifier.into(), attempt });
+    let directory = uplink.directory();
     let ask = async {
         loop {
-            let asked = timeout(patience, directory.ask(REQUEST_SERVICE, &request)).await;
-            let mut exchange =
-                asked.ok().context("the log has no leader; see `hopcheck log status`")?;
+            let asked = timeout(PATIENCE, directory.ask(REQUEST_SERVICE, &request)).await;
+            let mut exchange = asked.ok().with_context(|| {
+                directory
+                    .refusal()
+                    .unwrap_or("the log has no leader; see `hopcheck log status`".into())
+            })?;
             while let Ok(reply) = exchange.recv().await {
                 match reply {
                     Reply::Done => return Ok(()),

@@ -1,0 +1,76 @@
+//! The cluster's [`Format`], which the log holds, and which rises only once every node knows the new one.
+
+use hopcheck_cluster::message::Status;
+use hopcheck_ledger::Entry;
+use hopcheck_log::Term;
+use hopcheck_net::Format;
+
+use super::requests::{Serving, Stop};
+use super::{LogNode, status};
+
+const BLOB: &str = "format";
+const BLOB_VERSION: u8 = 1;
+
+/// `None` for a new log, and for one of 0.6.0 or before.
+fn logged(node: &LogNode) -> Option<Format> {
+    node.ledger.head().value(BLOB, BLOB_VERSION)
+}
+
+/// Takes up the log's format, and fails if this build doesn't know it.
+pub fn follow(node: &LogNode) -> anyhow::Result<()> {
+    let format = logged(node).unwrap_or(Format::OLDEST);
+    anyhow::ensure!(
+        format <= Format::NEWEST,
+        "the cluster has been raised to format {format}, and this release knows formats up to {}; \
+         run a newer one",
+        Format::NEWEST
+    );
+    node.transport.releases().set_format(format);
+    Ok(())
+}
+
+/// Call this before a leader logs anything else. It returns false if the term is over.
+pub async fn begin_term(node: &LogNode, term: Term) -> anyhow::Result<bool> {
+    let is_new = node.ledger.head().setup.is_none();
+    let is_leading = reach(node, term, if is_new { Format::NEWEST } else { Format::OLDEST }).await;
+    follow(node).map(|()| is_leading)
+}
+
+pub async fn raise(serving: &Serving<'_>, format: Format) -> Result<(), Stop> {
+    let Serving { node, leadership, .. } = *serving;
+    if logged(node) >= Some(format) {
+        return Ok(());
+    }
+    for other in status::gather(node, leadership).await?.nodes {
+        match other.release.zip(other.newest_format) {
+            Some((_, newest)) if newest >= format.0 => {}
+            Some((old, _)) => {
+                return Err(format!("{} still runs {old}; upgrade it first", other.name).into());
+            }
+            None => {
+                return Err(
+                    format!("{} is down; start it on the new release first", other.name).into()
+                );
+            }
+        }
+    }
+    reach(node, leadership.term, format).await.then_some(()).ok_or(Stop::Retry)
+}
+
+/// Says whether the log now has at least this format.
+async fn reach(node: &LogNode, term: Term, format: Format) -> bool {
+    let _alone = node.raising_format.lock().await;
+    let entry = Entry::value(BLOB, BLOB_VERSION, &format);
+    logged(node) >= Some(format) || node.log.propose(term, entry.encode()).await.is_ok()
+}
+
+pub fn describe(node: &LogNode, status: &mut Status) {
+    let releases = node.transport.releases();
+    status.format = logged(node).unwrap_or(Format::OLDEST).0;
+    for other in &mut status.nodes {
+        let is_self = other.name == node.name;
+        let release = if is_self { Some(releases.own().into()) } else { releases.of(&other.name) };
+        (other.release, other.newest_format) =
+            release.map(|it| (it.version.clone(), it.newest.0)).unzip();
+    }
+}
