@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,32 +69,32 @@ impl Default for Releases {
 
 impl Releases {
     pub fn own(&self) -> Release {
-        self.lock().own.clone()
+        self.0.lock().own.clone()
     }
 
     /// The cluster's, or an older one while the news is on its way.
     pub fn format(&self) -> Format {
-        self.lock().own.oldest
+        self.0.lock().own.oldest
     }
 
     pub fn set_format(&self, logged: Format) {
-        self.lock().own.oldest = logged.clamp(Format::OLDEST, Format::NEWEST);
+        self.0.lock().own.oldest = logged.clamp(Format::OLDEST, Format::NEWEST);
     }
 
     /// `None` unless a link to it is open.
     pub fn of(&self, peer: &str) -> Option<Arc<Release>> {
-        self.lock().peers.get(peer)?.upgrade()
+        self.0.lock().peers.get(peer)?.upgrade()
     }
 
     /// Whether a link is open to a peer that runs another version.
     pub fn are_mixed(&self) -> bool {
-        let known = self.lock();
+        let known = self.0.lock();
         known.peers.values().filter_map(Weak::upgrade).any(|it| it.version != known.own.version)
     }
 
     /// The peer counts for as long as the result is kept.
     pub(crate) fn meet(&self, peer: &str, release: Release) -> Arc<Release> {
-        let peers = &mut self.lock().peers;
+        let peers = &mut self.0.lock().peers;
         let known = peers.get(peer).and_then(Weak::upgrade);
         let is_same =
             |it: &Arc<Release>| (&it.version, it.newest) == (&release.version, release.newest);
@@ -103,9 +104,5 @@ impl Releases {
             peers.insert(peer.into(), Arc::downgrade(&release));
             release
         })
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Known> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
