@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopcheck_messages::Status;
-use hopcheck_monitor::{Monitored, Readings};
+use hopcheck_monitor::{Monitored, NO_BASE, Readings};
 
 use crate::Gateway;
 use crate::core::{Stats, WAIT_BOUNDS_US};
@@ -23,7 +23,7 @@ impl Monitored for Gateway {
         let has_base = || self.workers.iter().any(|worker| worker.state.lock().core.has_base);
         match self.has_leader() {
             false => Some(self.why_leaderless()),
-            true => (!has_base()).then(|| "no base is loaded".into()),
+            true => (!has_base()).then(|| NO_BASE.into()),
         }
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -28,13 +28,14 @@ pub use process::{
 };
 pub use readings::Readings;
 
+pub const NO_BASE: &str = "no base is loaded";
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A metrics port serves a few scrapers and probes, and must not use up the node's descriptors.
 const MOST_CONNECTIONS: usize = 64;
 
 /// A node, as its operators see it.
 pub trait Monitored: Send + Sync + 'static {
-    /// Why the node can't do its job now, if it can't.
+    /// Why the node can't do its job now, if it can't. [`NO_BASE`] comes after any other reason.
     fn obstacle(&self) -> Option<String>;
 
     fn measure(&self, readings: &mut Readings) -> impl Future<Output = ()> + Send;
@@ -49,8 +50,9 @@ pub fn routes<M: Monitored>(node: Arc<M>, names: HostNames) -> Router {
         .with_state(node)
 }
 
-async fn readiness<M: Monitored>(State(node): State<Arc<M>>) -> (StatusCode, String) {
-    match node.obstacle() {
+/// A load balancer asks with `?exclude=base`, since the base has to come through it.
+async fn readiness<M: Monitored>(State(node): State<Arc<M>>, uri: Uri) -> (StatusCode, String) {
+    match node.obstacle().filter(|it| it != NO_BASE || uri.query() != Some("exclude=base")) {
         Some(obstacle) => (StatusCode::SERVICE_UNAVAILABLE, obstacle + "\n"),
         None => (StatusCode::OK, "ready\n".into()),
     }

@@ -15,7 +15,7 @@ use x509_parser::pem::Pem;
 use x509_parser::revocation_list::RevokedCertificate;
 
 use crate::config::check_name;
-use crate::{Access, Node, SERVER_NAME, TlsError, replace_durably};
+use crate::{Access, Node, Role, SERVER_NAME, TlsError, replace_durably};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A certificate is valid from this long before it was issued, for a machine whose clock is behind.
@@ -72,10 +72,14 @@ impl Authority {
         self.folder.join(format!("{name}.pem"))
     }
 
-    /// The certificate also names the node's host, for clients that check that, such as `curl`.
-    pub fn issue_to_node(&self, node: &Node) -> Result<PathBuf, TlsError> {
-        let host = node.address.rsplit_once(':').map_or("", |(host, _)| host);
-        let hosts = vec![SERVER_NAME.into(), host.trim_matches(['[', ']']).into()];
+    /// The certificate also names the node's host, and a gateway's that of the `service`, for clients that
+    /// check those, such as `curl`.
+    pub fn issue_to_node(&self, node: &Node, service: Option<&str>) -> Result<PathBuf, TlsError> {
+        let addresses =
+            [&*node.address].into_iter().chain(service.filter(|_| node.role == Role::Gateway));
+        let hosts =
+            addresses.filter_map(|it| Some(it.rsplit_once(':')?.0.trim_matches(['[', ']'])));
+        let hosts = [SERVER_NAME].into_iter().chain(hosts).map(String::from).collect();
         let mut params = params(&self.cluster, &node.name, hosts, NODE_LIFE)?;
         params.extended_key_usages.push(ServerAuth);
         self.issue(params, &node.name, &Access::Node(node.role))

@@ -32,6 +32,9 @@ pub struct Config {
     /// The folder made by `hopcheck certs`. Without it, nodes listen on loopback only.
     #[serde(default)]
     pub tls: Option<PathBuf>,
+    /// `host:port` of a load balancer in front of the gateways.
+    #[serde(default)]
+    pub service: Option<String>,
     #[serde(default)]
     pub time: TimeSettings,
     #[serde(default)]
@@ -190,6 +193,7 @@ impl Config {
             shards: None,
             held_changes: default_held_changes(),
             tls: None,
+            service: None,
             time: TimeSettings::default(),
             retention: Retention::default(),
             log: LogSettings::default(),
@@ -236,9 +240,19 @@ impl Config {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// Where people find the console.
+    pub fn console_url(&self) -> Option<String> {
+        let first_gateway = || self.nodes_with(Role::Gateway).next().map(|it| &it.address);
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        Some(format!("{scheme}://{}/", self.service.as_ref().or_else(first_gateway)?))
+    }
+
     /// Says what is wrong with the settings, if anything.
     pub fn check(&self) -> Result<(), String> {
         check_name("`cluster`", &self.cluster)?;
+        if self.service.as_deref().is_some_and(|it| !is_host_and_port(it) || it.contains('/')) {
+            return Err("`service` must be written as host:port".into());
+        }
         if self.replicas == 0 {
             return Err("`replicas` must be 1 or more".into());
         }

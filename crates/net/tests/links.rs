@@ -21,7 +21,7 @@ fn with_tls(cluster: &str) -> (Config, TempDir) {
     let folder = TempDir::new().unwrap();
     let config = Config { tls: Some(folder.path().into()), ..config(cluster) };
     let authority = Authority::open(folder.path(), cluster).unwrap();
-    config.nodes.iter().for_each(|node| drop(authority.issue_to_node(node).unwrap()));
+    config.nodes.iter().for_each(|node| drop(authority.issue_to_node(node, None).unwrap()));
     let racks = Access::Switches(vec!["tor*".into(), "b?".into()]);
     for (name, access) in [("admin", Access::Admin), ("viewer", Access::ReadOnly), ("racks", racks)]
     {
@@ -244,7 +244,7 @@ async fn a_node_takes_only_the_logs_links_until_it_knows_all_revocations() {
 fn only_a_log_nodes_fresh_word_shows_that_a_gateway_stands() {
     let (config, folder) = with_tls("one");
     let authority = Authority::open(folder.path(), "one").unwrap();
-    authority.issue_to_node(&Node::new("gw", Role::Gateway, "127.0.0.1:0")).unwrap();
+    authority.issue_to_node(&Node::new("gw", Role::Gateway, "127.0.0.1:0"), None).unwrap();
     let [log, verifier, gateway, admin] =
         ["log1", "v1", "gw", "admin"].map(|name| Transport::new(&config, name).unwrap());
     let client = admin.credential().unwrap().client_config();

@@ -1,12 +1,18 @@
 //! Alerts on the wire: as Alertmanager takes and lists them, and as it posts them to a receiver.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::time::{Duration, UNIX_EPOCH};
 
+use hopcheck_cluster::message::Ancestry;
+use hopcheck_ledger::{Ledger, Placed, Query};
+use hopcheck_model::{Moment, Name, Position};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Alert;
+use crate::moments::moment_of;
+use crate::network_of;
 
 /// A URL with this ending is Alertmanager itself.
 const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
@@ -22,6 +28,9 @@ const SOURCE: &str = "source";
 /// The one that has an alert's `loss`, which a restored cluster reads back, and the one that 0.6.0 had.
 const OWED: &str = "owed";
 const WITNESSES: &str = "witnesses";
+const CONSOLE: &str = "console";
+/// A step that was logged this long after an alert began has taken the position of one that a restore lost.
+const CLOCK_SLACK_MS: u64 = 1000;
 
 pub fn is_alertmanager(url: &str) -> bool {
     url.ends_with(ALERTMANAGER_PATH)
@@ -46,6 +55,20 @@ impl Notification {
         }
     }
 
+    /// Names the sender of each change that is blamed, and links to that change in the console.
+    pub fn attribute(&mut self, ledger: &Ledger, log: &Ancestry, console: Option<&str>) {
+        let restores = log.restores.iter().map(|it| format!(".{}-{}", it.unix_s, it.kept_through));
+        let log = format!("{}{}", log.founded_us, String::from_iter(restores));
+        for (alert, _) in &mut self.alerts {
+            let (position, sender) = blamed_step(alert, ledger).unzip();
+            let shown = position.map(|it| format!("#show=verdict&position={it}&log={log}"));
+            let link =
+                console.map(|it| (CONSOLE.into(), it.to_owned() + &shown.unwrap_or_default()));
+            let sender = sender.flatten().map(|it| ("sender".into(), it.to_string()));
+            alert.annotations.extend(link.into_iter().chain(sender));
+        }
+    }
+
     /// As Alertmanager posts a group to a webhook receiver: it is resolved only if none of it fires.
     pub fn for_receiver(&self) -> Value {
         let status = |fires| if fires { "firing" } else { "resolved" };
@@ -53,7 +76,6 @@ impl Notification {
             let mut words = words(alert, ended_ms.map_or(NEVER.into(), time));
             words["status"] = status(ended_ms.is_none()).into();
             words["fingerprint"] = alert.fingerprint().into();
-            words["generatorURL"] = "".into();
             words
         });
         let name = self.alerts[0].0.name();
@@ -118,8 +140,25 @@ impl Listed {
     }
 }
 
+/// Its position and its sender, if the alert names one step, and the ledger still has that.
+fn blamed_step(alert: &Alert, ledger: &Ledger) -> Option<(Position, Option<Name>)> {
+    let (position, mut found) = (Position(alert.position?), None);
+    let query = Query { positions: position..=position, ..Query::default() };
+    let searched = ledger.search(&query, |_, record| {
+        found = Some(record);
+        ControlFlow::Break(())
+    });
+    let record = searched.ok().and(found)?;
+    let placed = Placed { position, step: record.step.into(), stamp: None };
+    let step = Moment { meta: None, ..moment_of(&placed, &*network_of(ledger).ok()?, 0) };
+    let is_blamed = alert.annotations.get("opened")?.contains(&step.to_string())
+        && record.unix_us? / 1000 <= alert.starts_ms + CLOCK_SLACK_MS;
+    is_blamed.then_some((position, record.sender))
+}
+
 fn words(Alert { labels, annotations, starts_ms, .. }: &Alert, ends: String) -> Value {
-    json!({"labels": labels, "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends})
+    let link = annotations.get(CONSOLE).map_or("", String::as_str);
+    json!({"labels": labels, "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends, "generatorURL": link})
 }
 
 fn time(unix_ms: u64) -> String {

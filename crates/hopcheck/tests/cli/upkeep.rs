@@ -1,6 +1,7 @@
 //! Looking after a cluster: old and lost disks, backups, replacing a log node, and certificates.
 
 mod access;
+mod balancer;
 mod clocks;
 mod disks;
 mod given_up;

@@ -1,7 +1,7 @@
 //! What a log node shows of itself.
 
 use hopcheck_cluster::has_base;
-use hopcheck_monitor::{Monitored, Readings};
+use hopcheck_monitor::{Monitored, NO_BASE, Readings};
 
 use super::LogNode;
 
@@ -12,7 +12,7 @@ impl Monitored for LogNode {
         let leaderless = status.leader.is_none().then(|| "the log has no leader".into());
         let old = (!status.has_recovered).then(|| "applying the log".into());
         let head = self.ledger.head();
-        let baseless = (!has_base(head.base, head.position)).then(|| "no base is loaded".into());
+        let baseless = (!has_base(head.base, head.position)).then(|| NO_BASE.into());
         status.disk_trouble.or(status.waiting_for).or(behind).or(leaderless).or(old).or(baseless)
     }
 

@@ -95,7 +95,7 @@ impl Args {
             return Ok(());
         }
         for node in config.nodes.iter().filter(|node| !authority.path_of(&node.name).exists()) {
-            made(&node.name, authority.issue_to_node(node)?)?;
+            made(&node.name, authority.issue_to_node(node, config.service.as_deref())?)?;
         }
         if !authority.path_of(ADMIN).exists() {
             made(ADMIN, authority.issue_to_client(ADMIN, &Access::Admin, life)?)?;

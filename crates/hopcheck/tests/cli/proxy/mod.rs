@@ -161,7 +161,8 @@ fn with_tls_a_switch_is_read_only_if_each_end_trusts_the_other() {
     let folder = lab.cluster.dir.path().to_owned();
     let node = &Config::load(&lab.cluster.folder().join("cluster.toml")).unwrap().nodes[0];
     let [ours, theirs] = ["ours", "theirs"].map(|name| {
-        let own = Authority::open(&folder.join(name), name).unwrap().issue_to_node(node).unwrap();
+        let own =
+            Authority::open(&folder.join(name), name).unwrap().issue_to_node(node, None).unwrap();
         let authority = folder.join(name).join("authority.crt");
         TlsFiles { authority, certificate: own.clone(), key: own }
     });

@@ -18,7 +18,7 @@ use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
 use crate::log_node::leadership::Desk;
 use crate::log_node::requests::Stop;
-use crate::log_node::{lineage, restores};
+use crate::log_node::{LogNode, lineage, restores};
 use crate::process::blocking;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -168,7 +168,7 @@ impl Sender {
         }
         delivery.webhooks.send_replace((urls, self.statuses()));
 
-        let calls = self.poll_calls(&source, now_ms);
+        let calls = self.poll_calls(serving.node, &source, now_ms);
         if !calls.is_empty() {
             // A leader that has been cut off must not go on speaking for the cluster.
             serving.node.log.read_index(serving.leadership.term).await?;
@@ -193,7 +193,7 @@ impl Sender {
         serving.leadership.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
     }
 
-    fn poll_calls(&mut self, source: &str, now_ms: u64) -> Vec<(String, Call)> {
+    fn poll_calls(&mut self, node: &LogNode, source: &str, now_ms: u64) -> Vec<(String, Call)> {
         let all = self.outbox.addressees();
         let all =
             Vec::from_iter(all.map(|it| (it.url.to_owned(), it.is_former, it.must_be_listed)));
@@ -204,12 +204,18 @@ impl Sender {
             if !contact.is_ready(is_former) {
                 continue;
             }
-            if let Some(due) = self.outbox.poll_notification(&url, now_ms) {
-                let body = match is_alertmanager(&url) {
-                    true => line(&due.for_alertmanager(source)),
-                    false => line(&due.for_receiver()),
+            if let Some(mut due) = self.outbox.poll_notification(&url, now_ms) {
+                let (ledger, log) = (node.ledger.clone(), restores::ancestry(node));
+                let (console, source) = (node.config.console_url(), source.to_owned());
+                let post = move |url: &str| {
+                    due.attribute(&ledger, &log, console.as_deref());
+                    let body = match is_alertmanager(url) {
+                        true => due.for_alertmanager(&source),
+                        false => due.for_receiver(),
+                    };
+                    web::post(url, line(&body)).map(|()| Answer::Taken)
                 };
-                calls.push((url, Box::new(|url| web::post(url, body).map(|()| Answer::Taken))));
+                calls.push((url, Box::new(post)));
             } else if must_be_listed {
                 calls.push((url, Box::new(|url| web::list(url).map(Answer::Listed))));
             } else if !is_former && (contact.failure.is_some() || contact.has_rested(PROBE_EVERY)) {
