@@ -17,7 +17,7 @@ server=$(awk '/^ready/ { print $NF }' up.out)
 bench=$!
 
 await() {
-  until "$old" status --json --server "$server" | jq -e "$1" >/dev/null; do
+  until "$old" status --json --server "$server" | jq -en "input | $1" >/dev/null; do
     kill -0 "$bench" || { echo "the wave has ended before the upgrade" >&2; exit 2; }
     sleep 0.2
   done

@@ -106,3 +106,16 @@ impl Releases {
         })
     }
 }
+
+#[test]
+fn releases_are_mixed_for_as_long_as_any_link_to_another_is_open() {
+    let releases = Releases::default();
+    let next = Release { version: "next".into(), ..releases.own() };
+    let _same = releases.meet("v1", releases.own());
+    assert!(!releases.are_mixed());
+    let [first, second] = [(); 2].map(|()| releases.meet("v2", next.clone()));
+    drop(first);
+    assert!(releases.are_mixed());
+    drop(second);
+    assert_eq!((releases.are_mixed(), releases.of("v2")), (false, None));
+}
