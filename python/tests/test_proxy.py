@@ -26,15 +26,18 @@ SHELL = Path(os.environ.get("P4RUNTIME_SHELL_PYTHON", ROOT / "target/p4runtime-s
 
 
 @contextlib.contextmanager
-def proxy_of_spine1(cluster: Cluster, settings: str, own: str = "") -> Iterator[str]:
+def proxy_of_spine1(
+    cluster: Cluster, settings: str, own: str = "", *, has_p4runtime: bool = True
+) -> Iterator[str]:
     listen, switch = (f"127.0.0.1:{cluster.port + PORTS - it}" for it in (1, 2))
+    address = f'address = "{switch}"' if has_p4runtime else ""
     (cluster.folder / "proxy.toml").write_text(f"""
         listen = "{listen}"
         mode = "enforce"
         {settings}
         [[switches]]
         name = "spine1"
-        address = "{switch}"
+        {address}
         device_id = 1
         {own}
         ports = {{ 1 = "t1", 2 = "t2", Ethernet2 = "t2" }}
@@ -129,6 +132,66 @@ def test_ports_follow_gnmi_and_are_in_doubt_without_it(cluster: Cluster, client:
     assert (subscription.path, subscription.mode) == (path("*"), gnmi.ON_CHANGE)
 
 
+def test_forwarding_tables_follow_gnmi_with_a_login(cluster: Cluster, client: Client) -> None:
+    grpc, gnmi, folder = pytest.importorskip("grpc"), finsy.proto.gnmi, cluster.folder
+    afts = "network-instances/network-instance[name=default]/afts"
+    entries: list[tuple[str, str, dict[str, object]]] = [
+        ("ipv4-unicast/ipv4-entry[prefix=10.1.2.0/24]", "state/next-hop-group", {"uint_val": 0}),
+        (
+            "next-hop-groups/next-hop-group[id=0]",
+            "next-hops/next-hop[index=5]/state/index",
+            {"uint_val": 5},
+        ),
+        (
+            "next-hops/next-hop[index=5]",
+            "interface-ref/state/interface",
+            {"string_val": "Ethernet2"},
+        ),
+        ("state-synced", "state/ipv4-unicast", {"bool_val": True}),
+    ]
+
+    def subscribe(requests: Any, context: Any) -> Iterator[bytes]:
+        assert {("username", "ann"), ("password", "secret")} <= set(context.invocation_metadata())
+        for prefix, leaf, value in entries:
+            update = gnmi.Update(path=finsy.GNMIPath(leaf).path, val=gnmi.TypedValue(**value))
+            told = gnmi.Notification(
+                prefix=finsy.GNMIPath(f"{afts}/{prefix}").path, update=[update], atomic=True
+            )
+            yield gnmi.SubscribeResponse(update=told).SerializeToString()
+        yield gnmi.SubscribeResponse(sync_response=True).SerializeToString()
+        list(requests)
+
+    handlers = {
+        "Subscribe": grpc.stream_stream_rpc_method_handler(subscribe),
+        "Capabilities": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
+    }
+    service = grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)
+    server = grpc.server(ThreadPoolExecutor(2), [service])
+    certify_own(folder)
+    own = [tuple((folder / it).read_bytes() for it in ("own.key", "own.crt"))]
+    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials(own))
+    server.start()
+    (folder / "password").write_text("secret\n")
+    settings = """
+        switch_tls = { authority = "ca.crt", certificate = "own.crt", key = "own.key" }
+        gnmi_login = { username = "ann", password_file = "password" }
+    """
+    with proxy_of_spine1(cluster, settings, f'gnmi = "127.0.0.1:{port}"', has_p4runtime=False):
+        group = {"op": "set_group", "id": "default group 0", "ports": ["t2"]}
+        eventually(lambda: any(op.items() == group.items() for op in client.show("spine1")))
+    server.stop(None)
+    ops: list[Any] = client.show("spine1")
+    routes = [(op["dst"], op["action"]) for op in ops if op["op"] == "set_route"]
+    assert routes == [("10.1.2.0/24", {"group": "default group 0"})]
+    assert {op["id"] for op in ops if op["op"] == "set_unmodelled"} == {"ports in", "ports out"}
+
+
+def certify_own(folder: Path) -> None:
+    certify(folder, "ca")
+    leaf = ["-addext", "basicConstraints=CA:FALSE", "-addext", "subjectAltName=IP:127.0.0.1"]
+    certify(folder, "own", "-CA", "ca.crt", "-CAkey", "ca.key", *leaf)
+
+
 def certify(folder: Path, name: str, *flags: str) -> None:
     key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
     files = ["-keyout", f"{name}.key", "-out", f"{name}.crt", "-subj", f"/CN={name}"]
@@ -144,10 +207,8 @@ def entry(table: str, action: Any, priority: int = 0, **match: object) -> Any:
 @pytest.mark.skipif(not SAI.exists(), reason="there is no shared folder with SAI's P4Info")
 def test_finsy_programs_sai_over_tls(cluster: Cluster, client: Client) -> None:
     folder, action = cluster.folder, finsy.P4TableAction
-    certify(folder, "ca")
+    certify_own(folder)
     certify(folder, "stranger")
-    leaf = ["-addext", "basicConstraints=CA:FALSE", "-addext", "subjectAltName=IP:127.0.0.1"]
-    certify(folder, "own", "-CA", "ca.crt", "-CAkey", "ca.key", *leaf)
     settings = """
         vrfs.main = "default"
         controller_tls = { authority = "ca.crt", certificate = "own.crt", key = "own.key" }

@@ -27,8 +27,8 @@ pub use config::{
 pub use identity::{Access, Identity};
 pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES, sent_bytes};
 pub use named_log::{HistoryId, NamedLog};
-pub use replace::{replace_durably, replace_privately};
 pub use release::{Format, Release, Releases};
+pub use replace::{replace_durably, replace_privately};
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};
 pub use standing::{FIRST_BYTE_OF_TLS, STANDING_SERVICE, StandingCheck};
 pub use tls::{Credential, SERVER_NAME, TlsError};

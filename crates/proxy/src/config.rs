@@ -1,7 +1,8 @@
 //! The proxy's file: which switches it stands in front of, and how.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ pub(crate) type Aliases = Arc<BTreeMap<String, Name>>;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    pub(crate) listen: SocketAddr,
+    pub(crate) listen: Option<SocketAddr>,
     #[serde(default)]
     pub(crate) mode: Mode,
     #[serde(default)]
@@ -35,6 +36,11 @@ pub struct Config {
     /// operator's certificates: set them beyond loopback. See journal/proxy.md.
     pub(crate) controller_tls: Option<TlsFiles>,
     pub(crate) switch_tls: Option<TlsFiles>,
+    pub(crate) gnmi_login: Option<Login>,
+    gnmi_delay_ms: Option<NonZeroU16>,
+    /// Network instances, interfaces and features that the operator says alter no path.
+    #[serde(default)]
+    pub(crate) gnmi_ignored: Arc<BTreeSet<Name>>,
     pub(crate) switches: Vec<SwitchConfig>,
 }
 
@@ -42,8 +48,9 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub(crate) struct SwitchConfig {
     pub name: Name,
-    pub address: String,
-    pub device_id: u64,
+    /// Its P4Runtime server. Without one, its tables are followed by gNMI.
+    pub address: Option<String>,
+    pub device_id: Option<u64>,
     pub gnmi: Option<String>,
     pub listen: Option<SocketAddr>,
     pub mode: Option<Mode>,
@@ -74,6 +81,13 @@ pub(crate) enum OnUnknown {
     Forward,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Login {
+    pub username: String,
+    pub password_file: PathBuf,
+}
+
 /// In PEM. The other end must have a certificate from the authority.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,6 +108,13 @@ impl Config {
                 *file = folder.join(&file);
             }
         }
+        if let Some(login) = &mut config.gnmi_login {
+            anyhow::ensure!(
+                config.switch_tls.is_some(),
+                "`gnmi_login` needs `switch_tls`, to hide the password"
+            );
+            login.password_file = folder.join(&login.password_file);
+        }
         config.mapping = match &config.mapping_file {
             Some(file) => Mapping::parse(&read_text(&folder.join(file))?)
                 .with_context(|| file.display().to_string())?,
@@ -108,6 +129,11 @@ impl Config {
 
     pub(crate) fn deadline(&self) -> Duration {
         Duration::from_millis(self.deadline_ms.unwrap_or(5000).into())
+    }
+
+    /// How long after a change a switch's notification may come.
+    pub(crate) fn gnmi_delay(&self) -> Duration {
+        Duration::from_millis(self.gnmi_delay_ms.map_or(1000, NonZeroU16::get).into())
     }
 
     /// How long a switch may go on with a write after its connection has broken.

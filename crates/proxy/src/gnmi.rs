@@ -1,102 +1,152 @@
-//! As much of gNMI as it takes to follow interfaces' `oper-status`, by the fields' numbers.
+//! As much of gNMI 0.10 as it takes to follow leaves as they change, by the fields' numbers.
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, stream};
 use prost::Message;
+use tonic::metadata::MetadataMap;
+use tonic::{Status, Streaming};
+
+use crate::config::{Config, SwitchConfig, read_text};
+use crate::grpc::{Connection, Method, encode};
 
 const ON_CHANGE: i32 = 1;
 /// With it each update is a single leaf.
 const PROTO_ENCODING: i32 = 2;
-const OPER_STATUS: [&str; 4] = ["interfaces", "interface", "state", "oper-status"];
 
-/// What one subscription has told so far.
-#[derive(Default)]
-pub struct Interfaces {
-    /// Whether each is up. One whose state isn't known is left out.
-    states: BTreeMap<String, bool>,
-    is_synced: bool,
+/// A switch's gNMI server.
+pub struct Target {
+    connection: Connection,
+    login: MetadataMap,
 }
 
-impl Interfaces {
-    pub fn request() -> SubscribeRequest {
-        let subscriptions = vec![Subscription { path: Some(oper_status("*")), mode: ON_CHANGE }];
-        SubscribeRequest {
-            subscribe: Some(SubscriptionList { subscriptions, encoding: PROTO_ENCODING }),
+impl Target {
+    pub(crate) fn of(switch: &SwitchConfig, config: &Config) -> anyhow::Result<Option<Self>> {
+        let Some(address) = &switch.gnmi else { return Ok(None) };
+        let mut login = MetadataMap::new();
+        if let Some(given) = &config.gnmi_login {
+            login.insert("username", given.username.parse()?);
+            login.insert("password", read_text(&given.password_file)?.trim_end().parse()?);
         }
+        Ok(Some(Self { connection: Connection::new(address, config.switch_tls.as_ref())?, login }))
     }
 
-    /// None, until the switch has sent them all.
-    pub fn states(&self) -> impl Iterator<Item = (&str, bool)> {
-        self.states.iter().filter(|_| self.is_synced).map(|(name, &is_up)| (name.as_str(), is_up))
+    pub(crate) async fn subscribe(
+        &self,
+        paths: &[&str],
+    ) -> Result<Streaming<bytes::Bytes>, Status> {
+        let on_change =
+            |path: &&str| Subscription { path: Some(Path::parse(path)), mode: ON_CHANGE };
+        let subscriptions = paths.iter().map(on_change).collect();
+        let subscribe = Some(SubscriptionList { subscriptions, encoding: PROTO_ENCODING });
+        let requests =
+            stream::iter([encode(&SubscribeRequest { subscribe })]).chain(stream::pending());
+        self.connection.open(Method::Subscribe, self.login.clone(), requests).await
     }
 
-    pub fn handle(&mut self, response: SubscribeResponse) {
-        self.is_synced |= response.sync_response;
-        let Some(Notification { prefix, updates, deletes, atomic }) = response.update else {
-            return;
+    /// A quiet subscription looks just like one whose cable has been cut.
+    pub(crate) async fn probe(&self) -> Result<(), Status> {
+        let call =
+            self.connection.call(Method::GnmiCapabilities, self.login.clone(), Default::default());
+        call.await.map(drop)
+    }
+}
+
+/// What a notification does to the tree, at a path that includes the notification's prefix.
+pub(crate) enum Edit {
+    Delete,
+    /// The `value` is `None` unless it is a scalar.
+    Set {
+        value: Option<String>,
+        is_atomic: bool,
+        has_skipped: bool,
+    },
+}
+
+impl Notification {
+    /// An atomic one. With no leaves, it deletes all that is under the prefix.
+    pub fn of(prefix: &str, leaves: &[(&str, &str)]) -> Self {
+        let update = |&(path, value): &(&str, &str)| Update {
+            path: Some(Path::parse(path)),
+            value: Some(TypedValue { string: Some(value.into()), ..TypedValue::default() }),
+            duplicates: 0,
         };
+        Self {
+            timestamp_ns: hopcheck_api::unix_us() * 1000,
+            prefix: Some(Path::parse(prefix)),
+            updates: leaves.iter().map(update).collect(),
+            deletes: Vec::new(),
+            atomic: true,
+        }
+    }
+
+    /// Deletes come first, and an atomic notification replaces all that is under its prefix.
+    pub(crate) fn into_edits(self) -> impl Iterator<Item = (Path, Edit)> {
+        let Self { prefix, updates, deletes, atomic, .. } = self;
+        // The flag has no effect on a notification that only deletes.
+        let replaces = atomic && (deletes.is_empty() || !updates.is_empty());
+        let deletes =
+            deletes.into_iter().chain(replaces.then(Path::default)).map(|it| (it, Edit::Delete));
+        let sets = updates.into_iter().map(move |Update { path, value, duplicates }| {
+            let value = value.and_then(TypedValue::into_text);
+            (
+                path.unwrap_or_default(),
+                Edit::Set { value, is_atomic: atomic, has_skipped: duplicates > 0 },
+            )
+        });
         let prefix = prefix.unwrap_or_default();
-        // An atomic notification replaces all that is under its prefix.
-        for path in deletes.into_iter().chain(atomic.then(Path::default)) {
-            self.set(&prefix, &path, None);
-        }
-        for Update { path, value } in updates {
-            self.set(&prefix, &path.unwrap_or_default(), value.and_then(|it| it.is_up()));
-        }
-    }
-
-    /// A path that stops short of the leaf names a subtree, whose states are then no longer known.
-    fn set(&mut self, prefix: &Path, path: &Path, is_up: Option<bool>) {
-        let elems = Vec::from_iter(prefix.elems.iter().chain(&path.elems));
-        let names = Vec::from_iter(elems.iter().map(|it| without_module(&it.name)));
-        let interface = elems.get(1).and_then(|it| it.keys.get("name")).filter(|it| *it != "*");
-        match (interface, is_up) {
-            _ if !OPER_STATUS.starts_with(&names) => {}
-            (Some(name), Some(is_up)) if names == OPER_STATUS => {
-                _ = self.states.insert(name.clone(), is_up)
-            }
-            (Some(name), _) => _ = self.states.remove(name),
-            (None, _) => self.states.clear(),
-        }
+        deletes.chain(sets).map(move |(mut path, edit)| {
+            path.elems.splice(..0, prefix.elems.iter().cloned());
+            path.elems.iter_mut().for_each(|it| it.name = without_module(&it.name).into());
+            (path, edit)
+        })
     }
 }
 
-fn oper_status(interface: &str) -> Path {
-    let mut elems = OPER_STATUS.map(|name| PathElem { name: name.into(), keys: BTreeMap::new() });
-    elems[1].keys.insert("name".into(), interface.into());
-    Path { elems: elems.into() }
-}
-
-impl SubscribeResponse {
-    pub const SYNCED: Self = Self { update: None, sync_response: true };
-
-    pub fn of_port(interface: &str, is_up: bool) -> Self {
-        let string = if is_up { "UP" } else { "DOWN" }.into();
-        let value = Some(TypedValue { string, ..TypedValue::default() });
-        let updates = vec![Update { path: Some(oper_status(interface)), value }];
-        Self { update: Some(Notification { updates, ..Default::default() }), sync_response: false }
+impl Path {
+    /// Reads `a/b[key=value]/c`, with one key at most for each list.
+    pub fn parse(mut text: &str) -> Self {
+        let mut elems = Vec::new();
+        while !text.is_empty() {
+            let (name, rest) = text.split_at(text.find(['/', '[']).unwrap_or(text.len()));
+            let (key, rest) =
+                rest.strip_prefix('[').and_then(|it| it.split_once(']')).unwrap_or(("", rest));
+            let keys = key.split_once('=').map(|(key, value)| (key.into(), value.into()));
+            elems.push(PathElem { name: name.into(), keys: keys.into_iter().collect() });
+            text = rest.trim_start_matches(['/', '[']);
+        }
+        Self { elems }
     }
 }
 
-fn without_module(name: &str) -> &str {
+impl PathElem {
+    /// `None` stands for all of a list's entries.
+    pub(crate) fn key(&self) -> Option<String> {
+        let is_one = !self.keys.is_empty() && self.keys.values().all(|it| it != "*");
+        is_one.then(|| Vec::from_iter(self.keys.values().map(String::as_str)).join(" "))
+    }
+}
+
+pub(crate) fn without_module(name: &str) -> &str {
     name.split_once(':').map_or(name, |(_, rest)| rest)
 }
 
 impl TypedValue {
-    fn is_up(&self) -> Option<bool> {
-        let json = [&self.json, &self.json_ietf]
-            .into_iter()
-            .find_map(|it| serde_json::from_slice(it).ok());
-        match without_module(json.unwrap_or(self.string.as_str())) {
-            "UP" => Some(true),
-            "DOWN" | "LOWER_LAYER_DOWN" | "NOT_PRESENT" | "TESTING" | "DORMANT" => Some(false),
-            _ => None,
-        }
+    fn into_text(self) -> Option<String> {
+        let of_json = |json: Vec<u8>| match serde_json::from_slice(&json).ok()? {
+            serde_json::Value::String(text) => Some(text),
+            other => (other.is_number() || other.is_boolean()).then(|| other.to_string()),
+        };
+        (self.string)
+            .or(self.int.map(|it| it.to_string()))
+            .or(self.uint.map(|it| it.to_string()))
+            .or(self.bool.map(|it| it.to_string()))
+            .or_else(|| of_json(self.json.or(self.json_ietf)?))
     }
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct SubscribeRequest {
+struct SubscribeRequest {
     #[prost(message, optional, tag = "1")]
     subscribe: Option<SubscriptionList>,
 }
@@ -118,53 +168,65 @@ struct Subscription {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct SubscribeResponse {
+pub(crate) struct SubscribeResponse {
     #[prost(message, optional, tag = "1")]
-    update: Option<Notification>,
+    pub update: Option<Notification>,
+    /// The switch has sent all that it had when the subscription began.
     #[prost(bool, tag = "3")]
-    sync_response: bool,
+    pub sync_response: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct Notification {
+pub struct Notification {
+    #[prost(int64, tag = "1")]
+    pub timestamp_ns: i64,
     #[prost(message, optional, tag = "2")]
-    prefix: Option<Path>,
+    pub prefix: Option<Path>,
     #[prost(message, repeated, tag = "4")]
-    updates: Vec<Update>,
+    pub updates: Vec<Update>,
     #[prost(message, repeated, tag = "5")]
-    deletes: Vec<Path>,
+    pub deletes: Vec<Path>,
     #[prost(bool, tag = "6")]
-    atomic: bool,
+    pub atomic: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct Update {
+pub struct Update {
     #[prost(message, optional, tag = "1")]
     path: Option<Path>,
     #[prost(message, optional, tag = "3")]
     value: Option<TypedValue>,
+    /// How many earlier values the switch has left out.
+    #[prost(uint32, tag = "4")]
+    pub duplicates: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
 struct TypedValue {
-    #[prost(string, tag = "1")]
-    string: String,
-    #[prost(bytes = "vec", tag = "10")]
-    json: Vec<u8>,
-    #[prost(bytes = "vec", tag = "11")]
-    json_ietf: Vec<u8>,
+    #[prost(string, optional, tag = "1")]
+    string: Option<String>,
+    #[prost(int64, optional, tag = "2")]
+    int: Option<i64>,
+    #[prost(uint64, optional, tag = "3")]
+    uint: Option<u64>,
+    #[prost(bool, optional, tag = "4")]
+    bool: Option<bool>,
+    #[prost(bytes = "vec", optional, tag = "10")]
+    json: Option<Vec<u8>>,
+    #[prost(bytes = "vec", optional, tag = "11")]
+    json_ietf: Option<Vec<u8>>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct Path {
+pub struct Path {
     #[prost(message, repeated, tag = "3")]
-    elems: Vec<PathElem>,
+    pub(crate) elems: Vec<PathElem>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct PathElem {
+pub(crate) struct PathElem {
     #[prost(string, tag = "1")]
-    name: String,
+    pub name: String,
     #[prost(btree_map = "string, string", tag = "2")]
     keys: BTreeMap<String, String>,
 }

@@ -36,10 +36,11 @@ pub enum Method {
     Capabilities,
     /// gNMI's, which the proxy calls and doesn't relay.
     Subscribe,
+    GnmiCapabilities,
 }
 
 impl Method {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Write,
         Self::Read,
         Self::SetPipeline,
@@ -47,6 +48,7 @@ impl Method {
         Self::StreamChannel,
         Self::Capabilities,
         Self::Subscribe,
+        Self::GnmiCapabilities,
     ];
 
     fn path(self) -> &'static str {
@@ -58,6 +60,7 @@ impl Method {
             Self::StreamChannel => "/p4.v1.P4Runtime/StreamChannel",
             Self::Capabilities => "/p4.v1.P4Runtime/Capabilities",
             Self::Subscribe => "/gnmi.gNMI/Subscribe",
+            Self::GnmiCapabilities => "/gnmi.gNMI/Capabilities",
         }
     }
 }

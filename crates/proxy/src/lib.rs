@@ -4,15 +4,21 @@
 //! `mirror` of its table entries, which a `mapping` turns into hopcheck's rules. Its `record` is the
 //! cluster's copy of those, which is trusted only for as long as the proxy says that it is complete.
 //! Nothing is kept on disk: whenever the mirror is in doubt, the switch is read again.
+//!
+//! A switch that no controller writes has a `collector` instead, which follows its `aft` by gNMI.
 
+mod aft;
 mod cluster;
+mod collector;
 mod config;
-mod gnmi;
+pub mod gnmi;
 pub mod grpc;
 mod mapping;
 mod mirror;
+mod names;
 pub mod p4;
 mod pipeline;
+mod ports;
 mod record;
 mod relay;
 pub mod simulated;
@@ -21,6 +27,8 @@ mod switch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anyhow::{Context, ensure};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use hopcheck_client::Client;
 use hopcheck_model::Verdict;
@@ -28,7 +36,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
+use crate::collector::Collector;
+use crate::config::Mode;
 pub use crate::config::{Config, TlsFiles};
+use crate::names::Names;
+use crate::record::Record;
 use crate::relay::Relay;
 use crate::switch::Switch;
 
@@ -48,27 +60,43 @@ pub async fn start(
 ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
     let (cluster, sessions) = Cluster::connect(client, console).await?;
     let config = Arc::new(config);
-    let (mut relays, mut switches) = (BTreeMap::<_, Relay>::new(), Vec::new());
+    let (mut relays, mut records, mut tasks) =
+        (BTreeMap::<_, Relay>::new(), Vec::new(), Vec::new());
     let shared = Arc::new(switch::Shared::new(config.clone()));
     for own in &config.switches {
-        let is_known = cluster.network().switch_id(&own.name).is_some();
-        anyhow::ensure!(is_known, "the cluster's network has no switch {:?}", own.name);
-        let switch = Arc::new(Switch::new(own, shared.clone(), cluster.clone())?);
-        relays.entry(own.listen.unwrap_or(config.listen)).or_default().add(switch.clone())?;
-        switches.push(switch);
+        let (name, network, ports) = (&own.name, cluster.network(), own.ports.clone());
+        ensure!(network.switch_id(name).is_some(), "the cluster's network has no switch {name:?}");
+        let (record, target) =
+            (Record::new(name.clone(), cluster.clone()), gnmi::Target::of(own, &config)?);
+        records.push(record.clone());
+        let Some(address) = &own.address else {
+            ensure!(
+                own.mode != Some(Mode::Enforce),
+                "{name:?} has no `address`, so it can only be observed"
+            );
+            let target =
+                target.with_context(|| format!("{name:?} needs an `address` or a `gnmi`"))?;
+            tasks
+                .push(Collector { record, target, ports, config: config.clone() }.follow().boxed());
+            continue;
+        };
+        let listen =
+            own.listen.or(config.listen).with_context(|| format!("{name:?} needs a `listen`"))?;
+        let switch = Arc::new(Switch::new(own, address, shared.clone(), record.clone())?);
+        relays.entry(listen).or_default().add(switch.clone())?;
+        let names = Names { network, vrfs: config.vrfs.clone(), ports };
+        tasks.extend(target.map(|it| ports::follow(it, record, names).boxed()));
+        tasks.push(switch.follow().boxed());
     }
     let listen = |(address, relay)| {
         grpc::serve(grpc::listen(address)?, config.controller_tls.as_ref(), Arc::new(relay))
     };
     let servers: Vec<_> = relays.into_iter().map(listen).collect::<anyhow::Result<_>>()?;
     Ok(async move {
-        let _following = JoinSet::from_iter(switches.iter().cloned().map(Switch::follow));
-        let _following_ports =
-            JoinSet::from_iter(switches.iter().cloned().map(Switch::follow_ports));
-        let records = Vec::from_iter(switches.iter().map(|it| it.record.clone()));
+        let _following = JoinSet::from_iter(tasks);
         tokio::select! {
             ended = sessions => ended,
-            ended = try_join_all(servers) => ended.map(drop),
+            Err(error) = try_join_all(servers) => Err(error),
             ended = cluster.report_progress(&records) => ended,
             () = cluster.find_outdated(&records) => Ok(()),
         }

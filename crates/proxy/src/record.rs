@@ -58,6 +58,8 @@ struct State {
     /// How often the switch may have changed unseen, and how many of those came before the last reading.
     doubts: u64,
     doubts_read: u64,
+    /// For a switch that tells of its changes after the event: up to when it has.
+    horizon: Option<Instant>,
     /// The last moment at which it was complete and its `last_seq` then, unless the cluster has been told.
     progress: Option<(Instant, Seq)>,
 }
@@ -84,6 +86,8 @@ struct Line<'a> {
     seq: Option<Seq>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     resync: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time_us: Option<i64>,
     ops: Vec<Json<'a, Op>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expect: Option<&'a RawValue>,
@@ -109,7 +113,8 @@ impl State {
 
     fn make_progress(&mut self, now: Instant) {
         if self.is_complete(now) {
-            self.progress = Some((now, self.last_seq));
+            let horizon = self.horizon.filter(|_| !self.is_unmodelled);
+            self.progress = Some((horizon.unwrap_or(now), self.last_seq));
         }
     }
 
@@ -192,6 +197,15 @@ impl Record {
 
     pub fn report(self: &Arc<Self>, network: &Network, ops: &[Op], origin: &Origin) {
         self.update(|it| self.send_report(it, self.line_from(origin, network, ops)));
+    }
+
+    pub fn report_at(self: &Arc<Self>, time_us: i64, network: &Network, ops: &[Op]) {
+        let line = Line { time_us: Some(time_us), ..self.line(network, ops, Note::Proxy("gNMI")) };
+        self.update(|it| self.send_report(it, line));
+    }
+
+    pub fn set_horizon(&self, told_until: Instant) {
+        self.state.lock().horizon = Some(told_until);
     }
 
     /// Takes the rules that say which ports are up. They are reported as soon as they can be.
@@ -320,6 +334,8 @@ impl Record {
         let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules));
         // It may have been found outdated again during the reading.
         state.is_outdated = !state.is_seq_checked;
+        // A skipped number tells the cluster that the tables since the last progress report aren't known.
+        state.last_seq.0 += u64::from(state.horizon.is_some());
         let line = Line { resync: true, ..self.line(network, &ops, Note::Proxy("resync")) };
         self.send_report(state, line);
     }
@@ -353,7 +369,15 @@ impl Record {
 
     fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], meta: Note) -> Line<'a> {
         let ops = ops.iter().map(|op| Json(network, op)).collect();
-        Line { switch: &self.switch, seq: None, resync: false, ops, expect: None, meta }
+        Line {
+            switch: &self.switch,
+            seq: None,
+            resync: false,
+            time_us: None,
+            ops,
+            expect: None,
+            meta,
+        }
     }
 
     fn line_from<'a>(

@@ -33,7 +33,7 @@ impl Relay {
                     || Status::failed_precondition("a stream must begin with an arbitration");
                 decode::<StreamMessage>(&call.first)?.arbitration.ok_or_else(unnamed)?.device_id
             }
-            Method::Subscribe => return Err(not_served()),
+            Method::Subscribe | Method::GnmiCapabilities => return Err(not_served()),
             _ => decode::<AnyRequest>(&call.first)?.device_id,
         };
         // Older versions ask for capabilities without naming a device.

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Code, Status};
 
-use crate::gnmi::SubscribeResponse;
+use crate::gnmi::{Notification, SubscribeResponse};
 use crate::grpc::{self, Call, Messages, Method, Service, decode, encode, only};
 use crate::p4::*;
 use crate::pipeline::EntryKey;
@@ -92,7 +92,7 @@ struct Controller {
 
 /// Serves switches at the addresses that the proxy's file gives them, which must be on loopback.
 pub fn serve_for(config: &Config) -> anyhow::Result<()> {
-    for address in BTreeSet::from_iter(config.switches.iter().map(|it| &it.address)) {
+    for address in BTreeSet::from_iter(config.switches.iter().flat_map(|it| &it.address)) {
         let local = address.parse().ok().filter(|it: &SocketAddr| it.ip().is_loopback());
         let problem = || {
             anyhow::anyhow!(
@@ -138,8 +138,8 @@ impl Switches {
         Stall::begin(&self.are_reads_stalled)
     }
 
-    pub fn set_port(&self, interface: &str, is_up: bool) {
-        let told = encode(&SubscribeResponse::of_port(interface, is_up));
+    pub fn publish(&self, notification: Notification) {
+        let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
         let mut telemetry = self.telemetry.lock();
         telemetry.subscribers.retain(|it| it.send(told.clone()).is_ok());
         telemetry.told.push(told);
@@ -149,7 +149,11 @@ impl Switches {
         let (mut telemetry, (subscriber, news)) =
             (self.telemetry.lock(), mpsc::unbounded_channel());
         telemetry.subscribers.push(subscriber);
-        let so_far = [&telemetry.told[..], &[encode(&SubscribeResponse::SYNCED)]].concat();
+        let so_far = [
+            &telemetry.told[..],
+            &[encode(&SubscribeResponse { update: None, sync_response: true })],
+        ]
+        .concat();
         futures::stream::iter(so_far).chain(UnboundedReceiverStream::new(news)).map(Ok).boxed()
     }
 
@@ -263,6 +267,10 @@ impl Service for Switches {
         Ok(only(match call.method {
             Method::StreamChannel => return Ok(self.arbitrate(call)),
             Method::Subscribe => return Ok(self.subscribe()),
+            Method::GnmiCapabilities => {
+                Stall::outlast(&self.are_reads_stalled).await;
+                Bytes::new()
+            }
             Method::Write => {
                 let written = tokio::spawn(self.write(decode(&call.first)?)).await;
                 written.map_err(|it| Status::internal(it.to_string()))??

@@ -10,10 +10,10 @@ mod packets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Hook, Match, Name, Network, Op, Tables, Unmodelled, VrfId};
+use hopcheck_model::{Hook, Match, Op, Tables, Unmodelled};
 
-use crate::config::Aliases;
 use crate::mapping::{Effect, TableKind};
+use crate::names::Names;
 use crate::p4::{TableAction, Update, UpdateKind};
 use crate::pipeline::{EntryKey, Pipeline, Unknown};
 
@@ -26,13 +26,6 @@ pub struct Mirror {
     /// Those that refer to each entry, whether or not it exists.
     users: BTreeMap<EntryKey, BTreeSet<Arc<EntryKey>>>,
     filters: Vec<Op>,
-}
-
-/// How the network calls the switch's VRFs and ports.
-pub struct Names {
-    pub network: Arc<Network>,
-    pub vrfs: Aliases,
-    pub ports: Aliases,
 }
 
 /// What an update does to the mirror.
@@ -59,21 +52,6 @@ impl EntryWrite {
         let entry = update.entity?.table_entry?;
         let key = EntryKey::of(&entry).into();
         Some(Self { key, action: is_kept.then(|| entry.action.unwrap_or_default()) })
-    }
-}
-
-impl Names {
-    fn port(&self, own: &str) -> Name {
-        self.ports.get(own).cloned().unwrap_or_else(|| own.into())
-    }
-
-    fn vrf(&self, own: &str) -> Option<VrfId> {
-        match self.vrfs.get(own) {
-            Some(alias) => self.network.vrf_id(alias),
-            // Or two of the switch's VRFs would be one.
-            None if self.vrfs.values().any(|it| it == own) => None,
-            None => self.network.vrf_id(own),
-        }
     }
 }
 

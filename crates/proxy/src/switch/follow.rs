@@ -9,7 +9,8 @@ use tonic::{Code, Status};
 
 use super::{PATIENCE, Switch, Turn, too_slow};
 use crate::grpc::{Method, decode, encode};
-use crate::mirror::{EntryWrite, Mirror, Names};
+use crate::mirror::{EntryWrite, Mirror};
+use crate::names::Names;
 use crate::p4::{
     self, Entity, GetPipelineRequest, GetPipelineResponse, ReadRequest, ReadResponse, TableEntry,
     Update,

@@ -8,13 +8,13 @@ mod elections;
 mod enforce;
 mod follow;
 mod observe;
-mod ports;
 
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -24,7 +24,6 @@ use tonic::metadata::MetadataMap;
 use tonic::{Code, Status};
 
 use self::elections::Elections;
-use crate::cluster::Cluster;
 use crate::config::{Aliases, Config, Mode, SwitchConfig};
 use crate::grpc::{Connection, Method, decode};
 use crate::mirror::Mirror;
@@ -51,7 +50,6 @@ pub struct Switch {
     pub connection: Connection,
     pub elections: Elections,
     pub record: Arc<Record>,
-    gnmi: Option<Connection>,
     mode: Mode,
     ports: Aliases,
     shared: Arc<Shared>,
@@ -106,25 +104,23 @@ impl Caller {
 impl Switch {
     pub fn new(
         own: &SwitchConfig,
+        address: &str,
         shared: Arc<Shared>,
-        cluster: Arc<Cluster>,
+        record: Arc<Record>,
     ) -> anyhow::Result<Self> {
-        let connect =
-            |address: &String| Connection::new(address, shared.config.switch_tls.as_ref());
-        let switch = Self {
-            device_id: own.device_id,
-            connection: connect(&own.address)?,
-            gnmi: own.gnmi.as_ref().map(connect).transpose()?,
+        Ok(Self {
+            device_id: own
+                .device_id
+                .with_context(|| format!("{:?} needs a `device_id`", own.name))?,
+            connection: Connection::new(address, shared.config.switch_tls.as_ref())?,
             elections: Elections::default(),
-            record: Record::new(own.name.clone(), cluster),
+            record,
             mode: own.mode.unwrap_or(shared.config.mode),
             ports: own.ports.clone(),
             shared,
             known: Mutex::default(),
             waiting: Semaphore::new(MOST_WAITING),
-        };
-        switch.record.set_ports(switch.port_rules(&Default::default()));
-        Ok(switch)
+        })
     }
 
     pub async fn alter(&self, caller: Caller) -> Result<Bytes, Status> {

@@ -5,6 +5,7 @@
 
 use std::thread::scope;
 
+use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::p4::UpdateKind::Modify;
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -92,16 +93,18 @@ fn writes_that_an_outage_kept_from_the_record_are_missed() {
 fn a_ports_change_waits_for_no_write_and_a_write_under_way_blinds_its_switch() {
     let mut lab = Lab::new(Box::new(|_, _| {}));
     lab.has_gnmi = true;
-    ["up1", "up2", "h", "t1", "t2"].into_iter().for_each(|it| lab.switches.set_port(it, true));
+    ["up1", "up2", "h", "t1", "t2"]
+        .into_iter()
+        .for_each(|it| lab.switches.publish(Notification::of_port(it, true)));
     let controller = lab.program("");
     scope(|scope| {
         let stall = lab.switches.stall_writes();
         scope.spawn(|| reroute(&controller, "up2").unwrap());
         eventually("the write has come", || stall.has_caught_one().then_some(()));
-        lab.switches.set_port("up1", false);
+        lab.switches.publish(Notification::of_port("up1", false));
         lab.agrees_on(TOR1, "a port down", |it| !it.down.is_empty());
         eventually("tor1 is blind", || (lab.blind_spots() == ["tor1"]).then_some(()));
-        lab.switches.set_port("up1", true);
+        lab.switches.publish(Notification::of_port("up1", true));
     });
     lab.agrees();
     assert_eq!(firm_result(&lab), "unsafe");

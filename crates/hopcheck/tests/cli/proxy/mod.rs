@@ -4,6 +4,7 @@ mod blind;
 mod lab;
 mod random;
 mod sai;
+mod telemetry;
 
 use hopcheck_net::{Authority, Config};
 use hopcheck_proxy::TlsFiles;

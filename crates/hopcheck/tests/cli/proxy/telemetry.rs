@@ -1,0 +1,124 @@
+//! Switches that are followed by gNMI alone.
+
+use std::net::TcpListener;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use hopcheck_proxy::gnmi::Notification;
+use hopcheck_proxy::simulated::Switches;
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+use super::RACK2;
+use crate::harness::{Background, Cluster, brief, eventually, hopcheck};
+
+const AFTS: &str = "network-instances/network-instance[name=DEFAULT]/afts";
+
+/// tor1 and spine2 are followed. Each port has a next hop and a group, under its index.
+struct Fabric {
+    _proxy: Background,
+    cluster: Cluster,
+    tor1: Arc<Switches>,
+    spine2: Arc<Switches>,
+    power: Option<Runtime>,
+}
+
+fn route(dst: &str, port: usize) -> Notification {
+    let entry = format!("{AFTS}/ipv4-unicast/ipv4-entry[prefix={dst}]");
+    Notification::of(&entry, &[("state/next-hop-group", &port.to_string())])
+}
+
+fn group(id: usize, next_hop: usize) -> Notification {
+    let member = format!("next-hops/next-hop[index={next_hop}]/state/weight");
+    Notification::of(&format!("{AFTS}/next-hop-groups/next-hop-group[id={id}]"), &[(&member, "1")])
+}
+
+impl Fabric {
+    fn new() -> Self {
+        let (cluster, power) =
+            (Cluster::fabric(&["--max-wait-ms", "8000"]), Runtime::new().unwrap());
+        let mut file = "vrfs.DEFAULT = 'default'\ngnmi_delay_ms = 3000\n".to_owned();
+        let fabric =
+            [("tor1", &["up1", "up2", "h"][..], [2, 1]), ("spine2", &["t1", "t2"], [0, 1])];
+        let [tor1, spine2] = fabric.map(|(name, ports, to_racks)| {
+            let (switch, listener) =
+                (Switches::new(0, Box::new(|_, _| {})), TcpListener::bind("127.0.0.1:0").unwrap());
+            file += &format!(
+                "[[switches]]\nname = '{name}'\ngnmi = '{}'\n",
+                listener.local_addr().unwrap()
+            );
+            for (index, port) in ports.iter().enumerate() {
+                let next_hop = format!("{AFTS}/next-hops/next-hop[index={index}]");
+                switch.publish(Notification::of(
+                    &next_hop,
+                    &[("interface-ref/state/interface", port)],
+                ));
+                switch.publish(group(index, index));
+                switch.publish(Notification::of_port(port, true));
+            }
+            ["10.1.1.0/24", RACK2]
+                .into_iter()
+                .zip(to_racks)
+                .for_each(|(dst, port)| switch.publish(route(dst, port)));
+            let _entered = power.enter();
+            power.spawn(switch.clone().serve(listener, None).unwrap());
+            switch
+        });
+        let (path, mut command) = (cluster.dir.path().join("proxy.toml"), hopcheck());
+        std::fs::write(&path, file).unwrap();
+        command.args(["proxy", "--server", &cluster.server]).arg(path).stdout(Stdio::null());
+        let fabric = Self {
+            _proxy: Background::start(&mut command),
+            cluster,
+            tor1,
+            spine2,
+            power: Some(power),
+        };
+        assert!(fabric.changes(2).iter().all(|it| it["result"] == "safe"));
+        eventually("both are sources", || (fabric.cluster.status()["sources"] == 2).then_some(()));
+        fabric
+    }
+
+    /// Oldest first, once there are so many.
+    fn changes(&self, count: usize) -> Vec<Value> {
+        self.cluster.run("watch", &["--from=1", &format!("--until={count}")], "");
+        self.cluster.run("history", &[], "").json().into_iter().rev().collect()
+    }
+
+    fn verdicts(&self, count: usize) -> Vec<String> {
+        self.changes(count)[2..].iter().map(brief).collect()
+    }
+}
+
+#[test]
+fn changes_are_judged_in_the_order_of_their_timestamps_and_once_their_groups_have_come() {
+    let fabric = Fabric::new();
+    // In the order in which these two come, they would make a loop.
+    let (away, mut back) = (route(RACK2, 0), route(RACK2, 0));
+    back.timestamp_ns = away.timestamp_ns + 10_000_000;
+    fabric.spine2.publish(back);
+    fabric.cluster.status();
+    fabric.tor1.publish(away);
+    assert_eq!(fabric.verdicts(4), ["tor1 3 safe", "spine2 3 safe"]);
+
+    fabric.tor1.publish(route(RACK2, 7));
+    fabric.tor1.publish(group(7, 1));
+    assert_eq!(fabric.verdicts(5)[2], "tor1 4 unsafe loop");
+}
+
+#[test]
+fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_once_gone() {
+    let mut fabric = Fabric::new();
+    let mut coalesced = route(RACK2, 0);
+    coalesced.updates[0].duplicates = 1;
+    fabric.tor1.publish(coalesced);
+    assert_eq!(fabric.verdicts(3), ["tor1 4 safe"]);
+
+    let _silence = fabric.tor1.stall_reads();
+    eventually("only it is blind", || {
+        let spots = fabric.cluster.status()["blind_spots"].take();
+        (spots[0]["switch"] == "tor1" && spots[1].is_null()).then_some(())
+    });
+    fabric.power = None;
+    assert!(fabric.changes(5)[3..].iter().all(|it| it["ops"][1]["op"] == "set_unmodelled"));
+}

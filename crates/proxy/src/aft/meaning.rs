@@ -1,0 +1,300 @@
+//! What the entries of openconfig-aft 3.9 come to as rules. One with any leaf that isn't known to be
+//! harmless is unmodelled, and so is whatever leads to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use hopcheck_model::{
+    Action, Claim, Family, Hook, Match, Name, Op, Port, Prefix, Premise, Stage, Unmodelled,
+};
+
+use super::tree::{Key, Kind, ListEntry, Tree};
+use crate::gnmi::without_module;
+use crate::names::Names;
+
+/// How many backups and addresses are followed in a row.
+const MOST_RESOLUTIONS: u8 = 3;
+const INTERFACE: &str = "interface-ref/state/interface";
+const ADDRESS: &str = "state/ip-address";
+/// The leaves that are read or are harmless, by their paths with no `state` and no keys.
+const ROUTE_LEAVES: &[&str] = &[
+    "prefix",
+    "origin-protocol",
+    "origin-network-instance",
+    "entry-metadata",
+    "next-hop-group",
+    "next-hop-group-network-instance",
+];
+const GROUP_LEAVES: &[&str] = &[
+    "id",
+    "programmed-id",
+    "next-hop-group-name",
+    "color",
+    "backup-next-hop-group",
+    "backup-active",
+    "next-hops/next-hop/index",
+    "next-hops/next-hop/weight",
+];
+const NEXT_HOP_LEAVES: &[&str] = &[
+    "index",
+    "programmed-index",
+    "ip-address",
+    "mac-address",
+    "origin-protocol",
+    "network-instance",
+    "interface-ref/interface",
+    "interface-ref/subinterface",
+];
+
+pub struct Meaning<'a> {
+    pub tree: &'a Tree,
+    pub names: &'a Names,
+    pub ports: &'a BTreeMap<Name, Port>,
+    /// Network instances and interfaces.
+    pub ignored: &'a BTreeSet<Name>,
+}
+
+/// Why an entry is unmodelled.
+#[derive(Clone, PartialEq)]
+pub enum Gap {
+    /// It refers to one that may be on its way.
+    Missing(String),
+    Unknown(String),
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Exits {
+    ports: BTreeSet<Name>,
+    /// While these are up, the switch doesn't turn to a backup by itself.
+    relied_on: BTreeSet<Name>,
+}
+
+pub type Groups = BTreeMap<Key, Result<Exits, Gap>>;
+
+impl Key {
+    fn describe(&self) -> String {
+        let what = match self.kind {
+            Kind::Route4 | Kind::Route6 => "route",
+            Kind::NextHop => "next hop",
+            Kind::Group | Kind::BackupActivation => "group",
+            Kind::IngressAcl => "ingress ACL",
+            Kind::EgressAcl => "egress ACL",
+            Kind::InterfacePolicy => "policy on",
+            Kind::Synced | Kind::OtherTable => "table",
+        };
+        format!("{} {what} {}", self.owner, self.id).trim_end().into()
+    }
+
+    fn beside(&self, kind: Kind, id: &str) -> Self {
+        Self { kind, owner: self.owner.clone(), id: id.into() }
+    }
+
+    pub fn group_of(&self, route: &ListEntry) -> Option<Self> {
+        let owner =
+            route.get("state/next-hop-group-network-instance").unwrap_or(&self.owner).clone();
+        Some(Self { kind: Kind::Group, owner, id: route.get("state/next-hop-group")?.clone() })
+    }
+}
+
+impl Exits {
+    pub fn rules(&self, group: &Key) -> impl Iterator<Item = Op> {
+        let id = group.describe();
+        let set =
+            Op::SetGroup { id: id.as_str().into(), ports: self.ports.iter().cloned().collect() };
+        let stays_up = move |port: &Name| {
+            let why = format!("{id} has a backup, which it may use once {port} is down");
+            let claim = Claim::Port { port: port.clone(), up: true };
+            Op::SetPremise(Premise { id: format!("{id} by {port}").into(), claim, why }.into())
+        };
+        self.relied_on.iter().map(stays_up).chain([set])
+    }
+}
+
+impl Meaning<'_> {
+    /// Also says whether it waits for another entry.
+    pub fn route(&self, key: &Key, route: &ListEntry, groups: &Groups) -> (Op, bool) {
+        let Ok(dst) = key.id.parse::<Prefix>() else {
+            return (unmodelled(key, Match::ANY, None, "its prefix can't be read"), false);
+        };
+        let Some(vrf) = self.names.vrf(&key.owner) else {
+            let matching = Match { dst: Some(dst.into()), ..Match::ANY };
+            return (
+                unmodelled(key, matching, None, "its network instance is no VRF of the network"),
+                false,
+            );
+        };
+        let hook = Some(Hook::Route { length: dst.length() });
+        match self.action(key, route, groups) {
+            Ok(action) => (Op::SetRoute { vrf, dst, action }, false),
+            Err(Gap::Missing(why)) => (unmodelled(key, Match::route(vrf, dst), hook, &why), true),
+            Err(Gap::Unknown(why)) => (unmodelled(key, Match::route(vrf, dst), hook, &why), false),
+        }
+    }
+
+    fn action(&self, key: &Key, route: &ListEntry, groups: &Groups) -> Result<Action, Gap> {
+        self.understood(key, ROUTE_LEAVES)?;
+        let group = key.group_of(route).ok_or_else(|| Gap::Missing("it names no group".into()));
+        let exits =
+            group.clone().and_then(|it| groups.get(&it).ok_or_else(|| missing(&it))?.clone());
+        let is_edge = |port| self.ports.get(port) == Some(&Port::Edge);
+        match origin(route) {
+            "LOCAL" => Ok(Action::Deliver),
+            // As in an import. Otherwise a link's spare addresses would loop between its ends.
+            "DIRECTLY_CONNECTED"
+                if !exits.as_ref().is_ok_and(|it| it.ports.iter().all(is_edge)) =>
+            {
+                Ok(Action::Deliver)
+            }
+            _ => exits.and(group).map(|it| Action::Group(it.describe().into())),
+        }
+    }
+
+    pub fn group(&self, key: &Key, resolutions: u8) -> Result<Exits, Gap> {
+        if resolutions > MOST_RESOLUTIONS {
+            return Err(unknown(key, "is reached through too many others"));
+        }
+        let group = self.understood(key, GROUP_LEAVES)?;
+        let backup = group.get("state/backup-next-hop-group");
+        if group.get("state/backup-active").is_some_and(|it| it != "false")
+            || self.tree.entries.contains_key(&key.beside(Kind::BackupActivation, &key.id))
+        {
+            let backup =
+                backup.ok_or_else(|| unknown(key, "uses a backup that it doesn't name"))?;
+            return self.group(&key.beside(Kind::Group, backup), resolutions + 1);
+        }
+        let mut exits = Exits::default();
+        for index in members(group) {
+            let Exits { ports, relied_on } =
+                self.next_hop(&key.beside(Kind::NextHop, index), resolutions)?;
+            exits.ports.extend(ports);
+            exits.relied_on.extend(relied_on);
+        }
+        let first = exits
+            .ports
+            .first()
+            .ok_or_else(|| Gap::Missing(format!("{} is empty", key.describe())))?;
+        exits.relied_on.extend(backup.map(|_| first.clone()));
+        Ok(exits)
+    }
+
+    fn next_hop(&self, key: &Key, resolutions: u8) -> Result<Exits, Gap> {
+        let next_hop = self.understood(key, NEXT_HOP_LEAVES)?;
+        if let Some(interface) = next_hop.get(INTERFACE) {
+            let subinterface = next_hop.get("interface-ref/state/subinterface");
+            let own = subinterface.map_or(interface.to_string(), |it| format!("{interface}.{it}"));
+            let why = || unknown(key, &format!("leaves by {own}, which is no port of the network"));
+            return Ok(Exits {
+                ports: [self.port(&own).ok_or_else(why)?].into(),
+                ..Exits::default()
+            });
+        }
+        let address = next_hop.get(ADDRESS).and_then(|it| it.parse().ok());
+        let address =
+            address.ok_or_else(|| Gap::Missing(format!("{} leads nowhere", key.describe())))?;
+        let owner = next_hop.get("state/network-instance").unwrap_or(&key.owner);
+        let route = self
+            .longest_match(owner, address)
+            .ok_or_else(|| Gap::Missing(format!("{address} has no route")))?;
+        let entry = self.understood(&route, ROUTE_LEAVES)?;
+        let group = route.group_of(entry).filter(|_| origin(entry) != "LOCAL");
+        self.group(&group.ok_or_else(|| unknown(&route, "leads to no neighbour"))?, resolutions + 1)
+    }
+
+    pub fn resolves_addresses(&self) -> bool {
+        let mut next_hops = self
+            .tree
+            .beginning_with(Kind::NextHop)
+            .take_while(|(key, _)| key.kind == Kind::NextHop);
+        next_hops.any(|(_, it)| it.get(INTERFACE).is_none() && it.get(ADDRESS).is_some())
+    }
+
+    fn longest_match(&self, owner: &Name, address: IpAddr) -> Option<Key> {
+        let (family, bits) = Family::split(address);
+        let kind = if address.is_ipv4() { Kind::Route4 } else { Kind::Route6 };
+        let key = |length| Key {
+            kind,
+            owner: owner.clone(),
+            id: Prefix::new(family, bits, length).to_string().into(),
+        };
+        (0..=family.width()).rev().map(key).find(|it| self.tree.entries.contains_key(it))
+    }
+
+    /// For all that the switch has beside routes.
+    pub fn doubts(&self) -> impl Iterator<Item = Op> {
+        let entries = self
+            .tree
+            .beginning_with(Kind::Synced)
+            .filter(|(key, _)| !self.ignored.contains(&key.owner));
+        entries.filter_map(|(key, entry)| {
+            let (on, why) = match key.kind {
+                Kind::Synced if entry.leaves.values().all(|it| it == "true") => return None,
+                Kind::Synced => (None, "the switch says that it has yet to send all its routes"),
+                Kind::IngressAcl => (Some((Stage::In, &key.owner)), "ACLs aren't read by gNMI"),
+                Kind::EgressAcl => (Some((Stage::Out, &key.owner)), "ACLs aren't read by gNMI"),
+                Kind::InterfacePolicy if self.ignored.contains(&key.id) => return None,
+                Kind::InterfacePolicy => {
+                    (Some((Stage::In, &key.id)), "policies aren't read by gNMI")
+                }
+                _ => (None, "the proxy can't model this table"),
+            };
+            // An interface that is no port, such as a VLAN's, may stand for any.
+            let hook = on.map(|(stage, interface)| {
+                let ports = self.port(interface).map(|it| [it].into_iter().collect());
+                Hook::Filter { stage, priority: i32::MAX.into(), ports }
+            });
+            Some(unmodelled(key, Match::ANY, hook, why))
+        })
+    }
+
+    fn port(&self, interface: &str) -> Option<Name> {
+        let spellings = [Some(interface), interface.strip_suffix(".0")].into_iter().flatten();
+        spellings.map(|it| self.names.port(it)).find(|it| self.ports.contains_key(it))
+    }
+
+    fn understood(&self, key: &Key, known: &[&str]) -> Result<&ListEntry, Gap> {
+        let entry = self.tree.entries.get(key).ok_or_else(|| missing(key))?;
+        let is_known = |leaf: &str| {
+            let steps =
+                leaf.split('/').filter(|it| *it != "state").filter_map(|it| it.split('[').next());
+            known.iter().any(|it| it.split('/').eq(steps.clone()))
+        };
+        let is_default =
+            |leaf: &str, value: &str| (leaf, value) == ("state/pop-top-label", "false");
+        match entry.leaves.iter().find(|(leaf, value)| !is_known(leaf) && !is_default(leaf, value))
+        {
+            Some((leaf, _)) => Err(unknown(key, &format!("has `{leaf}`"))),
+            None => Ok(entry),
+        }
+    }
+}
+
+/// A weight of 0 draws no traffic, unless all have it.
+fn members(group: &ListEntry) -> BTreeSet<&str> {
+    let indexes = group
+        .leaves
+        .keys()
+        .filter_map(|it| it.strip_prefix("next-hops/next-hop[")?.split(']').next());
+    let is_idle = |index: &&str| {
+        group.get(&format!("next-hops/next-hop[{index}]/state/weight")).is_some_and(|it| it == "0")
+    };
+    let (idle, used): (BTreeSet<_>, _) = indexes.partition(is_idle);
+    if used.is_empty() { idle } else { used }
+}
+
+fn origin(route: &ListEntry) -> &str {
+    route.get("state/origin-protocol").map_or("", |it| without_module(it))
+}
+
+fn missing(key: &Key) -> Gap {
+    Gap::Missing(format!("{} is missing", key.describe()))
+}
+
+fn unknown(key: &Key, what: &str) -> Gap {
+    Gap::Unknown(format!("{} {what}", key.describe()))
+}
+
+fn unmodelled(key: &Key, matching: Match, hook: Option<Hook>, why: &str) -> Op {
+    Op::SetUnmodelled(
+        Unmodelled { id: key.describe().into(), matching, hook, why: why.into() }.into(),
+    )
+}

@@ -1,0 +1,194 @@
+//! One switch's abstract forwarding tables (AFT), as gNMI has told them, and the rules that they come to.
+//!
+//! The rules are a function of the `tree` alone, whatever order its entries came in.
+
+mod meaning;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hopcheck_model::{Name, Op, Tables};
+
+use self::meaning::{Groups, Meaning};
+use self::tree::{Key, Kind, Tree};
+use crate::gnmi::{Edit, Notification};
+use crate::names::Names;
+use crate::ports::{Interfaces, OPER_STATUS};
+
+const TABLES: &str = "network-instances/network-instance[name=*]/afts";
+/// What else may alter a packet's path, each with the name by which an operator can leave it out.
+const BINDINGS: [(&str, &str); 3] = [
+    ("acl", "acl/interfaces/interface[id=*]/ingress-acl-sets/ingress-acl-set/state/set-name"),
+    ("acl", "acl/interfaces/interface[id=*]/egress-acl-sets/egress-acl-set/state/set-name"),
+    (
+        "policy-forwarding",
+        "network-instances/network-instance[name=*]/policy-forwarding/interfaces",
+    ),
+];
+
+pub struct Aft {
+    pub names: Names,
+    switch: Name,
+    ignored: Arc<BTreeSet<Name>>,
+    tree: Tree,
+    interfaces: Interfaces,
+    routes: BTreeMap<Key, Route>,
+    /// The routes that name each group, whether or not it exists.
+    users: BTreeMap<Key, BTreeSet<Key>>,
+    /// Those that any route names.
+    groups: Groups,
+    /// Some next hop leads by way of a route.
+    resolves_addresses: bool,
+    /// The ports' states and the doubts.
+    other_rules: Vec<Op>,
+    /// What each route and group that has changed since the last [`Self::take_change`] had then.
+    taken: BTreeMap<Key, Vec<Op>>,
+    /// Those of these routes that refer to a missing entry.
+    waiting: BTreeSet<Key>,
+}
+
+struct Route {
+    rule: Op,
+    group: Option<Key>,
+}
+
+impl Aft {
+    pub fn new(switch: Name, names: Names, ignored: Arc<BTreeSet<Name>>) -> Self {
+        let (tree, interfaces, routes, users, groups, other_rules, taken, waiting) =
+            Default::default();
+        Self {
+            names,
+            switch,
+            ignored,
+            tree,
+            interfaces,
+            routes,
+            users,
+            groups,
+            resolves_addresses: false,
+            other_rules,
+            taken,
+            waiting,
+        }
+    }
+
+    pub fn paths(&self) -> Vec<&'static str> {
+        let bindings = BINDINGS.iter().filter(|(name, _)| !self.ignored.contains(*name));
+        bindings.map(|&(_, path)| path).chain([TABLES, OPER_STATUS]).collect()
+    }
+
+    /// Says whether the switch has left out states that it had before this.
+    pub fn handle(&mut self, notification: Notification) -> Result<bool, &'static str> {
+        let mut has_gap = false;
+        for (path, edit) in notification.into_edits() {
+            let matters = self.interfaces.handle(&path, &edit) | self.tree.handle(&path, &edit)?;
+            has_gap |= matters && matches!(edit, Edit::Set { has_skipped: true, .. });
+        }
+        Ok(has_gap)
+    }
+
+    /// Whether a route that has changed refers to an entry that has yet to come.
+    pub fn is_waiting(&mut self) -> bool {
+        self.work_out();
+        !self.waiting.is_empty()
+    }
+
+    /// The operations that bring the rules up to date since the last call.
+    pub fn take_change(&mut self) -> Vec<Op> {
+        self.work_out();
+        self.waiting.clear();
+        let ports = self.interfaces.rules(&self.switch, &self.names);
+        let mut after = Vec::from_iter(self.meaning().doubts().chain(ports));
+        let mut before = std::mem::replace(&mut self.other_rules, after.clone());
+        for (key, rules) in std::mem::take(&mut self.taken) {
+            before.extend(rules);
+            after.extend(self.rules_of(&key));
+        }
+        Tables::from_iter(&before).ops_to_reach(&Tables::from_iter(&after))
+    }
+
+    /// All of them. Call this right after [`Self::take_change`].
+    pub fn rules(&self) -> Vec<Op> {
+        let own = self.groups.keys().chain(self.routes.keys()).flat_map(|it| self.rules_of(it));
+        own.chain(self.other_rules.iter().cloned()).collect()
+    }
+
+    fn rules_of(&self, key: &Key) -> Vec<Op> {
+        let of_group = self.groups.get(key).into_iter().flatten().flat_map(|it| it.rules(key));
+        of_group.chain(self.routes.get(key).map(|it| it.rule.clone())).collect()
+    }
+
+    fn meaning(&self) -> Meaning<'_> {
+        let Self { tree, names, ignored, .. } = self;
+        Meaning { tree, names, ports: names.ports_of(&self.switch), ignored }
+    }
+
+    fn work_out(&mut self) {
+        let is_route = |it: &Key| matches!(it.kind, Kind::Route4 | Kind::Route6);
+        let (mut routes, others): (BTreeSet<_>, _) =
+            std::mem::take(&mut self.tree.touched).into_iter().partition(is_route);
+        if !others.is_empty() {
+            self.resolves_addresses = self.meaning().resolves_addresses();
+        }
+        let may_alter_any = !others.is_empty() || self.resolves_addresses && !routes.is_empty();
+        routes.retain(|it| !self.ignored.contains(&it.owner));
+        let mut groups =
+            BTreeSet::from_iter(routes.iter().flat_map(|it| self.note_user(it)).flatten());
+        if may_alter_any {
+            groups.extend(self.users.keys().cloned());
+        }
+        for key in groups {
+            if self.work_out_group(&key) {
+                routes.extend(self.users.get(&key).into_iter().flatten().cloned());
+            }
+        }
+        routes.into_iter().for_each(|it| self.work_out_route(it));
+    }
+
+    /// Returns the group that the route named, and the one that it names now.
+    fn note_user(&mut self, route: &Key) -> [Option<Key>; 2] {
+        let old = self.routes.get(route).and_then(|it| it.group.clone());
+        if let Some(old) = &old
+            && self.users.get_mut(old).is_some_and(|all| all.remove(route) && all.is_empty())
+        {
+            self.users.remove(old);
+        }
+        let new = self.tree.entries.get(route).and_then(|it| route.group_of(it));
+        if let Some(new) = &new {
+            self.users.entry(new.clone()).or_default().insert(route.clone());
+        }
+        [old, new]
+    }
+
+    /// Says whether its routes may differ too. They only name it, so they stay as they are while it has ports.
+    fn work_out_group(&mut self, key: &Key) -> bool {
+        let new = self.users.contains_key(key).then(|| self.meaning().group(key, 0));
+        if self.groups.get(key) == new.as_ref() {
+            return false;
+        }
+        self.note_change(key);
+        let keeps_ports = matches!((self.groups.remove(key), &new), (Some(Ok(_)), Some(Ok(_))));
+        self.groups.extend(new.map(|it| (key.clone(), it)));
+        !keeps_ports
+    }
+
+    fn work_out_route(&mut self, key: Key) {
+        self.note_change(&key);
+        self.routes.remove(&key);
+        self.waiting.remove(&key);
+        if let Some(entry) = self.tree.entries.get(&key) {
+            let (rule, waits) = self.meaning().route(&key, entry, &self.groups);
+            self.waiting.extend(waits.then(|| key.clone()));
+            self.routes.insert(key.clone(), Route { rule, group: key.group_of(entry) });
+        }
+    }
+
+    fn note_change(&mut self, key: &Key) {
+        if !self.taken.contains_key(key) {
+            self.taken.insert(key.clone(), self.rules_of(key));
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The part of a switch's OpenConfig tree that bears on forwarding, as list entries and their leaves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Name, Prefix};
+
+use crate::gnmi::{Edit, Path, PathElem};
+
+const MOST_ENTRIES: usize = 4_000_000;
+const MOST_LEAVES: usize = 4096;
+/// Under `afts`, these alter no IP packet's path. One gets a label only from a next hop, which is unmodelled.
+const HARMLESS_TABLES: [&str; 3] = ["counters", "ethernet", "mpls"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Route4,
+    Route6,
+    NextHop,
+    Group,
+    BackupActivation,
+    // Each from here on casts doubt on a whole port or switch.
+    Synced,
+    IngressAcl,
+    EgressAcl,
+    InterfacePolicy,
+    OtherTable,
+}
+
+/// Where each kind is. A `[]` marks a list, and `*` is any table that no earlier line has.
+const PLACES: [(Kind, &str); 10] = [
+    (Kind::Route4, "network-instances/network-instance[]/afts/ipv4-unicast/ipv4-entry[]"),
+    (Kind::Route6, "network-instances/network-instance[]/afts/ipv6-unicast/ipv6-entry[]"),
+    (Kind::NextHop, "network-instances/network-instance[]/afts/next-hops/next-hop[]"),
+    (Kind::Group, "network-instances/network-instance[]/afts/next-hop-groups/next-hop-group[]"),
+    (
+        Kind::BackupActivation,
+        "network-instances/network-instance[]/afts/backup-activations/backup-activation[]",
+    ),
+    (Kind::Synced, "network-instances/network-instance[]/afts/state-synced"),
+    (Kind::OtherTable, "network-instances/network-instance[]/afts/*"),
+    (
+        Kind::InterfacePolicy,
+        "network-instances/network-instance[]/policy-forwarding/interfaces/interface[]",
+    ),
+    (Kind::IngressAcl, "acl/interfaces/interface[]/ingress-acl-sets/ingress-acl-set[]"),
+    (Kind::EgressAcl, "acl/interfaces/interface[]/egress-acl-sets/egress-acl-set[]"),
+];
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub kind: Kind,
+    /// Its network instance, or an ACL's interface.
+    pub owner: Name,
+    pub id: Name,
+}
+
+#[derive(Default)]
+pub struct ListEntry {
+    /// By their paths from the entry, as in `next-hops/next-hop[7]/state/weight`.
+    pub leaves: BTreeMap<Name, Name>,
+    is_atomic: bool,
+}
+
+#[derive(Default)]
+pub struct Tree {
+    pub entries: BTreeMap<Key, ListEntry>,
+    /// Those that have been written or deleted, until somebody takes these.
+    pub touched: BTreeSet<Key>,
+}
+
+/// A path, held against the place of one kind.
+struct Located<'a> {
+    /// The owner and the id, as far as the path names them.
+    keys: [Option<Name>; 2],
+    /// `None` if the path ends above the entries.
+    rest: Option<&'a [PathElem]>,
+}
+
+impl ListEntry {
+    pub fn get(&self, leaf: &str) -> Option<&Name> {
+        self.leaves.get(leaf)
+    }
+}
+
+impl Tree {
+    /// The entries of this kind and of all later ones.
+    pub fn beginning_with(&self, kind: Kind) -> impl Iterator<Item = (&Key, &ListEntry)> {
+        self.entries.range(Key { kind, owner: Name::default(), id: Name::default() }..)
+    }
+
+    /// Says whether the path bears on forwarding.
+    pub fn handle(&mut self, path: &Path, edit: &Edit) -> Result<bool, &'static str> {
+        if path.elems.iter().any(|it| it.name == "counters") {
+            return Ok(false);
+        }
+        let mut places =
+            PLACES.iter().filter_map(|&(kind, place)| Some((kind, locate(path, kind, place)?)));
+        let Edit::Set { value, is_atomic, .. } = edit else {
+            return Ok(places.map(|(kind, located)| self.delete(kind, &located)).count() > 0);
+        };
+        let (key, rest) = match places.next() {
+            None => return Ok(false),
+            Some((kind, Located { keys: [Some(owner), id], rest: Some(rest) })) => {
+                (Key { kind, owner, id: id.unwrap_or_default() }, rest)
+            }
+            Some(_) => return Err("it sends whole subtrees, and not single leaves"),
+        };
+        let is_full = self.entries.len() >= MOST_ENTRIES;
+        let entry = self.entries.entry(key.clone()).or_default();
+        if is_full || entry.leaves.len() >= MOST_LEAVES {
+            return Err("it has over 4 million entries, or one with over 4,096 leaves");
+        }
+        entry.leaves.insert(leaf_name(rest), value.as_deref().unwrap_or("?").into());
+        entry.is_atomic = *is_atomic;
+        self.touched.insert(key);
+        Ok(true)
+    }
+
+    fn delete(&mut self, kind: Kind, Located { keys: [owner, id], rest }: &Located) {
+        let fits = |wanted: &Option<Name>, own: &Name| wanted.as_ref().is_none_or(|it| it == own);
+        let keys = match owner.clone().zip(id.clone()) {
+            Some((owner, id)) => vec![Key { kind, owner, id }],
+            None => {
+                (self.beginning_with(kind).map(|(key, _)| key).take_while(|it| it.kind == kind))
+                    .filter(|it| fits(owner, &it.owner) && fits(id, &it.id))
+                    .cloned()
+                    .collect()
+            }
+        };
+        let rest = rest.unwrap_or_default();
+        for key in keys {
+            let Some(entry) = self.entries.get_mut(&key) else { continue };
+            let before = entry.leaves.len();
+            entry.leaves.retain(|leaf, _| !is_under(leaf, rest));
+            // To delete a part of what came atomically deletes it all.
+            if entry.leaves.is_empty() || entry.is_atomic && entry.leaves.len() < before {
+                self.entries.remove(&key);
+            }
+            self.touched.insert(key);
+        }
+    }
+}
+
+fn locate<'a>(path: &'a Path, kind: Kind, place: &str) -> Option<Located<'a>> {
+    let (mut keys, mut elems) = (Vec::new(), path.elems.iter());
+    let mut is_above = false;
+    for wanted in place.split('/') {
+        let Some(elem) = elems.next() else {
+            is_above = true;
+            break;
+        };
+        match wanted.strip_suffix("[]") {
+            Some(list) if list == elem.name => keys.push(elem.key()),
+            None if wanted == elem.name => {}
+            None if wanted == "*" && !HARMLESS_TABLES.contains(&&*elem.name) => {
+                keys.push(Some(elem.name.clone()))
+            }
+            _ => return None,
+        }
+    }
+    let [owner, mut id] = [0, 1].map(|at| keys.get(at).cloned().flatten());
+    // An IPv6 prefix has many spellings.
+    if kind == Kind::Route6
+        && let Some(Ok(prefix)) = id.as_deref().map(str::parse::<Prefix>)
+    {
+        id = Some(prefix.to_string());
+    }
+    Some(Located {
+        keys: [owner, id].map(|it| it.map(Name::from)),
+        rest: (!is_above).then_some(elems.as_slice()),
+    })
+}
+
+fn leaf_name(elems: &[PathElem]) -> Name {
+    let step = |it: &PathElem| {
+        it.key().map_or_else(|| it.name.clone(), |key| format!("{}[{key}]", it.name))
+    };
+    Vec::from_iter(elems.iter().map(step)).join("/").into()
+}
+
+fn is_under(leaf: &str, subtree: &[PathElem]) -> bool {
+    let rest = leaf.strip_prefix(leaf_name(subtree).as_str());
+    subtree.is_empty() || rest.is_some_and(|it| it.is_empty() || it.starts_with(['/', '[']))
+}

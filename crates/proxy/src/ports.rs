@@ -1,0 +1,122 @@
+//! Follows a switch's ports by gNMI, since P4Runtime doesn't tell of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopcheck_model::{Hook, Match, Name, Op, PortSet, Stage, Unmodelled};
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use crate::gnmi::{Edit, Notification, Path, SubscribeResponse, Target, without_module};
+use crate::grpc::decode;
+use crate::names::Names;
+use crate::record::Record;
+
+pub const OPER_STATUS: &str = "interfaces/interface[name=*]/state/oper-status";
+const OPER_STATUS_STEPS: [&str; 4] = ["interfaces", "interface", "state", "oper-status"];
+const RESUBSCRIBE_AFTER: Duration = Duration::from_secs(1);
+/// An edit may have given the switch other ports.
+const RECONSIDER_EVERY: Duration = Duration::from_secs(10);
+
+/// Whether each is up. One whose state isn't known is left out.
+#[derive(Default)]
+pub struct Interfaces(BTreeMap<String, bool>);
+
+/// Call this before the switch is first read.
+pub fn follow(target: Target, record: Arc<Record>, names: Names) -> impl Future<Output = ()> {
+    let switch = record.switch.clone();
+    let report = move |interfaces: &Interfaces| {
+        let names = Names { network: record.cluster.network(), ..names.clone() };
+        record.set_ports(interfaces.rules(&record.switch, &names));
+    };
+    report(&Interfaces::default());
+    async move {
+        let mut last_problem = None;
+        loop {
+            let Err(failure) = subscribe(&target, &report).await;
+            if last_problem.replace(failure.code()) != Some(failure.code()) {
+                tracing::warn!(%switch, problem = failure.message(), "no gNMI subscription");
+            }
+            report(&Interfaces::default());
+            sleep(RESUBSCRIBE_AFTER).await;
+        }
+    }
+}
+
+async fn subscribe(
+    target: &Target,
+    report: &impl Fn(&Interfaces),
+) -> Result<std::convert::Infallible, Status> {
+    let mut responses = target.subscribe(&[OPER_STATUS]).await?;
+    let (mut interfaces, mut is_synced) = (Interfaces::default(), false);
+    loop {
+        if let Ok(response) = timeout(RECONSIDER_EVERY, responses.message()).await {
+            let response =
+                response?.ok_or_else(|| Status::unavailable("the switch has ended it"))?;
+            let SubscribeResponse { update, sync_response } = decode(&response)?;
+            is_synced |= sync_response;
+            for (path, edit) in update.into_iter().flat_map(Notification::into_edits) {
+                interfaces.handle(&path, &edit);
+            }
+        }
+        if is_synced {
+            report(&interfaces);
+        }
+    }
+}
+
+impl Notification {
+    pub fn of_port(interface: &str, is_up: bool) -> Self {
+        Self::of(&OPER_STATUS.replace('*', interface), &[("", if is_up { "UP" } else { "DOWN" })])
+    }
+}
+
+impl Interfaces {
+    /// Says whether the path bears on them. One that stops short of the leaf names a subtree, whose
+    /// states are then no longer known.
+    pub(crate) fn handle(&mut self, path: &Path, edit: &Edit) -> bool {
+        let steps = Vec::from_iter(path.elems.iter().map(|it| it.name.as_str()));
+        let is_up = match edit {
+            Edit::Set { value: Some(value), .. } if steps == OPER_STATUS_STEPS => {
+                match without_module(value) {
+                    "UP" => Some(true),
+                    "DOWN" | "LOWER_LAYER_DOWN" | "NOT_PRESENT" | "TESTING" | "DORMANT" => {
+                        Some(false)
+                    }
+                    _ => None,
+                }
+            }
+            _ => None,
+        };
+        match (path.elems.get(1).and_then(|it| it.key()), is_up) {
+            _ if !OPER_STATUS_STEPS.starts_with(&steps) => return false,
+            (Some(name), Some(is_up)) => _ = self.0.insert(name, is_up),
+            (Some(name), None) => _ = self.0.remove(&name),
+            (None, _) => self.0.clear(),
+        }
+        true
+    }
+
+    /// A port whose state isn't known counts as up, and whatever crosses it is in doubt.
+    pub fn rules(&self, switch: &str, names: &Names) -> Vec<Op> {
+        let states =
+            BTreeMap::from_iter(self.0.iter().map(|(own, &is_up)| (names.port(own), is_up)));
+        let ports = names.ports_of(switch).keys();
+        let unknown: PortSet =
+            ports.clone().filter(|it| !states.contains_key(*it)).cloned().collect();
+        let doubt = |(stage, id): (Stage, &str)| {
+            let hook = Some(Hook::Filter {
+                stage,
+                priority: i32::MAX.into(),
+                ports: Some(unknown.clone()),
+            });
+            let why = "gNMI hasn't told whether these ports are up".into();
+            Op::SetUnmodelled(Unmodelled { id: id.into(), matching: Match::ANY, hook, why }.into())
+        };
+        let doubts = [(Stage::In, "ports in"), (Stage::Out, "ports out")].map(doubt);
+        let set =
+            |port: &Name| Op::SetPort { port: port.clone(), up: states.get(port) != Some(&false) };
+        ports.map(set).chain(doubts.into_iter().filter(|_| !unknown.is_empty())).collect()
+    }
+}
