@@ -35,7 +35,9 @@ fn list_sources(edit: &dyn Fn(String) -> String) -> Listing {
             } else if path.is_dir() {
                 paths.extend(fs::read_dir(path).unwrap().map(|it| it.unwrap().path()));
             } else if path.extension().is_some_and(|it| it == "rs") {
-                let file = syn::parse_file(&edit(fs::read_to_string(path).unwrap())).unwrap();
+                let source = edit(fs::read_to_string(path).unwrap());
+                let code = source.split_inclusive('\n').filter(|it| !it.trim().starts_with("///"));
+                let file = syn::parse_file(&String::from_iter(code)).unwrap();
                 listing
                     .extend(file.items.iter().flat_map(lines_of).map(|it| format!("{name}: {it}")));
             }
