@@ -48,3 +48,22 @@ fn a_verdict_that_was_given_does_not_become_too_complex() {
         }
     }
 }
+
+#[test]
+fn nor_does_it_change_in_an_upgrade_to_an_engine_that_judges_otherwise() {
+    let stays = |do_engines_differ| {
+        let ring = Ring::new(0);
+        let mut world = World::new(0, ring.network.clone(), Some(1));
+        start_verifiers(&mut world, 1 << 30);
+        world.load(&ring.base);
+        world.leader.set_engines_differ(do_engines_differ);
+        let change = world.change("s0", EXPECTED, &[DISCARDS]);
+        world.submit(change.clone());
+        assert!(world.verdict(0).expected);
+        world.replace_leader_after(0);
+        start_verifiers(&mut world, 1);
+        world.submit(change);
+        world.verdict(1).expected
+    };
+    assert_eq!([false, true].map(stays), [false, true]);
+}
