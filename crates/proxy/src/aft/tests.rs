@@ -53,7 +53,7 @@ impl Followed {
     fn fate(&self, dst: &str) -> String {
         let (tables, dst) = (&self.1, dst.parse().unwrap());
         let is_its = |it: &Unmodelled| it.matching.dst.is_none_or(|it| it.enclosing() == dst);
-        let listed = |ports: &PortSet| Vec::from_iter(ports.iter().cloned()).join(" ");
+        let listed = |ports: &PortSet| Vec::from_iter(ports.iter()).join(" ");
         let doubt = tables.unmodelled.values().find(|it| is_its(it));
         match (doubt.map(|it| &it.hook), tables.routes.get(&(VrfId(0), dst))) {
             (Some(Some(Hook::Filter { ports: Some(ports), .. })), _) => {
