@@ -136,17 +136,18 @@ impl Meaning<'_> {
         let group = key.group_of(route).ok_or_else(|| Gap::Missing("it names no group".into()));
         let exits =
             group.clone().and_then(|it| groups.get(&it).ok_or_else(|| missing(&it))?.clone());
-        let is_edge = |port| self.ports.get(port) == Some(&Port::Edge);
         match origin(route) {
             "LOCAL" => Ok(Action::Deliver),
             // As in an import. Otherwise a link's spare addresses would loop between its ends.
-            "DIRECTLY_CONNECTED"
-                if !exits.as_ref().is_ok_and(|it| it.ports.iter().all(is_edge)) =>
-            {
+            "DIRECTLY_CONNECTED" if !exits.as_ref().is_ok_and(|it| self.are_edges(it)) => {
                 Ok(Action::Deliver)
             }
             _ => exits.and(group).map(|it| Action::Group(it.describe().into())),
         }
+    }
+
+    pub fn are_edges(&self, exits: &Exits) -> bool {
+        exits.ports.iter().all(|it| self.ports.get(it) == Some(&Port::Edge))
     }
 
     pub fn group(&self, key: &Key, resolutions: u8) -> Result<Exits, Gap> {

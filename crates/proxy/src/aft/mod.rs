@@ -163,16 +163,21 @@ impl Aft {
         [old, new]
     }
 
-    /// Says whether its routes may differ too. They only name it, so they stay as they are while it has ports.
+    /// Says whether its routes may differ too. They only name it, so mostly they stay as they are.
     fn work_out_group(&mut self, key: &Key) -> bool {
         let new = self.users.contains_key(key).then(|| self.meaning().group(key, 0));
         if self.groups.get(key) == new.as_ref() {
             return false;
         }
         self.note_change(key);
-        let keeps_ports = matches!((self.groups.remove(key), &new), (Some(Ok(_)), Some(Ok(_))));
+        let is_alike = match (self.groups.remove(key), &new) {
+            (Some(Ok(old)), Some(Ok(new))) => {
+                self.meaning().are_edges(&old) == self.meaning().are_edges(new)
+            }
+            _ => false,
+        };
         self.groups.extend(new.map(|it| (key.clone(), it)));
-        !keeps_ports
+        !is_alike
     }
 
     fn work_out_route(&mut self, key: Key) {
