@@ -6,16 +6,13 @@
 use std::collections::BinaryHeap;
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{ActionId, Does, Label, LayerId, Side, Slot};
+use hopcheck_tables::{ActionId, Does, Label, LayerId, Side};
 
 use super::steers::Steer;
-use super::view::Part;
+use super::view::{Holder, Part};
 use super::{Cause, Prover, View, flag, inner_members};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Owner};
-
-/// The states of a switch in which one filter acts, or with none the routes do.
-pub(super) type Holder = (SwitchId, Option<Slot>);
 
 /// Where a state that had no height starts. Far more room lies below than any lowering needs.
 const TOP: u32 = u32::MAX - 1;

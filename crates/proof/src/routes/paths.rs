@@ -4,9 +4,8 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{Does, Side};
 
-use super::View;
-use super::check::only_relays;
-use super::lower::Holder;
+use super::view::Holder;
+use super::{View, only_relays};
 
 /// How far apart the heights are. Lowering goes by ones, so it seldom has to go far.
 const LEVEL: u32 = 256;

@@ -6,10 +6,12 @@ use hopcheck_tables::{
 };
 use smallvec::SmallVec;
 
-use super::lower::Holder;
 use super::steers::Steer;
 use super::{Steers, flag};
 use crate::rewrites::Access;
+
+/// The states of a switch in which one filter acts, or with none the routes do.
+pub(super) type Holder = (SwitchId, Option<Slot>);
 
 /// Some states of one switch that have one rule and one label.
 #[derive(Clone, Debug)]
