@@ -41,3 +41,13 @@ seemed far ahead, and was dated by the slow clock, before steps that it followed
 - After a restart of all log nodes, the backlog of agents counts as late reports. A fault in it may be answered `unknown`, with a late finding after. Changes from before the restart are
   `unchecked` where one from after it touches the same packets before they have arrived.
 - A switch counts as one that measures from its first progress report on. A change that it dated before that is taken by its date.
+
+## What it broke: the changes of an outage
+
+CI's fault test then missed two loops. Every node was killed for a second, and about 80 changes of that second ended `unchecked`, though every clock was right and no source measured.
+A session sends its changes again before its progress, and so does a gateway. A change that was placed between the two came from a source that the new leader hadn't heard, so its stamp doubted its clock, for good.
+The restart tests had no outage, and so no such backlog. The first suspects were two new shortcuts in rewinds; the record's `unchecked` lines cleared them.
+
+Now a change that would be doubted waits for the first progress report of each source that has begun to send, for 250 ms at most and once for each source.
+In `clocks::and_so_they_do_if_the_changes_of_the_outage_…`, 60% of 400 stories were proved before, and all of 20,000 are now. The fault test is unchanged.
+Storing whether each source measures was the other option. It needs a new format, and would still doubt the first change that comes before any report.

@@ -10,6 +10,8 @@ use crate::TimeBase;
 
 /// A source that measures its offset has done so again within this time.
 const REMEASURED_US: u64 = 12_000_000;
+/// A source that has found a new leader sends its changes again, and within this time its progress.
+const RESENT_US: u64 = 250_000;
 
 impl Clock {
     /// Whether the present may be ahead of most sources' clocks.
@@ -23,6 +25,18 @@ impl Clock {
         self.steady_us < self.catching_up_until_us
             && !self.does_any_measure
             && self.are_in_step != Some(true)
+    }
+
+    pub fn handle_change(&mut self, switch: usize) {
+        if let Some(voter) = self.voters.get_mut(switch).filter(|it| it.is_unheard()) {
+            voter.report_due_us.get_or_insert(self.steady_us + RESENT_US);
+            self.reports_due_us = self.reports_due_us.max(voter.report_due_us);
+        }
+    }
+
+    /// Whether a doubt may be about to end, since a source's first progress report is on its way.
+    pub fn awaits_report(&self) -> bool {
+        Some(self.steady_us) < self.reports_due_us
     }
 
     /// Whether most sources' clocks agree with the nodes' time. `None` while that is open.
@@ -67,8 +81,9 @@ impl Clock {
         self.are_in_step = most_in_step(|_| true);
         self.are_unmeasured_in_step = most_in_step(|it| !it.measures);
         let may_yet_report = self.steady_us < self.inherited_us + self.settings.rewind_us;
-        let is_awaited =
-            |it: &Voter| may_yet_report && it.is_in_step.is_none() && it.level_since_us == NEVER;
+        let is_awaited = |it: &Voter| may_yet_report && it.is_unheard();
+        let unheard = self.voters.iter().filter(|it| it.is_unheard());
+        self.reports_due_us = unheard.filter_map(|it| it.report_due_us).max();
         self.is_any_unheard = self.voters.iter().any(|it| is_awaited(it) && !it.has_left);
         let mut reporting =
             self.voters.iter().filter(|it| it.is_in_step.is_some() || is_awaited(it));
@@ -76,7 +91,7 @@ impl Clock {
     }
 
     fn doubts(&self, voter: &Voter, at_us: u64) -> bool {
-        if voter.measures || voter.is_in_step.is_none() && voter.level_since_us == NEVER {
+        if voter.measures || voter.is_unheard() {
             return at_us < voter.level_since_us;
         }
         // The nodes' clocks were set back. If that put them right, so is a clock that doesn't pass them.

@@ -68,6 +68,8 @@ pub(crate) struct Clock {
     does_any_measure: bool,
     /// A source of an earlier leader has yet to say whether it measures.
     is_any_unheard: bool,
+    /// The latest `report_due_us` of those.
+    reports_due_us: Option<u64>,
     is_any_doubted: bool,
     /// The last leader's sources may have been on several times.
     has_inherited_doubts: bool,
@@ -89,9 +91,16 @@ struct Voter {
     is_in_step: Option<bool>,
     /// Before this time it may have measured a time that the cluster no longer has.
     level_since_us: u64,
+    /// If a change came ahead of its first progress report, the steady time by which that should follow.
+    report_due_us: Option<u64>,
 }
 
 impl Voter {
+    /// It reported to an earlier leader, and nothing is known of its clock.
+    fn is_unheard(&self) -> bool {
+        self.is_in_step.is_none() && self.level_since_us == NEVER
+    }
+
     fn latest_vote(&self) -> Option<i64> {
         self.latest[0].max(self.latest[1])
     }
@@ -146,6 +155,7 @@ impl Clock {
             are_unmeasured_in_step: None,
             does_any_measure: false,
             is_any_unheard: false,
+            reports_due_us: None,
             is_any_doubted: false,
             has_inherited_doubts: false,
         }

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use crate::endings::{SWITCHES, has_silent_miss, random_route};
 use crate::random::seeds;
 use crate::scripts::{told, trace};
-use crate::service::{Backlog, Trace};
+use crate::service::{Backlog, START_US, Trace};
 
 /// Its controller sends no times.
 const A: SwitchId = SwitchId(1);
@@ -279,6 +279,38 @@ fn nor_slow_ones_while_reports_are_prompt() {
 fn right_clocks_and_prompt_reports_leave_all_proved_through_a_restart() {
     let stories = check(|seed, rng| honest_story(&prompt_restart(0, seed, rng)));
     assert_proved(&stories, 100);
+}
+
+/// No source measures, and every log node is away while changes are made. Each switch then sends its
+/// changes again, and only after them its progress, as a session does. Some find the leader late.
+fn outage(seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let (mut trace, from_us) = (stalled_migration(seed, rng), 200_000);
+    let back_us = 1000 * rng.random_range(400..2500);
+    for switch in (0..5).map(SwitchId) {
+        let found_us = back_us + *[0, 0, 3000, 20_000, 600_000].choose(rng).unwrap();
+        for (change, _) in trace.changes.iter_mut().filter(|it| it.0.switch == switch) {
+            change.at_us = change.at_us.max(Some(found_us));
+        }
+        trace.silences_us.push((switch, from_us..found_us + rng.random_range(1000..100_000)));
+    }
+    Trace { failovers_us: vec![back_us], restarts: true, measures: false, ..trace }
+}
+
+#[test]
+fn and_so_they_do_if_the_changes_of_the_outage_come_ahead_of_any_progress() {
+    let stories = check(|seed, rng| honest_story(&outage(seed, rng)));
+    assert_proved(&stories, 100);
+    assert!(percent(&stories, |it| it.contains("late:")) >= 10, "the traces prove nothing");
+}
+
+#[test]
+fn a_switch_that_reports_no_more_progress_after_a_restart_holds_changes_up_only_once() {
+    let changes = [("a", "out", 600.0, 601.0), ("a", "b", 900.0, 901.0)];
+    let (failovers_us, silences_us) = (vec![200_000], vec![(A, 200_000..2_000_000)]);
+    let trace = Trace { failovers_us, restarts: true, silences_us, ..trace(&[], &changes) };
+    let log = trace.run(Settings::default());
+    let placed_ms = Vec::from_iter(log.steps.iter().map(|it| (it.placed_us - START_US) / 1000));
+    assert!(placed_ms[0] <= 860 && placed_ms[1] <= 960, "{placed_ms:?}");
 }
 
 #[test]
