@@ -9,7 +9,7 @@ use hopcheck_tables::Cube;
 use super::rewritten::{Among, outermost};
 use super::{Effect, Sifter, Suspects};
 use crate::index::Effort;
-use crate::marks::NEWEST_LOSSES;
+use crate::marks::{NEWEST_LOSSES, Owner};
 
 /// What may be spent on finding older losses under one touch, and on sifting one sample.
 const SAMPLING_WORK: usize = 400;
@@ -21,10 +21,15 @@ impl Sifter<'_> {
         let mut cubes = marks.newest_losses.to_vec();
         for part in touches.cubes().flat_map(|&it| self.parts(it)).take(NEWEST_LOSSES) {
             let mut older = Vec::new();
-            marks.loud.near(&part, true, &Effort::new(SAMPLING_WORK), |_, cube, mark| {
-                let counts =
-                    mark.is_a_plain_loss() && marks.loud.is_within_reach(self.tables, mark);
-                older.extend(cube.and(&part).filter(|_| counts));
+            let effort = Effort::new(SAMPLING_WORK);
+            marks.loud.near(&part, true, &effort, |owner, cube, mark| {
+                if mark.is_a_plain_loss() && marks.loud.is_within_reach(self.tables, mark) {
+                    let mut add = |_, cube: &Cube, _| older.extend(cube.and(&part));
+                    match owner {
+                        Owner::Summary(id) => marks.loud.summaries.expand(id, &part, &effort, add),
+                        _ => add(owner, cube, mark),
+                    }
+                }
             });
             cubes.extend(older.first().into_iter().chain(older.last()));
         }
