@@ -1,7 +1,7 @@
 //! Shows by one path that a state still delivers all that it did.
 //!
-//! After a steady step with no uneven site, all of a state's paths that meet no fault end alike, and as they
-//! did before it. So one such path will do, whatever ACLs it passes, where a value would take all paths.
+//! If a state reaches no uneven site, all its paths that meet no fault end alike, and as they did before a
+//! steady step. So one such path will do, whatever ACLs it passes, where a value would take all paths.
 
 use hopcheck_tables::Side::After;
 
