@@ -11,6 +11,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [one-engine](one-engine.md): a standing proof and an exact search, for any network. [trials-before-the-join](trials-before-the-join.md) made it fast, and [the-join](the-join.md) put it into service.
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
 - [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks.
+- [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [tunnels](tunnels.md), [rewrites-in-the-proof](rewrites-in-the-proof.md): what a rewrite means, and how it is checked.
 - [intents](intents.md), [moved](moved.md): which classes an intent has to look at.
