@@ -74,19 +74,34 @@ Five rows became assumptions: backups of 0.5.0, its idle rules, an `expect` that
 | The blobs `gate.installs` and `gate.installs.N` | 01e8dc75 |
 | Optional fields of `pages` and the outbox | 8e7f9b2d, 5077ead8, 2e047d09 |
 
-### What comes next
+**Slips.** The engine was merged a minute after two false `safe`s had been reported, and they were mended 15 minutes later.
 
-1. **The known issues' wrong answers and pages.** Above all: a proxied switch's record can be stale with no blind spot, and seed 706 of `paging::alerts` sometimes stops firing. None has an expected failure yet.
-   Overloaded timed benches counted one wrong answer in four runs of six. It is probably an overdue late finding, but nobody kept the text.
-2. **`larkspur` and `mesh` must be no slower than on 963d1b16:** plain, timed, gated, at the highest rate, and with a node killed. The gate is worst.
-3. **Exactness.** Only 2 million of the 50 million steps are on the last fix. Nobody has read `core/src/audit/search` a second time, decided a full-size verdict again, or built the second judging of cleared steps in service.
-4. **The engine:** a bound on upkeep, broad steps with no finding beside a large fault, sweeps beside rewrites, and audits of networks with many filters. Sweeps still load a copy of each shard. `judge_if_quick`, `judge_unless_slow` and `Reviewer::limit_depth` have no callers but tests.
-5. **The path:** the window by batch, other threads for copying, a fast path for gated changes, and splitting `Leader`. No target of issue 47 is met.
-6. **Controllers:** T16 on free cores, gNMI's forwarding tables, and rolling upgrades. Nobody but its author has tried the proxy.
-7. **The docs** get their helper.
+**What it cost.** Full-size `larkspur`, seeds 8821 to 8823, in turn:
+
+| | 963d1b16 | 413c3f24 |
+|---|---|---|
+| p99, ms | 6.66, 6.22, 7.28 | 10.61, 9.68, 8.89 |
+| Longest wait, ms | 29, 19, 20 | 272, 82, 50 |
+| p99 through the gate, ms | 19.5, 17.3, 48.0 | 176, 538, 229 |
+| Load, s; the verifiers' GiB | 17; 3.7 | 21; 5.5 |
+
+The first scoreboard on a cluster, at 323d1c96, had no wrong answer. Its p99s in ms: `firewalled` left 43% unanswered, `acl-tiers` 4,560, `backhaul` 1,437, a dead spine 536,
+`dragonfly` 528, `campus` 345, `cdn` 137, `gpu-rails` 123, `anycast` 67, `isp` 59 with 176 unanswered, a dead rack 14.9, `mesh` 9.3.
 
 **On working.** The load reached 500, since several people ran full-size networks at once. Two messages on the board were read too late, and an untracked file broke main for four minutes.
 
 ## Session 3 of 4 (2027-01-08)
 
-Session 2 ended with a false `safe` that the soak had just found, and without its figures in the manual. This one begins with the known wrong answers, and then `larkspur`'s and `mesh`'s slowdown.
+It was cut off after 62 minutes, before any run of CI. The first 37 went to the known wrong answers and pages. Three people took measurements in that time, but changed no code for speed.
+
+- A false `safe` that the soak had found: a rewriting exit that gains its first path.
+- The proxy's stale record, an undo just before a failover, and two ways in which wrong clocks gave phantoms.
+- Six ways to a wrong page: [extents-of-faults](extents-of-faults.md), [debts-through-a-restore](debts-through-a-restore.md).
+- Rolling upgrades, load balancers and gNMI's forwarding tables. The second judging of `safe` steps in service. `Leader` in parts.
+- The manual went from 65,000 words to 38,500. About 22,500 moved to this journal's **Reference** sections, and some 40 small facts were dropped.
+
+CI then failed, in the fault test: the mend for fast clocks had left an outage's whole backlog `unchecked`.
+
+## Session 4 of 4 (2027-01-08)
+
+It begins with that failure. Then come the gate's slowdown and session 3's unlanded speed work, and from minute 90 the checks of the release.
