@@ -26,6 +26,12 @@ struct Args {
     scale: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Audit so many parts of the address space in turn, as a cluster's shards do side by side
+    #[arg(long, default_value_t = 1)]
+    shards: usize,
+    /// Also make the further audits of a paging sweep
+    #[arg(long)]
+    excuses: bool,
     /// Ask what the death of each of these switches would do, and make no audits
     #[arg(long, value_delimiter = ',')]
     dead: Vec<String>,
@@ -41,7 +47,13 @@ fn main() -> anyhow::Result<()> {
         stats.routes + stats.filters
     );
     if args.dead.is_empty() {
-        time_audits(&mut engine);
+        for range in KeyRange::cut_at(engine.split_keys(args.shards)) {
+            let audit = timed("audit", || engine.audit_within(&range.into()));
+            show(&audit);
+            if args.excuses {
+                time_excuses(&mut engine, &audit);
+            }
+        }
     }
     args.dead.iter().try_for_each(|name| time_diff(&mut engine, name))?;
     std::mem::forget(engine);
@@ -69,10 +81,8 @@ fn loaded(args: &Args) -> anyhow::Result<Engine> {
     Ok(engine)
 }
 
-/// Those that a sweep makes: of everything, beyond each witness's address, and of just those addresses.
-fn time_audits(engine: &mut Engine) {
-    let audit = timed("audit", || engine.audit());
-    show(&audit);
+/// Audits beyond each witness's address, and then just those addresses.
+fn time_excuses(engine: &mut Engine, audit: &Audit) {
     let hosts = Vec::from_iter(audit.faults.iter().filter_map(|fault| {
         let header = fault.witness.header.resolve(engine.network())?;
         Some((&fault.cause, header.vrf, Prefix::host(header.family, header.dst)))
