@@ -166,6 +166,11 @@ impl LocalPrefixes {
         local.map_or(Op::DeleteLocal { id: id.clone() }, Op::SetLocal)
     }
 
+    /// `None` if the switch has never declared any.
+    pub fn interfaces(&self, switch: SwitchId) -> Option<&Arc<[Interface]>> {
+        self.interfaces.get(&switch)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (SwitchId, &Local)> {
         self.by_id.iter().map(|((switch, _), local)| (*switch, &**local))
     }

@@ -110,7 +110,7 @@ impl UnmodelledRules {
         self.after.get(&switch)?.get(id)
     }
 
-    pub(super) fn declared(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
+    pub fn declared(&self, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
         let own = self.after.get(&switch).into_iter().flat_map(|it| it.iter());
         own.take_while(|it| matches!(it.0, Id::Declared(_))).map(|it| it.1)
     }

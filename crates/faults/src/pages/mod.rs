@@ -119,8 +119,9 @@ pub struct Errand {
 }
 
 impl Errand {
-    pub fn into_sweep(self, ledger: &Ledger) -> Result<Sweep, Error> {
-        let mut sweep = Sweep::new(ledger, self.debts, self.asked.now_ms)?;
+    /// All verdicts through `at` must be stored, and no later one was when the errand was made.
+    pub fn into_sweep(self, ledger: &Ledger, at: Position) -> Result<Sweep, Error> {
+        let mut sweep = Sweep::up_to(at, ledger, self.debts, self.asked.now_ms)?;
         sweep.waivers = self.asked.in_force.into_iter().map(|it| it.expect).collect();
         (sweep.retiring, sweep.watches) = (self.retiring, self.asked.watches);
         sweep.lookbacks = self.lookbacks;

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use hopcheck_engine::RuleReader;
 use hopcheck_model::{
-    Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Network, Op, Port, PortSet,
-    Prefix, Scope, Stage, SwitchId, Tables, VrfId,
+    Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
+    PortSet, Prefix, Scope, Stage, SwitchId, Tables, VrfId,
 };
 
 use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes};
@@ -154,6 +155,16 @@ struct Reading {
     own: Vec<(KeyRange, Prefix, Handling)>,
 }
 
+impl RuleReader for ClaimsReader {
+    fn take(&mut self, switch: SwitchId, rule: &Op) {
+        self.push(switch, rule);
+    }
+
+    fn needs_acl_entry(&self, _: SwitchId, _: &Name) -> bool {
+        false
+    }
+}
+
 impl ClaimsReader {
     pub fn new(network: Arc<Network>, scope: Scope) -> Self {
         let (rewritten, switches) = Default::default();
@@ -161,7 +172,6 @@ impl ClaimsReader {
         Self { network, scope, local, rewritten, switches }
     }
 
-    /// Routes must come last, in key order.
     pub fn push(&mut self, id: SwitchId, op: &Op) {
         let Reading { tables, longest, own } = self.switches.entry(id).or_default();
         match op {

@@ -50,7 +50,7 @@ async fn net_change(
 ) -> Result<(Engine, Step), Unsupplied> {
     let now = source.open(Scope::default(), sweep.at).await?;
     let scope = union([&headers.within, &sweep.targets().scope(now.network.vrf_slots())]);
-    let then = source.open(scope.clone(), *since).await?;
+    let then = source.open_logged(scope.clone(), *since).await?;
     let (mut engine, mut gone) =
         (Engine::new(then.network, headers.within.clone()), HashSet::default());
     engine.mirror(&sweep.targets());
@@ -65,7 +65,7 @@ async fn net_change(
 
     // Only the rules that differ are kept, since a shard may have millions.
     let mut differing = BTreeMap::<SwitchId, Difference>::new();
-    source.open(scope.clone(), sweep.at).await?;
+    source.open_logged(scope.clone(), sweep.at).await?;
     source
         .rules(|switch, op| {
             if !gone.remove(&digest(switch, op)) {
@@ -73,7 +73,7 @@ async fn net_change(
             }
         })
         .await?;
-    source.open(scope, *since).await?;
+    source.open_logged(scope, *since).await?;
     source
         .rules(|switch, op| {
             if gone.contains(&digest(switch, op)) {

@@ -3,9 +3,6 @@
 //! No one header can tell, since the fault may have been for only a few of their ports or hosts. So
 //! the tables are audited as they were.
 
-use std::slice::from_ref;
-
-use hopcheck_engine::Engine;
 use hopcheck_model::{Kind, Name, Position, Scope};
 use serde::{Deserialize, Serialize};
 
@@ -40,10 +37,7 @@ async fn replay(
     let scope = union(all.iter().map(|it| &it.within));
     let scope = intersection(&scope, &source.assignment.range.into());
     let window = source.window(first.at, last.at, sweep.targets()).await?;
-    let setup = source.open(scope.clone(), first.at).await?;
-    let mut engine = Engine::new(setup.network.clone(), scope.clone());
-    source.rules(|switch, op| engine.load(switch, from_ref(op))).await?;
-    source.finish_load(&mut engine, (first.at, &setup), &window, |_, _| {}).await?;
+    let mut engine = source.engine(scope.clone(), first.at, &window).await?;
 
     let (mut steps, mut broken) = (window.steps().peekable(), Vec::new());
     for lookback in all {

@@ -4,8 +4,9 @@
 //! both: it reads the steps since the last sweep, notes what they left owed and what they expected,
 //! and audits with that in mind. So its list is complete, and an alert that isn't on it can end.
 //!
-//! Each shard is swept by a verifier, on a copy, from a log node's history. The leader only asks
-//! and joins the answers, so it holds no tables and no steps for this.
+//! Each shard is swept by a verifier. It has the tables at this sweep and at the last as snapshots of
+//! its replica, and reads the steps between from a log node. Tables that no snapshot has come from
+//! there too, which only costs time. The leader asks and joins the answers.
 //!
 //! | module | job |
 //! |---|---|
@@ -20,7 +21,7 @@
 //! | `lapses` | which of many are expected again after an overlap |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `lookback` | which destinations were broken before |
-//! | `supply`, `ranges` | reading the log; sets of destinations |
+//! | `supply`, `ranges` | reading tables and steps; sets of destinations |
 
 mod acceptance;
 mod ahead;
@@ -45,7 +46,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use futures::FutureExt;
 use hopcheck_cluster::message::{Assignment, Question, Response};
-use hopcheck_cluster::{ShardId, load_of, waivers_in};
+use hopcheck_cluster::{ShardId, load_of, reads, waivers_in};
 use hopcheck_ledger::{Error, Head, Ledger};
 use hopcheck_model::{
     Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
@@ -59,7 +60,7 @@ pub use self::lookback::Lookback;
 pub(crate) use self::ranges::{intersection, union};
 pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
-pub use self::supply::{Supplier, Unsupplied};
+pub use self::supply::{Snapshot, Supplier, Unsupplied};
 use crate::stored;
 
 /// Follows a switch's name in the cause of a loss that no plain audit lists.
@@ -158,8 +159,18 @@ pub enum Origin {
 impl Sweep {
     /// One that goes up to the last verdict. It reads the ledger's files.
     pub fn new(ledger: &Ledger, debts: Debts, now_ms: u64) -> Result<Self, Error> {
+        Self::up_to(ledger.head().stored, ledger, debts, now_ms)
+    }
+
+    /// Likewise up to a position, through which all verdicts are stored.
+    pub(crate) fn up_to(
+        at: Position,
+        ledger: &Ledger,
+        debts: Debts,
+        now_ms: u64,
+    ) -> Result<Self, Error> {
         let (_held, head) = (ledger.hold_history(), ledger.head());
-        let mut sweep = Self::through(head.stored, (ledger, &head), debts, now_ms)?;
+        let mut sweep = Self::through(at, (ledger, &head), debts, now_ms)?;
         let upgraded = sweep.debts.swept;
         if let Some(unread) = sweep.debts.unread.filter(|_| ledger.oldest() < upgraded) {
             let debts = Debts::starting_at(unread);
@@ -221,10 +232,11 @@ impl Sweep {
     pub async fn respond(
         question: &[u8],
         assignment: Assignment,
+        snapshots: Vec<Snapshot>,
         supplier: &mut impl Supplier,
     ) -> Result<Response, Unsupplied> {
         let mut sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
-        let source = &mut Source { supplier, assignment };
+        let source = &mut Source::new(supplier, assignment, snapshots);
         if let Some(earlier) = sweep.earlier.take() {
             sweep.debts.accepted.extend(shard::sweep(&earlier, source).await?.debts.accepted);
         }
@@ -233,17 +245,24 @@ impl Sweep {
         Ok(Response::Swept(stored::encode(&swept).into()))
     }
 
-    /// Does the shards' work on this thread, as if they were cut at these keys.
+    /// Does the shards' work on this thread, as if they were cut at these keys. Every other
+    /// one lacks the last sweep's snapshot, as after a failover.
     pub fn run_on(&self, ledger: &Ledger, cuts: &[Key]) -> Result<Swept, String> {
         let question = stored::encode(self);
-        let respond = |range| {
+        let respond = |(index, range): (usize, KeyRange)| {
+            let snapshot = |&at| {
+                let engine = reads::engine_at(ledger, at, &range.into(), &self.targets(), |_| true);
+                engine.ok().map(|engine| Snapshot { at, engine })
+            };
+            let kept = &[self.at, self.debts.swept][..2 - index % 2];
+            let snapshots = kept.iter().filter_map(snapshot).collect();
             let assignment = Assignment { shard: ShardId(0), range, base: self.debts.load };
             let supplier = &mut FromLedger { ledger, queued: VecDeque::new() };
-            let response = Self::respond(&question, assignment, supplier).now_or_never();
+            let response = Self::respond(&question, assignment, snapshots, supplier).now_or_never();
             response.expect("a ledger never waits").map_err(|error| error.to_string())
         };
         let ranges = KeyRange::cut_at(cuts.iter().copied());
-        Swept::merge(ranges.into_iter().map(respond).collect::<Result<_, _>>()?)
+        Swept::merge(ranges.into_iter().enumerate().map(respond).collect::<Result<_, _>>()?)
     }
 
     fn targets(&self) -> Targets {

@@ -8,6 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use hopcheck_engine::RuleReader;
 use hopcheck_model::{
     Action, Edit, Filter, KeyRange, LocalPrefixes, Name, Network, Op, Port, PortSet, Prefix, Scope,
     Step, SwitchId, Tables,
@@ -157,6 +158,16 @@ pub(super) struct Switches {
     interests: HashMap<SwitchId, (Interest, Scope)>,
 }
 
+impl RuleReader for Switches {
+    fn take(&mut self, switch: SwitchId, rule: &Op) {
+        self.load(switch, rule);
+    }
+
+    fn needs_acl_entry(&self, switch: SwitchId, id: &Name) -> bool {
+        self.interests.get(&switch).is_some_and(|(it, _)| it.is_whole || it.filters.contains(id))
+    }
+}
+
 impl Switches {
     /// `network` is the one before the first step.
     pub fn new(network: Network, scope: Scope, survey: Survey) -> Self {
@@ -177,9 +188,7 @@ impl Switches {
             (Op::SetRoute { vrf, dst, .. }, Some((interest, written))) => {
                 interest.is_whole || written.touches(*vrf, *dst) || self.has_broad_steps(switch)
             }
-            (Op::SetFilter(filter), Some((interest, _))) => {
-                diverts(filter) || interest.is_whole || interest.filters.contains(&filter.id)
-            }
+            (Op::SetFilter(it), _) => diverts(it) || self.needs_acl_entry(switch, &it.id),
             _ => true,
         };
         if is_wanted {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_engine::Engine;
 use hopcheck_model::{
     Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
 };
@@ -48,19 +47,12 @@ pub(super) async fn sweep(
     let window = source.window(from, sweep.at, sweep.targets()).await?;
     let mut past = Past::read(sweep, source, &window).await?;
 
-    let setup = source.open(own.clone(), sweep.at).await?;
-    let network = &setup.network;
+    let mut engine = source.engine(own.clone(), sweep.at, &Window::default()).await?;
+    let network = &source.open(own.clone(), sweep.at).await?.network;
     let in_vrf = |(vrf, _)| destinations(&Match { vrf: Some(vrf), ..Match::ANY }, network);
     let scope = intersection(&own, &union(&Vec::from_iter(network.vrfs().map(in_vrf))));
-    let mut engine = Engine::new(network.clone(), own);
     let mut claims = ClaimsReader::new(network.clone(), scope.clone());
-    source
-        .rules(|switch, op| {
-            engine.load(switch, std::slice::from_ref(op));
-            claims.push(switch, op);
-        })
-        .await?;
-    source.finish_load(&mut engine, (sweep.at, &setup), &Window::default(), |_, _| {}).await?;
+    source.read(&mut claims).await?;
     let mut claims = claims.finish();
 
     let claimed = union(claims.by_switch.values());
@@ -165,7 +157,7 @@ async fn claimed_in(
         return Ok(scope);
     }
     let mut claims = ClaimsReader::new(source.open(scope.clone(), at).await?.network, scope);
-    source.rules(|switch, op| claims.push(switch, op)).await?;
+    source.read(&mut claims).await?;
     Ok(union(claims.finish().by_switch.values()))
 }
 
@@ -318,7 +310,7 @@ async fn switches(
     let mut switches = Switches::new(network, scope, survey);
     if has_steps {
         source.open(wanted, from).await?;
-        source.rules(|switch, op| switches.load(switch, op)).await?;
+        source.read(&mut switches).await?;
     }
     Ok(switches)
 }

@@ -1,13 +1,34 @@
-//! How a sweep reads tables and steps from a log node.
+//! How a sweep reads steps from a log node, and tables from snapshots, or else from that node.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopcheck_cluster::message::{Assignment, Need, Supply};
 use hopcheck_cluster::reads;
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, RuleReader};
 use hopcheck_ledger::{Ledger, Placed, Setup};
 use hopcheck_model::{Edit, Op, Position, Scope, Step, SwitchId, Targets};
+
+use super::ranges::{difference, union};
+
+/// A shard's tables at a position.
+pub struct Snapshot {
+    pub at: Position,
+    pub engine: Engine,
+}
+
+impl Snapshot {
+    /// It takes microseconds.
+    pub fn share(&self) -> Self {
+        Self { at: self.at, engine: self.engine.snapshot() }
+    }
+
+    fn holds(&self, scope: &Scope, at: Position) -> bool {
+        let mirrored = || self.engine.mirrored().scope(self.engine.network().vrf_slots());
+        self.at == at
+            && difference(scope, &union([self.engine.scope(), &mirrored()])).ranges().is_empty()
+    }
+}
 
 /// A log node that meets one need at a time.
 pub trait Supplier: Send {
@@ -49,8 +70,11 @@ impl Supplier for FromLedger<'_> {
 
 /// One shard's view of the log.
 pub(super) struct Source<'a, S> {
-    pub supplier: &'a mut S,
+    supplier: &'a mut S,
     pub assignment: Assignment,
+    snapshots: Vec<Snapshot>,
+    /// What was last opened, if a snapshot has it.
+    opened: Option<(Snapshot, Scope)>,
 }
 
 /// The steps since the last sweep that may concern a shard. They stay encoded, to be small.
@@ -84,7 +108,11 @@ impl Window {
     }
 }
 
-impl<S: Supplier> Source<'_, S> {
+impl<'a, S: Supplier> Source<'a, S> {
+    pub fn new(supplier: &'a mut S, assignment: Assignment, snapshots: Vec<Snapshot>) -> Self {
+        Self { supplier, assignment, snapshots, opened: None }
+    }
+
     /// The steps in `(after, through]`, with those that write to these targets.
     pub async fn window(
         &mut self,
@@ -104,8 +132,21 @@ impl<S: Supplier> Source<'_, S> {
         Ok(window)
     }
 
-    /// Asks for the routes that touch a scope, and all other rules. [`Self::rules`] reads them.
+    /// Asks for the rules that bear on a scope. [`Self::rules`] reads them.
     pub async fn open(&mut self, scope: Scope, at: Position) -> Result<Setup, Unsupplied> {
+        let Some(own) = self.snapshots.iter().find(|it| it.holds(&scope, at)).map(Snapshot::share)
+        else {
+            return self.open_logged(scope, at).await;
+        };
+        let (network, intents) =
+            (own.engine.network().clone(), own.engine.declared_intents().clone());
+        self.opened = Some((own, scope));
+        Ok(Setup { network, intents, since: at })
+    }
+
+    /// The same from the log, which also gives premises, and the filters for other destinations.
+    pub async fn open_logged(&mut self, scope: Scope, at: Position) -> Result<Setup, Unsupplied> {
+        self.opened = None;
         self.supplier.ask(Need::Within(self.assignment, at, scope)).await?;
         match self.supplier.next().await? {
             Supply::Start(_, setup) => Ok(setup),
@@ -115,9 +156,18 @@ impl<S: Supplier> Source<'_, S> {
 
     /// Routes come last, in key order.
     pub async fn rules(&mut self, mut take: impl FnMut(SwitchId, &Op)) -> Result<(), Unsupplied> {
+        self.read(&mut take).await
+    }
+
+    /// The same for a reader that can do without most ACL entries.
+    pub async fn read(&mut self, reader: &mut impl RuleReader) -> Result<(), Unsupplied> {
+        if let Some((snapshot, scope)) = self.opened.take() {
+            snapshot.engine.read_rules(&scope, reader);
+            return Ok(());
+        }
         loop {
             match self.supplier.next().await? {
-                Supply::Rules(rules) => rules.for_each(&mut take),
+                Supply::Rules(rules) => rules.for_each(|switch, op| reader.take(switch, op)),
                 Supply::Done => return Ok(()),
                 _ => return Err(gone()),
             }
@@ -131,6 +181,13 @@ impl<S: Supplier> Source<'_, S> {
         at: Position,
         window: &Window,
     ) -> Result<Engine, Unsupplied> {
+        let is_ready = |it: &&Snapshot| {
+            (it.at, it.engine.scope()) == (at, &scope)
+                && window.steps().all(|placed| it.engine.lacks_for(&placed.step).is_empty())
+        };
+        if let Some(own) = self.snapshots.iter().find(is_ready) {
+            return Ok(own.engine.snapshot());
+        }
         let setup = self.open(scope.clone(), at).await?;
         let mut engine = Engine::new(setup.network.clone(), scope);
         self.rules(|switch, op| engine.load(switch, std::slice::from_ref(op))).await?;

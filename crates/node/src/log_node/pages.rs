@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
+use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_cluster::{Responses, has_base};
 use hopcheck_faults::sweep::Swept;
@@ -330,8 +331,12 @@ impl<'a> Driver<'a> {
 async fn sweep(serving: &Background<'_>, errand: Errand) -> Answer {
     let (_held, started) = (serving.node.ledger.hold_present(), Instant::now());
     let answer = async {
-        let question = serving.read(|ledger| Ok(errand.into_sweep(ledger)?.question())).await?;
-        let reading = started.elapsed();
+        let at = serving.ask(Question::Snapshot).await?.position;
+        let mut progress = serving.node.ledger.progress();
+        progress.wait_for(|it| it.stored >= at).await.map(drop).map_err(|_| Stop::Retry)?;
+        let stored_at = Instant::now();
+        let question = serving.read(move |it| Ok(errand.into_sweep(it, at)?.question())).await?;
+        let reading = stored_at.elapsed();
         let Responses { parts, took, .. } = serving.ask(question).await?;
         Ok((serving.read(|_| Ok(Swept::merge(parts))).await??, reading + took))
     };

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use hopcheck_cluster::message::{Assignment, Need, Response, SUPPLY_SERVICE, Supply};
 use hopcheck_cluster::{Host, Lack, Replica};
 use hopcheck_engine::Engine;
-use hopcheck_faults::sweep::{Supplier, Sweep, Unsupplied};
+use hopcheck_faults::sweep::{Snapshot, Supplier, Sweep, Unsupplied};
 use hopcheck_ledger::{Rules, Setup};
 use hopcheck_model::{Network, Step};
 use hopcheck_model::{Position, Targets};
@@ -73,11 +73,17 @@ impl Fetcher {
     }
 
     /// Sweeps the shard with what the first log node that has it all supplies.
-    pub async fn sweep(&self, assignment: Assignment, sweep: &[u8]) -> Option<Response> {
+    pub async fn sweep(
+        &self,
+        assignment: Assignment,
+        sweep: &[u8],
+        snapshots: Vec<Snapshot>,
+    ) -> Option<Response> {
         let (nodes, mut reason) = (self.followers_first(assignment), "no log node is known".into());
         for node in nodes.iter().flat_map(|node| std::iter::repeat_n(node, TRIES)) {
             let mut supplier = FromNode { fetcher: self, node, link: None };
-            match Sweep::respond(sweep, assignment, &mut supplier).await {
+            let own = snapshots.iter().map(Snapshot::share).collect();
+            match Sweep::respond(sweep, assignment, own, &mut supplier).await {
                 Ok(response) => return Some(response),
                 Err(error) => {
                     reason = error.to_string();

@@ -180,7 +180,8 @@ impl Leader {
             && !self.is_overtaxed
             && self.pages.needs_a_sweep(&head, &conditions)
         {
-            let sweep = self.pages.begin_sweep(&head, &conditions).into_sweep(ledger).unwrap();
+            let sweep =
+                self.pages.begin_sweep(&head, &conditions).into_sweep(ledger, head.stored).unwrap();
             let swept = sweep.run_on(ledger, &self.cuts).unwrap();
             for Found { fault, origin, .. } in &swept.found {
                 let (addresses, header) = (&fault.witness.addresses, fault.witness.header.dst);
