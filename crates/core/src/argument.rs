@@ -72,7 +72,8 @@ pub(crate) enum Role {
     Root,
     /// It counts only as a way to the change, or as an entry. A header that it denies on both sides needs none.
     Way,
-    /// It counts only as an entry on the way to another switch. A header that it sends over no link needs none.
+    /// It counts only as an entry that may both deliver a header and send it to a site. A header for which it
+    /// can't do one of those needs none.
     Departure,
     Any,
 }
@@ -82,6 +83,8 @@ pub(crate) struct Argument {
     pub premises: Vec<Premise>,
     /// Whether it needs a path to go somewhere other than to a delivery or a deny.
     pub rests_on_a_path: bool,
+    /// The nodes that make an entry's claim as a [`Role::Departure`] for the routes of its switch.
+    pub routes_apart: Seen,
     /// A single header meets no other rule, so it needs no premises.
     is_idle: bool,
     settled: [[Seen; Goal::COUNT]; 2],
@@ -99,9 +102,16 @@ impl Argument {
 
     pub fn reset(&mut self, is_idle: bool) {
         self.premises.clear();
+        self.routes_apart.clear();
         self.settled.iter_mut().flatten().for_each(Seen::clear);
         self.avoiding.clear();
         (self.is_idle, self.rests_on_a_path) = (is_idle, false);
+    }
+
+    /// No later claim is merged into one of those so far. Returns how many they are.
+    pub fn begin_apart(&mut self) -> usize {
+        self.avoiding.clear();
+        self.premises.len()
     }
 
     pub fn claim(&mut self, side: Side, node: NodeId, claim: Claim) {

@@ -19,11 +19,15 @@ pub enum Cause {
     Deny(SwitchId, Denier),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Denier {
     InFilter,
     Route,
     OutFilter,
+}
+
+impl Denier {
+    pub const ALL: [Self; 3] = [Self::InFilter, Self::Route, Self::OutFilter];
 }
 
 impl Cause {

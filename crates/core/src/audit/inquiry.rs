@@ -30,6 +30,17 @@ impl Place {
     }
 }
 
+/// Which causes of its kind and place an inquiry is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Seeks {
+    /// Those that aren't listed for their destinations yet.
+    Causes,
+    /// Likewise, but only that its switch has no route.
+    MissingRoute,
+    /// Those that may yet be listed for the packets inside. It is only for [`may_add`](crate::Core::may_add).
+    CausesOfTunnels,
+}
+
 /// What is sought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Inquiry {
@@ -37,6 +48,7 @@ pub struct Inquiry {
     pub cube: Cube,
     pub kind: Kind,
     pub place: Place,
+    pub seeks: Seeks,
     /// It isn't for the headers of a longer prefix than this that has a member at the place's switch.
     pub length: Option<u8>,
     /// Whether it is for the headers outside the fence, and for those inside.
@@ -53,6 +65,7 @@ impl Inquiry {
             cube,
             kind,
             place: Place::Anywhere,
+            seeks: Seeks::Causes,
             length: None,
             is_outside: true,
             is_inside: true,

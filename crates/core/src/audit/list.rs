@@ -3,14 +3,17 @@
 //! A fault's `addresses` hold every destination that has it, unless its `prefixes` says that there are
 //! more. Paging relies on that, so a cause is sought until its list is cut short.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use hopcheck_model::{Fault, Header, Key, Violation};
-use hopcheck_tables::{Dest, Side, Tables};
+use hopcheck_tables::{Cube, Dest, Side, Tables};
 use smallvec::SmallVec;
 
 use super::cause::Cause;
 use super::extent::{class_over, estimate, has_longer_routes};
+
+/// The search tries so many of the latest witnesses first.
+const RECENT_WITNESSES: usize = 4;
 
 /// How much an audit says of each cause's destinations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,7 @@ pub struct Causes {
     listing: Listing,
     /// How many prefixes have been noted for them all.
     noted: usize,
+    recent: VecDeque<Cube>,
 }
 
 struct Found {
@@ -54,7 +58,11 @@ struct Found {
 
 impl Causes {
     pub fn new(listing: Listing) -> Self {
-        Self { found: BTreeMap::new(), listing, noted: 0 }
+        Self { found: BTreeMap::new(), listing, noted: 0, recent: VecDeque::new() }
+    }
+
+    pub(super) fn has_a_recent_witness_in(&self, cube: &Cube) -> bool {
+        self.recent.iter().any(|it| cube.covers(it))
     }
 
     pub(super) fn noted(&self) -> usize {
@@ -86,6 +94,10 @@ impl Causes {
         (header, around): (&Header, Dest),
         mut witness: impl FnMut() -> Violation,
     ) {
+        if !self.recent.contains(&header.into()) {
+            self.recent.truncate(RECENT_WITNESSES - 1);
+            self.recent.push_front(header.into());
+        }
         let class = class_over(tables, Dest::host(Key::of(header)));
         let part = if class.contains(around) { around } else { class };
         let found = self.found.entry(cause).or_insert_with(|| {

@@ -10,7 +10,7 @@ use hopcheck_tables::{Cube, Dest, Does, Side::After};
 use smallvec::SmallVec;
 
 use super::cause::{Cause, Denier};
-use super::{Causes, Ground, Inquiry, Place};
+use super::{Causes, Ground, Inquiry, Place, Seeks};
 use crate::argument::{Argument, Claim, Endings, Role};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
@@ -86,6 +86,11 @@ type Nodes = SmallVec<[NodeId; 4]>;
 
 impl Surveyor<'_, '_> {
     pub fn run(mut self) -> Survey {
+        if let Inquiry { seeks: Seeks::MissingRoute, place: Place::At(switch), .. } = self.inquiry
+            && self.is_settled(&Cause::Loss(switch, End::NoRoute, None))
+        {
+            return self.survey;
+        }
         let mut seeds = self.seeds();
         let mut region = self.region(&seeds);
         let mut sightings = self.sightings(&region);
@@ -137,6 +142,10 @@ impl Surveyor<'_, '_> {
             return all.into_iter().filter(|&node| !graph.node(node).crossed).collect();
         }
         let mut seeds: Nodes = self.sites.iter().flat_map(|it| graph.nodes_at(it.switch)).collect();
+        if self.inquiry.seeks == Seeks::CausesOfTunnels {
+            // A tunnel may begin at the switch, past its filters.
+            seeds.extend(self.sites.iter().map(|it| graph.past_and_unbound(it.switch)[0]));
+        }
         if self.inquiry.kind != Kind::Loop {
             seeds.retain(|&mut it| graph.node(it).crossed || graph.entry(After, it).is_some());
         }
@@ -179,6 +188,8 @@ impl Surveyor<'_, '_> {
         let is_listed = match self.sought {
             Sought::Witnesses(causes) => !causes.contains(cause),
             _ if self.known.has_enough_of(cause) || self.listed.contains(cause) => true,
+            _ if self.inquiry.seeks == Seeks::CausesOfTunnels => false,
+            _ if self.inquiry.seeks == Seeks::MissingRoute && cause.end() != End::NoRoute => true,
             Sought::OwnClass => is_known(packet.dest),
             Sought::AllClasses => {
                 let most = self.ground.fewest_broad;
@@ -381,9 +392,18 @@ impl Surveyor<'_, '_> {
         let mut most =
             if kind == Kind::Inconsistent { self.ground.fewest_broad } else { usize::MAX };
         loop {
+            let earlier = self.argument.begin_apart();
             match self.back(&[seed], most, counts) {
                 Back::Found(way) => return Some(way),
                 Back::Entries(entries) => {
+                    if kind == Kind::Inconsistent {
+                        let own = self.argument.premises[earlier..].iter_mut();
+                        own.filter(|it| {
+                            !it.claim.is_of_routes() && !self.reach.graph.node(it.node).crossed
+                        })
+                        .for_each(|it| it.role = Role::Departure);
+                        self.argument.begin_apart();
+                    }
                     for entry in entries {
                         let role = if entry == seed { Role::Any } else { Role::Departure };
                         self.argument.rely(self.reach, After, entry, Goal::Delivered, role);
@@ -399,7 +419,7 @@ impl Surveyor<'_, '_> {
     /// Whether few nodes deliver, and no entry among them leads to the seed. If so, that is claimed.
     fn is_apart_from_deliveries(&mut self, seed: NodeId, most: usize) -> bool {
         if self.fellows.is_none() {
-            if self.exit_switches().len() > most {
+            if self.exit_switches().len() > most || self.exit_nodes().len() > most {
                 return false;
             }
             let (exits, others) = self.exits();
@@ -429,6 +449,10 @@ impl Surveyor<'_, '_> {
         let is_local = matches!(place, Place::At(_));
         for &Visit { node: id, .. } in region {
             let node = self.reach.graph.node(id);
+            // A cycle through the switch has one of its nodes that a link leads to.
+            if kind == Kind::Loop && is_local && !node.crossed {
+                continue;
+            }
             if kind == Kind::Loop || !is_local {
                 self.claim_no_more_arcs(id);
             }

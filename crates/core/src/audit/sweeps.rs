@@ -62,6 +62,10 @@ impl<'a> DenialSweeps<'a> {
         self.accounts.borrow_mut().entry(classes).or_insert_with_key(new).clone()
     }
 
+    pub(super) fn open_account(&self, classes: &SweptClasses) -> Option<Rc<Account>> {
+        self.accounts.borrow().get(classes).cloned()
+    }
+
     /// That of the classes around a cube, outside the fence, if it has just one.
     pub(super) fn account_around(
         &self,

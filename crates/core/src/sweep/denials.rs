@@ -6,15 +6,16 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use hopcheck_model::{Scope, SwitchId};
-use hopcheck_tables::{Budget, Cube, LayerId, Side::After, Spent, Tables};
-use smallvec::SmallVec;
+use hopcheck_model::{Scope, Stage, SwitchId};
+use hopcheck_tables::{Budget, Cube, Dest, LayerId, Side::After, Spent, Tables};
+use smallvec::{SmallVec, smallvec};
 
-use super::block::{Block, DENIED, ENDS, NONE, NodeId};
+use super::block::{Arc, Block, DENIED, ENDS, NONE, NodeId};
 use super::scan::{Classes, MOST_CLASSES, Scan, WORDS, scanned};
-use super::values::{End, Guard, Lanes, having};
+use super::values::{End, Guard, Lanes, OPEN, SHUT};
 use super::{GaveUp, Proved, Store};
 use crate::Sweeping;
+use crate::audit::Denier;
 
 /// About the work that one block takes for each switch.
 const WORK_PER_SWITCH: usize = 16;
@@ -29,6 +30,9 @@ pub(crate) struct SweptClasses {
     /// Whether every link's ACL is taken to be like its zone's.
     pub trusts_zones: bool,
 }
+
+/// The rules of one switch that deny at one stage.
+pub(crate) type DenySite = (SwitchId, Denier);
 
 #[derive(Default)]
 pub(crate) struct Denials {
@@ -46,7 +50,7 @@ struct Lane {
 
 struct Deniers {
     layers: Vec<LayerId>,
-    by_switch: HashMap<SwitchId, Lanes<WORDS>>,
+    by_site: HashMap<DenySite, Lanes<WORDS>>,
 }
 
 impl Denials {
@@ -54,19 +58,34 @@ impl Denials {
     pub fn within(&self, class: LayerId) -> Option<impl Iterator<Item = SwitchId>> {
         let switches =
             self.places.get(&class).into_iter().flatten().flat_map(|&Lane { block, lane }| {
-                self.blocks[block].by_switch.iter().filter(move |it| it.1.has(lane)).map(|it| *it.0)
+                self.blocks[block]
+                    .by_site
+                    .iter()
+                    .filter(move |it| it.1.has(lane))
+                    .map(|(&(switch, _), _)| switch)
             });
         (!self.unknown.contains(&class)).then_some(switches)
     }
 
-    /// The classes in which a switch's denies may be causes. One may come twice.
-    pub fn at(&self, switch: SwitchId) -> impl Iterator<Item = LayerId> {
-        let blocks =
-            self.blocks.iter().filter_map(move |it| Some((it, it.by_switch.get(&switch)?)));
+    /// The classes of a prefix in which a site's denies may be causes. One may come twice.
+    pub fn at(&self, site: DenySite, tables: &Tables, dest: Dest) -> impl Iterator<Item = LayerId> {
+        let (layers, over) = (&tables.layers, tables.layers.over(dest));
+        let is_near = move |it: &&Deniers| {
+            let [first, last] =
+                [it.layers[0], it.layers[it.layers.len() - 1]].map(|id| layers[id].dest);
+            first.first() <= dest.last() && layers[over].dest <= last
+        };
+        let blocks = self
+            .blocks
+            .iter()
+            .filter(is_near)
+            .filter_map(move |it| Some((it, it.by_site.get(&site)?)));
         let own = blocks.flat_map(|(block, lanes)| {
             block.layers.iter().enumerate().filter(|it| lanes.has(it.0)).map(|it| it.1)
         });
-        own.chain(&self.unknown).copied()
+        own.chain(&self.unknown)
+            .copied()
+            .filter(move |&it| it == over || dest.contains(layers[it].dest))
     }
 }
 
@@ -93,14 +112,16 @@ impl SweptClasses {
                 &scanned(cube, (!is_fenced).then(|| unlike.iter().map(|it| it.0).collect()));
             let (proved, most_lanes) = (Some(proved), sweeping.most_lanes);
             let scan = Scan { tables, scope, suspect, classes, proved, is_fenced, most_lanes };
+            let mut whole = None;
             denials.unknown.extend(scan.run(store, budget, |block| {
-                let by_switch = Mixed::of(block)?.deniers(block)?;
-                if !by_switch.is_empty() {
+                let whole = *whole.get_or_insert_with(|| block.gates.store.guards.new_symbol());
+                let by_site = Mixed::of(block, whole)?.deniers(block)?;
+                if !by_site.is_empty() {
                     for (lane, &class) in block.store.layers.iter().enumerate() {
                         let place = Lane { block: denials.blocks.len(), lane };
                         denials.places.entry(class).or_default().push(place);
                     }
-                    denials.blocks.push(Deniers { layers: block.store.layers.clone(), by_switch });
+                    denials.blocks.push(Deniers { layers: block.store.layers.clone(), by_site });
                 }
                 Ok(())
             })?);
@@ -114,15 +135,18 @@ struct Mixed {
     entries: Vec<(NodeId, Lanes<WORDS>)>,
     /// By the ACL that may deny it.
     by_acl: HashMap<Guard, Lanes<WORDS>>,
-    /// Those in which a rule denies all of the cube. That hides which ACLs deny a part.
-    by_any: Lanes<WORDS>,
+    /// Stands for every rule that denies all of the cube. With no symbol, those would hide the others.
+    whole: Guard,
 }
 
 impl Mixed {
-    fn of(block: &mut Block<WORDS>) -> Result<Self, GaveUp> {
+    fn of(block: &mut Block<WORDS>, whole: Guard) -> Result<Self, GaveUp> {
         let tables = block.tables;
-        let mut mixed =
-            Self { entries: Vec::new(), by_acl: HashMap::default(), by_any: Lanes::NONE };
+        let mut mixed = Self { entries: Vec::new(), by_acl: HashMap::default(), whole };
+        block.store.values.omit(&[End::Lost, End::Loops]);
+        block.store.values.name_whole_denials(whole);
+        // The denies beyond a rewrite have an inquiry of their own.
+        block.store.rewrites_deliver = true;
         let mut by_value = HashMap::default();
         for id in tables.switch_ids().filter(|&it| tables.switch(it).wiring(After).has_entries()) {
             for state in block.states(id)?.into_iter().filter(|it| it.is_entry) {
@@ -140,12 +164,8 @@ impl Mixed {
         let (items, guards) = (block.store.values.get(value), &block.gates.store.guards);
         let mut all = Lanes::NONE;
         for denied in items.iter().filter(|it| it.end == End::Denied) {
-            let Some(acl) = guards.symbols(denied.guard).iter().find(|&&it| !guards.is_case(it))
-            else {
-                self.by_any |= denied.lanes & having(items, End::Delivered);
-                all |= denied.lanes & having(items, End::Delivered);
-                continue;
-            };
+            let mut acls = guards.symbols(denied.guard).iter().filter(|&&it| !guards.is_case(it));
+            let acl = acls.next().expect("each denial has a symbol");
             let delivered = items.iter().filter(|it| it.end == End::Delivered);
             for past in delivered.filter(|it| !guards.symbols(it.guard).contains(acl)) {
                 *self.by_acl.entry(*acl).or_insert(Lanes::NONE) |= denied.lanes & past.lanes;
@@ -155,8 +175,8 @@ impl Mixed {
         all
     }
 
-    /// The switches at both ends of each arc that those entries come to, and that has such a deny.
-    fn deniers(self, block: &mut Block<WORDS>) -> Result<HashMap<SwitchId, Lanes<WORDS>>, GaveUp> {
+    /// The switches that those entries come to, and that have such a deny.
+    fn deniers(self, block: &mut Block<WORDS>) -> Result<HashMap<DenySite, Lanes<WORDS>>, GaveUp> {
         let mut deniers = HashMap::default();
         // By node, the lanes that come to it, and those of them that are yet to be sent on.
         let mut reached =
@@ -169,18 +189,16 @@ impl Mixed {
             let (switch, arcs) =
                 (block.store.nodes[node as usize].switch, block.arcs(After, node)?);
             block.gates.work += arcs.len() / 2;
-            for arc in &block.store.arcs[arcs] {
+            for place in arcs {
+                let arc = block.store.arcs[place];
                 let (lanes, to) =
                     (own & block.store.groups[arc.group as usize].lanes, arc.to as usize);
-                let acls = block.gates.store.guards.symbols(arc.acls);
-                let any = self.by_any.when(arc.to == DENIED || !acls.is_empty());
-                let denied = lanes
-                    & acls.iter().filter_map(|it| self.by_acl.get(it)).fold(any, |a, &b| a | b);
-                if denied.any() {
-                    let wiring = block.tables.switch(switch).wiring(After);
-                    let peer = (arc.port != NONE).then(|| wiring.face(arc.port).peer()).flatten();
-                    for end in peer.map(|it| it.0).into_iter().chain([switch]) {
-                        *deniers.entry(end).or_insert(Lanes::NONE) |= denied;
+                if arc.to == DENIED || (lanes & self.denied_by(block, arc.acls)).any() {
+                    for (end, gate) in gates_of(block, switch, arc) {
+                        let denied = lanes & self.denied_by(block, gate);
+                        if denied.any() {
+                            *deniers.entry(end).or_insert(Lanes::NONE) |= denied;
+                        }
                     }
                 }
                 if arc.to >= ENDS && (lanes - reached[to]).any() {
@@ -191,5 +209,34 @@ impl Mixed {
             }
         }
         Ok(deniers)
+    }
+
+    /// The lanes in which one of a gate's ACLs may deny what is delivered.
+    fn denied_by(&self, block: &Block<WORDS>, gate: Guard) -> Lanes<WORDS> {
+        let acls = block.gates.store.guards.symbols(if gate == SHUT { self.whole } else { gate });
+        acls.iter().filter_map(|it| self.by_acl.get(it)).fold(Lanes::NONE, |all, &it| all | it)
+    }
+}
+
+/// What a packet must pass at each end of an arc.
+fn gates_of(block: &mut Block<WORDS>, id: SwitchId, arc: Arc) -> SmallVec<[(DenySite, Guard); 2]> {
+    let wiring = block.tables.switch(id).wiring(After);
+    if arc.port == NONE {
+        return smallvec![((id, Denier::Route), SHUT)];
+    }
+    let leaving = (id, Denier::OutFilter);
+    let Some((peer, far)) = wiring.face(arc.port).peer() else {
+        return smallvec![(leaving, if arc.to == DENIED { SHUT } else { arc.acls })];
+    };
+    match block.gates.gate(After, id, Stage::Out, Some(arc.port)) {
+        SHUT => smallvec![(leaving, SHUT)],
+        // No value has the symbol of an ACL whose link is shut at the far end.
+        out if out != OPEN && arc.to == DENIED => {
+            smallvec![(leaving, SHUT), ((peer, Denier::InFilter), SHUT)]
+        }
+        out => smallvec![
+            (leaving, out),
+            ((peer, Denier::InFilter), block.gates.gate(After, peer, Stage::In, Some(far)))
+        ],
     }
 }

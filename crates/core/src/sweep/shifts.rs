@@ -37,7 +37,7 @@ impl Core {
                 (Some(proved), suspect.bounds.is_none(), Vec::new());
             let scan = Scan { tables, scope, suspect, classes, proved, is_fenced, most_lanes };
             let unknown = scan.run(self.sweep.get_or_insert_default(), budget, |block| {
-                block.store.values.omits_denials = true;
+                block.store.values.omit(&[End::Denied, End::Lost, End::Loops]);
                 let mut lanes = shifting_lanes(block, &changed, |it| it.is_entry)?;
                 // Other paths usually make up for a changed state.
                 let further = shifting_lanes(block, &first, |_| true)? - lanes;

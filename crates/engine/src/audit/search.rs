@@ -102,7 +102,8 @@ impl Asker<'_> {
     fn lend<T>(&mut self, most: u64, work: impl FnOnce(&mut Self, &mut Budget) -> T) -> T {
         let most = most.min(self.plane.settings.search_limit).min(self.allowed / 2);
         let (done, used) = self.plane.budget.lend(most, |budget| work(self, budget));
-        self.allowed -= used;
+        let overrun = std::mem::take(&mut self.core.counts.overrun);
+        self.allowed = self.allowed.saturating_sub(used + overrun);
         done
     }
 

@@ -106,7 +106,13 @@ impl Audit<'_> {
 
     /// Whether a switch has denies on the way for some of a cube, or any at all: on its edge ports, or else
     /// on its others.
-    fn denies(&self, id: SwitchId, shelves: &[Shelf], cube: Option<&Probe>, edges: bool) -> bool {
+    pub(super) fn denies(
+        &self,
+        id: SwitchId,
+        shelves: &[Shelf],
+        cube: Option<&Probe>,
+        edges: bool,
+    ) -> bool {
         let switch = self.tables.switch(id);
         let (filters, wiring) = (&switch.filters, switch.wiring(Side::After));
         let arrivals = filters.lists(Stage::In).filter(|it| !edges && it.binds_any(&wiring.links));

@@ -62,7 +62,7 @@ impl Audit<'_> {
 
     /// The parts of a cube for which the proof may not have checked a switch's own route: it has none, or a
     /// filter takes all of a prefix from it.
-    fn unproved(&self, id: SwitchId, cube: &Cube) -> Vec<Cube> {
+    pub(super) fn unproved(&self, id: SwitchId, cube: &Cube) -> Vec<Cube> {
         let (tables, filters) = (self.tables, &self.tables.switch(id).filters);
         let over = tables.layers.over(cube.dest().expect("it has one VRF and one family"));
         if tables.longest(Side::After, &tables.layers.chain(over), id).is_none() {

@@ -4,6 +4,7 @@ mod denies;
 mod entries;
 mod markers;
 mod rewriting;
+mod tunnels;
 
 use std::collections::BTreeMap;
 
@@ -80,13 +81,20 @@ impl Proof {
 
     /// Makes inquiries that together are for every cause that stands in a scope. No step may be open.
     pub fn audit(&self, tables: &Tables, scope: &Scope, inquirer: &mut dyn Inquirer) {
-        let markers = self.loud_marks(tables).filter_map(|(owner, _, mark)| match owner {
-            Owner::Flow(id, slot) if mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE) => {
-                Marker::of(tables, (id, slot))
-            }
-            _ => None,
-        });
-        let markers = &Vec::from_iter(markers);
+        let markers =
+            self.loud_marks(tables, |_, it| it.only_marks()).filter_map(|(owner, _, mark)| {
+                match owner {
+                    Owner::Flow(id, slot)
+                        if mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE) =>
+                    {
+                        Marker::of(tables, (id, slot))
+                    }
+                    _ => None,
+                }
+            });
+        let mut markers = Vec::from_iter(markers);
+        markers.sort_unstable_by_key(|it| it.filter);
+        let markers = &markers;
         let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
         // Loops and losses come first, since they matter most and cost least.
         let marks = audit.marks(|_, _| true);
@@ -100,6 +108,7 @@ impl Proof {
         audit.of_filters_that_deny();
         let asked = std::mem::take(&mut audit.asked);
         markers.iter().for_each(|marker| audit.of_marker(marker, &asked));
+        audit.of_tunnels();
     }
 }
 
@@ -117,6 +126,16 @@ fn at(switch: SwitchId, cube: Cube, kind: Kind) -> Inquiry {
     Inquiry { place: Place::At(switch), ..Inquiry::whole(cube, kind) }
 }
 
+fn about(&Mark { switch, flaws, length }: &Mark, cube: Cube, kind: Kind) -> Inquiry {
+    let place = match () {
+        () if flaws.contains(Flaws::REWRITE) => Place::Rewritten(switch),
+        () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
+        () => Place::At(switch),
+    };
+    // An ACL that is unlike its zone has inquiries of its own, so a route's needn't allow for it.
+    Inquiry { place, length, trusts_zones: length.is_some(), ..Inquiry::whole(cube, kind) }
+}
+
 impl<'a> Audit<'a> {
     /// Its parts in each VRF and family of the scope.
     fn parts(&self, cube: Cube) -> impl Iterator<Item = Cube> + use<'a> {
@@ -131,7 +150,7 @@ impl<'a> Audit<'a> {
     }
 
     fn is_marker(&self, filter: FilterId) -> bool {
-        self.markers.iter().any(|it| it.filter == filter)
+        self.markers.binary_search_by_key(&filter, |it| it.filter).is_ok()
     }
 
     /// Whether a filter may deliver some of a cube's headers, before or after they are marked.
@@ -146,16 +165,15 @@ impl<'a> Audit<'a> {
     /// Those that may count, in address order and each before those inside it. Those of rewrites come last.
     fn marks(&self, keep: impl Fn(Owner, &Mark) -> bool) -> Vec<(Cube, Mark)> {
         let (marks, mut all) = (&self.proof.marks, Vec::new());
-        for (owner, cube, mut mark) in
-            self.proof.loud_marks(self.tables).chain(marks.quiet.iter().copied())
-        {
+        let loud =
+            self.proof.loud_marks(self.tables, |group, it| self.sole_outer(group, it).is_none());
+        for (owner, cube, mark) in loud.chain(marks.quiet.iter().copied()) {
             if !keep(owner, &mark)
                 || matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)))
             {
                 continue;
             }
-            let is_filtered = || filters_unlinked_ports(self.tables.switch(mark.switch));
-            mark.flaws |= Flaws::UNEVEN.when(mark.flaws.contains(Flaws::UNLINKED) && is_filtered());
+            let mut mark = self.completed(mark);
             if mark.flaws.contains(Flaws::REWRITE) && !self.leaks(owner, &cube, MOST_MOVES) {
                 mark.flaws -= Flaws::LEAK;
             }
@@ -176,6 +194,13 @@ impl<'a> Audit<'a> {
         });
         all.dedup();
         all
+    }
+
+    /// No zone or exit has the `out` filters of a port that leads nowhere.
+    fn completed(&self, mut mark: Mark) -> Mark {
+        let is_filtered = || filters_unlinked_ports(self.tables.switch(mark.switch));
+        mark.flaws |= Flaws::UNEVEN.when(mark.flaws.contains(Flaws::UNLINKED) && is_filtered());
+        mark
     }
 
     fn has_only_dead_ports(&self, id: SwitchId, dest: Dest) -> bool {
@@ -201,13 +226,14 @@ impl<'a> Audit<'a> {
         for (length, mut switches) in by_length {
             switches.dedup();
             let inquiry = |&switch| Inquiry { length, ..at(switch, marks[0].0, Kind::Loop) };
-            self.asked
-                .extend(switches.iter().map(inquiry).take_while(|_| !self.markers.is_empty()));
+            if !self.markers.is_empty() {
+                self.asked.extend(switches.iter().map(inquiry));
+            }
             self.inquirer.ask_with(inquiry(&switches[0]), &switches[1..]);
         }
     }
 
-    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark, kind: Kind) {
+    fn of_mark(&mut self, cube: &Cube, mark @ &Mark { switch, flaws, length }: &Mark, kind: Kind) {
         if !flaws.kinds().has(kind) {
             return;
         }
@@ -221,12 +247,7 @@ impl<'a> Audit<'a> {
         {
             return;
         }
-        let place = match () {
-            () if flaws.contains(Flaws::REWRITE) => Place::Rewritten(switch),
-            () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
-            () => Place::At(switch),
-        };
-        let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
+        let inquiry = about(mark, *cube, kind);
         let is_inside = kind != Kind::Inconsistent
             || flaws.contains(Flaws::LEAK)
             || self.may_leak(cube, MOST_MOVES);

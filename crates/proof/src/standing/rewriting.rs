@@ -5,31 +5,37 @@ use hopcheck_tables::{Cube, Tables};
 use crate::Proof;
 use crate::flows::FilterId;
 use crate::marks::{Flaws, Mark, Owner};
-use crate::rewrites::{Access, Group};
+use crate::rewrites::{Access, Batch, Group};
 
-fn marks_of<'a>(tables: &'a Tables, group: &'a Group) -> impl Iterator<Item = (Owner, Mark)> {
+pub(super) fn marks_of(
+    tables: &Tables,
+    group: &Group,
+    batch: &Batch,
+) -> impl Iterator<Item = (Owner, Mark)> {
     let layer = group.length.and_then(|_| tables.layers.find(group.source.dest()?));
-    group.batches.iter().flat_map(move |batch| {
-        let flaws = Flaws::ANYTHING
-            | Flaws::REWRITE
-            | Flaws::AT_ENTRIES.when(batch.access == Access::Entries);
-        batch.rules.iter().map(move |rule| {
-            let owner = match rule.slot {
-                Some(slot) => Owner::Flow(rule.switch, slot),
-                None => Owner::Member(layer.expect("a route has its layer"), rule.switch),
-            };
-            (owner, Mark { switch: rule.switch, flaws, length: group.length })
-        })
+    let flaws =
+        Flaws::ANYTHING | Flaws::REWRITE | Flaws::AT_ENTRIES.when(batch.access == Access::Entries);
+    batch.rules.iter().map(move |rule| {
+        let owner = match rule.slot {
+            Some(slot) => Owner::Flow(rule.switch, slot),
+            None => Owner::Member(layer.expect("a route has its layer"), rule.switch),
+        };
+        (owner, Mark { switch: rule.switch, flaws, length: group.length })
     })
 }
 
 impl Proof {
+    /// With those of the batches that are `followed`.
     pub(super) fn loud_marks<'a>(
         &'a self,
         tables: &'a Tables,
+        followed: impl Fn(&Group, &Batch) -> bool + Copy,
     ) -> impl Iterator<Item = (Owner, Cube, Mark)> {
-        let rewriting = self.marks.rewrites.groups().flat_map(|group| {
-            marks_of(tables, group).map(|(owner, mark)| (owner, group.source, mark))
+        let rewriting = self.marks.rewrites.groups().flat_map(move |group| {
+            let batches = group.batches.iter().filter(move |it| followed(group, it));
+            batches
+                .flat_map(|it| marks_of(tables, group, it))
+                .map(|(owner, mark)| (owner, group.source, mark))
         });
         self.marks.loud.iter().copied().chain(rewriting)
     }
@@ -42,7 +48,8 @@ impl Proof {
     ) {
         self.marks.loud.overlapping(cube, &mut visit);
         self.marks.rewrites.overlapping(cube, |group| {
-            marks_of(tables, group).for_each(|(owner, mark)| visit(owner, &group.source, &mark));
+            let marks = group.batches.iter().flat_map(|it| marks_of(tables, group, it));
+            marks.for_each(|(owner, mark)| visit(owner, &group.source, &mark));
         });
     }
 

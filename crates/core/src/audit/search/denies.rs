@@ -6,11 +6,11 @@ use std::rc::Rc;
 use hopcheck_model::Kind;
 use hopcheck_tables::{Cube, Dest, LayerId, Spent};
 
-use super::{Auditor, CubeSearch};
+use super::{Auditor, CubeSearch, dest_of};
 use crate::audit::survey::Sought;
 use crate::audit::sweeps::Account;
-use crate::audit::{DenialSweeps, Inquiry, Place};
-use crate::sweep::{Classes, SweptClasses};
+use crate::audit::{Cause, DenialSweeps, Denier, Inquiry, Place};
+use crate::sweep::{Classes, Denials, DenySite, SweptClasses};
 
 impl<'a> Auditor<'a> {
     /// A dead pod may have a mark for each host, and one sweep does for them all.
@@ -38,37 +38,75 @@ impl<'a> Auditor<'a> {
     }
 
     pub(super) fn account(&self, cube: &Cube, classes: Classes) -> Option<Rc<Account>> {
-        let (sweeps, trusts_zones) = (self.sweeps()?, self.inquiry.trusts_zones);
-        let parts = if self.is_fenced { self.ground.fence } else { &[Cube::ALL] };
-        let cubes = parts.iter().filter_map(|it| it.and(cube)).collect();
-        let swept = SweptClasses { cubes, is_fenced: self.is_fenced, classes, trusts_zones };
-        Some(sweeps.account(self.reach.graph.tables, swept))
+        Some(self.sweeps()?.account(self.reach.graph.tables, self.to_sweep(cube, classes)))
     }
 
-    /// The classes that a sweep leaves for the inquiry's switch, if there is one and it leaves so few.
+    /// The answer of the narrowest sweep that has been made of a cube, or of a prefix around it.
+    pub(super) fn known_denials(&self, search: &CubeSearch) -> Option<Rc<Denials>> {
+        let (sweeps, layers) = (self.sweeps()?, &self.reach.graph.tables.layers);
+        let own = self.to_sweep(search.cube, search.classes());
+        let wider = [*search.cube, self.inquiry.cube].into_iter();
+        let wider = wider.chain(layers.outward(search.layer).map(|it| layers[it].dest.into()));
+        let mut all = [own].into_iter().chain(wider.map(|it| self.to_sweep(&it, Classes::All)));
+        all.find_map(|it| self.denials(&*sweeps.open_account(&it)?))
+    }
+
+    pub(super) fn denials(&self, account: &Account) -> Option<Rc<Denials>> {
+        self.ground.sweeps?.answer(account, self.reach.graph.tables, self.ground.scope)
+    }
+
+    fn to_sweep(&self, cube: &Cube, classes: Classes) -> SweptClasses {
+        let trusts_zones = self.inquiry.trusts_zones;
+        let parts = if self.is_fenced { self.ground.fence } else { &[Cube::ALL] };
+        let cubes = parts.iter().filter_map(|it| it.and(cube)).collect();
+        SweptClasses { cubes, is_fenced: self.is_fenced, classes, trusts_zones }
+    }
+
+    /// The classes of a cube that a sweep leaves for the inquiry's switch, if it leaves so few.
     pub(super) fn swept(
         &self,
-        account: Option<&Account>,
+        denials: &Denials,
+        cube: &Cube,
         most: usize,
     ) -> Option<BTreeMap<Dest, LayerId>> {
-        let (tables, switch) = (self.reach.graph.tables, self.inquiry.place.switch()?);
-        let denials = self.ground.sweeps?.answer(account?, tables, self.ground.scope)?;
-        let classes = || denials.at(switch).map(|id| (tables.layers[id].dest, id));
-        classes().nth(most).is_none().then(|| classes().collect())
+        let tables = self.reach.graph.tables;
+        let classes = || self.sought_sites().flat_map(|it| denials.at(it, tables, dest_of(cube)));
+        classes()
+            .nth(most)
+            .is_none()
+            .then(|| classes().map(|id| (tables.layers[id].dest, id)).collect())
+    }
+
+    fn sought_sites(&self) -> impl Iterator<Item = DenySite> {
+        Denier::ALL.map(|it| (self.sites[0].switch, it)).into_iter().filter(|&(switch, denier)| {
+            let cause = Cause::Deny(switch, denier);
+            !self.listed.contains(&cause) && !self.known.has_enough_of(&cause)
+        })
+    }
+
+    /// Stops seeking the causes that a sweep rules out for all of a cube. Says whether there were any.
+    pub(super) fn rule_out(&mut self, denials: &Denials, cube: &Cube) -> bool {
+        let (tables, mut sites) = (self.reach.graph.tables, Vec::from_iter(self.sought_sites()));
+        sites.retain(|&it| denials.at(it, tables, dest_of(cube)).next().is_none());
+        self.listed.extend(sites.iter().map(|&(switch, denier)| Cause::Deny(switch, denier)));
+        !sites.is_empty()
     }
 
     /// Searches just the classes that a sweep leaves, and says so, if that gains anything.
     pub(super) fn by_a_sweep(
         &mut self,
         search: &mut CubeSearch,
-        whole: Option<&Account>,
+        denials: &Denials,
     ) -> Result<bool, Spent> {
         let most = self.ground.sweeps.map_or(0, |it| it.sweeping.most_left);
-        let Some(mut left) = self.swept(whole, most) else { return Ok(false) };
-        if left.values().next() == Some(&search.layer) {
-            if left.len() == 1 {
-                return Ok(false);
-            }
+        let Some(mut left) = self.swept(denials, search.cube, most) else { return Ok(false) };
+        let is_own_left = left.values().next() == Some(&search.layer);
+        let layers = &self.reach.graph.tables.layers;
+        if search.sought == Sought::OwnClass
+            || layers.count_inside(dest_of(search.cube), search.layer, 1) == 0
+        {
+            return Ok(!is_own_left);
+        } else if is_own_left {
             left.pop_first();
             self.cube(search.cube, search.layer, Sought::OwnClass)?;
         }

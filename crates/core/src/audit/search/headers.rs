@@ -45,8 +45,8 @@ impl Auditor<'_> {
         first.into_iter().chain(others)
     }
 
-    /// The headers of a cube's own class outside its exceptions fare just as its packet does.
-    pub(super) fn rest(&mut self, cube: &Cube, sighted: &[Cause]) -> Result<(), Spent> {
+    /// One of a cube's own class that lies in no cube that is done.
+    pub(super) fn unsearched_header(&mut self, cube: &Cube) -> Result<Option<Header>, Spent> {
         let (layers, Ground { scope, fence, .. }) = (&self.reach.graph.tables.layers, self.ground);
         let mut holes = self.done.overlapping(cube);
         layers.visit_inside(dest_of(cube), |id| {
@@ -57,14 +57,19 @@ impl Auditor<'_> {
         let parts = if self.is_fenced { fence } else { &[Cube::ALL] };
         for part in parts.iter().filter_map(|it| it.and(cube)) {
             if let Some(header) = pick::first_outside(&part, scope, &mut holes, self.budget)? {
-                return self.header(&header, cube, sighted);
+                return Ok(Some(header));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Lists those of a cube's sightings that one of its headers has, and takes nothing for granted of the fence.
-    fn header(&mut self, header: &Header, around: &Cube, sighted: &[Cause]) -> Result<(), Spent> {
+    pub(super) fn header(
+        &mut self,
+        header: &Header,
+        around: &Cube,
+        sighted: &[Cause],
+    ) -> Result<(), Spent> {
         let (tables, cube) = (self.reach.graph.tables, Cube::from(header));
         let layer = tables.layers.over(cube.dest().expect("a header has a destination"));
         let is_fenced = self.ground.fence.iter().any(|it| it.covers(&cube));
