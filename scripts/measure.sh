@@ -75,7 +75,7 @@ T12   overload-gated   bench larkspur --trouble overload --if-safe
 T12   draws-freeze     scoreboard draws --cluster --count 5 --seconds 25 -- --trouble freeze --of gateways
 -     gate             bench larkspur --seconds 15 --if-safe
 -     dry-runs         bench larkspur --seconds 15 --dry-runs 300
--     engineers        bench larkspur --seconds 30 --dry-runs 20 --engineers 20
+-     engineers        bench larkspur --seconds 30 --watchers 300 --dry-runs 300 --engineers 20
 -     intents          bench larkspur --seconds 15 --intents 10000
 -     overlay          bench overlay --seconds 15
 -     wan              bench wan --seconds 10

@@ -13,7 +13,9 @@ def wave:
   (.incident | select(.count > 0) | "the incident's own p99 \(.p99_ms | ms)"),
   (.recovery // empty | if .recovered_after_s
     then "recovered in \(.recovered_after_s) s of \(.allowed_s | short)" else "NEVER RECOVERED" end),
-  (.questions | select(.count > 0) | "\(.count) audits and diffs, longest \(.max_ms | ms)"),
+  (.questions | to_entries[] | select((.value | objects | .count) > 0)
+    | "\(.value.count) \(.key) p50 \(.value.p50_ms | ms), p99 \(.value.p99_ms | ms)"),
+  (.questions.incomplete | select(. > 0) | "\(.) of those incomplete"),
   (.dry_runs // empty | "dry runs p99 \(.p99_ms | ms)"),
   (.outage // empty | "\(.node) \(.harm)"
     + if has("redundant_after_s") | not then ""

@@ -109,7 +109,10 @@ fn bench_checks_a_draw_through_an_incident_and_a_freeze() {
         (&8.into(), &3.5.into())
     );
     assert!(wave["all"]["max_ms"].as_f64().unwrap() > 400.0, "nothing was frozen");
-    assert!(wave["questions"]["max_ms"].is_number() && wave["questions"]["count"] != 0);
+    for topic in ["audits", "diffs", "traces", "searches"] {
+        let waits = &wave["questions"][topic];
+        assert!(waits["max_ms"].is_number() && waits["count"] != 0, "{topic}: {waits}");
+    }
     assert_eq!([&check["wrong"], &check["unanswered"], &part(&lines, "recheck")["wrong"]], [0; 3]);
 }
 

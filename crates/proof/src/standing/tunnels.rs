@@ -46,7 +46,6 @@ impl Audit<'_> {
                     .or_insert_with_key(|&it| self.kinds_on_the_way(it, &filtering));
                 for (_, mark) in marks_of(self.tables, group, batch) {
                     let is_proved = self.unproved(mark.switch, &outer.into()).is_empty();
-
                     for kind in KINDS.into_iter().filter(|&it| !is_proved || kinds.has(it)) {
                         self.of_mark(&source, &mark, kind);
                     }

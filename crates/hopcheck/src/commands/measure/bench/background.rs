@@ -1,4 +1,4 @@
-//! What goes on beside a wave: a node's outage, and engineers' dry runs, audits and diffs.
+//! What goes on beside a wave: a node's outage, and engineers' dry runs.
 
 use super::firewall;
 use super::rig::{POLL, status};
@@ -7,7 +7,6 @@ use crate::commands::measure::local::Process;
 use crate::commands::measure::waits::Wait;
 use anyhow::Context;
 use bytes::Bytes;
-use hopcheck_api::{AuditRequest, DiffRequest};
 use hopcheck_client::{Client, Proposal};
 use hopcheck_model::{Action, Op, Outcome};
 use hopcheck_workload::{Event, Scenario, Workload};
@@ -16,8 +15,8 @@ use serde::Serialize;
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, sleep_until, timeout};
 
-/// How long a cluster gets to restore its replicas, or to answer a dry run.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a cluster gets to restore its replicas, or to answer a question.
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Victim {
@@ -181,37 +180,4 @@ pub async fn dry_runs(
     };
     Some(futures::future::join_all(lines.into_iter().map(&ask)).await)
         .filter(|runs| !runs.is_empty())
-}
-
-/// Each engineer asks in turn for an audit, and for a diff over the last second or so. Returns the
-/// waits, in which a question that failed counts as endless.
-pub async fn questions(
-    client: &Client,
-    engineers: u16,
-    start: Instant,
-    span: Duration,
-) -> Vec<Wait> {
-    const PAUSE: Duration = Duration::from_secs(1);
-    let audit = async || client.lines(async |mut stub| stub.audit(AuditRequest {}).await).await;
-    let diff = async |from| {
-        let request = DiffRequest { from, ..DiffRequest::default() };
-        client.lines(async |mut stub| stub.diff(request.clone()).await).await
-    };
-    let work = async |engineer: u16| {
-        sleep_until((start + PAUSE * u32::from(engineer) / u32::from(engineers)).into()).await;
-        let mut waits = Vec::new();
-        while start.elapsed() + PAUSE < span {
-            let from = status(client).await.ok().map(|status| status.position.0);
-            sleep(PAUSE).await;
-            let (asked, is_audit) =
-                (Instant::now(), (waits.len() + usize::from(engineer)) % 2 == 0);
-            let answer = timeout(PATIENCE, async {
-                if is_audit { audit().await } else { diff(from).await }
-            });
-            let is_answered = matches!(answer.await, Ok(Ok(_)));
-            waits.push(if is_answered { asked.elapsed().into() } else { Wait::ENDLESS });
-        }
-        waits
-    };
-    futures::future::join_all((0..engineers).map(&work)).await.concat()
 }

@@ -1,6 +1,7 @@
 //! The parts of a benchmark's results, as JSON and for people.
 
 use super::background::Outage;
+use super::engineers::QuestionWaits;
 use super::trouble::Recovery;
 use super::usage::Usage;
 use crate::commands::measure::drive::Answer;
@@ -63,8 +64,7 @@ pub struct WaveReport {
     /// Of the changes due in each second.
     pub p99_by_second_ms: Vec<Wait>,
     pub dry_runs: Option<Waits>,
-    /// Audits and diffs.
-    pub questions: Waits,
+    pub questions: QuestionWaits,
     pub outage: Option<Outage>,
     pub nodes: Vec<Usage>,
 }
@@ -127,7 +127,7 @@ impl WaveReport {
                 .map(|waits| Waits::from_iter(waits).p99_ms)
                 .collect(),
             dry_runs: None,
-            questions: Waits::default(),
+            questions: QuestionWaits::default(),
             outage: None,
             nodes: Vec::new(),
         }
@@ -152,11 +152,20 @@ impl Display for WaveReport {
             .chain(parts)
             .chain([("in a stall", &self.stalled), ("incident", &self.incident)]);
         let rows = rows.chain(self.storms.iter().map(|(name, waits)| (name.as_str(), waits)));
-        let rows = rows.chain([("audits and diffs", &self.questions)]);
+        let QuestionWaits { audits, diffs, traces, searches, incomplete } = &self.questions;
+        let rows = rows.chain([
+            ("audits", audits),
+            ("diffs", diffs),
+            ("traces", traces),
+            ("searches", searches),
+        ]);
         for (name, waits) in rows.chain(self.dry_runs.iter().map(|waits| ("dry runs", waits))) {
             if waits.count > 0 {
                 writeln!(f, "  {name:<16}{waits}")?;
             }
+        }
+        if *incomplete > 0 {
+            writeln!(f, "  {incomplete} answers to engineers were incomplete")?;
         }
         if let Some((second, p99)) = self.p99_by_second_ms.iter().enumerate().max_by_key(|it| it.1)
         {
