@@ -262,6 +262,18 @@ impl Cube {
         }
     }
 
+    /// The union of the two, if the other only goes on where one of this one's ranges ends.
+    #[inline]
+    pub fn extended_by(&self, other: &Self) -> Option<Self> {
+        let field = (0..self.ranges.len()).find(|&it| self.ranges[it] != other.ranges[it])?;
+        (self.ranges[field].last.checked_add(1)? == other.ranges[field].first).then_some(())?;
+        let mut both = *self;
+        both.ranges[field] = other.ranges[field];
+        (both == *other).then_some(())?;
+        both.ranges[field].first = self.ranges[field].first;
+        Some(both)
+    }
+
     /// The same headers, after a rewrite that sets these fields. Addresses are set only in their own
     /// family, so it must have just one.
     pub fn with_set(&self, set: &hopcheck_model::Fields) -> Self {
