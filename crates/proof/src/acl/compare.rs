@@ -4,13 +4,22 @@ use std::sync::OnceLock;
 
 use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{
-    Budget, Cube, PortId, PortMask, Probe, Shelf, Side, Signature, Slices, Spent, Switch, Tables,
-    header_outside,
+    Budget, Cube, Entry, PortId, PortMask, Probe, Shelf, Side, Signature, Slices, Spent, Switch,
+    Tables, header_outside,
 };
 use smallvec::SmallVec;
 
 /// So few that it is quickest to look at each.
 const FEW_ENTRIES: usize = 48;
+/// Two ACLs with more entries than this that only one of them has aren't lined up.
+const MOST_UNMATCHED: usize = 24;
+/// The shelves whose filters keep a packet from the denies below them.
+const PASSING: &[Shelf] = &[Shelf::Permit, Shelf::Steer, Shelf::Closed];
+
+/// An arbitrary header of a cube. Two ACLs that an edit of the cube has made differ mostly differ on it.
+pub(crate) fn sample_of(cube: &Cube) -> Probe {
+    Cube::from(&cube.pick(|| 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)).into()
+}
 
 /// Where an ACL is bound: one stage of one port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -21,6 +30,27 @@ pub(crate) struct Binding {
 }
 
 impl Binding {
+    /// Whether one of the loud denies acts on a header after the step. It reads only entries that hold it.
+    pub fn denies(self, tables: &Tables, header: &Probe) -> bool {
+        let (filters, mut top) = (&tables.switch(self.switch).filters, None::<&Entry>);
+        for shelves in [&[Shelf::Deny][..], PASSING] {
+            for list in filters.lists_at(self.stage, Some(self.port)) {
+                for &shelf in shelves {
+                    filters.covering((list, shelf), header, |slot| {
+                        let entry = filters.entry(slot);
+                        if entry.exists.after && top.is_none_or(|it| entry.is_above(it)) {
+                            top = Some(entry);
+                        }
+                    });
+                }
+            }
+            if top.is_none() {
+                break;
+            }
+        }
+        top.is_some_and(|it| it.shelf == Shelf::Deny)
+    }
+
     /// Sorts ports into those that the same lists bind, counting only the lists that `matters`.
     pub fn classes(
         switch: &Switch,
@@ -72,9 +102,7 @@ impl Acl {
     ) -> Self {
         let filters = &tables.switch(binding.switch).filters;
         let mut found = Vec::new();
-        for (shelves, is_deny) in
-            [(denies, true), (&[Shelf::Permit, Shelf::Steer, Shelf::Closed], false)]
-        {
+        for (shelves, is_deny) in [(denies, true), (PASSING, false)] {
             for list in filters.lists(binding.stage).filter(|list| list.binds(Some(binding.port))) {
                 for &shelf in shelves {
                     filters.overlapping((list, shelf), probe, |slot, cube| {
@@ -91,7 +119,31 @@ impl Acl {
         let covering = found.iter().position(|it| it.1.covers(&probe.cube));
         found.truncate(covering.map_or(found.len(), |place| place + 1));
         while found.pop_if(|it| !it.2).is_some() {}
-        found.into_iter().map(|it| (it.1, it.2)).collect()
+        // Equal lists need no comparison. Cut down to the probe, and with ranges joined that a platform has
+        // split, more of them are.
+        let clip = |(_, cube, denies): (_, Cube, bool)| Some((cube.and(&probe.cube)?, denies));
+        let mut acl = Self::from_iter(found.into_iter().filter_map(clip));
+        acl.entries.dedup_by(|(cube, denies), (kept, is_deny)| {
+            denies == is_deny && kept.extended_by(cube).map(|both| *kept = both).is_some()
+        });
+        acl
+    }
+
+    /// The entries that are left once the two are lined up, unless they are many. Any other header meets
+    /// the same entries in the same order.
+    fn unmatched(&self, other: &Self) -> Option<Vec<Cube>> {
+        let (mut own, mut others, mut left) = (self.entries(), other.entries(), Vec::new());
+        while !own.is_empty() || !others.is_empty() {
+            let mut skips = (0..=MOST_UNMATCHED - left.len())
+                .flat_map(|all| (0..=all).map(move |it| (it, all - it)));
+            let (a, b) = skips.find(|&(a, b)| {
+                a <= own.len() && b <= others.len() && own.get(a) == others.get(b)
+            })?;
+            left.extend(own[..a].iter().chain(&others[..b]).map(|&(cube, _)| cube));
+            (own, others) =
+                (own.get(a + 1..).unwrap_or_default(), others.get(b + 1..).unwrap_or_default());
+        }
+        Some(left)
     }
 
     pub fn entries(&self) -> &[(Cube, bool)] {
@@ -129,6 +181,8 @@ type Choice<'a> = (&'a Acl, usize);
 struct Comparison {
     budget: Budget,
     found: Vec<Cube>,
+    /// If they are known, the cubes that hold all the differences.
+    unmatched: Option<Vec<Cube>>,
 }
 
 impl Comparison {
@@ -139,6 +193,9 @@ impl Comparison {
         choices: &mut Vec<Choice<'s>>,
         others: &[&'s Acl],
     ) -> Result<(), Spent> {
+        if self.unmatched.as_ref().is_some_and(|all| !all.iter().any(|it| it.overlaps(&cube))) {
+            return Ok(());
+        }
         let Some((&acl, others)) = others.split_first() else {
             let mut holes = Vec::new();
             for &(acl, chosen) in choices.iter() {
@@ -174,7 +231,13 @@ pub(crate) fn differences(
     within: &Cube,
     (work, most): (u64, usize),
 ) -> Vec<Cube> {
-    let mut comparison = Comparison { budget: Budget(0), found: Vec::new() };
+    let unmatched = match sides {
+        [[a], [b]] => a.unmatched(b),
+        [[shared, a], [b]] if shared == b => a.unmatched(b),
+        [[a, shared], [b, other]] | [[shared, a], [other, b]] if shared == other => a.unmatched(b),
+        _ => None,
+    };
+    let mut comparison = Comparison { budget: Budget(0), found: Vec::new(), unmatched };
     for [own, others] in [sides, [sides[1], sides[0]]] {
         for &acl in own.iter().filter(|acl| !others.contains(acl)) {
             for (place, _) in acl.entries.iter().enumerate().filter(|it| it.1.1) {

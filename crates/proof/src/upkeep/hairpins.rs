@@ -8,7 +8,7 @@
 //! changes the switch checks this first. The ACL still denies, so the sweep reads its entries.
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{ActionId, Cube, Does, PortMask, Side, Tables, User};
+use hopcheck_tables::{ActionId, Cube, Does, FilterEdit, PortMask, Shelf, Side, Tables, User};
 
 use super::Upkeep;
 
@@ -47,6 +47,18 @@ fn hairpins_among(tables: &Tables, id: SwitchId, links: &PortMask) -> PortMask {
 impl Upkeep<'_> {
     /// Takes away the hairpins that the step has opened to others. None is added but in a load.
     pub(super) fn note_lost_hairpins(&mut self) {
+        let (tables, delta) = (&*self.prover.tables, &self.prover.tables.delta);
+        let forwards = |it: &FilterEdit| {
+            Shelf::FORWARDING.contains(&tables.switch(it.switch).filters.entry(it.slot).shelf)
+        };
+        // A hairpin rests only on the wiring and on the rules that name its cable.
+        if !delta.edited
+            && delta.routes.is_empty()
+            && delta.groups.is_empty()
+            && !delta.filters.iter().any(forwards)
+        {
+            return;
+        }
         for place in 0..self.prover.tables.delta.switches.len() {
             let (tables, id) = (&*self.prover.tables, self.prover.tables.delta.switches[place]);
             let old = &tables.switch(id).hairpins;
