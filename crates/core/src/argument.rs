@@ -23,7 +23,7 @@ pub(crate) enum Claim {
     Misses(Goal),
     /// It sends the packet on through none of these ports.
     Avoids(PortMask),
-    /// No route of its switch names one of these ports. The switch has no filter that forwards.
+    /// No route of its switch names one of these ports. Nor does any filter there.
     RoutesAvoid(PortMask),
     /// No route of its switch leaves a packet with only these ports.
     RoutesEscape(PortMask),
@@ -86,7 +86,7 @@ pub(crate) struct Argument {
     /// The nodes that make an entry's claim as a [`Role::Departure`] for the routes of its switch.
     pub routes_apart: Seen,
     /// A single header meets no other rule, so it needs no premises.
-    is_idle: bool,
+    pub is_idle: bool,
     settled: [[Seen; Goal::COUNT]; 2],
     avoiding: HashMap<(NodeId, Side, Discriminant<Claim>), usize>,
 }
