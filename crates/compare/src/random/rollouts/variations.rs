@@ -30,6 +30,9 @@ pub fn variation(case: &Case, seed: u64) -> Case {
             _ => drop(draw.edit()),
         }
     }
+    for _ in 0..draw.one_of(&[0, 0, 0, 0, 1, 2]) {
+        draw.add_like_prefixes();
+    }
     for _ in 0..draw.one_of(&[0, 0, 1, 1, 2, 4]) {
         jobs.job(&mut draw).iter().for_each(|change| _ = carry_out(&mut draw, change));
     }
@@ -118,6 +121,25 @@ impl Draw {
         self.links(first).into_iter().for_each(|(_, peer, _)| self.link(twin, peer));
         let tables = self.tables.entry(first).or_default().clone();
         self.tables.insert(twin, tables);
+    }
+
+    /// Gives a few prefixes, inside one or beside it, nearly the routes that it has. The engine clears
+    /// such classes together, and must notice where they differ.
+    fn add_like_prefixes(&mut self) {
+        let model @ Destination { vrf, prefix, .. } = self.destination();
+        let length = prefix.length().saturating_sub(self.one_of(&[0, 0, 2]));
+        let around = Prefix::new(prefix.family(), prefix.bits(), length);
+        let (mut switches, share) = (self.switches(), self.one_of(&[0.3, 0.7, 0.7, 1.0]));
+        switches.retain(|_| self.chance(share));
+        for dst in self.several(2, 4, |draw| draw.inside(around)) {
+            for &switch in &switches {
+                let route = self.tables.entry(switch).or_default().routes.get(&(vrf, prefix));
+                if let Some(action) = route.cloned().filter(|_| self.chance(0.95)) {
+                    self.install(switch, &Op::SetRoute { vrf, dst, action });
+                }
+            }
+            self.destinations.push(Destination { prefix: dst, ..model });
+        }
     }
 
     /// A rule that stands, with its switch.
