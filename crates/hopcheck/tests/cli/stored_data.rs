@@ -13,6 +13,8 @@ const CONFIG: &str = "--config=cluster/cluster.toml";
 const ANSWERS: &str = "answers.json";
 /// Archives of 0.5.0 and earlier lack it.
 const MEMORIES: &str = "memories.json";
+/// Archives of 0.6.0 and earlier lack it.
+const UNFINISHED: &str = "unfinished.json";
 /// Nothing can listen there, so alerts stay in the outbox.
 const DEAD_WEBHOOK: &str = "http://127.0.0.1:0/hook";
 
@@ -99,6 +101,37 @@ fn memories(cluster: &Cluster) -> Value {
     })
 }
 
+/// On switches of their own: a broken premise, a refused step of reports, and a pending install.
+fn leave_work_unfinished(cluster: &Cluster) {
+    let add = |switch| json!({"op": "add_switch", "switch": switch, "transit": true});
+    let edits = json!({"edits": (["imported", "gapped", "gated"].map(add))});
+    cluster.run("edit", &["-"], &edits.to_string());
+    let premises = [
+        json!({"op": "set_premise", "id": "l", "lowered": true, "why": "a test"}),
+        json!({"op": "set_premise", "id": "f", "priority": 1, "match": {"dport": 22}, "action": "deny", "why": "a test"}),
+        json!({"op": "set_premise", "id": "m", "port": "p", "up": true, "multipath": true, "why": "a test"}),
+    ];
+    cluster.submit(&change("imported", 1, &premises));
+    // Since the restore, it is blind until it has had a resync.
+    let resync = json!({"switch": "gapped", "seq": 1, "resync": true, "ops": [{"op": "clear"}]});
+    cluster.submit(&resync.to_string()).exits(0);
+    cluster.run("submit", &["--atomic", "-"], &change("gapped", 3, &[])).exits(2);
+    cluster.run("switch vouch", &["--for=1h", "--reason=a test", "gated"], "").exits(0);
+    let group = json!({"op": "set_group", "id": "g", "ports": []});
+    cluster.run("submit", &["--if-safe", "-"], &change("gated", 1, &[group])).exits(0);
+}
+
+fn unfinished(cluster: &Cluster) -> Value {
+    let status = cluster.status();
+    let spot = status["blind_spots"].as_array().unwrap().iter().find(|it| it["switch"] == "gapped");
+    json!({
+        "premises": cluster.run("show", &["imported"], "").json(),
+        "verdict": cluster.run("history", &["--switch=imported"], "").json(),
+        "blind since": spot.unwrap()["since_us"],
+        "install": cluster.run("wait", &["gated", "1"], "").json(),
+    })
+}
+
 fn assert_remembers(cluster: &Cluster, archive: &Path) {
     let written: Value =
         serde_json::from_slice(&std::fs::read(cluster.dir.path().join(MEMORIES)).unwrap()).unwrap();
@@ -128,6 +161,10 @@ fn assert_is_whole(cluster: &Cluster, archive: &Path) {
         (serde_json::from_slice(&written).unwrap(), answers(cluster));
     for (sort, written) in written.as_object().unwrap() {
         assert_eq!(found[sort], *written, "the {sort} of {}", archive.display());
+    }
+    if let Ok(written) = std::fs::read(cluster.dir.path().join(UNFINISHED)) {
+        let written: Value = serde_json::from_slice(&written).unwrap();
+        assert_eq!(unfinished(cluster), written, "{}", archive.display());
     }
     if cluster.dir.path().join(MEMORIES).exists() {
         assert_remembers(cluster, archive);
@@ -246,6 +283,8 @@ fn write_archive() {
         r#"{"edits": [{"op": "add_switch", "switch": "spine3", "transit": true}]}"#,
     );
     cluster.submit(&change("spine1", 2, &[json!({"op": "no such"})])).exits(2);
+    leave_work_unfinished(&cluster);
+    std::fs::write(cluster.dir.path().join(UNFINISHED), unfinished(&cluster).to_string()).unwrap();
     eventually("an alert waits", || {
         Some(cluster.status()).filter(|it| it["webhooks"][0]["unsent"].as_u64() > Some(1))
     });
@@ -264,6 +303,7 @@ fn write_archive() {
         "--exclude=nodes.json",
         ANSWERS,
         MEMORIES,
+        UNFINISHED,
         BACKUP,
         "network.json",
         "cluster",
