@@ -19,6 +19,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 BUILD = ["cargo", "build", "--profile", "soak", "-p", "hopcheck-compare"]
 SWITCH = """
+extern crate self as hopcheck_tables;
 use std::sync::{LazyLock, atomic::{AtomicBool, AtomicU32, Ordering::Relaxed}};
 pub static BUG: LazyLock<AtomicU32> = LazyLock::new(|| std::env::var("BUG").map_or(0, |it| it.parse().unwrap()).into());
 pub static HAS_ACTED: AtomicBool = AtomicBool::new(false);
@@ -66,6 +67,9 @@ def planted():
     texts["crates/compare/examples/hunt.rs"] = (HERE / "hunt.rs").read_text()
     spans = {}
     for path, name, form, place in guards():
+        if not (HERE / "../.." / path).exists():
+            print(f"{name} is in {path}, which is missing")
+            continue
         text = texts.setdefault(path, (HERE / "../.." / path).read_text())
         parts = [r"\s*".join(map(re.escape, "".join(it.split()))) for it in re.split("[«»]", place)]
         found = list(re.finditer(r"{}\s*({})\s*{}".format(*parts).removeprefix(r"\s*"), text))
