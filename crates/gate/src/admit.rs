@@ -21,7 +21,7 @@ struct Choice<T> {
     ahead: Ahead,
     /// The attempts of the unnumbered ones that are ahead.
     attempts: BTreeSet<u64>,
-    /// The `seq`s of the candidates that are being judged, but aren't in the line.
+    /// The `seq`s of the candidates that are being judged, but that none may follow yet.
     aside: BTreeSet<(SwitchId, Seq)>,
     spots: Option<Spots>,
 }
@@ -34,8 +34,8 @@ impl<T: Clone> Gate<T> {
         self.queue.end_delays(&self.pending, &self.installs, self.walks.room(view.now_us), view);
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
-        let unnumbered = self.line.entries.iter().filter(|it| it.candidate.turn.is_some());
-        let attempts = unnumbered.map(|it| it.candidate.attempt).collect();
+        let unnumbered = self.line.followable().filter(|it| it.1 && it.0.candidate.turn.is_some());
+        let attempts = unnumbered.map(|(it, _)| it.candidate.attempt).collect();
         let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, spots: None };
         while choice.chosen.len() < most
             && choice.chosen.last().is_none_or(|it| it.edit.is_none())
@@ -136,9 +136,8 @@ impl<T: Clone> Gate<T> {
     }
 
     fn seqs_aside(&mut self) -> BTreeSet<(SwitchId, Seq)> {
-        let explained = self.explanations.iter().map(|it| &it.candidate);
-        let yielding = self.overtaking.iter().flat_map(|it| &it.yielding);
-        let aside = explained.chain(yielding).chain(self.port_checks.candidates().map(|it| &*it));
+        let unfollowed = self.line.followable().filter(|it| !it.1).map(|(it, _)| &it.candidate);
+        let aside = unfollowed.chain(self.port_checks.candidates().map(|it| &*it));
         aside.flat_map(Candidate::seqs).collect()
     }
 

@@ -12,7 +12,7 @@ pub struct Footprints(BTreeMap<Key, Key>);
 impl Footprints {
     pub fn add(&mut self, ranges: impl Iterator<Item = KeyRange>) {
         for range in ranges {
-            if !self.last_up_to(range).is_some_and(|known| known.covers(&range)) {
+            if !self.covers(range) {
                 self.0.extract_if(range.first..=range.last, |_, _| true).for_each(drop);
                 self.0.insert(range.first, range.last);
             }
@@ -24,12 +24,35 @@ impl Footprints {
             && ranges.any(|range| self.last_up_to(range).is_some_and(|it| it.last >= range.first))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn covers(&self, range: KeyRange) -> bool {
+        self.last_up_to(range).is_some_and(|known| known.covers(&range))
+    }
+
+    /// The parts that lie in a prefix's range.
+    pub fn within(&self, range: KeyRange) -> impl Iterator<Item = KeyRange> {
+        let whole = self.covers(range).then_some(range);
+        let inside = self.0.range(range.first..=range.last).take_while(move |_| whole.is_none());
+        inside.map(|(&first, &last)| KeyRange { first, last }).chain(whole)
+    }
+
     pub fn to_scope(&self) -> Scope {
         self.0.iter().map(|(&first, &last)| KeyRange { first, last }).collect()
     }
 
     fn last_up_to(&self, range: KeyRange) -> Option<KeyRange> {
         self.0.range(..=range.last).next_back().map(|(&first, &last)| KeyRange { first, last })
+    }
+}
+
+impl FromIterator<KeyRange> for Footprints {
+    fn from_iter<I: IntoIterator<Item = KeyRange>>(ranges: I) -> Self {
+        let mut all = Self::default();
+        all.add(ranges.into_iter());
+        all
     }
 }
 

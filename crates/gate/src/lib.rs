@@ -4,14 +4,13 @@
 //! order and the time, and hands back [`Action`]s. [`BlindSpots`] is a second, smaller machine, which
 //! knows whose tables the log lacks. Neither knows how steps are logged, or how shards are reached.
 //!
-//! Candidates wait in the `queue` until `admit` takes them into a `line`, which the shards judge in each `round`, ahead of the
-//! log, and whose head the gate then has to `decide`. Once reports have got in the way, the line is
-//! judged under a `reservation` of its destinations. Its first candidate is then always decided, so
-//! nothing starves.
+//! Candidates wait in the `queue` until `admit` takes them into the `line`. The shards judge each `entry`
+//! of it in a `round`, ahead of the log. The gate can `decide` one as soon as it has no `blockers`, and a
+//! wide one that would block all others steps `aside`. An entry that a report has got in the way of is
+//! judged again under a `reservation` of its destinations, so nothing starves.
 //!
-//! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. So
-//! does a `slow` one, which comes back if it passes. A `dry_run` is judged like a line, but never
-//! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`,
+//! A `dry_run` is judged like a line, but never placed.
+//! A candidate uses up nothing until it is placed, so a new leader needs only `memory`,
 //! whose older part is on the ledger's `shelves`.
 //!
 //! `retries`, `typos` and `undo` need what only the ledger has, and wait for a `lookup`. On a switch
@@ -21,8 +20,10 @@
 
 mod admit;
 mod agents;
+mod aside;
 mod blind;
 mod blobs;
+mod blockers;
 mod candidate;
 mod copy_order;
 mod cycles;
@@ -30,7 +31,7 @@ mod decide;
 mod doubts;
 mod dry_run;
 mod edit;
-mod explain;
+mod entry;
 mod footprints;
 mod gate;
 mod given_up;
@@ -55,7 +56,6 @@ mod ring;
 mod round;
 mod shelves;
 mod shuts;
-mod slow;
 mod spots;
 mod trial;
 mod typos;
@@ -74,5 +74,5 @@ pub use pending::Pending;
 pub use refused::{FORGOTTEN, Ground};
 pub use shelves::{Shelving, decode as decode_shelved};
 pub use spots::{Moment, Spots};
-pub use trial::{Packed, Role, Trial, Tried, entangle};
+pub use trial::{Packed, Role, Trial, Tried, Update, entangle, sole_switch};
 pub use undo::{inverse_change, not_recorded};

@@ -4,20 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{
-    Footprint, Judgement, KeyRange, Kind, Position, Scope, Step, SwitchId, Targets,
-};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Kind, Scope, Step, SwitchId, Targets};
 use serde::{Deserialize, Serialize};
-
-use crate::Answered;
 
 /// A trial spells out the whole state that it is judged on, so a replica needs no earlier one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trial {
     /// They follow the question's position, each on top of those before it whatever their verdicts.
     pub steps: Vec<(Packed, Role)>,
-    /// What other steps may have altered since the [`Role::Rescreened`] ones were last judged.
-    pub intruded: Scope,
     /// The blind switches in id order, each with the time up to which its tables are known.
     pub blind: Arc<[(SwitchId, u64)]>,
     /// The network has rewrites or a `decap`, so those switches could send packets through tunnels.
@@ -26,12 +20,16 @@ pub struct Trial {
     pub asked_us: BTreeMap<usize, u64>,
     /// For each blind switch that steps make known, the first and the last that it is known to.
     pub reveals: Vec<(SwitchId, usize, usize)>,
+    /// Whether to say what the [`Role::Judged`] steps bear on.
     pub wants_reaches: bool,
-    /// The steps, in order, that may be left if they are wide and slow.
-    pub hurried: Vec<usize>,
-    /// Where the [`Role::Updated`] step is to be judged.
-    pub overtaken: Scope,
-    /// The kinds that it is known to have elsewhere.
+    /// For each [`Role::Updated`] step that has any destination to be judged.
+    pub updates: BTreeMap<usize, Update>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub scope: Scope,
+    /// The kinds that the step is known to have elsewhere.
     pub witnessed: Vec<Kind>,
 }
 
@@ -41,11 +39,7 @@ pub enum Role {
     /// It is only applied.
     Given,
     Judged(usize),
-    /// It is judged only as far as it takes to tell whether it has an unexpected finding.
-    Screened(usize),
-    /// The same, but only where others have intruded.
-    Rescreened(usize),
-    /// It is judged in full, but only where others have overtaken it.
+    /// It is judged only where an earlier judgement is outdated.
     Updated(usize),
 }
 
@@ -54,6 +48,8 @@ pub enum Role {
 pub struct Packed {
     pub bytes: Bytes,
     pub has_rewrites: bool,
+    /// If it alters nothing but the tables of one.
+    pub switch: Option<SwitchId>,
     /// Holds its footprint, if it has one. Only the leader needs it.
     #[serde(skip)]
     hull: Option<KeyRange>,
@@ -74,6 +70,7 @@ impl Packed {
         Self {
             bytes: postcard::to_stdvec(step).expect("a step is plain data").into(),
             has_rewrites: step.ops().any(|(_, op)| op.rewrite().is_some()),
+            switch: sole_switch(step),
             hull,
         }
     }
@@ -87,30 +84,37 @@ impl Packed {
     }
 }
 
+/// Steps that each have one, and not the same, leave the same tables in either order.
+pub fn sole_switch(step: &Step) -> Option<SwitchId> {
+    let [change] = &step.changes[..] else { return None };
+    (step.edits.is_empty() && step.intents.is_none()).then_some(change.switch)
+}
+
 impl Trial {
     /// The part that bears on a shard, if that has anything to judge.
     pub fn within(&self, range: KeyRange) -> Option<Trial> {
-        let intruded: Scope = self.intruded.within(range).collect();
-        let own = || self.steps.iter().filter(|(packed, _)| packed.may_touch(range));
-        let (is_doubted, mut count) = (!intruded.ranges().is_empty(), 0);
-        for ((_, role), so_far) in own().zip(1..) {
-            match role {
-                Role::Judged(_) | Role::Screened(_) | Role::Updated(_) => count = so_far,
-                Role::Rescreened(_) if is_doubted => count = so_far,
-                _ => {}
+        let (mut steps, mut updates, mut count) = (Vec::new(), BTreeMap::new(), 0);
+        for (packed, role) in self.steps.iter().filter(|(packed, _)| packed.may_touch(range)) {
+            let mut role = *role;
+            if let Role::Updated(id) = role {
+                let Update { scope, witnessed } = &self.updates[&id];
+                let scope: Scope = scope.within(range).collect();
+                match scope.ranges() {
+                    [] => role = Role::Given,
+                    _ => _ = updates.insert(id, Update { scope, witnessed: witnessed.clone() }),
+                }
             }
+            steps.push((packed, role));
+            count = if matches!(role, Role::Given) { count } else { steps.len() };
         }
         (count > 0).then(|| Trial {
-            steps: own().take(count).cloned().collect(),
-            intruded,
+            steps: steps[..count].iter().map(|&(packed, role)| (packed.clone(), role)).collect(),
             blind: self.blind.clone(),
             may_tunnel: self.may_tunnel,
             asked_us: self.asked_us.clone(),
             reveals: self.reveals.clone(),
             wants_reaches: self.wants_reaches,
-            hurried: self.hurried.clone(),
-            overtaken: self.overtaken.within(range).collect(),
-            witnessed: self.witnessed.clone(),
+            updates,
         })
     }
 
@@ -125,63 +129,89 @@ impl Trial {
     }
 }
 
-/// One shard's part of the outcome of a [`Trial`]. Steps are named as in their [`Role`].
+/// What one shard has found out about a [`Trial`] since it last said. Steps are named as in their [`Role`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tried {
+    /// All that it is still judging. Only a round is answered before there are none.
+    pub open: Vec<usize>,
+    /// Some of what is new in those, which the other shards needn't search for.
+    pub shown: Vec<(usize, Judgement)>,
     /// Every other step is safe.
     pub exceptions: Vec<(usize, Judgement)>,
+    /// Those of them that have another shard's witnesses.
+    pub helped: Vec<usize>,
     /// Steps that alter a path on which this blind switch lies, or whose alarm rests on its port.
     pub blinded: Vec<(usize, SwitchId)>,
     /// What the judged steps bear on, for those whose footprint is everything.
     pub reaches: Vec<(usize, KeyRange)>,
-    /// The hurried steps that bear on many classes, and those of them that weren't judged.
+    /// The judged steps that bear on many classes.
     pub wide: Vec<usize>,
-    pub left: Vec<usize>,
 }
 
-/// What all the shards made of a trial.
+impl Tried {
+    /// Adds what the same shard said next.
+    pub fn append(&mut self, later: Tried) {
+        let Tried { open, shown, exceptions, helped, blinded, reaches, wide } = later;
+        self.open = open;
+        self.shown.extend(shown);
+        self.exceptions.extend(exceptions);
+        self.helped.extend(helped);
+        self.blinded.extend(blinded);
+        self.reaches.extend(reaches);
+        self.wide.extend(wide);
+    }
+
+    /// Leaves only what is still open.
+    pub fn take(&mut self) -> Tried {
+        std::mem::replace(self, Tried { open: self.open.clone(), ..Tried::default() })
+    }
+}
+
+/// What all the shards have made of a trial's steps so far. One that it lacks is safe.
 #[derive(Default)]
-pub(crate) struct Outcomes {
-    pub judgements: BTreeMap<usize, Judgement>,
-    pub blinded: BTreeMap<usize, SwitchId>,
-    /// Those of them whose alarms rest on a port.
-    pub unsure_ends: BTreeMap<usize, SwitchId>,
-    pub reaches: BTreeMap<usize, Vec<KeyRange>>,
-    pub wide: BTreeSet<usize>,
-    pub left: BTreeSet<usize>,
+pub(crate) struct Outcomes(pub BTreeMap<usize, StepOutcome>);
+
+#[derive(Default)]
+pub struct StepOutcome {
+    pub judgement: Judgement,
+    pub reach: Vec<KeyRange>,
+    pub is_wide: bool,
+    /// Some shard has an unexpected finding, though others may still be at it.
+    pub has_alarm: bool,
+    /// A blind switch on its altered paths.
+    met: Option<SwitchId>,
+    /// One on whose port some shard's alarm rests.
+    under_alarm: Option<SwitchId>,
+    has_sure_alarm: bool,
 }
 
 impl Outcomes {
-    pub fn join(parts: Vec<Tried>) -> Self {
-        let (mut outcomes, mut sure) = (Self::default(), BTreeSet::new());
-        for tried in parts {
-            let mut blinded = BTreeMap::from_iter(tried.blinded);
-            for (index, judgement) in tried.exceptions {
-                if judgement.unexpected {
-                    match blinded.remove(&index) {
-                        Some(switch) => _ = outcomes.unsure_ends.insert(index, switch),
-                        None => _ = sure.insert(index),
-                    }
+    pub fn add(&mut self, tried: Tried) {
+        let mut blinded = BTreeMap::from_iter(tried.blinded);
+        for (id, judgement) in tried.exceptions {
+            let outcome = self.0.entry(id).or_default();
+            if judgement.unexpected {
+                outcome.has_alarm = true;
+                match blinded.remove(&id) {
+                    Some(switch) => outcome.under_alarm = Some(switch),
+                    None => outcome.has_sure_alarm |= !tried.helped.contains(&id),
                 }
-                outcomes.judgements.entry(index).or_default().merge(judgement);
             }
-            outcomes.blinded.extend(blinded);
-            for (index, range) in tried.reaches {
-                outcomes.reaches.entry(index).or_default().push(range);
-            }
-            outcomes.wide.extend(tried.wide);
-            outcomes.left.extend(tried.left);
+            outcome.judgement.merge(judgement);
         }
-        // One shard's alarm stands, whatever another's rests on.
-        outcomes.unsure_ends.retain(|index, _| !sure.contains(index));
-        outcomes.blinded.extend(&outcomes.unsure_ends);
-        outcomes
+        for (id, shown) in tried.shown {
+            self.0.entry(id).or_default().has_alarm |= shown.unexpected;
+        }
+        blinded.into_iter().for_each(|(id, it)| self.0.entry(id).or_default().met = Some(it));
+        tried.reaches.into_iter().for_each(|(id, it)| self.0.entry(id).or_default().reach.push(it));
+        tried.wide.into_iter().for_each(|id| self.0.entry(id).or_default().is_wide = true);
     }
+}
 
-    /// `None` unless it was put on top of `committed`. After a failure it is put again on a later
-    /// cut, which may have some of the steps that it was given.
-    pub fn on(committed: Position, answered: Answered) -> Option<Self> {
-        answered.parts.ok().filter(|_| answered.position == committed).map(Self::join)
+impl StepOutcome {
+    /// A blind switch that its judgement depends on. One shard's alarm stands, whatever another's rests on.
+    pub fn blind(&self) -> Option<SwitchId> {
+        self.under_alarm.filter(|_| !self.has_sure_alarm).or(self.met)
     }
 }
 

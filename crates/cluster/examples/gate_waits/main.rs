@@ -1,6 +1,6 @@
 //! What gated changes wait for: a wave through the real leader and replicas, on a clock that counts CPU time.
 //!
-//! The leader, each replica and each replica's share of the pool have a core to themselves. A message takes
+//! The leader and each replica have a core to themselves, and each replica's pool a few. A message takes
 //! a fixed time, and so does a commit. So designs can be compared on a busy machine, but the waits aren't
 //! those of a cluster.
 //!

@@ -27,6 +27,7 @@ const TRACED_US: u64 = 4_000;
 const GATEWAY: LinkId = LinkId(0);
 const VERIFIERS: [LinkId; 2] = [LinkId(1), LinkId(2)];
 const SHARDS: usize = 15;
+const POOL_CORES: usize = 4;
 
 thread_local! {
     static NOW_US: Cell<u64> = const { Cell::new(1_800_000_000_000_000) };
@@ -50,7 +51,7 @@ struct Worker {
     inbox: VecDeque<(u64, ToReplica)>,
     core: Core,
     pool: Pool,
-    pool_core: Core,
+    pool_cores: [Core; POOL_CORES],
 }
 
 pub struct Rig<'a> {
@@ -206,15 +207,15 @@ impl<'a> Rig<'a> {
             let host = Host { pool: pool.clone(), clock, wake: Arc::new(|| ()) };
             let mut replica = Replica::new(self.base.engine(range), Position(0), host);
             self.leader.handle_verifier(link, FromVerifier::Replica(shard, replica.follow()));
-            let (inbox, core, pool_core) = Default::default();
-            self.workers.insert((link, shard), Worker { replica, inbox, core, pool, pool_core });
+            let (inbox, core, pool_cores) = Default::default();
+            self.workers.insert((link, shard), Worker { replica, inbox, core, pool, pool_cores });
         }
     }
 }
 
 impl Worker {
     fn work(&mut self, traced: Option<ShardId>, mut send: impl FnMut(u64, FromReplica)) {
-        let Self { replica, inbox, core, pool, pool_core } = self;
+        let Self { replica, inbox, core, pool, pool_cores } = self;
         let (now_us, mut said) = (NOW_US.get(), Vec::new());
         if core.is_free() {
             replica.poll_pool(|it| send(now_us.max(core.free_us), it));
@@ -246,19 +247,20 @@ impl Worker {
                 println!("{} {shard:?} took {took_us} us over a {what}", now_us % 100_000_000);
             }
         }
-        while pool_core.is_free() && pool.jobs() > 0 {
-            pool_core.run(|| _ = pool.run_slice());
+        while let Some(core) = pool_cores.iter_mut().find(|it| it.is_free())
+            && pool.jobs() > 0
+        {
+            core.run(|| _ = pool.run_slice());
         }
     }
 }
 
 impl Display for Rig<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let ms =
-            |of: fn(&Worker) -> &Core| self.workers.values().map(move |it| of(it).busy_us / 1000);
-        let (in_order, busiest) = (ms(|it| &it.core).sum::<u64>(), ms(|it| &it.core).max());
-        let (pools, leader) = (ms(|it| &it.pool_core).sum::<u64>(), self.core.busy_us / 1000);
-        let busiest = busiest.unwrap_or(0);
+        let in_order = || self.workers.values().map(|it| it.core.busy_us / 1000);
+        let (in_order, busiest) = (in_order().sum::<u64>(), in_order().max().unwrap_or(0));
+        let pools = self.workers.values().flat_map(|it| &it.pool_cores).map(|it| it.busy_us);
+        let (pools, leader) = (pools.sum::<u64>() / 1000, self.core.busy_us / 1000);
         write!(f, "CPU ms: leader {leader}, replicas {in_order} (busiest {busiest}), pools {pools}")
     }
 }

@@ -69,16 +69,23 @@ impl Leader {
         waiters: Waiters,
         judged: Option<Judgement>,
     ) {
-        self.gating.gate.handle_placed(placed.position, &placed.step, &self.targets);
+        let mut narrowed = self.narrow(&placed);
+        self.gating.gate.handle_placed(
+            placed.position,
+            &placed.step,
+            narrowed.as_ref(),
+            &self.targets,
+        );
         self.gating.gate.pending.handle_placed(&placed.step, &self.network, self.now_us);
         self.entangle(&mut placed.step);
+        narrowed.take_if(|_| !self.targets.is_empty());
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
         self.gating.blind.handle_placed(&placed.step, self.now_us);
         self.gating.blind.agents.handle_placed(&placed.step, self.now_us);
         self.log_agents();
         // An edit has no waiters, and nobody confirms one.
         let is_gated = judged.is_some() && !waiters.is_empty();
-        let narrowed = self.route(&placed, waiters, judged.as_ref());
+        self.route(&placed, narrowed.as_ref(), waiters, judged.as_ref());
         let installs = &mut self.gating.gate.installs;
         installs.handle_placed(placed.position, placed.step.clone(), narrowed, is_gated);
         if let Some(found) = judged {
@@ -130,7 +137,8 @@ impl Leader {
             for placed in run {
                 self.reviewer.note_timing(placed.position, placed.stamp);
                 let stored = stored_ahead.remove(&placed.position);
-                self.route(placed, Waiters::new(), stored.as_ref());
+                let narrowed = self.narrow(placed);
+                self.route(placed, narrowed.as_ref(), Waiters::new(), stored.as_ref());
                 if let Some(judgement) = stored {
                     self.verdicts.handle_known(placed.position, judgement, true);
                 }
@@ -158,21 +166,21 @@ impl Leader {
     }
 
     /// The one encoding made here serves the log, every feed and the window.
-    /// Returns a narrower footprint than the step's own, if there is one.
     fn route(
         &mut self,
         placed: &Placed,
+        narrowed: Option<&Footprint>,
         waiters: Waiters,
         known: Option<&Judgement>,
-    ) -> Option<Footprint> {
+    ) {
         let encoded = &mut self.encoded;
         encoded.clear();
         postcard::to_io(placed, &mut *encoded).expect("a step is plain data");
-        let narrowed =
-            self.filters.narrow(placed.position, &placed.step).filter(|_| self.targets.is_empty());
         // Replicas that have tried a gated filter keep it applied until it comes.
-        let footprint =
-            narrowed.clone().filter(|_| known.is_none()).unwrap_or_else(|| placed.step.footprint());
+        let footprint = narrowed
+            .filter(|_| known.is_none())
+            .cloned()
+            .unwrap_or_else(|| placed.step.footprint());
         let shards = self.fleet.route(placed.position, &footprint, encoded, known);
         let digests = placed.step.changes.iter().map(|it| (it.switch, it.seq, it.ops_digest()));
         self.verdicts.handle_placed(
@@ -182,7 +190,11 @@ impl Leader {
             shards,
             waiters,
         );
-        narrowed
+    }
+
+    /// A narrower footprint than the step's own, if there is one. Call it for every step, in order.
+    fn narrow(&mut self, placed: &Placed) -> Option<Footprint> {
+        self.filters.narrow(placed.position, &placed.step).filter(|_| self.targets.is_empty())
     }
 
     fn commit_steps(&mut self, through: Position) {

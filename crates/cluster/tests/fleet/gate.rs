@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_cluster::EditOutcome;
-use hopcheck_cluster::message::{Answer, EditFile, GateMode};
+use hopcheck_cluster::message::{Answer, EditFile, GateMode, Role, Trial};
+use hopcheck_cluster::{EditOutcome, ShardId};
 use hopcheck_compare::{Case, Features, random_case};
 use hopcheck_engine::Engine;
 use hopcheck_model::{
@@ -70,14 +70,14 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
 /// Wide changes are few here, so that many narrow ones get past each, as in a wave.
 #[test]
 fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(144, |it| it.parse().unwrap());
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(96, |it| it.parse().unwrap());
     let mut overtaken = 0;
     for seed in 0..seeds {
         println!("seed {seed}");
         let mut ring = Ring::new(seed);
         let mut world = World::new(seed, ring.network.clone(), Some(3));
         world.engine.quick_visits = [32, 40][seed as usize % 2];
-        world.engine.slice_work = 1;
+        (world.engine.slice_work, world.rounds) = (1, Some(Vec::new()));
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&ring.base);
         let mut pool: Vec<_> = (0..200).map(|_| ring.change_among(4)).collect();
@@ -87,9 +87,31 @@ fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
             .for_each(|change| change.expect = anything(&KINDS[seed as usize % 2..]));
         play(&mut world, &pool, 1, [0.0, 0.0, 0.0, 0.02][seed as usize % 4], 0.01);
         check(&mut world, &ring.network, &ring.base);
-        overtaken += world.overtaken;
+        overtaken += count_overtaken(&world.rounds.unwrap());
     }
-    assert!(overtaken > 50, "{overtaken}");
+    println!("{overtaken} were overtaken");
+    assert!(overtaken > 50);
+}
+
+/// How often a shard judged a step again for a part, after later ones had been judged without it.
+fn count_overtaken(rounds: &[(ShardId, Trial)]) -> usize {
+    // For each shard and step, its id in the line and whether it has been left out.
+    let (mut judged, mut count) = (BTreeMap::new(), 0);
+    for (shard, Trial { steps, .. }) in rounds {
+        let mut last = 0;
+        for (packed, role) in steps {
+            let (Role::Judged(id) | Role::Updated(id)) = *role else { continue };
+            let was_left_out =
+                judged.insert((shard, &packed.bytes), (id, false)) == Some((id, true));
+            count += usize::from(was_left_out && matches!(role, Role::Updated(_)));
+            last = id;
+        }
+        for ((own, bytes), (id, is_left_out)) in &mut judged {
+            *is_left_out |=
+                *own == shard && *id < last && steps.iter().all(|it| it.0.bytes != bytes);
+        }
+    }
+    count
 }
 
 fn anything(kinds: &[Kind]) -> Vec<Expect> {

@@ -8,6 +8,7 @@ mod gate;
 mod gate_changes;
 mod gate_edits;
 mod gate_queue;
+mod gate_slow;
 mod gate_turns;
 mod holding;
 mod installs;

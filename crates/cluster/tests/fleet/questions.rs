@@ -83,6 +83,22 @@ fn a_short_dry_run_passes_long_ones_of_which_few_hold_snapshots() {
 }
 
 #[test]
+fn short_dry_runs_pass_a_long_one_but_not_for_ever() {
+    let (mut world, mut ring) = lone_replica(3);
+    world.set_pools(20);
+    let long = world.leader.ask(dry_run(&mut ring, 2000));
+    // More come than the pool can take.
+    let mut short = Vec::new();
+    while !world.leader.has_responses(long) {
+        short.extend([8, 100].map(|steps| world.leader.ask(dry_run(&mut ring, steps))));
+        assert!(short.len() < 6_000, "it starves");
+        world.tick();
+    }
+    let passed = short.iter().filter(|&&id| world.leader.has_responses(id)).count();
+    assert!((1..short.len()).contains(&passed), "{passed}");
+}
+
+#[test]
 fn a_dry_run_whose_client_has_gone_is_cancelled() {
     let (mut world, mut ring) = lone_replica(4);
     let abandoned = world.leader.ask(dry_run(&mut ring, 100));

@@ -79,8 +79,8 @@ pub struct World {
     pub gated: BTreeSet<Ticket>,
     /// For verifiers that start from now on.
     pub engine: hopcheck_engine::Settings,
-    /// How often a shard was asked about a slow gated step that others had overtaken there.
-    pub overtaken: usize,
+    /// If it is set, what the gate has asked each shard.
+    pub rounds: Option<Vec<(ShardId, Trial)>>,
     /// How often a shard's backlog was read from the ledger.
     pub feeds_read: usize,
     /// A shard whose replicas are given nothing, and what waits for them.
@@ -145,7 +145,7 @@ impl World {
                 search_limit: hopcheck_engine::Settings::default().work_limit,
                 ..Default::default()
             },
-            overtaken: 0,
+            rounds: None,
             feeds_read: 0,
             stuck: None,
             withheld: Vec::new(),
@@ -416,10 +416,10 @@ impl World {
                 self.withheld.push(output);
             }
             Output::Verifier(link, message) => {
-                if let ToVerifier::Replica(_, ToReplica::Ask { question, .. }) = &message
+                if let ToVerifier::Replica(shard, ToReplica::Ask { question, .. }) = &message
                     && let Question::Try(trial) = question
                 {
-                    self.overtaken += usize::from(!trial.overtaken.ranges().is_empty());
+                    self.rounds.iter_mut().for_each(|it| it.push((*shard, trial.clone())));
                 }
                 if let Some(verifier) = self.verifiers.values_mut().find(|it| it.link == link) {
                     verifier.inbox.push_back(message);
