@@ -23,6 +23,8 @@ struct Choice<T> {
     attempts: BTreeSet<u64>,
     /// The `seq`s of the candidates that are being judged, but that none may follow yet.
     aside: BTreeSet<(SwitchId, Seq)>,
+    /// The submissions of those.
+    halted: BTreeSet<u64>,
     spots: Option<Spots>,
 }
 
@@ -34,9 +36,12 @@ impl<T: Clone> Gate<T> {
         self.queue.end_delays(&self.pending, &self.installs, self.walks.room(view.now_us), view);
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
+        let halted = self.line.followable().filter(|it| !it.1).map(|(it, _)| it.submission());
+        let halted = BTreeSet::from_iter(halted);
+        self.queue.resume_submissions(&halted);
         let unnumbered = self.line.followable().filter(|it| it.1 && it.0.candidate.turn.is_some());
         let attempts = unnumbered.map(|(it, _)| it.candidate.attempt).collect();
-        let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, spots: None };
+        let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, halted, spots: None };
         while choice.chosen.len() < most
             && choice.chosen.last().is_none_or(|it| it.edit.is_none())
             && self.rounds.is_settled(view)
@@ -71,6 +76,10 @@ impl<T: Clone> Gate<T> {
                 self.rounds.settle(view.last());
             }
             return Some(candidate);
+        }
+        if choice.halted.contains(&candidate.origin.submission) {
+            self.queue.halt(candidate);
+            return None;
         }
         // A copy would get the next `seq`s, so it waits to see what becomes of its original.
         if candidate.turn.is_some() && choice.attempts.contains(&candidate.attempt) {

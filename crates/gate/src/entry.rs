@@ -125,6 +125,10 @@ impl<T> LineEntry<T> {
         self.candidate.changes().iter().map(|it| it.switch)
     }
 
+    pub fn submission(&self) -> u64 {
+        self.candidate.origin.submission
+    }
+
     /// The one that has yet to give its judgement.
     pub fn round(&self) -> Option<u64> {
         if let Stage::InRound(round) = self.stage { Some(round) } else { None }
