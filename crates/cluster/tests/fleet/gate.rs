@@ -14,6 +14,7 @@ use hopcheck_model::{
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::lines::via;
 use crate::ring::Ring;
 use crate::world::World;
 use crate::{THREE, upset};
@@ -91,6 +92,33 @@ fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
     }
     println!("{overtaken} were overtaken");
     assert!(overtaken > 50);
+}
+
+/// A rewrite ties two shards' destinations together, and the first comes while others are being judged.
+#[test]
+fn gated_changes_have_the_verdicts_of_their_cuts_while_rewrites_come() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(32, |it| it.parse().unwrap());
+    let mut turned_down = 0;
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut ring = Ring::new(seed);
+        let mut world = World::new(seed, ring.network.clone(), Some(3));
+        (world.engine.quick_visits, world.engine.slice_work) = (32, 1);
+        THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+        world.load(&ring.base);
+        world.run_until("all are up", |it| it.leader.status().nodes.iter().all(|it| it.caught_up));
+        let mut pool: Vec<_> = (0..100).map(|_| ring.change_among(4)).collect();
+        for index in 0..4 {
+            let set = format!(r#"{{"set": {{"dst": "10.0.{}.1"}}}}"#, index % 2);
+            let rewrite = via(&format!("10.0.6{index}.0/24"), &set);
+            pool.push(world.change(&format!("s{index}"), "", &[&rewrite]));
+            pool.push(ring.change_of(60 + index));
+        }
+        pool.iter_mut().step_by(3).for_each(|change| change.expect = anything(&KINDS));
+        play(&mut world, &pool, 2, [0.02, 0.3][seed as usize % 2], 0.0);
+        turned_down += check(&mut world, &ring.network, &ring.base).0;
+    }
+    assert!(turned_down > 100, "{turned_down}");
 }
 
 /// How often a shard judged a step again for a part, after later ones had been judged without it.

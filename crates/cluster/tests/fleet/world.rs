@@ -562,12 +562,19 @@ impl Verifier {
                 }
                 *self.applied_lately.entry(shard).or_default() += steps_in(&feed.steps);
                 self.applied += steps_in(&feed.steps);
-                replica.handle_feed(&feed).into_iter().for_each(send);
+                replica.handle_feed(&feed).into_iter().for_each(&mut send);
+                while mirror(ledger, *assignment, replica) {
+                    replica.handle_feed(&feed).into_iter().for_each(&mut send);
+                }
                 if replica.is_within(&feed) {
                     self.stopped.push(ToVerifier::Replica(shard, ToReplica::Feed(feed)));
                 }
             }
             ToReplica::Ask { id, at, question } => {
+                replica.prepare_for(at, &question);
+                while mirror(ledger, *assignment, replica) {
+                    replica.prepare_for(at, &question);
+                }
                 replica.handle_question(id, at, question).into_iter().for_each(send)
             }
             ToReplica::Forget(id) => replica.handle_forget(id),
@@ -584,6 +591,24 @@ impl Verifier {
             }
         }
     }
+}
+
+/// Gives a replica the tables that rewrites lead to, and says whether it lacked any.
+fn mirror(ledger: &Ledger, assignment: Assignment, replica: &mut Replica) -> bool {
+    let had_stopped = replica.lack().is_some();
+    while let Some(lack) = replica.lack() {
+        assert!(!lack.from_the_start && lack.switches.is_empty(), "only a node mends {lack:?}");
+        let need = Need::Mirror(assignment, replica.through(), lack.targets.clone());
+        let take = |supply| {
+            if let Supply::Rules(rules) = supply {
+                replica.handle_mirror(&rules);
+            }
+            true
+        };
+        reads::supply(ledger, need, take).unwrap();
+        replica.handle_mirrored();
+    }
+    had_stopped
 }
 
 fn steps_in(encoded: &[u8]) -> usize {
