@@ -186,22 +186,25 @@ was being written to the same disk at about that time, which may be why.
 
 ## Reference
 
-The details that the manual leaves out, as of 413c3f24.
+The details that the manual leaves out. Screening, and overtaking as it is described above, have been [replaced](gate-by-conflicts.md).
 
 ### Judging at the change's own position
 
 A gated change must be safe on the very cut that it is recorded after, although other changes keep coming while it is judged.
-Gated changes are judged side by side, each on top of those before it, and decided in order. When one drops out, those behind it whose destinations
-overlap its own are judged afresh, and unnumbered ones are numbered anew. A filter, group or port counts for every destination, here and in a reservation.
+Gated changes are judged side by side, each on top of those before it. One is decided once no undecided one before it shares its switch, its submission or a destination.
+A filter, group or port counts for every destination until the shards have said what it reaches.
 
-The only changes that are overtaken are those that wait for something else: for another change, a blind switch, an agent, a reading of their ports, or as in the first row.
+When one drops out, or a report is placed ahead, those behind it are judged again for the destinations that this alters, and unnumbered ones are numbered anew.
+
+The lines of a submission keep their order. The only ones that later lines overtake are those that wait for something else: for another change, a blind switch, an agent or a reading of their ports.
 
 | when | the gate |
 |---|---|
-| A broad change takes more than 20 ms | Sets it aside. Narrow changes go ahead of it, and only other broad ones and its own switch's wait. It is then judged again for the destinations that those touched |
-| The same, but the network has rewrites or a blind spot, 32 broad changes wait already, or ungated changes have got in the way within the last second | Lets it hold up all the gated changes behind it |
-| An unnumbered change seems unsafe, or any that was judged on top of one that has dropped out | Decides no other until it has that one's verdict |
+| A broad change takes more than 40 ms, or one shard has shown that it will fail | Sets it aside. Other submissions' narrow changes go ahead of it. If it fails, it is turned down on the cut at which it stepped aside. If it passes, it is judged again for the destinations that those touched |
+| A narrow change is slow | Holds those that conflict with it. One that has been held for 10 ms, and holds up others in turn, is set aside |
+| Either, but the network has rewrites, 32 broad changes are aside already, or the change has needed a reservation | Lets it hold up all that conflict with it |
 | Ungated changes get in the way of a gated one | Reserves the destinations that it is judging. Ungated changes for those wait, for 100 ms at a time unless a gated step needs longer, and all others go on |
+| A report brings a rewrite to a new target | Has every undecided change judged afresh |
 
 A timed change that waits holds up the timed ones behind it.
 
