@@ -11,12 +11,13 @@ use crate::graph::makes_u_turns;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Handover {
     ToNeighbour,
-    /// Through an ACL, back to the same switch. The step has left it alone.
+    /// Through an ACL, back to the same switch. The step has left its filters alone.
     ThroughHairpin,
 }
 
 impl Handover {
-    /// It holds for packets on which no filter for all of the switch's ports acts.
+    /// It holds for packets on which no filter for all of the switch's ports acts, unless the step is an edit
+    /// of the network.
     pub fn of(tables: &Tables, id: SwitchId, action: ActionId) -> Option<Self> {
         let (switch, act) = (tables.switch(id), tables.switch(id).actions.get(action));
         let is_live = |side| tables.live_ports(side, id, action) == act.ports;
@@ -27,8 +28,8 @@ impl Handover {
         let (peer, far) = switch.wiring(Side::After).face(link).peer()?;
         if peer == id && switch.hairpins.has(far) {
             let mut lists = switch.filters.lists_at(Stage::In, Some(far));
-            let is_plain =
-                !switch.is_touched && !lists.any(|it| it.ports.is_some() && forwards(it));
+            let is_plain = tables.delta.filters_of(id).is_empty()
+                && !lists.any(|it| it.ports.is_some() && forwards(it));
             return is_plain.then_some(Self::ThroughHairpin);
         }
         let peer = tables.switch(peer);
