@@ -92,6 +92,10 @@ struct Controller {
 
 /// Serves switches at the addresses that the proxy's file gives them, which must be on loopback.
 pub fn serve_for(config: &Config) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        config.switch_tls.is_none(),
+        "simulated switches have no TLS; leave out `switch_tls`"
+    );
     for address in BTreeSet::from_iter(config.switches.iter().flat_map(|it| &it.address)) {
         let local = address.parse().ok().filter(|it: &SocketAddr| it.ip().is_loopback());
         let problem = || {
