@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use hopcheck_net::Config;
 
@@ -38,6 +38,11 @@ pub(crate) fn open(
     open().map_err(LogError::disk(backup))
 }
 
+/// Where a backup has the files of the state machine.
+pub fn machine_files(backup: &Path) -> PathBuf {
+    backup.join("files")
+}
+
 /// Describes the cluster that a backup was taken of, if its name or its log nodes' addresses are
 /// not those in `config`. For a backup that has no name, `name_in` looks among the machine's files.
 pub fn other_origin(
@@ -47,7 +52,7 @@ pub fn other_origin(
 ) -> Result<Option<String>, LogError> {
     let (_, manifest) = open(backup, Manifest::read)?;
     let name = fs::read_to_string(backup.join(CLUSTER)).ok();
-    let name = name.or_else(|| name_in(&backup.join("files")));
+    let name = name.or_else(|| name_in(&machine_files(backup)));
     if let Some(name) = name.as_deref().map(str::trim).filter(|it| *it != config.cluster) {
         return Ok(Some(format!("the cluster {name:?}")));
     }

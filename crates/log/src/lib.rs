@@ -47,7 +47,7 @@ mod votes;
 mod wire;
 
 pub use admin::Admin;
-pub use backup::other_origin;
+pub use backup::{machine_files, other_origin};
 pub use error::{Deposed, LogError};
 pub use handle::{Log, Proposal, SERVICE};
 pub use history::History;

@@ -10,6 +10,6 @@ mod verifier;
 
 pub use admin::order;
 pub use log_node::{
-    Kept, cluster_named_in, drill_mark, kept_by, lost_lines, run_log, run_log_with,
+    Kept, check_format_of, cluster_named_in, drill_mark, kept_by, lost_lines, run_log, run_log_with,
 };
 pub use verifier::run_verifier;

@@ -1,7 +1,9 @@
 //! The cluster's [`Format`], which the log holds, and which rises only once every node knows the new one.
 
+use std::path::Path;
+
 use hopcheck_cluster::message::Status;
-use hopcheck_ledger::Entry;
+use hopcheck_ledger::{Entry, Error, head_of_snapshot};
 use hopcheck_log::Term;
 use hopcheck_net::Format;
 
@@ -19,13 +21,27 @@ fn logged(node: &LogNode) -> Option<Format> {
 /// Takes up the log's format, and fails if this build doesn't know it.
 pub fn follow(node: &LogNode) -> anyhow::Result<()> {
     let format = logged(node).unwrap_or(Format::OLDEST);
+    ensure_known(format)?;
+    node.transport.releases().set_format(format);
+    Ok(())
+}
+
+/// Fails if this build is too old to go on from the snapshot. It doesn't look for damage.
+pub fn check_format_of(snapshot: &Path) -> anyhow::Result<()> {
+    match head_of_snapshot(snapshot) {
+        Ok(head) => head.value(BLOB, BLOB_VERSION).map_or(Ok(()), ensure_known),
+        Err(newer @ Error::NewerFormat { .. }) => Err(newer.into()),
+        Err(_) => Ok(()),
+    }
+}
+
+fn ensure_known(format: Format) -> anyhow::Result<()> {
     anyhow::ensure!(
         format <= Format::NEWEST,
         "the cluster has been raised to format {format}, and this release knows formats up to {}; \
          run a newer one",
         Format::NEWEST
     );
-    node.transport.releases().set_format(format);
     Ok(())
 }
 
@@ -38,10 +54,15 @@ pub async fn begin_term(node: &LogNode, term: Term) -> anyhow::Result<bool> {
 
 pub async fn raise(serving: &Serving<'_>, format: Format) -> Result<(), Stop> {
     let Serving { node, leadership, .. } = *serving;
+    let nodes = status::gather(node, leadership).await?.nodes;
+    // Or the old program would seem to have finished the upgrade.
+    if let Some(newer) = nodes.iter().find(|it| it.newest_format > Some(format.0)) {
+        return Err(format!("{} knows a later one; run this with its release", newer.name).into());
+    }
     if logged(node) >= Some(format) {
         return Ok(());
     }
-    for other in status::gather(node, leadership).await?.nodes {
+    for other in nodes {
         match other.release.zip(other.newest_format) {
             Some((_, newest)) if newest >= format.0 => {}
             Some((old, _)) => {

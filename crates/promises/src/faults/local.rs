@@ -12,7 +12,7 @@ use nix::unistd::Pid;
 use serde::Deserialize;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -195,9 +195,23 @@ impl Local {
 
     /// Says whether the cluster has taken up that program's newest format.
     pub async fn raise_format(&self, program: &Path) -> anyhow::Result<bool> {
+        Ok(self.log_command(program, &["raise-format"]).await?.status.success())
+    }
+
+    /// Fails unless `old` turns down a backup that `new` takes now, for its format.
+    pub async fn restore_too_late(&self, old: &Path, new: &Path) -> anyhow::Result<()> {
+        let backup = self.config.with_file_name("backup").display().to_string();
+        self.log_command(new, &["backup", &backup]).await?;
+        let restore = self.log_command(old, &["restore", "--name", "log1", &backup]).await?;
+        let said = String::from_utf8_lossy(&restore.stderr);
+        ensure!(said.contains("needs a later release"), "the old release's restore says: {said}");
+        Ok(())
+    }
+
+    async fn log_command(&self, program: &Path, args: &[&str]) -> anyhow::Result<Output> {
         let mut command = Command::new(program);
-        command.args(["log", "raise-format", "--config"]).arg(&self.config).kill_on_drop(true);
-        Ok(timeout(PATIENCE, command.output()).await??.status.success())
+        command.arg("log").args(args).arg("--config").arg(&self.config).kill_on_drop(true);
+        Ok(timeout(PATIENCE, command.output()).await??)
     }
 
     /// Waits until a node has said that its release is too old, and ends it.

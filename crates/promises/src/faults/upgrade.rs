@@ -50,11 +50,13 @@ pub async fn upgrade(
         operator.until_whole().await?["format"].as_u64() == first_format,
         "the format rose by itself"
     );
+    ensure!(!operator.cluster.raise_format(old).await?, "the old release seems to raise it");
     ensure!(operator.cluster.raise_format(new).await?, "the format can't be raised");
     ensure!(
         operator.until_whole().await?["format"].as_u64() > first_format,
         "the format didn't rise"
     );
+    operator.cluster.restore_too_late(old, new).await?;
     for role in [Role::Log, Role::Verifier, Role::Gateway] {
         let node = *operator.cluster.with_role(role).choose(&mut rng).expect("each role has nodes");
         operator.restart(node, SIGTERM, old).await?;

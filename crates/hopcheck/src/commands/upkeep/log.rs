@@ -245,6 +245,8 @@ impl Source {
     ) -> anyhow::Result<()> {
         let mark = (drill || take_over).then(|| hopcheck_node::drill_mark(drill));
         let config = Config::load(&self.config)?;
+        hopcheck_node::check_format_of(&hopcheck_log::machine_files(&backup))
+            .context("nothing was changed, because the backup needs a later release")?;
         let origin = hopcheck_log::other_origin(&backup, &config, hopcheck_node::cluster_named_in)?;
         if let Some(origin) = origin.filter(|_| mark.is_none()) {
             bail!(
