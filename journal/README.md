@@ -53,7 +53,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [planning](planning.md): safe orders.
 - [blind-switches](blind-switches.md), [owed-reports](owed-reports.md), [silent-switches](silent-switches.md): what makes a blind spot, and what passes beside one.
 - [pending-at-the-gate](pending-at-the-gate.md), [pending-values](pending-values.md): the gate beside an agent.
-- [proxy](proxy.md): P4Runtime.
+- [proxy](proxy.md): P4Runtime and gNMI.
 
 ## Time
 
@@ -90,7 +90,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [from-scratch-checker](from-scratch-checker.md), [black-box-check](black-box-check.md): independent judges.
 - [checking-the-proof](checking-the-proof.md), [exactness](exactness.md): the random comparison, and planted bugs.
-- [simulation](simulation.md), [promise-check](promise-check.md), [promises-under-slow-steps](promises-under-slow-steps.md), [live-fabric](live-fabric.md): failures, simulated and real.
+- [simulation](simulation.md), [promise-check](promise-check.md), [promises-under-slow-steps](promises-under-slow-steps.md), [release-check](release-check.md), [live-fabric](live-fabric.md): failures, simulated and real.
 - [workload-labels](workload-labels.md), [the-family](the-family.md): generated networks with known answers.
 
 ## Records

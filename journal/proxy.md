@@ -54,6 +54,7 @@ A short profile of those had the thread that tracks faults on top. Nothing has b
 A new proxy asks for each switch's last `seq` by itself, 32 at a time. In its first seconds, 204 and 1,408 of 6,000 enforced writes then missed their deadline in two runs, and none in another.
 That queue is the likely cause, and one cut for all switches would spare it. Dialling all the switches at once left many unread at first, probably since they shared one listener.
 
-## Not built
+## Forwarding tables by gNMI
 
-Following OpenConfig's forwarding tables by gNMI. It needs the switches' own times and a held-back progress, or it would raise alarms for states that never were.
+Their changes are dated by the switch's own times, and its progress is held back by `gnmi_delay_ms`, or there would be alarms for states that never were.
+The author left no record of other options. [A second model tried it](release-check.md#from-the-manual-alone).
