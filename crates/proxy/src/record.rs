@@ -40,7 +40,7 @@ struct State {
     last_seq: Seq,
     /// The cluster has been asked for its last `seq` since the record was last found outdated.
     is_seq_checked: bool,
-    /// It needs a resync.
+    /// The cluster may lack what it was sent.
     is_outdated: bool,
     /// It says only that the switch can't be read, which is true whatever the switch does.
     is_unmodelled: bool,
@@ -50,6 +50,8 @@ struct State {
     unsent_proposals: Vec<(Bytes, oneshot::Sender<Verdict>)>,
     /// When the oldest change was gated whose install isn't over.
     gated_at: Option<Instant>,
+    /// Likewise of those that will never be installed. They stay pending until a resync.
+    abandoned_gated_at: Option<Instant>,
     ports: Vec<Op>,
     /// Newer than `ports`. They wait for the open proposals.
     unsent_ports: Option<Vec<Op>>,
@@ -105,9 +107,10 @@ enum Note {
 impl State {
     /// Whether the changes up to `last_seq` come to what the switch has now, but for pending ones.
     fn is_complete(&self, now: Instant) -> bool {
+        let mut gated_at = [self.gated_at, self.abandoned_gated_at].into_iter().flatten();
         let has_the_tables = self.lapses == 0
             && self.doubts_read == self.doubts
-            && self.gated_at.is_none_or(|it| now < it + SURELY_PENDING);
+            && gated_at.all(|it| now < it + SURELY_PENDING);
         !self.is_outdated && self.unsent_ports.is_none() && (has_the_tables || self.is_unmodelled)
     }
 
@@ -119,7 +122,11 @@ impl State {
     }
 
     fn needs_reading(&self) -> bool {
-        self.is_outdated || self.doubts_read < self.doubts
+        self.needs_resync() || self.doubts_read < self.doubts
+    }
+
+    fn needs_resync(&self) -> bool {
+        self.is_outdated || self.abandoned_gated_at.is_some()
     }
 
     fn can_report(&self) -> bool {
@@ -229,7 +236,7 @@ impl Record {
         are_as_reported: bool,
     ) {
         self.update(|state| {
-            if state.is_outdated || !are_as_reported {
+            if state.needs_resync() || !are_as_reported {
                 self.resync(state, network, rules);
             }
             (state.doubts_read, state.is_unmodelled) = (reading.doubts, false);
@@ -240,7 +247,7 @@ impl Record {
     pub fn fail_reading(self: &Arc<Self>, _: Reading, why: String) -> bool {
         self.update(|state| {
             let is_news = !std::mem::replace(&mut state.is_unmodelled, true);
-            if is_news || state.is_outdated {
+            if is_news || state.needs_resync() {
                 let all = Unmodelled { id: "unread".into(), matching: Match::ANY, hook: None, why };
                 self.resync(state, &self.cluster.network(), [Op::SetUnmodelled(all.into())].iter());
             }
@@ -275,6 +282,12 @@ impl Record {
 
     pub fn undo(self: &Arc<Self>, seq: Seq, network: &Network, inverse: &[Op]) {
         self.update(|it| self.send_report(it, self.line(network, inverse, Note::Undoes(seq))));
+    }
+
+    /// Has a resync take back whatever the gate has passed, or yet passes, and isn't installed. The
+    /// progress goes on meanwhile: the resync waits for the gate's answers, and those wait for the progress.
+    pub fn abandon_installs(self: &Arc<Self>) {
+        self.update(|it| it.abandoned_gated_at = it.abandoned_gated_at.or(it.gated_at));
     }
 
     pub fn end_installs(&self) {
@@ -332,6 +345,7 @@ impl Record {
         state.unsent_ports.take().into_iter().for_each(|it| state.ports = it);
         let rules = rules.cloned().chain(state.ports.iter().cloned());
         let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules));
+        state.abandoned_gated_at = None;
         // It may have been found outdated again during the reading.
         state.is_outdated = !state.is_seq_checked;
         // A skipped number tells the cluster that the tables since the last progress report aren't known.

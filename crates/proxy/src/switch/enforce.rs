@@ -263,7 +263,8 @@ impl Turn<'_> {
         verdict: oneshot::Receiver<Verdict>,
     ) -> Result<Seq, Stop> {
         let Ok(Ok(verdict)) = timeout(self.switch.shared.config.deadline(), verdict).await else {
-            self.lose_track();
+            self.known.mirror = None;
+            self.switch.record.abandon_installs();
             return Err(Stop::no_verdict());
         };
         if let (Some(seq), Some(true)) = (verdict.seq, verdict.recorded) {

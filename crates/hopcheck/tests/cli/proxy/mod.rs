@@ -130,6 +130,21 @@ fn a_write_that_misses_its_deadline_leaves_nothing_in_the_record() {
     lab.agrees();
 }
 
+/// Or the gate would wait for its progress, and its progress for the gate, and every deploy for both.
+#[test]
+fn nor_does_it_make_its_own_switch_blind() {
+    let (mut lab, controller) = lab(&format!("{ENFORCE}\ndeadline_ms = 3000"));
+    let logs = ["log1", "log2", "log3"];
+    let reroute = || controller.codes(TOR1, &[(Modify, route(RACK2, "up2"))])[0];
+    logs.iter().for_each(|it| lab.cluster.kill(it));
+    assert_eq!([reroute(), reroute()], [Code::Unavailable; 2]);
+    logs.iter().for_each(|it| lab.cluster.restart(it));
+    eventually("it is installed", || (reroute() == Code::Ok).then_some(()));
+    let turned_down = lab.cluster.run("history", &["--turned-down"], "").json();
+    assert!(turned_down.is_empty(), "{turned_down:?}");
+    lab.agrees();
+}
+
 #[test]
 fn a_switch_is_unmodelled_while_it_is_away_and_is_read_when_it_is_back() {
     let (mut lab, _controller) = lab("");
