@@ -37,13 +37,27 @@ They were measured together, not each by itself. At a scale of 0.3:
 | All ports of a spine that returns | 11.4 s | 5.7 s |
 | `larkspur` and `mesh` with no incident; bad-acl | | no change |
 
+## Sweeps that gave up
+
+Beside a rebooting switch, most steps of several seconds had one cause. The sweep left its 65th class to the search and gave up, and a search of the whole suspect followed.
+These are seeds 11 and 12, at a scale of 0.3, with a fifth of the service's budget:
+
+| change | gain by itself |
+|---|---|
+| Past 64, the classes that are left share an allowance of 16 steps of work for each class of the suspect. That is about the least that the whole search would cost | Two ports that were `too_complex` after 5 s take under 0.7 s |
+| A block whose left classes keep showing nothing is compared again with no floor. The floor has one symbol for all exits, so a delivery that moved to it from a walked exit looked lost | A deny that was `too_complex` after 7 s takes 1.6 s. bad-acl needs 17.5 cores, where it needed 19.5 |
+
+One default route on a rack is still `too_complex` there, for no known reason.
+
 ## What failed
 
-- **The last change was a false `safe` at first.** It used the colour 0 for "several", which is also a plain label's. A second reader found it before it landed. 250,000 random steps hadn't.
+- Letting a long sweep leave a sixteenth of its classes, whatever they cost. With bad-acl each costs 5 ms, and steps took 1.6 times as long.
+- **Stopping at a repeated colour was a false `safe` at first.** It used the colour 0 for "several", which is also a plain label's. A second reader found it before it landed. 250,000 random steps hadn't.
 - Listing a block's members sooner, at a quarter of the present threshold, was slower.
 - Testing a region by up to 700 links for each block cost more than it saved. It stops at 64.
 
 ## What bounds it now
 
 - **The scan.** A class costs 130 to 200 ns even when a precedent clears it, so a step over two million takes 0.3 s of a core. An incident has thousands of those. The next design must not visit each class: it could keep, for each switch, the classes in which it differs from its covering prefix.
-- **An ACL on one side of a link,** or on some racks. The classes of its own pod are walked upstream through 4,800 racks. Lanes that seem to have lost a delivery then make the sweep give up, and the full search is `too_complex`.
+- **An ACL on one side of a link,** or on some racks. The classes of its own pod are walked upstream through 4,800 racks.
+- **A `clear`** names and sweeps a suspect for each of the switch's routes.
