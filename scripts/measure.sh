@@ -29,6 +29,8 @@ T3    cut-gateway      bench larkspur --seconds 9 --cut-off gateway
 T4    storms           bench larkspur --storm drain --storm hot-prefix --storm default-route --storm wide-acl
 T5    sweep            bench larkspur --job sweep --rate 62500 --seconds 3
 T5    sweep-broad      bench larkspur --job sweep --rate 25000 --seconds 3 --broad 0.001
+T5    sweep-timed      bench larkspur --job sweep --rate 32000 --seconds 3 --timed
+T5    sweep-tied       bench larkspur --job sweep --rate 62500 --seconds 3 --after 0.7
 T6    churn            bench larkspur --job churn
 T7    restart          bench larkspur --job restart --seconds 2
 T8    regions          bench five-regions --rate 100000 --seconds 30
@@ -42,6 +44,9 @@ T10   gpu-rails        bench gpu-rails --seconds 14
 T10   dragonfly        bench dragonfly --seconds 14
 T10   anycast          bench anycast --seconds 14
 T10   firewalled       bench firewalled --seconds 14
+T10   backhaul         bench backhaul --seconds 14
+T10   cdn              bench cdn --seconds 14
+T10   acl-tiers        bench acl-tiers --seconds 14
 T11   rack             bench larkspur --incident rack
 T11   spine            bench larkspur --incident spine
 T11   pod              bench larkspur --incident pod
@@ -73,9 +78,10 @@ T12   overload         bench larkspur --trouble overload
 T12   overload-timed   bench larkspur --trouble overload --timed
 T12   overload-gated   bench larkspur --trouble overload --if-safe
 T12   draws-freeze     scoreboard draws --cluster --count 5 --seconds 25 -- --trouble freeze --of gateways
--     gate             bench larkspur --seconds 15 --if-safe
+T14   engineers        bench larkspur --seconds 30 --watchers 300 --dry-runs 300 --engineers 20
+T15   gate             bench larkspur --seconds 15 --if-safe
+T15   gate-timed       bench larkspur --seconds 15 --timed --if-safe --gate-one-in 10
 -     dry-runs         bench larkspur --seconds 15 --dry-runs 300
--     engineers        bench larkspur --seconds 30 --watchers 300 --dry-runs 300 --engineers 20
 -     intents          bench larkspur --seconds 15 --intents 10000
 -     overlay          bench overlay --seconds 15
 -     wan              bench wan --seconds 10
