@@ -6,12 +6,12 @@
 use hopcheck_tables::Side;
 use smallvec::SmallVec;
 
-use crate::Kinds;
 use crate::argument::Role;
 use crate::examine::{Examiner, MOST_SITES, kinds_of};
 use crate::graph::NodeId;
 use crate::reach::{Goal, Seen};
 use crate::upstream::Region;
+use crate::{Kinds, Site};
 
 /// A node of a narrow cube that leads over no more links than this is followed forward.
 const MOST_LINKS_AHEAD: usize = 48;
@@ -24,7 +24,17 @@ pub(crate) type Regions = SmallVec<[(Side, Kinds, Option<Region>); 2]>;
 impl Examiner<'_, '_> {
     /// The place of the region of all that lead to a site of these kinds, if it is small.
     pub(crate) fn region(&mut self, side: Side, kinds: Kinds) -> Option<usize> {
-        let sites = self.given.sites.filter(|_| !self.changed.has_rewrites)?;
+        self.region_of(self.given.sites, side, kinds)
+    }
+
+    /// Likewise for other sites. All of one cube's calls must name the same, or none.
+    pub(crate) fn region_of(
+        &mut self,
+        sites: Option<&[Site]>,
+        side: Side,
+        kinds: Kinds,
+    ) -> Option<usize> {
+        let sites = sites.filter(|_| !self.changed.has_rewrites)?;
         let sites = sites.iter().filter(|site| site.kinds.intersects(kinds));
         let kinds = sites.clone().fold(Kinds::empty(), |all, site| all | site.kinds) & kinds;
         let known = self.regions.iter().position(|it| (it.0, it.1) == (side, kinds));
