@@ -5,7 +5,7 @@
 #   scripts/soak.sh target/soak/hopcheck-compare FOLDER MINUTES
 #
 # FOLDER gets each failing case, shrunk, and a line in steps.txt for each run. A round of all the
-# generators takes about five minutes. The exit status is 1 if any run failed.
+# generators takes about six minutes. The exit status is 1 if any run failed.
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -17,8 +17,10 @@ ln -sfn "$root/crates/compare/tests/cases" kept
 
 # Seconds, and arguments. Those that have caught the most bugs get the most time.
 runs=(
-    "45 --around kept --verdicts-only"
-    "45 --rollouts --verdicts-only --no-intents"
+    "40 --around kept --verdicts-only"
+    "30 --around kept --verdicts-only --focus"
+    "30 --rollouts --verdicts-only --no-intents"
+    "15 --rollouts --verdicts-only --no-intents --focus"
     "20 --around kept"
     "20 --rollouts"
     "15 --dense --verdicts-only"
@@ -34,6 +36,7 @@ runs=(
     "10 --tiers"
     "5 --handovers"
     "10 --tenants"
+    "10 --tenants --verdicts-only --no-intents --focus"
     "5 --local"
     "5 --local --tenants"
     "10"

@@ -71,7 +71,10 @@ fn compare_cases(
         false => compare(case),
     };
     let outcomes = seeds.into_par_iter().map(|seed| {
-        let case = make(seed);
+        let mut case = make(seed);
+        if features.focus {
+            random::focus(&mut case, seed);
+        }
         compare(&case, seed).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))
     });
     outcomes.try_reduce(Tally::default, |a, b| Ok(a.merge(b))).map_err(|failure| {

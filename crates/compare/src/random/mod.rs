@@ -6,6 +6,7 @@
 
 mod blind;
 mod dense;
+mod focus;
 mod intents;
 mod kept;
 mod large;
@@ -18,6 +19,7 @@ mod tenants;
 mod tiers;
 mod topology;
 
+pub(crate) use focus::focus;
 pub use rollouts::variation;
 
 use crate::{Case, Turn, Way};
@@ -72,6 +74,9 @@ pub struct Features {
     /// Use a few switches whose rules set the fields that filters match
     #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants", "large", "rollouts"])]
     pub dense: bool,
+    /// Have each step expect all findings but one class's, so that no other hides a missed one
+    #[arg(long)]
+    pub focus: bool,
     /// Take this many times as many steps
     #[arg(long, value_name = "TIMES")]
     pub longer: Option<usize>,
