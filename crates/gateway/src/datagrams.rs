@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::core::{CORE_BITS, Inlet};
-use crate::worker::{State, Worker};
+use crate::worker::Worker;
 
 /// Datagrams gather for this long, so that a worker is woken once for many.
 const PAUSE: Duration = Duration::from_millis(1);
@@ -35,8 +35,7 @@ pub(crate) async fn listen(
         let own = worker.clone();
         worker.runtime.spawn(async move {
             while let Some(batch) = batches.recv().await {
-                let State { core, messages, .. } = &mut *own.state.lock();
-                *messages += batch.len() as u64;
+                let core = &mut own.state.lock().core;
                 batch.iter().for_each(|datagram| core.handle_datagram(datagram));
                 own.stirred.notify_one();
             }
