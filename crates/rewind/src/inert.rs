@@ -54,7 +54,7 @@ pub(crate) struct Mix<'a> {
 /// The steps of a stretch that touch the same headers as one of them.
 pub(crate) struct Stretch<'a> {
     pub steps: Vec<&'a Past>,
-    part: Part,
+    pub part: Part,
     /// A late step that was placed after this time was judged with steps outside the stretch.
     to_us: u64,
 }

@@ -13,9 +13,12 @@ use hopcheck_order::review::Review;
 use crate::budget::Budget;
 use crate::doubts::{follows, overtakers};
 use crate::history::Past;
-use crate::inert::Mix;
+use crate::inert::{Mix, Stretch};
 use crate::lagging::Lagging;
 use crate::reach::{self, Part};
+
+/// A cell in which a step isn't inert for more prefixes than this is planned as a whole.
+const MOST_PARTS: usize = 16;
 
 /// What is still to be done for one step.
 #[derive(Default)]
@@ -173,7 +176,9 @@ impl<'a> Planner<'a, '_> {
                     break;
                 }
                 let close = self.mix.narrowed(&close, cell);
-                if self.mix.is_inert(own, &close) {
+                let mut stirred = self.mix.stirred_parts(own, &close);
+                stirred.retain(|it| self.within.touches(it.0, it.1));
+                if stirred.is_empty() {
                     continue;
                 }
                 // With only wider rivals left, a wider cell stands for this one.
@@ -182,21 +187,9 @@ impl<'a> Planner<'a, '_> {
                     continue;
                 }
                 // A rival for only some of the cell has a cell of its own.
-                let (mut below, mut others): (Vec<&Past>, _) = rivals
-                    .iter()
-                    .filter(|it| reach::covers(&it.reach, cell))
-                    .partition(|it| self.mix.may_rest_on(own, it, cell));
-                below.retain(|it| !self.mix.is_inert(it, &longer));
-                if ground == Ground::Fresh && below.is_empty() && own.stirred_in(cell).is_empty() {
-                    continue;
-                }
-                others.retain(|it| !self.mix.is_inert(it, &longer));
-                let [below, others]: [Vec<_>; 2] =
-                    [below, others].map(|all| all.iter().map(|it| it.position).collect());
-                if !below.is_empty() || !others.is_empty() {
-                    let scope = reach::scope_of_parts([cell], self.within);
-                    job.rivalries.push(Rivalry { cell, scope, below, others });
-                }
+                let mut rivals = rivals.clone();
+                rivals.retain(|it| reach::covers(&it.reach, cell));
+                job.rivalries.extend(self.rivalries((own, ground), &rivals, stirred, &longer));
             }
         }
         if ground != Ground::Fresh {
@@ -204,6 +197,40 @@ impl<'a> Planner<'a, '_> {
         }
         let has_work = job.scopes().next().is_some();
         (has_work || job.is_crowded).then_some(job)
+    }
+
+    /// For the cell that `stretch` is about. The step is inert outside `stirred`, which is often a few
+    /// faulty hosts of a busy prefix. Few of the rivals matter to any one of those, and each doubles the cuts.
+    fn rivalries(
+        &mut self,
+        (own, ground): (&Past, Ground),
+        rivals: &[&Past],
+        stirred: Vec<Part>,
+        stretch: &Stretch<'a>,
+    ) -> Vec<Rivalry> {
+        let cell = stretch.part;
+        let (below, others): (Vec<&Past>, _) =
+            rivals.iter().partition(|it| self.mix.may_rest_on(own, it, cell));
+        let mut alike: BTreeMap<[Vec<Position>; 2], Vec<Part>> = BTreeMap::new();
+        for part in if stirred.len() > MOST_PARTS { vec![cell] } else { stirred } {
+            let stretch = self.mix.narrowed(stretch, part);
+            let mut not_inert = |all: &[&Past]| {
+                let those = all.iter().filter(|it| !self.mix.is_inert(it, &stretch));
+                Vec::from_iter(those.map(|it| it.position))
+            };
+            let below = not_inert(&below);
+            if ground != Ground::Fresh || !below.is_empty() || !own.stirred_in(part).is_empty() {
+                alike.entry([below, not_inert(&others)]).or_default().push(part);
+            }
+        }
+        alike.retain(|[below, others], _| !below.is_empty() || !others.is_empty());
+        let rivalry = |([below, others], parts): ([_; 2], _)| Rivalry {
+            cell,
+            scope: reach::scope_of_parts(parts, self.within),
+            below,
+            others,
+        };
+        alike.into_iter().map(rivalry).collect()
     }
 }
 
