@@ -50,6 +50,8 @@ pub struct Decided {
     pub is_idle: bool,
     /// If not, a few prefixes outside which it is.
     pub stirred: Option<Vec<(VrfId, Prefix)>>,
+    /// For a step that only writes routes: true only if every packet has the same paths as before.
+    pub keeps_paths: bool,
     /// The judgement is whole only once it is merged with those of the shards that have
     /// [shown](crate::Witnesses) these kinds.
     pub spared: Kinds,
@@ -83,6 +85,7 @@ impl Odometer {
         let stirred = plane.suspects().stirred.as_ref().filter(|_| is_plain);
         Decided {
             stirred: stirred.map(|all| all.iter().map(|it| (it.vrf, it.prefix)).collect()),
+            keeps_paths: plane.proof.as_ref().is_some_and(|it| it.keeps_next_hops()),
             decision: self.decision(now, &judgement),
             judgement,
             met: None,

@@ -16,6 +16,9 @@
 //!
 //! No state leads to an entry. So a step that only denies or permits at edge ports keeps no other from
 //! being inert, though it isn't idle.
+//!
+//! A route that sends its packets by the same links as the one that it replaces or hides changes no path.
+//! Its switch's own steps keep their order, so that holds in every cut, whatever is stirred beyond it.
 
 use std::ops::ControlFlow;
 
@@ -23,7 +26,7 @@ use foldhash::HashMap;
 use hopcheck_engine::{Engine, Flow, Region};
 use hopcheck_model::{Action, KeyRange, Match, Network, Op, Port, Position, Stage, SwitchId};
 
-use crate::history::Past;
+use crate::history::{Past, Stirs};
 use crate::reach::{self, Part};
 
 /// Past this many steps at switches that lie on cycles, they aren't compared in pairs.
@@ -259,7 +262,8 @@ fn only_filters_entries(past: &Past, network: &Network) -> bool {
 }
 
 fn may_act(flow: &Flow, region: Region, past: &Past) -> bool {
-    flow.may_act(region, &past.step) || flow.may_act(region, &past.undo)
+    !matches!(past.stirs, Stirs::Never)
+        && (flow.may_act(region, &past.step) || flow.may_act(region, &past.undo))
 }
 
 /// The switches whose states a step changes, each with the switch that makes the change.

@@ -134,27 +134,30 @@ fn a_stale_switch_that_no_packet_reaches_holds_up_no_withdrawal() {
 }
 
 /// `b` points at `a`, which is stale until it reports another change. `idle` changes much later.
-fn held_up() -> Trace {
+fn held_up(a_to: &str) -> Trace {
     let changes =
-        [("b", "a", 300.0, 301.0), ("a", "b", 200.0, 900.0), ("idle", "deny", 40_000.0, 40_001.0)];
+        [("b", "a", 300.0, 301.0), ("a", a_to, 200.0, 900.0), ("idle", "deny", 40_000.0, 40_001.0)];
     trace(&[], &changes)
 }
 
 #[test]
 fn a_rewind_that_never_ends_is_given_up_and_holds_up_no_other() {
-    let trace = Trace { stuck_us: 0..30_000_000, ..held_up() };
-    let log = trace.run(Settings::new(1000, 50, 1));
-    let story = told(&trace, &log);
-    // The report that came meanwhile has a rewind of its own.
-    assert_eq!(story, "stale safe safe expired:b1 unchecked:b1 late:b1:loop");
-    let oldest_us = log.oldest_cases.iter().flatten().map(|it| it.age_us).max();
-    assert!((30_000_000..33_000_000).contains(&oldest_us.unwrap()), "{oldest_us:?}");
-    assert_eq!(log.oldest_cases.last(), Some(&None));
+    // The report that came meanwhile has a rewind of its own. If it changed no path, that has nothing
+    // to judge, and the audit finds the loop.
+    for (a_to, finding) in [("b,out", "late"), ("b", "audit")] {
+        let trace = Trace { stuck_us: 0..30_000_000, ..held_up(a_to) };
+        let log = trace.run(Settings::new(1000, 50, 1));
+        let story = told(&trace, &log);
+        assert_eq!(story, format!("stale safe safe expired:b1 unchecked:b1 {finding}:b1:loop"));
+        let oldest_us = log.oldest_cases.iter().flatten().map(|it| it.age_us).max();
+        assert!((30_000_000..33_000_000).contains(&oldest_us.unwrap()), "{oldest_us:?}");
+        assert_eq!(log.oldest_cases.last(), Some(&None));
+    }
 }
 
 #[test]
 fn but_not_one_that_waits_for_a_replica() {
-    let trace = Trace { away_us: 400_000..38_000_000, ..held_up() };
+    let trace = Trace { away_us: 400_000..38_000_000, ..held_up("b") };
     assert_eq!(
         told(&trace, &trace.run(Settings::new(1000, 50, 1))),
         "stale safe safe late:b1:loop"
