@@ -3,9 +3,14 @@
 use std::net::Ipv4Addr;
 
 use hopcheck_model::json::{parse_base_line, parse_change, parse_intent, parse_network};
-use hopcheck_model::{Kind, Notice};
+use hopcheck_model::{Change, Family, Kind, Notice, Op, Prefix, SwitchId};
 use hopcheck_order::Settings;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
+use crate::random::{run_traces, seeds};
+use crate::scripts::trace;
 use crate::service::Trace;
 
 /// `in` sends to `out` by way of many spokes, and all but three deny. In truth those are mended, and
@@ -131,4 +136,44 @@ fn and_what_stands_among_its_headers_is_audited() {
 #[test]
 fn it_is_still_tried_after_all_the_others() {
     assert_eq!(told(&crowd(30, 0, false)), (true, true));
+}
+
+/// Close changes move a prefix between sound ways, or leave it on its own. Two of its hosts have faults
+/// on some of those ways, which now and then come or go.
+fn busy_prefix(seed: u64) -> Trace {
+    const WAYS: [(&str, &str); 6] =
+        [("in", "a"), ("in", "b"), ("in", "a,b"), ("a", "b"), ("a", "out"), ("a", "b,out")];
+    const FAULTS: [(&str, &str); 5] =
+        [("a", "deny"), ("a", "out"), ("b", "deny"), ("b", "discard"), ("b", "out")];
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let base = [(); 2].map(|()| *FAULTS.choose(&mut rng).unwrap());
+    let are_for_hosts = [(); 12].map(|()| rng.random_bool(0.2));
+    let (mut time_ms, stalled) = (10.0, *["in", "a", "idle"].choose(&mut rng).unwrap());
+    let changes = are_for_hosts.map(|is_for_a_host| {
+        let choices = if is_for_a_host { &FAULTS[..] } else { &WAYS };
+        let (switch, to) = *choices.choose(&mut rng).unwrap();
+        time_ms += [0.25, 0.5, 10.0].choose(&mut rng).unwrap();
+        (switch, to, time_ms, time_ms + if switch == stalled { 200.0 } else { 2.0 })
+    });
+    let mut trace = trace(&base, &changes);
+    trace.skews_us = (0..5).map(|it| (SwitchId(it), rng.random_range(-999..1000))).collect();
+    let mut narrow = |change: &mut Change| {
+        let Op::SetRoute { dst, .. } = &mut change.ops[0] else { unreachable!() };
+        *dst = Prefix::new(Family::V4, dst.bits() | rng.random_range(1..=2u128) << 96, 32);
+    };
+    trace.base.iter_mut().rev().take(base.len()).for_each(&mut narrow);
+    for ((change, _), is_for_a_host) in trace.changes.iter_mut().zip(are_for_hosts) {
+        change.time_us = change.time_us.map(|it| it + trace.skews_us[&change.switch]);
+        if is_for_a_host {
+            narrow(change);
+        }
+    }
+    trace
+}
+
+#[test]
+fn no_fault_of_a_host_is_missed_among_the_changes_to_its_prefix() {
+    let counts = run_traces(seeds(600), 1000, busy_prefix);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+    assert!(counts.late > 100, "the traces prove nothing");
 }
