@@ -27,6 +27,8 @@ const MOST_UNFINISHED: usize = 64;
 const MOST_VISITS: usize = 100_000;
 /// That walk gets the work of so many steps in a small shard, however large this one is.
 const WALK_ALLOWANCES: u64 = 2;
+/// That can take minutes. So it gets only this share if it can't make the audit complete.
+const PARTIAL_SHARE: u64 = 64;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +56,13 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
     let mut affordable = usize::MAX;
     if excuses.is_none() || plane.settings.shortcuts {
         areas = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
-        plane.budget.renew(plane.settings.step_work.saturating_mul(WALK_ALLOWANCES).max(1));
         affordable = MOST_VISITS / plane.network().switch_slots().max(1);
+        let classes =
+            areas.iter().map(|it| 1 + plane.classes_inside(it.dest).take(affordable).count());
+        let share = if classes.sum::<usize>() > affordable { PARTIAL_SHARE } else { 1 };
+        plane
+            .budget
+            .renew((plane.settings.step_work.saturating_mul(WALK_ALLOWANCES) / share).max(1));
     }
     let mut auditor = Auditor::new(plane, walker, excuses, known);
     let shares = plane.budget.shares(areas.len());
