@@ -35,18 +35,21 @@ struct Args {
     /// Ask what the death of each of these switches would do, and make no audits
     #[arg(long, value_delimiter = ',')]
     dead: Vec<String>,
+    /// Likewise, ask what so many of the wave's next changes do together
+    #[arg(long, value_delimiter = ',')]
+    next: Vec<usize>,
 }
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
-    let mut engine = timed("load", || loaded(&args))?;
+    let (mut engine, later) = timed("load", || loaded(&args))?;
     let stats = engine.stats();
     println!(
         "{} switches, {} rules",
         engine.network().switch_slots(),
         stats.routes + stats.filters
     );
-    if args.dead.is_empty() {
+    if args.dead.is_empty() && args.next.is_empty() {
         for range in KeyRange::cut_at(engine.split_keys(args.shards)) {
             let audit = timed("audit", || engine.audit_within(&range.into()));
             show(&audit);
@@ -55,30 +58,39 @@ fn main() -> anyhow::Result<()> {
             }
         }
     }
-    args.dead.iter().try_for_each(|name| time_diff(&mut engine, name))?;
+    for name in &args.dead {
+        let id = engine.network().switch_id(name).context("there is no such switch")?;
+        time_diff(&engine, name, &death(engine.network(), id));
+    }
+    for &count in &args.next {
+        let step = Step { changes: later.iter().take(count).cloned().collect(), ..Step::default() };
+        time_diff(&engine, &format!("{} changes", step.changes.len()), &step);
+    }
     std::mem::forget(engine);
     Ok(())
 }
 
-fn loaded(args: &Args) -> anyhow::Result<Engine> {
+/// Also returns the changes that are yet to come.
+fn loaded(args: &Args) -> anyhow::Result<(Engine, Vec<Change>)> {
     if let Some(folder) = &args.folder {
         let case = Case::read(folder, "")?;
         let mut engine = Engine::new(case.network, Scope::everything());
         case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
         engine.finish_load();
-        case.turns[..case.turns.len() / 2].iter().for_each(|turn| engine.apply(&turn.step));
-        return Ok(engine);
+        let (earlier, later) = case.turns.split_at(case.turns.len() / 2);
+        earlier.iter().for_each(|turn| engine.apply(&turn.step));
+        return Ok((engine, later.iter().flat_map(|it| it.step.changes.clone()).collect()));
     }
     let workload = Workload::new(Spec { shape: args.shape, scale: args.scale, seed: args.seed });
     let mut engine = Engine::new(workload.network().clone().into(), Scope::everything());
     workload.base().for_each(|line| engine.load(line.switch, &line.ops));
     engine.finish_load();
     let scenario = Scenario { incident: args.incident, ..Scenario::wave(2.0) };
-    let events = workload.wave().run(&scenario).into_iter();
-    events
-        .take_while(|it| it.installed_us < 1_000_000)
-        .for_each(|it| engine.apply(&it.change.into()));
-    Ok(engine)
+    let mut events = workload.wave().run(&scenario).into_iter().peekable();
+    while let Some(event) = events.next_if(|it| it.installed_us < 1_000_000) {
+        engine.apply(&event.change.into());
+    }
+    Ok((engine, events.map(|it| it.change).collect()))
 }
 
 /// Audits beyond each witness's address, and then just those addresses.
@@ -99,16 +111,12 @@ fn show(Audit { faults, too_complex }: &Audit) {
     println!("{} causes, {prefixes} prefixes, {} too complex", faults.len(), too_complex.len());
 }
 
-fn time_diff(engine: &mut Engine, dead: &str) -> anyhow::Result<()> {
-    let id = engine.network().switch_id(dead).context("there is no such switch")?;
-    let (step, mut diff) = (death(engine.network(), id), Diff::default());
-    let inverse = engine.inverse(&step);
-    timed(dead, || engine.diff(&step, &Scope::everything(), &mut diff));
+fn time_diff(engine: &Engine, name: &str, step: &Step) {
+    let mut diff = Diff::default();
+    timed(name, || engine.snapshot().diff(step, &Scope::everything(), &mut diff));
     let (is_complete, shifts) = (diff.is_complete(), diff.into_shifts());
     let prefixes: u64 = shifts.iter().map(|it| it.prefixes).sum();
     println!("{} shifts, {prefixes} prefixes, complete: {is_complete}", shifts.len());
-    engine.apply(&inverse);
-    Ok(())
 }
 
 /// Both ends of each of its links go down.

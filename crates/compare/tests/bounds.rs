@@ -234,6 +234,22 @@ fn a_diff_names_the_smallest_prefix_that_holds_all_that_is_lost() {
 }
 
 #[test]
+fn a_diff_lists_narrow_changes_however_much_a_broad_one_shifts() {
+    let mut engine = pair(Scope::everything());
+    let host = |it: u32| route(&format!("10.0.{}.{}", it / 256, it % 256), out(&["q"]));
+    let routes = (0..20_000).map(host).chain([route("fd00::/8", json!("deliver"))]);
+    engine.apply(&step(&engine, "a", routes.collect()));
+    let ops = vec![
+        filter("ssh", 1, json!({"dst": "10.0.0.0/8", "dport": 22}), json!("deny")),
+        filter("last", 1, json!({"dst": "10.0.78.0"}), json!("deny")),
+        route("fd00::/8", json!("deny")),
+    ];
+    let mut diff = Diff::default();
+    engine.diff(&step(&engine, "a", ops), &Scope::everything(), &mut diff);
+    assert_eq!(diff.into_shifts()[0].addresses[..2], ["10.0.78.0/32", "fd00::/8"]);
+}
+
+#[test]
 fn a_trial_leaves_no_filter_of_a_removed_switch_behind() {
     let network = pair(Scope::everything()).network().clone();
     let scope = json::parse_scope(&network, [("default", "203.0.113.0/24")]).unwrap();

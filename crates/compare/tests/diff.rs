@@ -2,7 +2,7 @@
 
 use hopcheck_compare::{Features, Way, random_case};
 use hopcheck_engine::{Diff, Engine, Settings};
-use hopcheck_model::{End, KeyRange, Name, Reachability, Scope, Shift, Targets};
+use hopcheck_model::{End, KeyRange, Name, Reachability, Scope, Shift, Step, Targets};
 use hopcheck_oracle::Oracle;
 use rayon::prelude::*;
 
@@ -15,8 +15,13 @@ fn delivers(oracle: &Oracle, shift: &Shift) -> bool {
     trace.paths.iter().any(|path| path.end == End::Delivered)
 }
 
-/// Returns how many shifts were checked.
+/// Diffs the steps singly, and then five at a time. Returns how many shifts were checked singly.
 fn check(seed: u64, features: Features) -> usize {
+    let [singly, _] = [1, 5].map(|together| check_in_chunks(seed, features, together));
+    singly
+}
+
+fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
     let case = random_case(seed, Features { no_intents: true, no_edits: true, ..features });
     let plain = Settings { shortcuts: false, ..Settings::default() };
     let mut targets = Targets::default();
@@ -33,16 +38,20 @@ fn check(seed: u64, features: Features) -> usize {
     let halves = KeyRange::cut_at(engines[0].split_keys(2)).into_iter();
     let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
     let (mut oracle, mut checked) = (case.oracle(), 0);
-    for turn in case.turns.iter().filter(|turn| turn.way != Way::DryRun) {
+    let turns = Vec::from_iter(case.turns.iter().filter(|turn| turn.way != Way::DryRun));
+    for turns in turns.chunks(together) {
+        let changes = turns.iter().flat_map(|it| it.step.changes.clone()).collect();
+        let entangled = turns.iter().any(|it| it.step.entangled);
+        let step = Step { changes, entangled, ..Step::default() };
         let [by_class, swept] = engines.each_mut().map(|engine| {
             let mut diff = Diff::default();
-            engine.diff(&turn.step, &Scope::everything(), &mut diff);
+            engine.diff(&step, &Scope::everything(), &mut diff);
             diff.into_shifts()
         });
         let mut merged = Diff::default();
         for engine in &mut parts {
             let mut diff = Diff::default();
-            engine.diff(&turn.step, &engine.scope().clone(), &mut diff);
+            engine.diff(&step, &engine.scope().clone(), &mut diff);
             merged.merge(diff);
         }
         let groups = |shifts: &[Shift]| {
@@ -59,9 +68,9 @@ fn check(seed: u64, features: Features) -> usize {
             groups(shifts).into_iter().flat_map(own).collect()
         };
         assert_eq!(switches(&merged.into_shifts()), switches(&by_class), "seed {seed}");
-        assert_eq!(swept, by_class, "seed {seed}: {:?}", turn.step);
+        assert_eq!(swept, by_class, "seed {seed}: {step:?}");
         let before = oracle.clone();
-        oracle.apply(&turn.step);
+        oracle.apply(&step);
         for shift in &swept {
             let is_lost = shift.reachability == Reachability::Lost;
             assert_eq!(

@@ -15,6 +15,14 @@ use super::scan::{Classes, Scan, WORDS, scanned};
 use super::values::{End, Items, Lanes, OPEN, beyond};
 use crate::{Core, Proved, Suspect, Sweeping};
 
+/// What a sweep makes of the filters that the open step wrote.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FilterEdits {
+    Seen,
+    /// Then it speaks only for the headers that none of them matches.
+    Overlooked,
+}
+
 impl Core {
     /// In address order. No header of the cube may be rewritten before it meets the step, which has no edits.
     ///
@@ -23,6 +31,7 @@ impl Core {
         &mut self,
         (tables, scope, proved): (&Tables, &Scope, &dyn Proved),
         (cube, leaks): (Cube, &[Cube]),
+        edits: FilterEdits,
         Sweeping { most_lanes, .. }: Sweeping,
         budget: &mut Budget,
     ) -> Result<Vec<LayerId>, Spent> {
@@ -38,6 +47,9 @@ impl Core {
             let scan = Scan { tables, scope, suspect, classes, proved, is_fenced, most_lanes };
             let unknown = scan.run(self.sweep.get_or_insert_default(), budget, |block| {
                 block.store.values.omit(&[End::Denied, End::Lost, End::Loops]);
+                if edits == FilterEdits::Overlooked {
+                    block.gates.overlook_edits();
+                }
                 let mut lanes = shifting_lanes(block, &changed, |it| it.is_entry)?;
                 // Other paths usually make up for a changed state.
                 let further = shifting_lanes(block, &first, |_| true)? - lanes;

@@ -1,16 +1,16 @@
 //! Whose entries gain or lose reachability by a step.
 
+mod candidates;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{End, Match, Reachability, Scope, Shift, Step, SwitchId, VrfId};
-use hopcheck_tables::Cube;
 
-use crate::area::{Area, changed_switches};
-use crate::moved::Moved;
+use crate::area::changed_switches;
 use crate::sets::Set;
-use crate::store::{Dest, Plane, Rule, Side, Sided};
+use crate::store::{Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
-use crate::{Engine, Settings, suspects};
+use crate::{Engine, Settings};
 
 /// A shift names this many of its switches, and of its destinations.
 const MOST_NAMED: usize = 32;
@@ -19,9 +19,8 @@ const MOST_NAMED: usize = 32;
 const MOST_WORK: usize = 30_000_000;
 /// What cutting the lists on its paths down to one class is taken to cost.
 const FIXED_WORK: usize = 5000;
-
-/// An area's sweep gets this share of what is left of the step's budget.
-const SWEEP_SHARE: u64 = 16;
+/// Past this many times [`Settings::fewest_broad`] switches, going upstream costs more than walking from all of them does.
+const UPSTREAM_FACTOR: usize = 4;
 
 /// What [`Engine::diff`] has found, in one scope or in several.
 #[derive(Default)]
@@ -79,9 +78,7 @@ impl Diff {
     fn attempt(&mut self, walker: &mut Walker, class: &Class) -> bool {
         begin(walker, class);
         let steps = walker.bdd.steps();
-        if class.plane.is_edited() || may_shift(walker, class, &mut self.work) {
-            self.compare(walker, class, class);
-        }
+        self.compare(walker, class, class);
         self.work += (walker.bdd.steps() - steps) as usize;
         !walker.has_given_up()
     }
@@ -90,6 +87,9 @@ impl Diff {
     fn compare(&mut self, walker: &mut Walker, class: &Class, whole: &Class) {
         let network = class.plane.network();
         let switches = switches_that_may_shift(walker, class, &mut self.work);
+        if switches.is_empty() {
+            return;
+        }
         let Comparison { sides, entries, .. } = Comparison::new(walker, class, &switches);
         self.work +=
             FIXED_WORK + switches.len() + sides.before.graph.len() + sides.after.graph.len();
@@ -160,51 +160,10 @@ impl Engine {
     /// Applies the step, and adds what it does to the destinations in `scope`, a part of the engine's.
     pub fn diff(&mut self, step: &Step, scope: &Scope, diff: &mut Diff) {
         self.across_within(step, Some(scope), |plane, walker| {
-            let moved = Moved::new(plane);
-            for area in suspects::meets(plane) {
-                let Some(headers) = Cube::of(&area.focus.unwrap_or_default()) else { continue };
-                match swept_classes(plane, walker, area, headers) {
-                    Some(mut classes) => classes.find(|it| !diff.look_at(walker, it)),
-                    None => {
-                        moved.classes(area, headers, |_| true).find(|it| !diff.look_at(walker, it))
-                    }
-                };
-            }
+            candidates::classes(plane, walker).find(|it| !diff.look_at(walker, it));
             diff.incomplete |= plane.budget.is_spent();
         });
     }
-}
-
-/// Those of an area's classes that a sweep leaves. `None` if it can't be swept.
-fn swept_classes<'a>(
-    plane: &'a Plane,
-    walker: &mut Walker,
-    area: Area,
-    headers: Cube,
-) -> Option<impl Iterator<Item = Class<'a>> + use<'a>> {
-    let is_plain =
-        plane.settings.shortcuts && !plane.is_edited() && !plane.rewrites.meets(area.dest);
-    let sweeping = plane.settings.sweeping.filter(|_| is_plain)?;
-    let (proof, cube) = (plane.proof.as_ref()?, headers.and(&area.dest.into())?);
-    let (ground, leaks) = ((&plane.tables, plane.scope(), proof as _), proof.leaks(&cube));
-    let (layers, _) = plane.budget.lend(plane.budget.left() / SWEEP_SHARE, |budget| {
-        walker.core.shifting_classes(ground, (cube, &leaks), sweeping, budget)
-    });
-    let mut dests = Vec::from_iter(
-        layers.ok()?.iter().map(|&it| plane.dest_of(plane.class_over(plane.dest_of(it)))),
-    );
-    dests.sort_unstable();
-    dests.dedup();
-    // A dead rack's entries lose everything. Its own prefixes matter more, so they get the work first.
-    if dests.len() > MOST_WORK / FIXED_WORK {
-        let is_changed_entry = |it: Rule| {
-            let switch = plane.tables.switch(it.switch);
-            switch.is_touched && switch.wiring(Side::After).has_entries()
-        };
-        dests.sort_by_cached_key(|&it| !plane.rules(plane.class_over(it)).any(is_changed_entry));
-    }
-    let own = move |dest: Dest| if dest.contains(area.dest) { area } else { Area { dest, ..area } };
-    Some(dests.into_iter().map(move |it| own(it).first_class(plane)))
 }
 
 fn begin(walker: &mut Walker, class: &Class) {
@@ -216,18 +175,29 @@ fn begin(walker: &mut Walker, class: &Class) {
 
 /// Whether packets come to a changed state only by routes and filters that leave them as they are.
 fn is_plain(plane: &Plane) -> bool {
-    plane.settings.shortcuts && plane.rewrites.is_empty() && !plane.is_edited()
+    plane.settings.shortcuts && plane.rewrites.is_empty()
 }
 
-/// Only an entry whose packets can come to a changed switch fares otherwise than it did.
+/// Only an entry whose packets can come to a state that shifts fares otherwise than it did.
 fn switches_that_may_shift(walker: &mut Walker, class: &Class, work: &mut usize) -> Vec<SwitchId> {
     let plane = class.plane;
-    if !is_plain(plane) {
-        return (0..plane.network().switch_slots() as u32).map(SwitchId).collect();
+    let all = || (0..plane.network().switch_slots() as u32).map(SwitchId).collect();
+    if plane.is_edited() {
+        return all();
     }
-    let mut upstream = Upstream::of(&changed_switches(class));
-    upstream.extend(walker, class, usize::MAX);
-    let mut switches = upstream.switches;
+    let shifting = shifting_switches(walker, class, work);
+    if shifting.is_empty() {
+        return shifting;
+    } else if !is_plain(plane) {
+        return all();
+    }
+    let mut upstream = Upstream::of(&shifting);
+    let mut switches =
+        match upstream.extend(walker, class, plane.settings.fewest_broad * UPSTREAM_FACTOR) {
+            true => upstream.switches,
+            false => plane.network().switches().map(|(id, _)| id).collect(),
+        };
+    switches.retain(|&it| Side::BOTH.iter().any(|&side| plane.view(side).wiring(it).has_entries()));
     switches.sort_unstable();
     if switches.len() < plane.settings.fewest_together.pow(2) {
         return switches;
@@ -254,17 +224,21 @@ fn switches_that_may_shift(walker: &mut Walker, class: &Class, work: &mut usize)
     switches
 }
 
-/// No entry's deliveries differ unless some changed state's do.
-fn may_shift(walker: &mut Walker, class: &Class, work: &mut usize) -> bool {
+/// Those with a changed state whose deliveries differ. A path is the same on both sides up to its first
+/// changed state, so an entry's differ only if it comes to one of these.
+fn shifting_switches(walker: &mut Walker, class: &Class, work: &mut usize) -> Vec<SwitchId> {
     let changed = changed_switches(class);
     let pairs = changed_pairs(walker, class, &changed);
     let sides = Sided::from_fn(|side| {
         Analysis::new(walker, class.plane.view(side), class, pairs.iter().map(|pair| pair[side]))
     });
     *work += changed.len() + sides.before.graph.len() + sides.after.graph.len();
-    pairs.iter().any(|pair| {
+    let shifting = pairs.iter().filter(|pair| {
         let delivered =
             Sided::from_fn(|side| sides[side].fate(sides[side].graph.id(pair[side])).delivered);
         delivered.before != delivered.after
-    })
+    });
+    let mut switches = Vec::from_iter(shifting.filter_map(|it| it.after.switch()));
+    switches.dedup();
+    switches
 }
