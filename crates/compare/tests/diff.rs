@@ -37,6 +37,7 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
     let mut engines = [plain, Settings::tiny()].map(|it| load(Scope::everything(), it));
     let halves = KeyRange::cut_at(engines[0].split_keys(2)).into_iter();
     let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
+    let mut cramped = load(Scope::everything(), Settings { work_limit: 150, ..Settings::tiny() });
     let (mut oracle, mut checked) = (case.oracle(), 0);
     let turns = Vec::from_iter(case.turns.iter().filter(|turn| turn.way != Way::DryRun));
     for turns in turns.chunks(together) {
@@ -69,6 +70,12 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
         };
         assert_eq!(switches(&merged.into_shifts()), switches(&by_class), "seed {seed}");
         assert_eq!(swept, by_class, "seed {seed}: {step:?}");
+        // It has to cut classes into pieces, and gives up on some.
+        let mut diff = Diff::default();
+        cramped.diff(&step, &Scope::everything(), &mut diff);
+        let (is_complete, found) = (diff.is_complete(), switches(&diff.into_shifts()));
+        assert!(found.is_subset(&switches(&by_class)), "seed {seed}");
+        assert!(!is_complete || found == switches(&by_class), "seed {seed}");
         let before = oracle.clone();
         oracle.apply(&step);
         for shift in &swept {

@@ -9,11 +9,11 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 use hopcheck_core::FilterEdits;
 use hopcheck_model::Match;
-use hopcheck_tables::Cube;
+use hopcheck_tables::{ActionId, Cube};
 
 use crate::area::Area;
 use crate::moved::Moved;
-use crate::store::{LayerId, Plane, Rule, Side};
+use crate::store::{Dest, LayerId, Plane, Rule, Side};
 use crate::suspects;
 use crate::walk::{Class, Walker};
 
@@ -21,6 +21,8 @@ use crate::walk::{Class, Walker};
 const SWEEP_SHARE: u64 = 16;
 /// The work suffices for so many classes, which therefore stay in address order.
 const MOST_UNRANKED: usize = 256;
+/// It would never suffice for more than these.
+const MOST_RANKED: usize = 20_000;
 
 struct Candidate {
     class: LayerId,
@@ -49,12 +51,16 @@ pub(super) fn classes<'a>(
     })
 }
 
-/// Whether the step wrote a route for this very prefix, or changed the ports of an entry that has one.
+/// Whether the step wrote a route for this very prefix, or changed the ports of a switch that delivers it.
 fn is_singled_out(plane: &Plane, class: LayerId) -> bool {
-    let is_replugged_entry = |Rule { switch, .. }| {
-        plane.delta().is_replugged(switch) && plane.view(Side::After).wiring(switch).has_entries()
+    let tables = &plane.tables;
+    let is_replugged_exit = |Rule { switch, action }| {
+        let edges = &tables.switch(switch).wiring(Side::After).edges;
+        plane.delta().is_replugged(switch)
+            && (action == ActionId::DELIVER
+                || tables.ports(Side::After, switch, action).meets(edges))
     };
-    !plane.tables.delta.routes_of(class).is_empty() || plane.rules(class).any(is_replugged_entry)
+    !tables.delta.routes_of(class).is_empty() || plane.rules(class).any(is_replugged_exit)
 }
 
 struct Search<'a> {
@@ -88,8 +94,14 @@ impl Search<'_> {
                 found.entry(class).and_modify(widen).or_insert(Candidate { class, area, breadth });
             }
         };
-        if parts.contains(&cube) {
+        if parts.contains(&cube) || !are_narrow(plane, &parts, &cube) {
             add(self.left(cube, FilterEdits::Seen), whole);
+            for part in parts {
+                let breadth = class_count(plane, &part);
+                for class in classes_of(plane, &part).take_while(|_| breadth <= MOST_RANKED) {
+                    found.entry(class).and_modify(|it| it.breadth = it.breadth.min(breadth));
+                }
+            }
         } else {
             add(self.left(cube, FilterEdits::Overlooked), whole);
             for part in parts {
@@ -104,7 +116,7 @@ impl Search<'_> {
 
     /// Those of a cube's classes that a sweep leaves, or else the proof.
     fn left(&mut self, cube: Cube, edits: FilterEdits) -> Vec<LayerId> {
-        let dest = cube.dest().expect("it lies in an area");
+        let dest = dest_of(&cube);
         let mut classes = self.swept(cube, edits).unwrap_or_else(|| {
             self.moved.classes(Area { dest, focus: None }, cube, |_| true).map(|it| it.id).collect()
         });
@@ -117,7 +129,7 @@ impl Search<'_> {
     fn swept(&mut self, cube: Cube, edits: FilterEdits) -> Option<Vec<LayerId>> {
         let plane = self.plane;
         let is_plain =
-            plane.settings.shortcuts && !plane.is_edited() && !plane.rewrites.meets(cube.dest()?);
+            plane.settings.shortcuts && !plane.is_edited() && !plane.rewrites.meets(dest_of(&cube));
         let sweeping = plane.settings.sweeping.filter(|_| is_plain && self.allowed > 0)?;
         let proof = plane.proof.as_ref()?;
         let (ground, leaks) = ((&plane.tables, plane.scope(), proof as _), proof.leaks(&cube));
@@ -127,6 +139,25 @@ impl Search<'_> {
         self.allowed -= used;
         Some(layers.ok()?.iter().map(|&it| plane.class_over(plane.dest_of(it))).collect())
     }
+}
+
+/// Whether sweeping each part costs no more than sweeping the whole twice.
+fn are_narrow(plane: &Plane, parts: &[Cube], whole: &Cube) -> bool {
+    let classes: usize = parts.iter().map(|it| class_count(plane, it)).sum();
+    classes <= 2 * (class_count(plane, whole) + plane.settings.fewest_broad)
+}
+
+fn class_count(plane: &Plane, cube: &Cube) -> usize {
+    let (layers, dest) = (&plane.tables.layers, dest_of(cube));
+    1 + layers.count_inside(dest, layers.over(dest), usize::MAX)
+}
+
+fn classes_of(plane: &Plane, cube: &Cube) -> impl Iterator<Item = LayerId> {
+    [plane.class_over(dest_of(cube))].into_iter().chain(plane.classes_inside(dest_of(cube)))
+}
+
+fn dest_of(cube: &Cube) -> Dest {
+    cube.dest().expect("it lies in an area")
 }
 
 /// `None` if it limits only the VRF and `dst`.

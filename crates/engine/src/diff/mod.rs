@@ -4,12 +4,14 @@ mod candidates;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{End, Match, Reachability, Scope, Shift, Step, SwitchId, VrfId};
+use hopcheck_model::{End, Header, Match, Path, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 
 use crate::area::changed_switches;
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
-use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
+use crate::walk::{
+    Analysis, Class, Comparison, Entry, Tracer, Upstream, Vertex, Walker, changed_pairs,
+};
 use crate::{Engine, Settings};
 
 /// A shift names this many of its switches, and of its destinations.
@@ -59,42 +61,56 @@ impl Diff {
 
     /// False once there is no more room for work.
     ///
-    /// A class that is too complex, and any after the first share of work, is tried with one header.
+    /// A class that is too complex, and any after the first share of work, is tried with one header. If that
+    /// shows nothing, its pieces may still keep the diff complete.
     fn look_at(&mut self, walker: &mut Walker, class: &Class) -> bool {
-        if self.work <= MOST_WORK && self.attempt(walker, class) {
+        if self.work <= MOST_WORK
+            && self.attempt(walker, class, class, class.plane.settings.work_limit)
+        {
             return true;
         }
-        self.incomplete = true;
         begin(walker, class);
         let header = class.pick(&mut walker.bdd, Set::ALL);
         let has_room = self.work <= 2 * MOST_WORK && !class.plane.budget.is_spent();
-        if let Some(header) = header.filter(|_| has_room) {
-            self.compare(walker, &class.only(&header), class);
-        }
+        let shifts =
+            has_room && header.is_some_and(|it| self.compare(walker, &class.only(&it), class));
+        self.incomplete = self.incomplete || shifts || !self.in_pieces(walker, class);
         has_room
     }
 
-    /// Says whether the class was within the work limit.
-    fn attempt(&mut self, walker: &mut Walker, class: &Class) -> bool {
+    /// Says whether all were within the work limit. They leave half of the work to the other classes.
+    fn in_pieces(&mut self, walker: &mut Walker, class: &Class) -> bool {
+        let mut is_cut_short = false;
+        let cuts = class.in_pieces(1, |piece, steps| {
+            is_cut_short |= self.work > MOST_WORK / 2;
+            is_cut_short || self.attempt(walker, piece, class, steps)
+        });
+        cuts.is_some() && !is_cut_short
+    }
+
+    /// Says whether these steps sufficed.
+    fn attempt(&mut self, walker: &mut Walker, class: &Class, whole: &Class, steps: u64) -> bool {
         begin(walker, class);
-        let steps = walker.bdd.steps();
-        self.compare(walker, class, class);
-        self.work += (walker.bdd.steps() - steps) as usize;
+        walker.bdd.allow(steps);
+        let before = walker.bdd.steps();
+        self.compare(walker, class, whole);
+        self.work += (walker.bdd.steps() - before) as usize;
         !walker.has_given_up()
     }
 
-    /// `class` is all or a part of `whole`, by which a shift is named.
-    fn compare(&mut self, walker: &mut Walker, class: &Class, whole: &Class) {
+    /// `class` is all or a part of `whole`, by which a shift is named. Says whether it found one.
+    fn compare(&mut self, walker: &mut Walker, class: &Class, whole: &Class) -> bool {
         let network = class.plane.network();
         let switches = switches_that_may_shift(walker, class, &mut self.work);
         if switches.is_empty() {
-            return;
+            return false;
         }
         let Comparison { sides, entries, .. } = Comparison::new(walker, class, &switches);
         self.work +=
             FIXED_WORK + switches.len() + sides.before.graph.len() + sides.after.graph.len();
-        let bdd = &mut walker.bdd;
+        let mut has_shifted = false;
         for reachability in [Reachability::Lost, Reachability::Gained] {
+            let bdd = &mut walker.bdd;
             let (mut from, mut example, mut partly) = (BTreeSet::new(), None, false);
             let mut sets = Vec::new();
             for entry in &entries {
@@ -118,16 +134,13 @@ impl Diff {
             sets.dedup();
             let hull = class.hull(bdd, &sets, &header);
             let hull = class.set_of(bdd, [&Match::route(hull.vrf, hull.prefix)]);
-            if bdd.exhausted() {
+            let key = (reachability, class.dest.vrf, from.iter().copied().collect());
+            let is_new = !bdd.exhausted() && !self.shifts.contains_key(&key);
+            let paths =
+                if is_new { paths_of(walker, class, entry, header) } else { Sided::default() };
+            if walker.bdd.exhausted() {
                 continue;
             }
-            let path = |side: Side| {
-                let tracer = Tracer::new(&sides[side], bdd, header);
-                let start = entry.vertices[side].map(|_| std::slice::from_ref(&entry.state))?;
-                let delivered = tracer.path_to(start, |ending, _| ending.end == End::Delivered);
-                Some(delivered.unwrap_or_else(|| tracer.any_path(&entry.state)))
-            };
-            let key = (reachability, class.dest.vrf, from.iter().copied().collect());
             let shift = self.shifts.entry(key).or_insert_with(|| Shift {
                 reachability,
                 from: from
@@ -140,13 +153,34 @@ impl Diff {
                 prefixes: 0,
                 partly,
                 header: header.named(network),
-                before: path(Side::Before),
-                after: path(Side::After),
+                before: paths.before,
+                after: paths.after,
             });
             shift.partly |= partly;
-            name(shift, whole.addresses(bdd, hull, &header));
+            name(shift, whole.addresses(&walker.bdd, hull, &header));
+            has_shifted = true;
         }
+        has_shifted
     }
+}
+
+/// A path of the header on each side where the entry exists. The entry is walked by itself, so that the
+/// choice doesn't depend on which others were.
+fn paths_of(
+    walker: &mut Walker,
+    class: &Class,
+    entry: &Entry,
+    header: Header,
+) -> Sided<Option<Path>> {
+    let (only, start) = (class.only(&header), std::slice::from_ref(&entry.state));
+    Sided::from_fn(|side| {
+        let view = entry.vertices[side].map(|_| class.plane.view(side))?;
+        let analysis = Analysis::new(walker, view, &only, [entry.state.vertex(view)]);
+        let tracer =
+            (!walker.bdd.exhausted()).then(|| Tracer::new(&analysis, &walker.bdd, header))?;
+        let delivered = tracer.path_to(start, |ending, _| ending.end == End::Delivered);
+        Some(delivered.unwrap_or_else(|| tracer.any_path(&entry.state)))
+    })
 }
 
 fn name(shift: &mut Shift, addresses: String) {

@@ -41,7 +41,7 @@ use hopcheck_tables::Budget;
 
 pub(crate) use analysis::{Analysis, Fate, Finding, State};
 pub(crate) use class::{Class, Level};
-pub(crate) use comparison::Comparison;
+pub(crate) use comparison::{Comparison, Entry};
 pub(crate) use ecmp_set::{EcmpSetId, EcmpSets, NextHop, Target};
 pub(crate) use entries::entry_ingresses;
 pub(crate) use gains::{changed_pairs, gaining, may_gain};
