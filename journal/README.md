@@ -10,7 +10,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [published-verifiers](published-verifiers.md): how others group packets into classes, and what we took.
 - [one-engine](one-engine.md): a standing proof and an exact search, for any network. [trials-before-the-join](trials-before-the-join.md) made it fast, and [the-join](the-join.md) put it into service.
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
-- [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks.
+- [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks. Since then: [audits-on-a-bad-day](audits-on-a-bad-day.md), [diffs-of-many-changes](diffs-of-many-changes.md), [sweeps-on-snapshots](sweeps-on-snapshots.md).
 - [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [tunnels](tunnels.md), [rewrites-in-the-proof](rewrites-in-the-proof.md): what a rewrite means, and how it is checked.
