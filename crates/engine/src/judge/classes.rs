@@ -20,7 +20,10 @@ const MOST_OVERSIZED: usize = 4;
 /// A walk takes up to 10 µs for each. With 6,000 switches, that allows 40 classes.
 const MOST_VISITS: usize = 250_000;
 
-/// The suspected classes times the switches, unless they are too many to walk.
+/// A walk builds sets from the filters at each switch, and so many of those cost as much as a visit.
+const FILTERS_PER_VISIT: usize = 2;
+
+/// What a walk of the suspected classes costs, in visits to plain switches, unless they are too many to walk.
 pub(super) fn visits(plane: &Plane) -> Option<u64> {
     let (layers, switches) = (&plane.tables.layers, plane.network().switch_slots().max(1));
     let most = MOST_VISITS / switches;
@@ -30,7 +33,9 @@ pub(super) fn visits(plane: &Plane) -> Option<u64> {
         let inside = layers.count_inside(area.dest, layers.over(area.dest), most);
         Some(count + 1 + inside).filter(|&it| it <= most)
     };
-    areas(plane).try_fold(0, add).map(|classes| (classes * switches) as u64)
+
+    let each = switches + plane.tables.filter_count() / FILTERS_PER_VISIT;
+    areas(plane).try_fold(0, add).map(|classes| (classes * each) as u64)
 }
 
 fn areas(plane: &Plane) -> impl Iterator<Item = Area> {
