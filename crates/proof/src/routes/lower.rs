@@ -98,6 +98,21 @@ impl Prover<'_> {
         (work, !is_stuck)
     }
 
+    /// Has the uphill rules checked again that lead to a switch whose own rule has changed. When routers
+    /// converge, the first to turn closes a loop and gets the mark, and its neighbour then opens it.
+    pub(super) fn queue_uphill_neighbours(&mut self, layer: LayerId, switch: SwitchId) {
+        let (tables, wiring) = (&*self.tables, self.tables.switch(switch).wiring(Side::After));
+        for (peer, far) in wiring.links.iter().map(|link| wiring.peer(link)) {
+            let leads_here = |action| tables.ports(Side::After, peer, action).has(far);
+            if self.marks.has_any_at(peer)
+                && tables.route(Side::After, layer, peer).is_some_and(leads_here)
+                && self.is_uphill(layer, peer)
+            {
+                self.routes.queue(layer, peer, Cause::Label);
+            }
+        }
+    }
+
     fn is_uphill(&self, layer: LayerId, switch: SwitchId) -> bool {
         self.tables.layers[layer].notes.flags & flag::MARKS != 0
             && !self.routes.steers.has_any_at(switch)
