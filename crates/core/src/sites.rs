@@ -6,7 +6,7 @@
 use hopcheck_tables::Side;
 use smallvec::SmallVec;
 
-use crate::argument::Role;
+use crate::argument::{Claim, Role};
 use crate::examine::{Examiner, MOST_SITES, kinds_of};
 use crate::graph::NodeId;
 use crate::reach::{Goal, Seen};
@@ -17,6 +17,8 @@ use crate::{Kinds, Site};
 const MOST_LINKS_AHEAD: usize = 48;
 /// How many links the nodes that lead to the sites may have, for a narrow cube and for a broad one.
 const MOST_LINKS_BEHIND: [usize; 2] = [1_500, 12_000];
+/// Up to so many sites are each shown to be harmless, sooner than all that lies upstream of a change.
+const MOST_SITES_TO_CLEAR: usize = 64;
 
 /// The regions that have been sought, by their side and their sites' kinds.
 pub(crate) type Regions = SmallVec<[(Side, Kinds, Option<Region>); 2]>;
@@ -70,6 +72,48 @@ impl Examiner<'_, '_> {
             self.claim_region(place);
         }
         is_outside
+    }
+
+    /// Whether a changed node is at no site and has no arc to a node that leads to one, on either side. If
+    /// so, that is claimed. It may be one that no packet comes to, and so that no region holds.
+    pub(crate) fn leads_away_from_the_sites(&mut self, node: NodeId) -> bool {
+        if self.reach.is_site(self.reach.graph.node(node).switch) {
+            return false;
+        }
+        let mut avoided = |side| {
+            let place = self.region(side, Kinds::all())?;
+            let (region, arcs) =
+                (self.regions[place].2.as_ref()?, self.reach.graph.arcs(side, node));
+            arcs.iter().all(|arc| !region.has(arc.to)).then_some((side, place))
+        };
+        let Some(before) = avoided(Side::Before) else { return false };
+        let Some(after) = avoided(Side::After) else { return false };
+        for (side, place) in [before, after] {
+            self.claim_region(place);
+            self.argument.claim_as(side, node, Claim::Misses(Goal::Site), Role::Root);
+        }
+        true
+    }
+
+    /// Whether the sites of a fault are few, and no entry's path has it at any. If so, that is claimed.
+    /// A mark is often a false alarm, and the whole network may lie upstream of it.
+    pub(crate) fn are_sites_harmless(&mut self, fault: Goal) -> bool {
+        let Some(sites) = self.given.sites.filter(|_| !self.changed.has_rewrites) else {
+            return false;
+        };
+        let sites = sites.iter().filter(|site| site.kinds.contains(kinds_of(fault)));
+        let are_harmless =
+            |own: &mut Self| {
+                sites.clone().all(|site| match fault {
+                    Goal::Loop => own.reach.graph.nodes_at(site.switch).into_iter().all(|node| {
+                        !own.argument.rely(own.reach, Side::After, node, fault, Role::Any)
+                    }),
+                    _ => own.loss_at(Side::After, site.switch, fault).is_none(),
+                })
+            };
+        sites.clone().count() <= MOST_SITES_TO_CLEAR
+            && self.without_claims(are_harmless)
+            && are_harmless(self)
     }
 
     /// Whether the sites of a fault are few, and plainly none has it, as where they deny the packet. If so,
