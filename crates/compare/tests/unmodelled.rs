@@ -265,15 +265,17 @@ fn weighing_every_class_gives_the_same_results() {
             2 => Features { no_intents: false, ..plain },
             3 => Features { few_u_turns: true, ..plain },
             4 | 5 => Features { tiers: true, ..plain },
+            6 => Features { rollouts: true, ..plain },
             _ => plain,
         };
         let case = with_two_rules(seed, features);
-        let mut set_ups = [Settings::default().proof, None]
-            .map(|proof| Shards::new("", &case, Settings { proof, ..Settings::default() }, &[]));
+        let every_class = Settings { proof: None, sweeping: None, ..Settings::default() };
+        let mut set_ups = [Settings::default(), Settings::tiny(), every_class]
+            .map(|it| Shards::new("", &case, it, &[]));
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             let answers = set_ups.each_mut().map(|it| it.judge(step, *way == Way::DryRun));
-            let [sifted, all] = answers.map(|it| (it.outcome(), topics(&it), passes(&it)));
-            assert_eq!(sifted, all, "{case}\nseed {seed}, turn {number}");
+            let [sifted, listed, all] = answers.map(|it| (it.outcome(), topics(&it), passes(&it)));
+            assert_eq!([&sifted, &listed], [&all; 2], "{case}\nseed {seed}, turn {number}");
         }
     });
 }

@@ -3,7 +3,7 @@
 //! Areas are disjoint, in address order, and cut down to the scope that is being looked at. They
 //! include the headers that meet a step only after a rewrite.
 
-use hopcheck_core::Kinds;
+use hopcheck_core::{Kinds, Question, Suspect};
 
 use crate::area::{Area, Areas, areas, disjoint};
 use crate::store::Plane;
@@ -23,4 +23,19 @@ pub(crate) fn meets(plane: &Plane) -> Areas {
 /// True only if the open step is [idle](crate::Engine::stirs).
 pub(crate) fn is_idle(plane: &Plane) -> bool {
     plane.suspects().is_idle && !plane.unmodelled.have_changed()
+}
+
+impl Plane {
+    /// All that the core reads to search these.
+    pub(crate) fn question_about<'a>(&'a self, suspects: &'a [Suspect]) -> Question<'a> {
+        Question {
+            tables: &self.tables,
+            suspects,
+            scope: self.scope(),
+            fence: self.fence(),
+            fewest_broad: self.settings.fewest_broad,
+            proved: self.proof.as_ref().map(|it| it as _),
+            sweeping: self.settings.sweeping,
+        }
+    }
 }
