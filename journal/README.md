@@ -9,6 +9,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [published-verifiers](published-verifiers.md): how others group packets into classes, and what we took.
 - [one-engine](one-engine.md): a standing proof and an exact search, for any network. [trials-before-the-join](trials-before-the-join.md) made it fast, and [the-join](the-join.md) put it into service.
+- [slow-steps-by-cause](slow-steps-by-cause.md): stale marks, walks of the whole network, DSCP marking, tunnels and unmodelled rules.
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
 - [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks. Since then: [audits-on-a-bad-day](audits-on-a-bad-day.md), [diffs-of-many-changes](diffs-of-many-changes.md), [sweeps-on-snapshots](sweeps-on-snapshots.md).
 - [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent.
