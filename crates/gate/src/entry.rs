@@ -40,6 +40,7 @@ pub struct LineEntry<T> {
     /// It waits for a slow entry, directly or through others.
     pub is_stuck: bool,
     pub aside: Option<Aside>,
+    pub times_aside: u32,
     pub may_step_aside: bool,
 }
 
@@ -100,6 +101,7 @@ impl<T> LineEntry<T> {
             reservations: 0,
             is_stuck: false,
             aside: None,
+            times_aside: 0,
             may_step_aside: true,
         }
     }
@@ -195,7 +197,7 @@ impl<T> LineEntry<T> {
             self.forget_judgement();
             Role::Judged(self.id)
         };
-        (self.stage, self.answered_us) = (Stage::InRound(round), None);
+        (self.stage, self.answered_us, self.has_alarm) = (Stage::InRound(round), None, false);
         self.reservations += u32::from(std::mem::take(&mut self.has_conflict));
         role
     }

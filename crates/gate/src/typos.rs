@@ -68,8 +68,15 @@ impl<T> PortChecks<T> {
 
     /// Whether the candidate agrees with the inventory, as of the last step placed.
     pub fn allows(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
-        let mut inventory = self.inventory.for_step(&candidate.step);
-        candidate.changes().iter().all(|it| inventory.check(it, candidate.network(view)).is_ok())
+        let network = candidate.network(view);
+        self.inventory_for(&candidate.step, network).is_none_or(|mut inventory| {
+            candidate.changes().iter().all(|it| inventory.check(it, network).is_ok())
+        })
+    }
+
+    /// As much of it as is needed to check the step, if any is.
+    fn inventory_for(&self, step: &Step, network: &Network) -> Option<Inventory> {
+        needs_inventory(step, network).then(|| self.inventory.for_step(step))
     }
 
     pub fn are_narrowed_by(&self, step: &Step) -> bool {
@@ -84,8 +91,7 @@ impl<T> PortChecks<T> {
     }
 
     fn lacks_inventory(&self, step: &Step, network: &Network) -> bool {
-        self.reading != Reading::Done
-            && step.changes.iter().any(|it| Inventory::bears_on(it, network))
+        self.reading != Reading::Done && needs_inventory(step, network)
     }
 
     pub fn candidates(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
@@ -94,6 +100,10 @@ impl<T> PortChecks<T> {
             Proposal::DryRun(_) => None,
         })
     }
+}
+
+fn needs_inventory(step: &Step, network: &Network) -> bool {
+    step.changes.iter().any(|it| Inventory::bears_on(it, network))
 }
 
 impl<T: Clone> Gate<T> {
@@ -113,7 +123,8 @@ impl<T: Clone> Gate<T> {
             return None;
         }
         candidate.unknown_ports.iter().for_each(|read| unknown.keep(read));
-        let inventory = self.port_checks.inventory.for_step(&candidate.step);
+        let inventory =
+            self.port_checks.inventory_for(&candidate.step, network).unwrap_or_default();
         let Err(typo) = self.check_step(&candidate.step, (unknown, inventory), network, view)
         else {
             return Some(candidate);

@@ -113,3 +113,15 @@ fn one_that_is_aside_is_judged_for_a_rewrite_that_is_reported_meanwhile() {
     world.set_pools(usize::MAX);
     assert_eq!(world.fate(slow), Err(Outcome::Unsafe));
 }
+
+#[test]
+fn a_narrow_one_makes_way_for_a_wide_one() {
+    let mut world = world_without_pools();
+    let tickets = [
+        world.gate("s2", ANYTHING, &[&out_of("10.0.3.0/24", "left")]),
+        world.gate("s1", "", &[r#"{"op": "delete_route", "dst": "0.0.0.0/0"}"#]),
+    ];
+    assert_eq!(answered(&mut world, tickets), [false, true]);
+    world.set_pools(usize::MAX);
+    assert_eq!(tickets.map(|it| world.fate(it)), [Ok(2), Ok(1)]);
+}
