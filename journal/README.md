@@ -49,7 +49,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 ## The gate
 
-- [gate](gate.md), [gate-and-stalls](gate-and-stalls.md): how gated changes are scheduled.
+- [gate](gate.md), [gate-by-conflicts](gate-by-conflicts.md), [gate-and-stalls](gate-and-stalls.md): how gated changes are scheduled.
 - [installs](installs.md): waiting until a change is clear to install.
 - [keys-and-typos](keys-and-typos.md): retries, undo and typos.
 - [planning](planning.md): safe orders.

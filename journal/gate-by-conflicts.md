@@ -1,0 +1,61 @@
+# Deciding gated changes by their conflicts
+
+With the new engine, a wholly gated wave of full-size `larkspur` had a p99 of 176, 538 and 229 ms on seeds 8821 to 8823. On 963d1b16 it had 19.5, 17.3 and 48.
+The same waves were quick without the gate.
+
+The [line](gate.md) was built for an engine that answered narrow steps at once. The new one clears most steps by its proof, and leaves the rest to a pool, where they take milliseconds.
+A round was answered only when all of its steps were, and entries were decided strictly in order. So each slow step held up every gated change.
+
+## The design
+
+- A shard answers a round once it has applied it, and again for each step that its pool judges. Shards hear of each other's witnesses.
+- An entry is decided once no undecided one before it shares its switch, its submission or a destination.
+- When the steps before an entry turn out otherwise, it is judged again only for the destinations that differ. Overtaking a slow step is one case of that, and no longer a path of its own.
+- Screening is gone. A step is judged once, in full, and steps aside as soon as one shard shows that it will fail.
+
+These went in together, so we don't know what each gained by itself. The figures are p99 in ms on a quiet 32-core machine, one run each, of 15 s for `larkspur` and 10 s for `mesh`.
+Every answer matched its label. They are the seeds that the design was tuned on.
+
+| | `larkspur` 8821 | 8822 | 8823 | `mesh` 8821 | 8822 | 8823 |
+|---|---|---|---|---|---|---|
+| 963d1b16 | 19 | 33 | 43 | 18 | 18 | 18 |
+| The new engine with the old line, in an earlier turn | 176 | 538 | 229 | | | |
+| By conflicts | 35 | 188 | 38 | 145 | 80 | 77 |
+| The same, with a trace | | 246 | | 109 | | 76 |
+| And with a later engine that needs a third less CPU | | 273 | | 198 | | 87 |
+
+The target of 25 ms is missed.
+
+## What the trace showed
+
+| cause | mend |
+|---|---|
+| A wide step was set aside after 40 ms. Its second judgement took as long as the first, since the cost is in the busy prefixes, which are those that overtake it. So it held the line for 70 to 150 ms | It now gets 200 ms |
+| An unsafe host route or narrow deny on one switch took 55 to 185 ms. A wide step behind it had to wait, and held up all the rest | A narrow step that is known to fail steps aside at once. One that is slow makes way for wide ones |
+| Wide steps yielded to one that was aside only to be turned down, and so were judged twice | They don't |
+| A backlog of 3,000 took over a second to drain. The leader needs about 25 µs for a gated change, so it has little to spare at 20,000 a second | It no longer decodes and encodes its own steps again, nor copies inventory that a step can't need. By the profile that is about a tenth. The rest is spread thinly |
+| On `mesh`, about two wide steps a second take 15 to 30 ms, and so does each route for one busy /22 | None. That is the engine's time |
+
+## Wrong guesses
+
+**That a virtual clock would do.** `crates/cluster/examples/gate_waits` plays a wave through the real leader and replicas, and counts only CPU time. It showed the old line's collapse, and so led to the design.
+But it gave 17 ms for `mesh` 8821, where the cluster had 109 to 198. The 40 ms above were tuned on it. It has no sockets, no Raft and no threads that share cores, and we didn't find out which of those matters.
+
+**That the stalls in order were the rest.** A wide permit held one shard's thread for 30 ms, twice. The later engine clears it at once, and the p99 didn't improve.
+
+## Two bugs that rereading found
+
+Neither was released.
+
+- An entry is marked as tied to rewrites when it joins the line. If it was aside while a report brought the first rewrite into its prefix, the rewriting shard never judged it, and it passed wrongly.
+  Such a report now empties the line. The gate's random tests had never had rewrites, and one now has.
+- A file's later lines could overtake a slow one, after 40 or 250 ms. Each verdict was right for its position, but a line that was safe only on top of the slow one was turned down. Seed 94 of a test that runs 40 showed it.
+  A submission now keeps its order. The cost is that a controller which sends every switch's changes in one session waits for its own slow steps.
+
+The gate's five random tests then passed 500 seeds each.
+
+## With install times
+
+With one switch in ten gated, `larkspur` 8821 has a p99 of 13.5 s for gated changes, and 0.8 s for the others. The median of all fell from 282 ms on 963d1b16 to 54.
+A silent rack still holds up gated changes that don't depend on it, since the [walks](gate-and-stalls.md) that would show so are rationed.
+[Without the ration](../experiments/unrationed-walks) it was [far worse](off-the-line.md#the-gate-two-wrong-guesses). They have to get cheap first, which wasn't tried.
