@@ -33,6 +33,8 @@ use super::{Sweep, Witnessed, lapses, stand_in};
 const SWITCHES_FOR_CLASSES: usize = 20_000;
 const SWITCHES_FOR_STEPS: usize = 200_000;
 const LEAST_CLASSES: usize = 16;
+/// Up to this many in a sweep, a second load of the tables may cost more than the looks that it saves.
+const FEW_EXPECTATIONS: usize = 64;
 /// A cause is accepted for about this many sets of other fields at most.
 const MOST_PARTS: usize = 256;
 
@@ -245,20 +247,8 @@ impl<'a> Acceptances<'a> {
         source: &mut Source<'_, impl Supplier>,
         headers: BTreeSet<Header>,
     ) -> Result<(), Unsupplied> {
-        let scope = Scope::from_iter(headers.iter().map(host_of));
-        let setup = source.open(scope.clone(), self.from).await?;
-        let mut engine = Engine::new(setup.network.clone(), scope);
-        let mut oracle = Oracle::new(setup.network.clone());
-        oracle.apply(&Step { intents: Some(setup.intents.clone()), ..Step::default() });
-        source
-            .rules(|switch, op| {
-                engine.load(switch, from_ref(op));
-                oracle.load(switch, from_ref(op));
-            })
-            .await?;
-        let mirror = |switch, op: &Op| oracle.load(switch, from_ref(op));
-        source.finish_load(&mut engine, (self.from, &setup), self.window, mirror).await?;
-        let trails = self.follow(&mut Replay { engine, oracle }, &headers);
+        let sound_at = self.last_seen_sound(source, &headers).await?;
+        let trails = self.follow(&mut self.load(source, &headers).await?, &headers, &sound_at);
         self.replayed.extend(headers);
 
         let (rulings, mut candidates): (Vec<_>, Vec<_>) = self.conclude(trails).into_iter().unzip();
@@ -295,6 +285,56 @@ impl<'a> Acceptances<'a> {
         }
         self.take_out_what_was_refused();
         Ok(())
+    }
+
+    /// The tables of these headers, as they were before the steps.
+    async fn load(
+        &self,
+        source: &mut Source<'_, impl Supplier>,
+        headers: &BTreeSet<Header>,
+    ) -> Result<Replay, Unsupplied> {
+        let scope = Scope::from_iter(headers.iter().map(host_of));
+        let setup = source.open(scope.clone(), self.from).await?;
+        let mut engine = Engine::new(setup.network.clone(), scope);
+        let mut oracle = Oracle::new(setup.network.clone());
+        oracle.apply(&Step { intents: Some(setup.intents.clone()), ..Step::default() });
+        source
+            .rules(|switch, op| {
+                engine.load(switch, from_ref(op));
+                oracle.load(switch, from_ref(op));
+            })
+            .await?;
+        let mirror = |switch, op: &Op| oracle.load(switch, from_ref(op));
+        source.finish_load(&mut engine, (self.from, &setup), self.window, mirror).await?;
+        Ok(Replay { engine, oracle })
+    }
+
+    /// For each header, the last of a few positions at which it had no fault. Nothing is then meant or
+    /// suspended for it, so its trail can begin there. They lie ever further apart towards the past, so
+    /// a backlog costs about as much as the age of the faults that stand, however long it is.
+    async fn last_seen_sound(
+        &self,
+        source: &mut Source<'_, impl Supplier>,
+        headers: &BTreeSet<Header>,
+    ) -> Result<BTreeMap<Header, Position>, Unsupplied> {
+        let mut sound_at = BTreeMap::new();
+        if self.expectations.len() <= FEW_EXPECTATIONS {
+            return Ok(sound_at);
+        }
+        let from_the_end = self.expectations.iter().rev().enumerate();
+        let chosen = from_the_end.filter(|(age, _)| age.is_power_of_two());
+        let checkpoints = BTreeSet::from_iter(chosen.map(|(_, it)| it.position));
+        let Replay { mut engine, .. } = self.load(source, headers).await?;
+        for placed in self.window.steps() {
+            stand_in::apply(&mut engine, &placed.step);
+            if checkpoints.contains(&placed.position) {
+                let is_sound = |it: &&Header| {
+                    stand_in::faults_if_wanted(&mut engine, it).is_some_and(|all| all.is_empty())
+                };
+                sound_at.extend(headers.iter().filter(is_sound).map(|&it| (it, placed.position)));
+            }
+        }
+        Ok(sound_at)
     }
 
     fn class_of(&self, header: &Header) -> Option<KeyRange> {
@@ -402,8 +442,16 @@ impl<'a> Acceptances<'a> {
         self.current = tidy(self.current.drain(..));
     }
 
-    fn follow(&self, replay: &mut Replay, headers: &BTreeSet<Header>) -> Vec<Trail> {
+    fn follow(
+        &self,
+        replay: &mut Replay,
+        headers: &BTreeSet<Header>,
+        sound_at: &BTreeMap<Header, Position>,
+    ) -> Vec<Trail> {
         let start = |&header: &Header| {
+            if sound_at.contains_key(&header) {
+                return Trail::new(header);
+            }
             let own = self.old.iter().filter(|(_, it)| it.hold(&header));
             let meant = own.map(|(cause, all)| (cause.clone(), Meant::new(all.clone()))).collect();
             // It takes those of one header only, its own if it has any, or each sweep would multiply them.
@@ -415,13 +463,14 @@ impl<'a> Acceptances<'a> {
             let own = around.filter(|it| Some(it.header) == nearest);
             let suspended =
                 own.map(|it| (it.overlap.clone(), Meant::new(it.headers.clone().into()))).collect();
-            let mut trail = Trail { header, meant, suspended, seen: None, harmed: Vec::new() };
+            let mut trail = Trail { meant, suspended, ..Trail::new(header) };
             if trail.is_followed() {
                 trail.catch_up(replay.look(&header));
             }
             trail
         };
         let mut trails = Vec::from_iter(headers.iter().map(start));
+        let begins_after = Vec::from_iter(headers.iter().map(|it| sound_at.get(it).copied()));
         let mut spare_looks = SWITCHES_FOR_STEPS / replay.engine.network().switch_slots().max(1);
         let (mut expectations, mut witnesses) = (&self.expectations[..], self.witnesses);
         for placed in self.window.steps() {
@@ -430,7 +479,8 @@ impl<'a> Acceptances<'a> {
             let shown = take_through(&mut witnesses, position, |it| it.position);
             let is_shown = |trail: &Trail| shown.iter().any(|it| it.header == trail.header);
             let mut looked_at = Vec::new();
-            for index in touched_by(step, &trails) {
+            let has_begun = |&index: &usize| begins_after[index] < Some(position);
+            for index in touched_by(step, &trails).into_iter().filter(has_begun) {
                 let trail = &mut trails[index];
                 if is_shown(trail) || own.iter().any(|it| it.may_move(&trail.header)) {
                     // What skipped steps did isn't this one's doing.

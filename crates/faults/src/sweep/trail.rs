@@ -69,6 +69,11 @@ impl Meant {
 }
 
 impl Trail {
+    pub fn new(header: Header) -> Self {
+        let (meant, suspended, seen, harmed) = Default::default();
+        Self { header, meant, suspended, seen, harmed }
+    }
+
     /// Whether it has anything to say.
     pub fn is_followed(&self) -> bool {
         !(self.meant.is_empty() && self.suspended.is_empty() && self.harmed.is_empty())

@@ -160,3 +160,27 @@ fn an_expected_fault_of_very_many_prefixes_pages_just_until_all_of_an_overlap_is
         assert_eq!(scene.settle(), 0, "it was expected");
     }
 }
+
+#[test]
+fn one_sweep_of_a_long_backlog_tells_what_was_expected_however_old_it_is() {
+    let all = subnets(4);
+    let [oldest, later, returning, flapping] = &all[..] else { unreachable!() };
+    let mut scene = with_subnets(&all);
+    let dead = |dst: &str| vec![filter(dst, json!({"dst": dst}), json!({"ports": []}))];
+    let break_it = |scene: &mut Scene, dst: &str| {
+        scene.world.submit_expecting("tor1", dead(dst), json!({"dst": dst}));
+    };
+    for dst in [oldest, returning, later] {
+        break_it(&mut scene, dst);
+        for _ in 0..50 {
+            break_it(&mut scene, flapping);
+            scene.world.submit("tor1", vec![unfilter(flapping)]);
+        }
+    }
+    scene.world.submit("tor1", vec![unfilter(returning)]);
+    scene.world.submit("tor1", dead(returning));
+    break_it(&mut scene, flapping);
+    assert_eq!(scene.settle(), 1, "one has come back with no `expect`");
+    scene.world.submit("tor1", vec![unfilter(returning)]);
+    assert_eq!(scene.settle(), 0);
+}
