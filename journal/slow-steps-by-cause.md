@@ -19,8 +19,11 @@ A row was measured with all the changes before it, and its profile showed that c
 | Beside an unmodelled rule, each class was followed forward to show that it misses a far fault | Go back from the fault | `larkspur` 11 with `unmodelled`, one group | 62 s | 2.0 s |
 | That was still class by class | Sweep them first | seed 41 at 0.2, worst step | 3.4 s | 0.115 s |
 | A mark on a tenant's whole VRF made every tunnel a suspect | Keep those that can come to the change | `overlay` 11, one permit | 7.5 s, `too_complex` | under 0.09 s |
+| A guess at an inconsistency went through all that lay upstream | Stop it after 256 nodes | `gpu-rails` 41, worst step | 644 ms | 331 ms |
+| The cost of proving a layer afresh left out the members of those inside it | Count them | `larkspur` with `pod`, measured before the bound below | 28 stalls | 11 |
 
-The last row's builds also differ by others' commits, and the slow step appeared only when the whole wave was judged.
+On `larkspur` and `mesh`, seed 77 at 0.2, all of it made no difference: 1.06 and 0.59 cores before, 0.92 and 0.62 after.
+The builds for `overlay` also differ by others' commits, and the slow step appeared only when the whole wave was judged.
 
 Two more changes were made from profiles, and **weren't measured by themselves**:
 
@@ -29,7 +32,7 @@ Two more changes were made from profiles, and **weren't measured by themselves**
 
 ## On a cluster
 
-Full size, 10 s, 32 quiet cores, seed 41, which hadn't been looked at. Single runs, checked against labels, with no wrong answer. They were made before the table's last two changes,
+Full size, 10 s, 32 quiet cores, seed 41, which hadn't been looked at. Single runs, checked against labels, with no wrong answer. They were made before the table's last four changes, with the failed second option below,
 and include others' work on the sweep and on filters.
 
 | | p50 | p99 | longest |
@@ -68,6 +71,8 @@ Of 18 bugs planted in the new guards, 11 were caught: eight by random cases, and
 | `dragonfly` | Steps of 12,000 groups are written in order, and a port takes 9 ms of upkeep |
 | Unmodelled rules | A broad step sweeps each prefix that has a null route, since unwanted headers count there. One that edits filters, or is on a switch without U-turns, isn't swept |
 | Draws with remarking, such as 105 | A suspect that can't be swept, or a class that is left, follows the packet through the whole network: 25 to 50 ms each |
-| Draws with thousands of policy routes, such as 102, 106 and 109 | The search's exceptions. They weren't run again |
+| `gpu-rails` | A deny at one of a prefix's exits is followed back through the whole network: about 50 ms for each cube |
+| `bad-default` | Each of its steps sweeps 50,000 classes with no floor, since the wrong routes leave none: 2 cores for 3 shards at 0.2. Proving the default route's layer afresh seems to be what holds a shard for 80 ms. Nothing here helped |
+| Draws with thousands of policy routes | The sweep gives up, and each exception is a cube of about 1 ms. Draw 110 needs 8 cores for 3 shards at 0.2, and a step is `too_complex` at a tenth of the usual limit. Draws 102, 106 and 109 were as bad or worse, and weren't run again |
 
 The walk class by class is still there, for steps of at most 40 classes at full size. It is the only answer to filters that overlap in exponentially many ways. Upkeep has limits of its own, and doesn't count in a step's budget.
