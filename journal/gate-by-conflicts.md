@@ -22,9 +22,10 @@ Every answer matched its label. They are the seeds that the design was tuned on.
 | The new engine with the old line, in an earlier turn | 176 | 538 | 229 | | | |
 | By conflicts | 35 | 188 | 38 | 145 | 80 | 77 |
 | The same, with a trace | | 246 | | 109 | | 76 |
-| And with a later engine that needs a third less CPU | | 273 | | 198 | | 87 |
+| And with a later engine that needs a fifth to a third less CPU | | 273 | | 198 | | 87 |
+| **And with the mends below** | | 213 | | 48 | | |
 
-The target of 25 ms is missed.
+The target of 25 ms is missed, and so is that of being no worse than 963d1b16. The mends didn't cure seed 8822, and it wasn't traced again after them.
 
 ## What the trace showed
 
@@ -35,6 +36,14 @@ The target of 25 ms is missed.
 | Wide steps yielded to one that was aside only to be turned down, and so were judged twice | They don't |
 | A backlog of 3,000 took over a second to drain. The leader needs about 25 µs for a gated change, so it has little to spare at 20,000 a second | It no longer decodes and encodes its own steps again, nor copies inventory that a step can't need. By the profile that is about a tenth. The rest is spread thinly |
 | On `mesh`, about two wide steps a second take 15 to 30 ms, and so does each route for one busy /22 | None. That is the engine's time |
+
+## Where to look next
+
+On 8822 the backlog stayed level for over a second, while the leader was often idle. Its slow steps were each judged up to five times, as entries ahead of them left or came back.
+The line holds only 38 ms of the wave, so few of those waits overlap. A longer line wasn't tried.
+
+The design also costs more when cores are short. `mesh` at scale 0.02, with 10,000 changes a second on four cores of a busy machine, had a p99 of 686 ms. The old line had 366, and 963d1b16 had 316, in single runs.
+Two earlier runs of ours had 0.9 and 5.9 s. The leader goes along the whole line for each answer, and spells it out for each round.
 
 ## Wrong guesses
 
@@ -52,7 +61,7 @@ Neither was released.
 - A file's later lines could overtake a slow one, after 40 or 250 ms. Each verdict was right for its position, but a line that was safe only on top of the slow one was turned down. Seed 94 of a test that runs 40 showed it.
   A submission now keeps its order. The cost is that a controller which sends every switch's changes in one session waits for its own slow steps.
 
-The gate's five random tests then passed 500 seeds each.
+The gate's five random tests then passed 500 seeds each, and 300 after the mends for speed.
 
 ## With install times
 
