@@ -20,6 +20,11 @@ fn start(seed: u64, verifiers: usize, shards: usize, engine: Settings) -> (World
     (world, ring)
 }
 
+/// Every search is left to the pool, however brief.
+fn deferring() -> Settings {
+    Settings { search_in_order: 0, ..Settings::default() }
+}
+
 /// s2 turns the packets for one of s3's prefixes back.
 fn looping(seq: u64) -> Change {
     route(2, seq, &format!("10.0.{}.0/24", 4 * seq - 1), "left")
@@ -35,7 +40,7 @@ fn judge(world: &World) -> String {
 
 #[test]
 fn later_steps_are_answered_while_one_is_open() {
-    let (mut world, mut ring) = start(1, 2, 1, Settings::default());
+    let (mut world, mut ring) = start(1, 2, 1, deferring());
     world.set_pools(0);
     world.submit(looping(1));
     (1..=500).for_each(|seq| world.submit(route(1, seq, "10.0.8.0/24", "right")));
@@ -47,7 +52,7 @@ fn later_steps_are_answered_while_one_is_open() {
 
 #[test]
 fn a_wrong_safe_that_is_judged_again_becomes_a_late_finding() {
-    let (mut world, _) = start(1, 2, 1, Settings::default());
+    let (mut world, _) = start(1, 2, 1, deferring());
     world.verifiers.values_mut().for_each(|it| it.has_a_bug = true);
     world.submit(route(1, 1, "10.0.8.0/24", "right"));
     world.run_until("it is stored", |it| it.ledger.head().stored == Position(1));
@@ -62,8 +67,7 @@ fn a_wrong_safe_that_is_judged_again_becomes_a_late_finding() {
 
 #[test]
 fn replicas_share_the_slow_steps_and_judge_each_once() {
-    let (mut world, mut ring) =
-        start(2, 2, 1, Settings { work_in_order: 0, ..Settings::default() });
+    let (mut world, mut ring) = start(2, 2, 1, Settings { work_in_order: 0, ..deferring() });
     world.set_pools(4);
     for _ in 0..100 {
         (0..5).for_each(|_| world.submit(ring.change()));
@@ -84,7 +88,7 @@ fn a_standby_takes_over_within_100_ms_whatever_becomes_of_the_judge() {
         |world, _| world.replace_leader(),
     ];
     for (seed, upset) in (10..).zip(upsets) {
-        let (mut world, mut ring) = start(seed, 2, 1, Settings::default());
+        let (mut world, mut ring) = start(seed, 2, 1, deferring());
         world.set_pools(0);
         (1..=12).for_each(|seq| world.submit(looping(seq)));
         world.run_until("all are started", |it| started(it) >= 12);
@@ -100,7 +104,7 @@ fn a_standby_takes_over_within_100_ms_whatever_becomes_of_the_judge() {
 
 #[test]
 fn an_idle_standby_starts_an_overdue_step_and_its_answer_cancels_the_judge() {
-    let (mut world, mut ring) = start(3, 2, 1, Settings::default());
+    let (mut world, mut ring) = start(3, 2, 1, deferring());
     world.set_pools(0);
     world.submit(looping(1));
     world.ticks(40);
@@ -126,7 +130,7 @@ fn two_apart(status: &Status) -> Vec<String> {
 
 #[test]
 fn a_kind_that_one_shard_has_shown_is_sought_in_no_other() {
-    let (mut world, mut ring) = start(4, 4, 2, Settings::default());
+    let (mut world, mut ring) = start(4, 4, 2, deferring());
     let upper = two_apart(&world.leader.status());
     upper.iter().for_each(|it| world.verifiers.get_mut(&**it).unwrap().slices_a_tick = 0);
     let down = Op::SetPort { port: "left".into(), up: false };
@@ -145,7 +149,7 @@ fn a_kind_that_one_shard_has_shown_is_sought_in_no_other() {
 
 #[test]
 fn a_verdict_that_is_stored_first_waits_for_no_earlier_one_and_outlasts_its_leader() {
-    let scant = Settings { step_work: 1, ..Settings::default() };
+    let scant = Settings { step_work: 1, ..deferring() };
     let (mut world, _) = start(5, 4, 2, scant);
     let upper = two_apart(&world.leader.status());
     upper.iter().for_each(|it| world.verifiers.get_mut(&**it).unwrap().slices_a_tick = 0);
@@ -155,7 +159,7 @@ fn a_verdict_that_is_stored_first_waits_for_no_earlier_one_and_outlasts_its_lead
     assert!(world.sent[0].1.is_empty() && world.ledger.head().stored == Position(0));
     assert!(world.ledger.verdict(Position(2)).unwrap().is_some());
 
-    world.engine = Settings::default();
+    world.engine = deferring();
     world.replace_leader_after(0);
     ["a", "b", "c", "d"].iter().for_each(|name| world.start_verifier(name, name));
     world.submit(looping(1));
@@ -168,7 +172,7 @@ fn a_verdict_that_is_stored_first_waits_for_no_earlier_one_and_outlasts_its_lead
 
 #[test]
 fn the_feed_slows_once_snapshots_hold_all_that_they_may() {
-    let tight = Settings { work_in_order: 0, snapshot_bytes: 1 << 20, ..Settings::default() };
+    let tight = Settings { work_in_order: 0, snapshot_bytes: 1 << 20, ..deferring() };
     let (mut world, mut ring) = start(6, 2, 1, tight);
     world.set_pools(0);
     (0..2000).for_each(|_| world.submit(ring.change()));

@@ -142,6 +142,7 @@ impl World {
             // Every step that needs a look is slow, however quick the engine is on a small network.
             engine: hopcheck_engine::Settings {
                 quick_visits: 0,
+                search_in_order: 0,
                 search_limit: hopcheck_engine::Settings::default().work_limit,
                 ..Default::default()
             },

@@ -142,6 +142,11 @@ impl Chunks {
         }
     }
 
+    /// The position, unless a later chunk may have steps up to it. Then it is where that one begins.
+    pub fn whole_through(&self, position: Position) -> Position {
+        self.get(self.first_after(position)).map_or(position, |it| it.after.min(position))
+    }
+
     pub fn get(&self, index: usize) -> Option<&Chunk> {
         self.sealed.get(index)
     }
