@@ -12,7 +12,7 @@ use hopcheck_model::{Edit, Key, Kind, Match, Name, Op, Scope, Step, SwitchId, Vi
 use super::firm::{all_switches, entry_finding};
 use super::prior::Prior;
 use super::weigh::{BRIEF_CLASSES, BRIEF_COMPARED, Effort, MOST_FILTERS_FOR_SETS, weigh};
-use super::{Doubt, unmodelled, with_unmodelled};
+use super::{Doubt, rules, with_unmodelled};
 use crate::area::{Area, changed_switches};
 use crate::blame::blame;
 use crate::intents::{Breach, Breaches};
@@ -113,8 +113,7 @@ impl Engine {
         let only = first.and_then(|hop| self.network().switch_id(&hop.switch));
         self.across_within(step, Some(scope), |plane, walker| {
             let doubts = with_unmodelled(plane, doubts);
-            let query =
-                Query { kind, intent, doubts, rules: unmodelled::rules(plane), detailed, only };
+            let query = Query { kind, intent, doubts, rules: rules::rules(plane), detailed, only };
             let (all, is_whole) = classes(plane, walker, witness, among);
             let (bdd, mut standing) = (Bdd::new(), Standing(Vec::new()));
             let mut new = NewFindings { query, bdd, classes: Vec::new(), written, is_whole };

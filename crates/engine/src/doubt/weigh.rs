@@ -5,7 +5,7 @@ use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, Switch
 
 use super::firm::{Firm, all_switches};
 use super::prior::Prior;
-use super::unmodelled;
+use super::rules::rules;
 use crate::area::changed_switches;
 use crate::blame::blame;
 use crate::judge::Expectations;
@@ -41,7 +41,7 @@ pub(super) fn weigh(
     open: &[Violation],
     effort: Effort,
 ) -> Vec<Violation> {
-    let (rules, kinds, firm) = (unmodelled::rules(plane), Vec::new(), Vec::new());
+    let (rules, kinds, firm) = (rules(plane), Vec::new(), Vec::new());
     let visits_left = plane.settings.visits_in_doubt;
     let expectations = Expectations::of(step);
     let mut scales =

@@ -4,8 +4,8 @@ use hopcheck_model::{Header, Kind, Must, Path, Row, SwitchId, Violation};
 
 use super::paths::Paths;
 use super::places::Share;
-use super::set::Watched;
 use super::spread;
+use super::watched::Watched;
 use crate::sets::{Bdd, Set};
 use crate::store::{Ingress, Side, Sided};
 use crate::walk::{Class, Mask, State, Tracer, Vertex, Walker, changed_pairs};

@@ -3,9 +3,9 @@
 use hopcheck_model::{Blast, Fault, Header, Must, Name, Row};
 
 use super::findings::{Case, Sought};
-use super::set::Watched;
 use super::spread;
 use super::standing::fault;
+use super::watched::Watched;
 use crate::area::Area;
 use crate::sets::Set;
 use crate::store::{Side, Sided};

@@ -2,7 +2,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `set` | the intents that bear on the shard, indexed by prefix |
+//! | `watched`, `set` | the intents that bear on the shard, indexed by prefix |
 //! | `places` | which switches and ports an intent's patterns pick |
 //! | `paths` | what the paths from each vertex of a class mean to one intent |
 //! | `findings` | an intent's findings in one class, standing or new |
@@ -28,6 +28,7 @@ mod set;
 mod sift;
 mod spread;
 mod standing;
+mod watched;
 
 use hopcheck_model::Step;
 

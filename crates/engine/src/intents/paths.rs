@@ -8,7 +8,7 @@ use hopcheck_model::{End, Must, Name, Path};
 
 use super::findings::Case;
 use super::places::Share;
-use super::set::Watched;
+use super::watched::Watched;
 use crate::sets::Set;
 use crate::store::{Side, View};
 use crate::walk::{Analysis, Ending, Graph, State, Target, Tracer, Vertex, VertexId, Walker};

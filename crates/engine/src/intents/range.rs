@@ -7,7 +7,7 @@
 use hopcheck_model::{Must, Name, SwitchId};
 
 use super::places::Share;
-use super::set::Watched;
+use super::watched::Watched;
 use crate::area::Area;
 use crate::store::{Acl, Dest, Ingress, Plane, Rule, Side, View};
 use crate::walk::{Class, EcmpSetId, EcmpSets, Target};

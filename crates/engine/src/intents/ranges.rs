@@ -6,7 +6,7 @@ use hopcheck_model::{Action, Must, Prefix, SwitchId};
 use hopcheck_tables::{Does, Shared, SharedVec};
 
 use super::range::{Opening, Range};
-use super::set::Watched;
+use super::watched::Watched;
 use crate::area::{Area, areas};
 use crate::store::{Dest, Plane, Side, Sided};
 use crate::walk::EcmpSets;

@@ -8,8 +8,8 @@ use hopcheck_tables::Cube;
 
 use super::findings::{Case, Sought};
 use super::ranges::acting_switches;
-use super::set::Watched;
 use super::sift::{Look, sift};
+use super::watched::Watched;
 use crate::area::changed_switches;
 use crate::blame::blame;
 use crate::judge::Expectations;

@@ -4,8 +4,8 @@ use hopcheck_model::{Must, SwitchId};
 
 use super::places::Share;
 use super::range::Range;
-use super::set::Watched;
 use super::spread;
+use super::watched::Watched;
 use crate::area::Area;
 use crate::store::{Plane, Side};
 use crate::walk::Walker;

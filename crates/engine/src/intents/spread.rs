@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hopcheck_model::{End, Name, Row, SwitchId};
 
 use super::findings::{Case, Choice, Found, Sought};
-use super::set::Watched;
+use super::watched::Watched;
 use crate::area::Area;
 use crate::sets::Set;
 use crate::store::{Ingress, Plane, Side};

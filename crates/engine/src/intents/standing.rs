@@ -6,7 +6,7 @@ use hopcheck_model::{Fault, Kind, Match, Must, Name, Violation};
 
 use super::findings::{Case, Sought};
 use super::paths::Paths;
-use super::set::Watched;
+use super::watched::Watched;
 use crate::area::{Area, clip};
 use crate::audit::unfinished;
 use crate::budget::Job;

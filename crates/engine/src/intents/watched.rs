@@ -1,0 +1,37 @@
+//! One intent, as a shard holds it.
+
+use std::sync::Arc;
+
+use hopcheck_model::{Intent, Match};
+
+use super::places::Picked;
+use crate::sets::{Bdd, Set};
+use crate::store::Dest;
+use crate::walk::Class;
+
+/// An intent with its places looked up.
+#[derive(Clone)]
+pub(super) struct Watched {
+    /// Its place among those in the scope.
+    pub number: usize,
+    pub intent: Intent,
+    pub from: Arc<Picked>,
+    pub to: Arc<Picked>,
+    pub via: Arc<Picked>,
+    /// What its match says of the fields other than the VRF and `dst`.
+    pub focus: Option<Match>,
+}
+
+impl Watched {
+    /// Whether one of its exceptions holds a whole prefix, whose routes then never act on its packets.
+    pub fn excepts(&self, dest: Dest) -> bool {
+        self.intent.except.iter().any(|it| it.covers(&Match::route(dest.vrf, dest.prefix)))
+    }
+
+    /// The class's headers that the intent is about.
+    pub fn headers(&self, bdd: &mut Bdd, class: &Class) -> Set {
+        let matched = class.set_of(bdd, [&self.intent.matching]);
+        let excepted = class.set_of(bdd, &self.intent.except);
+        bdd.minus(matched, excepted)
+    }
+}
