@@ -1,7 +1,7 @@
 # The promises of 0.7.0, checked
 
 A model that wrote none of the cluster did this. [docs/promises.md](../docs/promises.md) lists the promises. All builds are of the dev profile, with its assertions.
-Runs on loopback had four cores of a machine whose load was 30 to 80.
+Runs on loopback had four cores of a machine whose load was 30 to 100.
 
 ## From the manual alone
 
@@ -30,6 +30,15 @@ They made 56 loops of 30 ms. There were 56 alarms, as many for each switch as it
 The promise check had no proxy, no waits for installs, no restore, and no TLS on loopback. Its checker takes the whole history for one log's, and each line for one of its own clients'.
 So those went into a second check, `scripts/check-deploys`. Its controller is finsy, and its switches and judge share no code with hopcheck. The author's own random test uses hopcheck's for all three.
 
+Two bugs were planted in the proxy. With no wait for a change to be clear, the switches had a loop within 330 events. With a failed update confirmed and not undone, `Installs` and `Tables` broke.
+Its first three runs failed by its own mistakes: its switches sent no response, and failed updates while it demanded exact answers.
+
+**It found a stall.** After all log nodes had been dead for 7 s, no write passed until 20 s. A write that missed its deadline put its switch in doubt, which stopped the switch's progress until a resync.
+The resync waited for that write's verdict, and the new leader's gate waited for the progress, until the switch was 15 s behind. But nothing was in doubt: the write was never forwarded, and at worst it is pending.
+The progress now goes on. The test takes 8.7 s, and failed after 19.7 s.
+
+There were two wrong guesses: that the stall could feed itself for ever, and that paused gateways would show it. By reading, it is still there after an outage of 25 to 40 s, and with `unknown = "forward"`, where the switch really is in doubt.
+
 ## The question for real machines
 
 Written before any was borrowed. A killed process keeps its unsynced writes, so no run on one machine shows that the real program syncs what it must. The simulation replaces the very calls in question.
@@ -39,3 +48,34 @@ Since the last such run, the log has gained its format, the gate its pending ins
 Do a backup, a restore and a raised format outlast a power loss that comes just after them?**
 
 Five log nodes need five machines, of 2 cores each, and the clients one more. The clusters share them. As a control, one more cluster runs with `fsync` turned into nothing, and must fail.
+
+## The first answer
+
+The build was 4b54f3de with the mends above. In 166 s all five servers lost power at once eight times, and single ones seven times. There were two partitions, one of them one-way, and disks were held to 3,000 operations a second.
+Machines came back on either release. The last loss but one of all servers came right after `raise-format`. Everything had TLS.
+
+| cluster | checked | result |
+|---|---|---|
+| Three log nodes, `full` | 60,687 positions | Nothing was lost, and every verdict was right. **`OnlyTime`, `NoneMissed` and `NoPhantom` failed** |
+| Five, `plain` | 63,019 | The same. **`OnlyTime` and `NoneMissed` failed** |
+| Three, the deploy check, for the first 100 s | 566 installs | Every promise held |
+| The control, with no `fsync` | | `Durable` failed 13,849 times |
+
+All three kept the raised format. A backup, a power loss, a restore and another power loss gave back all 611 verdicts, byte for byte, and the cluster file kept its `log_id`.
+
+**The misses were the rig's.** 274 of 1,990 and 336 of 2,016 violations had no alarm, and three audit lines stood where the check allows none. Those looked at had ended as `expired`, before any fault.
+The logged times in the record put the clients' clock 51 to 59 ms behind the cluster's, which is past the longest wait, and [against the assumptions](../docs/promises.md#clocks).
+On loopback, with `faketime`, 10 ms ahead and 5 or 40 ms behind held, and 80 ms behind gave the same picture. 0.6.0 missed nothing at 80 ms, so this is a price of no longer trusting sources that have never been level.
+
+**`faults` didn't answer, for over six minutes on an idle cluster.** It waits for a sweep, and one sweep had used 160 s of CPU and went on. Failovers had cut each earlier one short, so it probably had most of the run's steps, one in twelve with an `expect`.
+It looked twice at each header that each of those covered. An upgrade on loopback had just failed with the same symptom, on seed 403. That one wasn't profiled.
+
+| option | |
+|---|---|
+| Sweep a backlog in slices | Not built. The first guess was that the cost is quadratic, but 4,000 steps took 15 s, and 15,000 took 32 s |
+| Follow fewer headers in a backlog | Not built. It makes small networks inexact |
+| Begin a header's trail at the last of a few checkpoints at which it had no fault | Chosen, since nothing is meant or suspended there. 15,000 of the run's steps take 3.4 s of CPU for 22.8 s. After 62,000, `faults` answers in 31 s, and before not in 130 s |
+
+These are single runs on busy cores. The paging tests also pass with the new path forced for every sweep. Headers that have a fault throughout still cost as much as before, and a sweep that is given up still computes to its end.
+
+The machines cost 5.1 core-hours. 1.8 of those were wasted on a first cluster, to which the build hadn't been copied.
