@@ -4,8 +4,8 @@ use std::sync::{Arc, Barrier, mpsc};
 
 use hopcheck_engine::{Ask, Begun, Engine, Judging, Settings, Witnesses};
 use hopcheck_model::{
-    Action, Change, Expect, Family, Kind, Kinds, Match, Network, Op, Prefix, Scope, Seq, Step,
-    SwitchId, VrfId,
+    Action, Change, Expect, Family, Interval, Kind, Kinds, Match, Network, Op, Prefix, Scope, Seq,
+    Step, SwitchId, VrfId,
 };
 use hopcheck_pool::{Class, Pool};
 
@@ -94,15 +94,17 @@ fn classes_go_in_their_order_and_in_one_the_least_served() {
     pool.spawn(Class::Gate, say("gate"));
     let steps = [("long", 0..100, 1), ("busy", 100..200, 4), ("short", 200..201, 1)];
     for (name, numbers, weight) in steps {
-        // Each loop is expected, so none ends the search.
+        // Each loop is expected, so none ends the search. It takes two halves, or no search would begin.
         let mut step = hosts(numbers, via("down"));
         let routes = step.ops().filter_map(|it| it.1.route());
-        let expect = |(vrf, dst)| Expect {
-            kind: Kind::Loop,
-            matching: Match::route(vrf, dst),
-            intent: None,
+        let expect = |(vrf, dst)| {
+            [Interval::new(0, 99), Interval::new(100, u16::MAX)].map(|dport| Expect {
+                kind: Kind::Loop,
+                matching: Match { dport, ..Match::route(vrf, dst) },
+                intent: None,
+            })
         };
-        step.expect = routes.map(expect).collect();
+        step.expect = routes.flat_map(expect).collect();
         let (judging, say) = (deferred(&mut engine, &step), say(name));
         pool.judge(judging, Class::Verdict { weight }, move |_| say());
     }
