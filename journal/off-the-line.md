@@ -79,6 +79,8 @@ The details that the manual leaves out, as of 413c3f24.
 
 ### Slow steps
 
+Standbys are now [fed later, with the answers](cost-of-a-step.md#feeding-standbys), and what follows holds for them only while their judge is late.
+
 A replica's own thread only applies steps, and answers those that [the proof](../docs/engine.md) clears, which is nearly all. Any other step stays **open**:
 the replica takes a snapshot of its tables, in microseconds, and goes on with the next. Each verifier has one **pool** of `threads` threads, which
 judges open steps on their snapshots. It splits a step over the idle threads, and serves short steps and those of busy switches first.
