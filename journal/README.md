@@ -64,7 +64,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [one-measured-time](one-measured-time.md), [time-that-does-not-step](time-that-does-not-step.md), [doubted-spans](doubted-spans.md): one measured clock.
 - [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
 - [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
-- [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md): keeping rewinds cheap.
+- [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md), [timed-waves-on-the-new-engine](timed-waves-on-the-new-engine.md): keeping rewinds cheap.
 
 **Superseded:** the guesses about wrong clocks in [time-order](time-order.md), by [one-measured-time](one-measured-time.md). Pausing rewinds on the replica's own thread, in [rewinds-in-slices](rewinds-in-slices.md), by [off-the-line](off-the-line.md).
 

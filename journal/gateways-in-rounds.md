@@ -42,7 +42,7 @@ Idle, at 6673cd5f, which has the new engine. The waves lasted 3 or 4 s. The host
 | Untimed | 96, 107, 107 | 85, 23, 19 | |
 | With rounds of at least 1 ms | 96, 88, 81 | 87, 24, 19 | Not kept: it saves half a core, but adds 0.7 ms to a p99 that misses its target |
 | Timed, with no broad changes | 269, 255, 257 | 75, 68, 65 | |
-| With progress datagrams counted towards the rounds | 240, 227, 218 | 68, 66, 65 | Kept |
+| With progress datagrams counted towards the rounds | 240, 227, 218 | 68, 66, 65 | Kept, and later [taken out](timed-waves-on-the-new-engine.md#eight-milliseconds) |
 
 So the gateways alone take 2 of the 4 cores that the whole service is allowed. The first trial was one line: a least value for `length_us` in `rounds.rs`.
 
