@@ -4,7 +4,7 @@ use hopcheck_api::SubmitOptions;
 
 use crate::harness::*;
 use crate::late_copies::via;
-use crate::open_bugs::call;
+use crate::long_verdicts::call;
 use crate::overload::sizes::stock_client;
 
 /// The `seq`s of a held line and of the one behind it, which is sent again first and alone.

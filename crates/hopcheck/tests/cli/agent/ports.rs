@@ -160,11 +160,10 @@ fn known_issue_a_gateway_that_has_come_back_is_believed_before_a_packet_is_sent_
     assert_eq!(firm, "delivered", "the gateway is still doubted");
 }
 
-#[needs("root", "nft", "ping")]
-#[test]
-fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
+fn assert_believed_only_if_right(state: &str) {
     let pair = started("");
-    let fix = |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1"));
+    let fix =
+        |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1 nud {state}"));
     fix("02:00:00:00:00:01");
     pair.until_traced(H2, "unmodelled");
     fix(pair.sh("r2", "ip -br link show up1").split_whitespace().nth(2).unwrap());
@@ -173,14 +172,14 @@ fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
+    assert_believed_only_if_right("permanent");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn so_is_one_in_the_state_noarp() {
-    let pair = started("");
-    let fix =
-        |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1 nud noarp"));
-    fix("02:00:00:00:00:01");
-    pair.until_traced(H2, "unmodelled");
-    fix(pair.sh("r2", "ip -br link show up1").split_whitespace().nth(2).unwrap());
-    pair.until_traced(H2, "delivered");
+    assert_believed_only_if_right("noarp");
 }
 
 #[needs("root", "nft", "ping")]

@@ -36,6 +36,24 @@ fn await_file(cluster: &Cluster, node: &str) {
     eventually("it is on disk", || file.exists().then_some(()));
 }
 
+/// The administrator `leaver` is revoked, which the copy of log1's disk doesn't know.
+fn revoked_after_copying_log1() -> Cluster {
+    let mut cluster = secured();
+    certs(&cluster, "--client leaver --admin").exits(0);
+    cluster.stop();
+    let (disk, old) = (cluster.folder().join("log1"), cluster.dir.path().join("old"));
+    assert!(Command::new("cp").arg("-r").args([&disk, &old]).status().unwrap().success());
+    cluster.resume();
+    revoke(&cluster, "leaver");
+    await_file(&cluster, "log2");
+    cluster
+}
+
+fn roll_back_log1(cluster: &Cluster) {
+    wipe(cluster, "log1");
+    fs::rename(cluster.dir.path().join("old"), cluster.folder().join("log1")).unwrap();
+}
+
 fn assert_refused_at_each_gateway(cluster: &Cluster, holder: &str) {
     let (path, line) = (credential(cluster, holder), change("spine1", 1, &[]));
     for gateway in cluster.server.split(',') {
@@ -60,18 +78,10 @@ fn a_log_node_that_restarts_alone_refuses_a_revoked_credential() {
 
 #[test]
 fn nodes_on_an_old_disk_or_with_none_serve_no_revoked_credential() {
-    let mut cluster = secured();
-    certs(&cluster, "--client leaver --admin").exits(0);
-    cluster.stop();
-    let (disk, old) = (cluster.folder().join("log1"), cluster.dir.path().join("old"));
-    assert!(Command::new("cp").arg("-r").args([&disk, &old]).status().unwrap().success());
-    cluster.resume();
-    revoke(&cluster, "leaver");
-    await_file(&cluster, "log2");
+    let mut cluster = revoked_after_copying_log1();
     let nodes = ["log1", "gateway1", "verifier1"];
     ["log2", "log3"].iter().chain(&nodes).for_each(|name| cluster.kill(name));
-    wipe(&cluster, "log1");
-    fs::rename(old, disk).unwrap();
+    roll_back_log1(&cluster);
     nodes.iter().for_each(|name| cluster.restart(name));
 
     let config = hopcheck_net::Config::load(&cluster.dir.path().join(super::CONFIG)).unwrap();
@@ -100,17 +110,9 @@ fn a_lone_log_node_on_an_old_disk_answers_administrators_only_on_its_own_machine
     let script = "ip link set lo up; ip addr add 192.0.2.1 dev lo; ip addr add 192.0.2.2 dev lo
         ip route replace local 192.0.2.1 dev lo src 192.0.2.2 table local";
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());
-    let mut cluster = secured();
-    certs(&cluster, "--client leaver --admin").exits(0);
+    let mut cluster = revoked_after_copying_log1();
     cluster.stop();
-    let (disk, old) = (cluster.folder().join("log1"), cluster.dir.path().join("old"));
-    assert!(Command::new("cp").arg("-r").args([&disk, &old]).status().unwrap().success());
-    cluster.resume();
-    revoke(&cluster, "leaver");
-    await_file(&cluster, "log2");
-    cluster.stop();
-    wipe(&cluster, "log1");
-    fs::rename(old, disk).unwrap();
+    roll_back_log1(&cluster);
     let [file, afar] = [super::CONFIG, "cluster/afar.toml"].map(|it| cluster.dir.path().join(it));
     let mut config = hopcheck_net::Config::load(&file).unwrap();
     for node in &mut config.nodes {

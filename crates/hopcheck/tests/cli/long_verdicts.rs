@@ -1,4 +1,4 @@
-//! Known issues of the API. Each test asks for the right answer, and is expected to fail.
+//! A verdict that is too long for one gRPC message comes in pieces.
 
 use hopcheck_api::{Change, SubmitOptions, SubmitRequest, VerdictJoiner, WatchRequest};
 use hopcheck_client::Stub;
