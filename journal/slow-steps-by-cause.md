@@ -57,7 +57,7 @@ and include others' work on the sweep and on filters.
 
 ## Planted bugs
 
-Of 18 bugs planted in the new guards, 11 were caught: eight by random cases, and three by cases written for them. These guards rest on their arguments alone, which a second reader checked:
+Of 18 bugs planted in the new guards, 12 were caught, most of them by random cases. These guards rest on their arguments alone, which a second reader checked:
 
 - For remarking: a cycle that only the new DSCP can take, a move across the fence, and a filter's mark beyond the rewrite.
 - For unmodelled rules: the claim that nothing else leads to a fault, that unwanted classes count in the sweep, and a twin link on a cycle.
