@@ -3,7 +3,7 @@
 //! `hunt FILE SECONDS FOLDER...` starts from the cases in the folders, and writes what it finds to FILE.
 //! `plant.py` builds it and runs it.
 
-use hopcheck_compare::{Case, Features, compare_verdicts, random_case, shrink, variation};
+use hopcheck_compare::{Case, Features, compare_verdicts, focus, random_case, shrink, variation};
 use hopcheck_tables::{BUG, HAS_ACTED};
 use rand::prelude::*;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,7 +51,15 @@ fn hunt(args: &[String]) {
             _ => variation(known.choose(&mut rng).unwrap(), seed),
         };
         case.intents.clear();
-        let (own, begun) = (effect(&case), Instant::now());
+        let (mut own, begun) = (effect(&case), Instant::now());
+        if own == Effect::AltersTheWork {
+            let mut focused = case.clone();
+            focus(&mut focused, seed);
+            if compare_verdicts(&focused, MIXED).is_err() {
+                print!("with a focus, ");
+                (case, own) = (focused, Effect::WrongAnswer);
+            }
+        }
         if own == Effect::WrongAnswer {
             case.turns.truncate(compare_verdicts(&case, MIXED).unwrap_err().turn + 1);
             let case = shrink(case, |it| compare_verdicts(it, MIXED).is_err());

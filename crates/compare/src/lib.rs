@@ -16,7 +16,7 @@ mod thresholds;
 mod waves;
 
 pub use case::{Case, Turn, Way, shared_folder};
-pub use random::{Features, random_case, variation};
+pub use random::{Features, focus, random_case, variation};
 pub use run::{
     Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, compare_verdicts, low_budget,
 };
@@ -73,7 +73,7 @@ fn compare_cases(
     let outcomes = seeds.into_par_iter().map(|seed| {
         let mut case = make(seed);
         if features.focus {
-            random::focus(&mut case, seed);
+            focus(&mut case, seed);
         }
         compare(&case, seed).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))
     });

@@ -28,6 +28,16 @@ fn so_do_variations_of_them() {
 }
 
 #[test]
+fn and_so_they_do_when_each_verdict_turns_on_one_class() {
+    let cases = Case::read_all(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases")).unwrap();
+    let features = Features { verdicts_only: true, focus: true, ..Features::default() };
+    let tally = compare_variations(0..500, features, &cases).unwrap_or_else(|it| panic!("{it}"));
+    for name in ["verdicts: expected", "verdicts: unsafe"] {
+        assert!(tally.get(name) > 500, "{name}\n{tally}");
+    }
+}
+
+#[test]
 fn a_case_is_read_back_as_it_was_printed() {
     for seed in 0..20 {
         let text = random_case(

@@ -14,7 +14,7 @@ use crate::Case;
 const RANGES: [fn(&mut Match) -> &mut Interval; 4] =
     [|it| &mut it.proto, |it| &mut it.sport, |it| &mut it.dport, |it| &mut it.dscp];
 
-pub(crate) fn focus(case: &mut Case, seed: u64) {
+pub fn focus(case: &mut Case, seed: u64) {
     let (named, rng) = (Named::of(case), &mut ChaCha8Rng::seed_from_u64(seed));
     for step in case.turns.iter_mut().map(|it| &mut it.step) {
         let Some((vrf, prefix)) = named.class_for(step, rng) else { return };

@@ -19,7 +19,7 @@ mod tenants;
 mod tiers;
 mod topology;
 
-pub(crate) use focus::focus;
+pub use focus::focus;
 pub use rollouts::variation;
 
 use crate::{Case, Turn, Way};
