@@ -99,7 +99,10 @@ def lowered():
 def copy(folder, texts):
     """Leaves alone the files that are as they should be, so that cargo needn't build them again."""
     root = HERE.parent.parent
-    for path in {*subprocess.check_output(["git", "ls-files"], cwd=root, text=True).split("\n"), *texts}:
+    paths = {*subprocess.check_output(["git", "ls-files"], cwd=root, text=True).split("\n"), *texts}
+    for old in [it for it in folder.glob("crates/**/*.rs") if str(it.relative_to(folder)) not in paths]:
+        old.unlink()
+    for path in paths:
         if path in texts or (root / path).is_file():
             content, own = texts[path].encode() if path in texts else (root / path).read_bytes(), folder / path
             if not own.exists() or own.read_bytes() != content:
