@@ -127,10 +127,24 @@ fn time_runs_only_once_a_sender_has_been_told_and_starts_anew_when_it_asks_again
 /// What a controller is at, with its change.
 enum Deploy {
     Idle,
-    Gating { ticket: usize },
-    Waiting { change: Change, ticket: usize },
-    Installing { change: Change, ticks_left: usize },
-    Undoing { change: Change, undo: PendingEdit },
+    /// `undone` is the race's count when it began.
+    Gating {
+        ticket: usize,
+        undone: usize,
+    },
+    Waiting {
+        change: Change,
+        ticket: usize,
+        undone: usize,
+    },
+    Installing {
+        change: Change,
+        ticks_left: usize,
+    },
+    Undoing {
+        change: Change,
+        undo: PendingEdit,
+    },
 }
 
 /// Controllers, and the switches as they really are.
@@ -141,6 +155,9 @@ struct Race {
     tables: Vec<Tables>,
     installed: usize,
     gated_again: usize,
+    /// How many undos have been committed, and how many are under way.
+    undone: usize,
+    undoing: usize,
     faults: usize,
 }
 
@@ -151,8 +168,17 @@ impl Race {
         let mut oracle = Oracle::new(ring.network.clone());
         oracle.load_all(ring.base.clone());
         let tables = ring.base.iter().map(|it| Tables::from_iter(&it.ops)).collect();
-        let mut race =
-            Self { world, ring, oracle, tables, installed: 0, gated_again: 0, faults: 0 };
+        let mut race = Self {
+            world,
+            ring,
+            oracle,
+            tables,
+            installed: 0,
+            gated_again: 0,
+            undone: 0,
+            undoing: 0,
+            faults: 0,
+        };
         let mut deploys = [const { Deploy::Idle }; 5];
         for tick in 0..60 * SECOND {
             if race.world.rng.random_ratio(1, 400) {
@@ -166,6 +192,7 @@ impl Race {
                 Deploy::Idle if tick > 30 * SECOND => Deploy::Idle,
                 deploy => race.advance(deploy, waits),
             });
+            race.undoing = deploys.iter().filter(|it| matches!(it, Deploy::Undoing { .. })).count();
             race.world.tick();
         }
         assert!(deploys.iter().all(|it| matches!(it, Deploy::Idle)), "seed {seed} is stuck");
@@ -178,17 +205,18 @@ impl Race {
         match deploy {
             Deploy::Idle => {
                 world.submit_if_safe(Change { seq: Seq(0), ..self.ring.change_among(2) });
-                Deploy::Gating { ticket: world.sent.len() - 1 }
+                Deploy::Gating { ticket: world.sent.len() - 1, undone: self.undone }
             }
-            Deploy::Gating { ticket } if world.sent[ticket].1.is_empty() => deploy,
-            Deploy::Gating { ticket } => world.fate(ticket).map_or(Deploy::Idle, |at| {
+            Deploy::Gating { ticket, .. } if world.sent[ticket].1.is_empty() => deploy,
+            Deploy::Gating { ticket, undone } => world.fate(ticket).map_or(Deploy::Idle, |at| {
                 let placed = world.ledger.steps(Position(at - 1)).next().unwrap().unwrap();
                 let change = placed.step.changes[0].clone();
-                Deploy::Waiting { ticket: world.wait(&name(&change), change.seq.0), change }
+                Deploy::Waiting { ticket: world.wait(&name(&change), change.seq.0), change, undone }
             }),
-            Deploy::Waiting { change, ticket } => match &world.installs[ticket].1 {
-                None if waits => Deploy::Waiting { change, ticket },
+            Deploy::Waiting { change, ticket, undone } => match &world.installs[ticket].1 {
+                None if waits => Deploy::Waiting { change, ticket, undone },
                 Some(InstallAnswer::GateAgain(_)) if waits => {
+                    assert!(self.undone + self.undoing > undone, "nothing was undone meanwhile");
                     self.gated_again += 1;
                     self.undo(change)
                 }
@@ -210,7 +238,10 @@ impl Race {
                 Deploy::Idle
             }
             Deploy::Undoing { ref undo, .. } => match undo.outcome() {
-                Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => Deploy::Idle,
+                Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => {
+                    self.undone += 1;
+                    Deploy::Idle
+                }
                 _ => deploy,
             },
         }
@@ -245,6 +276,7 @@ fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs
         faults_unless_waiting += Race::run(seed, false).faults;
     }
     println!("{installed} installed, {gated_again} gated again, {faults_unless_waiting} avoided");
-    assert!(installed > 50 * seeds as usize && (1..installed).contains(&gated_again));
+    // About as many are gated again as installed, since each undo can set off others.
+    assert!(installed > 110 * seeds as usize && gated_again > 0);
     assert!(faults_unless_waiting > 0, "these races are harmless anyway");
 }
