@@ -26,7 +26,7 @@ At full size the first form cost too much itself, since each uplink leads to som
 In the profile of a full-size wave, sidesteps and searches in order then fell from 6,500 samples to 1,600, while the upkeep had 7,000 to 8,000.
 
 Seven bugs were planted in the first form, and brief comparisons caught five. They missed the guards for filters that forward, for which a case was written, and for switches without U-turns.
-None was planted in the floor, which was read by a second reader.
+In the final form they caught a floor that is too high, but not the loss of its guards for closed flows and for steered states. Those two, and the one for U-turns, rest on a second reading alone.
 
 **What failed:** the same argument for links that go down or up, [as a patch](../experiments/sidestep-links). A dying spine deferred as many steps as before, and cost no less.
 
