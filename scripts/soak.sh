@@ -32,6 +32,7 @@ runs=(
     "5 --rollouts --marks"
     "5 --rollouts --low-limits"
     "5 --low-budget"
+    "10 --around kept --low-budget"
     "10 --probing --verdicts-only"
     "10 --tiers"
     "5 --handovers"

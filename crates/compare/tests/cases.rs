@@ -1,7 +1,9 @@
 //! Small cases that the engine once got wrong, or gets wrong without one of its guards. Each file opens by
 //! saying what it shows.
 
-use hopcheck_compare::{Case, Features, compare, compare_variations, random_case};
+use hopcheck_compare::{
+    Case, Features, compare, compare_on_a_low_budget, compare_variations, random_case,
+};
 use std::path::Path;
 
 #[test]
@@ -34,6 +36,16 @@ fn and_so_they_do_when_each_verdict_turns_on_one_class() {
     let tally = compare_variations(0..500, features, &cases).unwrap_or_else(|it| panic!("{it}"));
     for name in ["verdicts: expected", "verdicts: unsafe"] {
         assert!(tally.get(name) > 500, "{name}\n{tally}");
+    }
+}
+
+#[test]
+fn on_a_low_budget_their_answers_are_the_same_or_too_complex() {
+    let cases = Case::read_all(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases")).unwrap();
+    for case in cases.iter().filter(|it| it.network.switch_slots() <= 32) {
+        for seed in 0..11 {
+            compare_on_a_low_budget(case, seed).unwrap_or_else(|it| panic!("{case}{seed}: {it}"));
+        }
     }
 }
 
