@@ -133,6 +133,17 @@ fn a_stale_switch_that_no_packet_reaches_holds_up_no_withdrawal() {
     assert!(withdrawals.sum::<usize>() >= 20);
 }
 
+/// `a` has stopped pointing at `b`, but its report waits for one of `idle`'s.
+#[test]
+fn a_source_that_signs_off_stays_stale_while_its_change_is_held() {
+    let changes =
+        [("idle", "deny", 100.0, 900.0), ("a", "out", 200.0, 201.0), ("b", "a", 300.0, 301.0)];
+    let mut trace = Trace { sign_off_us: Some(500_000), ..trace(&[], &changes) };
+    let first = &trace.changes[0].0;
+    trace.changes[1].0.after = [(first.switch, first.seq)].into_iter().collect();
+    assert_eq!(told(&trace, &trace.run(Settings::default())), "safe safe stale withdrawn:b1");
+}
+
 /// `b` points at `a`, which is stale until it reports another change. `idle` changes much later.
 fn held_up(a_to: &str) -> Trace {
     let changes =
