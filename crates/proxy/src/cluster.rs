@@ -9,7 +9,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use hopcheck_api::Numbered;
 use hopcheck_client::{Client, ClusterClock, Event, Installer, Mark, Session, SessionOptions};
-use hopcheck_model::{Name, Network, Outcome, Seq, Verdict, json};
+use hopcheck_model::{Name, Network, Outcome, Position, Seq, Verdict, json};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -42,7 +42,13 @@ pub struct Cluster {
 }
 
 #[derive(Deserialize)]
+struct Cut {
+    seqs: HashMap<Name, Seq>,
+}
+
+#[derive(Deserialize)]
 struct Status {
+    position: Position,
     blind_spots: HashSet<BlindSpot>,
 }
 
@@ -147,7 +153,8 @@ impl Cluster {
         }
     }
 
-    /// Has a switch resync when the cluster has lost its changes, as in a restore, and all when the VRFs change.
+    /// Has a switch resync when the cluster has lost its changes, as in a restore, or has others.
+    /// All resync when the VRFs change.
     pub async fn find_outdated(&self, records: &[Arc<Record>]) {
         let records = HashMap::from_iter(records.iter().map(|it| (&it.switch, it)));
         let mut known = HashSet::default();
@@ -155,11 +162,17 @@ impl Cluster {
             tokio::time::sleep(STATUS_EVERY).await;
             let status =
                 self.client.status().await.ok().and_then(|it| serde_json::from_str(&it).ok());
-            if let Some(Status { mut blind_spots }) = status {
+            if let Some(Status { position, mut blind_spots }) = status {
                 blind_spots.retain(|it| it.cause != "stale");
                 let new = blind_spots.difference(&known).filter_map(|it| records.get(&it.switch));
                 new.for_each(|it| it.note_outdated());
                 known = blind_spots;
+                let cut = self.client.cut(position).await.ok();
+                if let Some(Cut { seqs }) = cut.and_then(|it| serde_json::from_str(&it).ok()) {
+                    let own =
+                        seqs.iter().filter_map(|(name, &seq)| Some((records.get(name)?, seq)));
+                    own.for_each(|(record, seq)| record.compare_seq(seq));
+                }
             }
             if round % STATUSES_A_NETWORK == 0
                 && let Ok(network) = read_network(&self.client).await

@@ -6,6 +6,9 @@
 //!
 //! The gate numbers gated changes, and a report takes the next number. So the two are never under way
 //! together. Nobody waits for a report: one that fails leaves the record outdated, until a resync.
+//!
+//! So does a number that another sender has taken. The gate may pass a dead proxy's change after its
+//! successor's resync. That is pending for 30 s, in which it has to be noticed.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -40,7 +43,7 @@ struct State {
     last_seq: Seq,
     /// The cluster has been asked for its last `seq` since the record was last found outdated.
     is_seq_checked: bool,
-    /// The cluster may lack what it was sent.
+    /// The cluster may lack what it was sent, or have more.
     is_outdated: bool,
     /// It says only that the switch can't be read, which is true whatever the switch does.
     is_unmodelled: bool,
@@ -172,6 +175,20 @@ impl Record {
     /// The cluster may lack what it was sent.
     pub fn note_outdated(self: &Arc<Self>) {
         self.update(State::note_outdated);
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.state.lock().is_outdated
+    }
+
+    /// Takes a `seq` that the cluster has had. An open proposal's verdict may yet account for it.
+    pub fn compare_seq(self: &Arc<Self>, recorded: Seq) {
+        self.update(|state| {
+            // Others may gate changes for a switch that only tells of them afterwards.
+            if state.horizon.is_none() && state.open_proposals == 0 && recorded > state.last_seq {
+                state.note_outdated();
+            }
+        });
     }
 
     pub fn needs_reading(&self) -> bool {
@@ -374,6 +391,9 @@ impl Record {
             record.update(|state| {
                 state.open_proposals -= 1;
                 if let (Some(seq), Some(true)) = (verdict.seq, verdict.recorded) {
+                    if seq > state.last_seq.next() {
+                        state.note_outdated();
+                    }
                     state.last_seq = state.last_seq.max(seq);
                 }
             });

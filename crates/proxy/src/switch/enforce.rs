@@ -267,6 +267,13 @@ impl Turn<'_> {
             self.switch.record.abandon_installs();
             return Err(Stop::no_verdict());
         };
+        if self.switch.record.is_outdated() {
+            // It could wait for a change that only the resync after this turn takes back.
+            self.known.mirror = None;
+            return Err(Stop::Overtaken(
+                "hopcheck: its record of the switch was out of date".into(),
+            ));
+        }
         if let (Some(seq), Some(true)) = (verdict.seq, verdict.recorded) {
             return Ok(seq);
         }

@@ -6,7 +6,7 @@
 use std::thread::scope;
 
 use hopcheck_proxy::gnmi::Notification;
-use hopcheck_proxy::p4::UpdateKind::Modify;
+use hopcheck_proxy::p4::UpdateKind::{Insert, Modify};
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tonic::Code;
@@ -68,6 +68,24 @@ fn a_dead_proxys_switches_are_blind_until_its_last_write_can_land_no_more() {
     assert_ne!(result(&lab), "safe");
     lab.start_proxy("late_write_ms = 0");
     assert_eq!(firm_result(&lab), "unsafe");
+}
+
+/// A dead proxy's last change can wait at the gate until its successor reports progress.
+#[test]
+fn a_change_that_this_proxy_never_gated_is_taken_back() {
+    let (lab, controller) = lab_with_one_uplink(ENFORCE);
+    let stray = json!({"switch": "tor1", "ops": [harness::route(RACK2, &["up2"])]}).to_string();
+    let own = [(Insert, route("10.1.1.0/25", "h"))];
+    for is_followed_by_its_own in [false, true] {
+        lab.await_trust();
+        lab.cluster.run("submit", &["--if-safe", "-"], &stray).exits(0);
+        if is_followed_by_its_own {
+            eventually("it is written", || {
+                (controller.codes(TOR1, &own) == [Code::Ok]).then_some(())
+            });
+        }
+        lab.agrees();
+    }
 }
 
 #[test]
