@@ -79,3 +79,32 @@ It looked twice at each header that each of those covered. An upgrade on loopbac
 These are single runs on busy cores. The paging tests also pass with the new path forced for every sweep. Headers that have a fault throughout still cost as much as before, and a sweep that is given up still computes to its end.
 
 The machines cost 5.1 core-hours. 1.8 of those were wasted on a first cluster, to which the build hadn't been copied.
+
+## After the freeze: 0b9fb18a
+
+The machines had the same seeds and faults, with the clients' clock set by the cluster's, and eight rounds of the deploy check for five.
+
+| where | run | result |
+|---|---|---|
+| Machines | Three log nodes, `full`: 66,021 positions, 2,007 timed violations, 51 incidents | Every promise held |
+| | Five, `plain`: 62,552 positions, 1,982 timed violations | **`NoPhantom` and `OnlyTime` failed** |
+| | The deploy check | **`OnlyTime` failed** |
+| | The control | `Durable` failed 9,027 times |
+| Loopback | 501 `full`, with the scenes; 502 `gated`, five, `--haste 4`; deploys 506, five, with an upgrade; deploys 507 | Every promise held |
+| | 503 `plain`, five, `--haste 10` | **`OnlyTime` failed**: reports and gated changes waited up to 237 s, and `faults` longer |
+| | 504, an upgrade | **`OnlyTime` failed**: `faults` didn't answer. So did `Lives`, whose last list was then never asked for |
+
+During the last two, the machine's load rose to 250, and the tester was building on the same cores. That is the likely cause, and isn't proved.
+
+**A phantom, which 0.6.0 has too, by its source.** Three late findings showed loops that never existed. A source had signed off while one of its changes was held for an `after` on a stalled switch.
+From its sign-off it was trusted, unless its next change only waited for its turn. Now it stays stale until that change has a position, or an administrator speaks for it. Three changes reproduce it in `truth`.
+
+**A wrong record behind the proxy.** Five of six switches stood for 115 s after both proxies were killed. The history showed why. The dead proxies' last changes had waited at the gate, since their switches were stale.
+They passed when the successors reported progress, which is after the resync. Nobody installed or confirmed them, and probably each failover began their 30 s anew. Nothing would have taken them out of the record.
+
+| option | |
+|---|---|
+| Have a resync void the gated changes that came before it | Not built. It alters what agents' controllers get, and a paused gateway's copy comes after it anyway |
+| Resync whenever another sender has taken a `seq` | Chosen. A gap shows in the next verdict, and otherwise in the cut, which is read every 5 s. The change is pending until then |
+
+**`faults` was still too slow.** On five log nodes it answered 175 s after the load had ended, where the check allows 120. So the mend above shortened the wait, and didn't bound it. That is open.
