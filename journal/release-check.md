@@ -1,7 +1,10 @@
 # The promises of 0.7.0, checked
 
 A model that wrote none of the cluster did this. [docs/promises.md](../docs/promises.md) lists the promises. All builds are of the dev profile, with its assertions.
-Runs on loopback had four cores of a machine whose load was 30 to 100.
+Runs on loopback had four cores of a machine whose load was mostly 30 to 100.
+
+**On the last commit that was checked, nothing was lost and no verdict was wrong, but one brief loop in 4,038 on real machines got no alarm.** [The last runs](#the-last-runs-074e304a) have that, and what wasn't covered.
+The tester also wrote the mends below, and only the sweep's had a second reader.
 
 ## From the manual alone
 
@@ -78,8 +81,6 @@ It looked twice at each header that each of those covered. An upgrade on loopbac
 
 These are single runs on busy cores. The paging tests also pass with the new path forced for every sweep. Headers that have a fault throughout still cost as much as before, and a sweep that is given up still computes to its end.
 
-The machines cost 5.1 core-hours. 1.8 of those were wasted on a first cluster, to which the build hadn't been copied.
-
 ## After the freeze: 0b9fb18a
 
 The machines had the same seeds and faults, with the clients' clock set by the cluster's, and eight rounds of the deploy check for five.
@@ -108,3 +109,34 @@ They passed when the successors reported progress, which is after the resync. No
 | Resync whenever another sender has taken a `seq` | Chosen. A gap shows in the next verdict, and otherwise in the cut, which is read every 5 s. The change is pending until then |
 
 **`faults` was still too slow.** On five log nodes it answered 175 s after the load had ended, where the check allows 120. So the mend above shortened the wait, and didn't bound it. That is open.
+
+## The last runs: 074e304a
+
+Every seed, fault and limit was as on 0b9fb18a.
+
+| where | run | result |
+|---|---|---|
+| Machines, with TLS and an upgrade | Three log nodes, `full`: 63,154 positions, 2,002 timed violations, 51 incidents | Every promise held |
+| | Five, `plain`: 61,476 positions, 2,036 timed violations, 48 incidents | **`NoneMissed` failed once.** All else held |
+| | The deploy check: 1,178 installs | Every promise held |
+| | The control | `Durable` failed 17,452 times |
+| Loopback | 501 `full`, with the scenes | Every promise held |
+| | Five log nodes: 502 `gated` at `--haste 4`, and 503 `plain` at `--haste 10` | The same |
+| | Upgrades: 504 on three, 505 on five | The same |
+| | Deploys, with TLS and restores: 506 on five, with an upgrade, and 507 on three. 8,813 installs | The same |
+
+Nothing between the two commits was meant to mend the `OnlyTime` of `faults`, or of 503. So those passes show only that it depends on timing and on the cores.
+
+**The miss is open, and its cause is unknown.** A loop stood for 122 ms, 0.57 s before the last change, after which all six sources signed off. Its verdict took 7 s. It was suspected, and then ended as `expired` and `unchecked`, so `watch` did say that it couldn't tell.
+All 77 `unchecked` lines of the run came at that moment. The sign-off of every source during a backlog is the place to look. It wasn't reproduced, so the mend of the phantom isn't ruled out as its cause.
+
+### Not covered
+
+- A release build, and any network of over 23 switches.
+- A restore under the promise check's own clients, or with timed changes. Only proxied traffic went through one, and `log recover` was never run.
+- Overload through the proxy or with TLS. `observe` mode, SAI and atomic batches under failures.
+- Alerts and webhooks, agents, imports, revocations, retention and full disks. [Other tests](../docs/promises.md#what-other-tests-check) have those.
+- How long a failure or an upgrade makes clients wait at full size.
+- Torn writes on real disks, a real device, and a real next release.
+
+The machines cost 9.0 core-hours in all. 1.8 of those were wasted on a first cluster, to which the build hadn't been copied.
