@@ -39,8 +39,7 @@ pub fn check(history: &History, findings: &Findings) {
     }
     history.notices.par_iter().filter(|(_, notice)| notice.late).for_each(|&(event, notice)| {
         findings.count("timed: late findings", 1);
-        let is_timed = timed.contains(&(notice.switch.clone(), notice.seq));
-        let walked = match notice.audit && !is_timed {
+        let walked = match notice.audit {
             true => walk_audit(history, notice, &changes),
             false => walk(history, notice, &changes),
         };
@@ -66,7 +65,8 @@ fn alarms<'a>(history: &History<'a>, timed: &BTreeSet<(Name, Seq)>) -> Vec<(usiz
             add(event, switch, seq, &verdict.violations);
         }
     }
-    for &(event, notice) in &history.notices {
+    // An audit blames nobody, so it can't make up for a missed finding.
+    for &(event, notice) in history.notices.iter().filter(|(_, notice)| !notice.audit) {
         add(event, &notice.switch, notice.seq, &notice.violations);
     }
     alarms
@@ -103,7 +103,7 @@ fn is_in_ring(witness: &&Violation) -> bool {
     witness.hops().all(|hop| hop.switch.starts_with("ring"))
 }
 
-/// An untimed step is audited only if its past couldn't be judged. The audit blames nobody, but each
+/// A step is audited only if its past couldn't be judged. The audit blames nobody, but each
 /// witness stands on the cut that it spells out, which is one of the log's, and stood in a true state.
 fn walk_audit(
     history: &History,
