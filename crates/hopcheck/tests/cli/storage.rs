@@ -88,7 +88,8 @@ fn damage_that_nothing_reads_is_found_and_mended_once_the_peers_are_whole() {
         (cluster.folder().join(victim).join("log"), cluster.node(victim)["log"].clone());
     let said = |words| fs::read_to_string(log.as_str().unwrap()).unwrap().matches(words).count();
     eventually("the base's segments have been read for a checkpoint", || {
-        files(&folder.with_file_name("ledger"), "checkpoint").pop()
+        let all = files(&folder.with_file_name("ledger"), "checkpoint");
+        all.into_iter().find(|it| !it.ends_with("unfinished.checkpoint"))
     });
 
     for (seq, is_in_snapshot) in [(1, true), (2, false)] {
