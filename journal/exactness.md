@@ -60,19 +60,90 @@ That is why checking the claim itself gained most. The suspects' bounds and the 
 | Variations of those, for 30,000 steps each | 49 of 118. The median took 2,400 steps |
 | `hunt.rs`: variations of whichever cases the bug alters the work on, for 10 to 15 s, up to three times | 35 more than the kept cases |
 | Cases written by hand from the guard's argument | 26 more |
-| **The kept cases now** | 91 of 119. The last fix added a guard, which covers two others' cases |
+| **The kept cases then** | 91 of 119. The last fix added a guard, which covers two others' cases |
 
 So the generators by themselves still miss over half of these bugs in 30,000 steps. What closes the gap is a kept case for each guard, which the
-variations then start from. No kept case catches these:
-
-`respelled-across-shelves`, `respelled-in-an-edit`, `sure-u-turns`, `rollout-edited-exit`, `rollout-opaque`, `plain-rewritten`, `plain-lost-leak`,
-`bypassed-rewrite`, `bypassed-changed`, `follower-steers`, `follower-marked`, `follower-begins`, `follower-ends`, `exit-one-zone`,
-`tail-of-outer-exits`, `samples-new-exit`, `samples-differ`, `detour-relabelled`, `porch-u-turns`, `respelled-layers`, `floor-leaks`,
-`floor-steered-state`, `floor-bound-steers`, `floor-coloured`, `floor-touched-site`, `listing-hides`, `passes-over-edit`, `sweep-trusts-floor`.
-
-Some look redundant, such as `listing-hides` and `bypassed-changed`. They stay, since that hasn't been shown.
+variations then start from. Those that are still missed are [listed below](#planted-bugs-again).
 
 ## The soak
 
 `scripts/soak.sh` runs every generator in turn. With some runs of variations alone, that made 19 million steps on a dozen builds. Since the last fix,
-6.8 million have agreed, 3.6 million of them on 6fd654ed. Most were variations, with no audits. The aim of 50 million on the final engine wasn't met.
+6.8 million have agreed, 3.6 million of them on 6fd654ed. Most were variations, with no audits.
+
+## The last round
+
+A second reader went through the engine's new commits, and the soak ran beside them. These faults were on main, and no release had them.
+
+| case | what was wrong | found by |
+|---|---|---|
+| `deny-across-many-flows` | A false `safe`. A deny that crossed over 256 closed flows had one wide mark, and a steady step's search took those flows to meet no site | Variations |
+| `steer-` and `flow-beyond-an-opaque-bundle`, `follower-of-an-opaque-route` | A false `safe`. A bundle's links counted as alike under an opaque colour, though a filter took the packets of only one | The recheck, then variations |
+| `default-tunnel-after-a-crowd` | A false `safe`. A default route's tunnel was dropped when a step touched over 512 others | Reading |
+| `vrf-returns-on-an-island` | A missed finding. A VRF returned that a lookup on a switch with no links already named | Its author |
+| `follower-goes-with-its-exit` | A lost mark. An exit and its follower went in one step, and the inner class's ends weren't compared again. We made no wrong verdict of it | The recheck, with `--focus` |
+| `tunnel-inside-a-whole-suspect` | A false `safe`, once naming the suspects had run out of work. A whole VRF was swept past a route that rewrites | `--low-budget` |
+| `hairpin-lost-inside-the-fence` | A false `safe`. A leak was still taken to be even after a route began to use a hairpin's cable | Variations, over 17 million steps into the final soak |
+
+Reading found five more before they landed: three wrong audits, a false `safe` of the sweep (`lanes-of-two-colours`), and one of the gate.
+
+One finding of a kind hides a missed one of that kind. `--focus` therefore expects nearly all findings, so that a verdict turns on one class. Its gain wasn't measured.
+
+The recheck raised a false alarm in the gap of a filter's mask, and was loosened there (9b30b24d). It is as strict as before for each class that the filter can match.
+
+### Planted bugs again
+
+On a50878ff the kept cases catch 160 of 224. One more, `tunnel-inside-a-whole-suspect`, needs a low budget, which the cases' test also gives.
+So nothing shows that these guards are needed, or that they suffice:
+
+`respelled-across-shelves`, `respelled-in-an-edit`, `way-u-turns`, `sure-u-turns`, `rollout-edited-exit`, `rollout-marked-exit`, `rollout-opaque`,
+`plain-rewritten`, `plain-lost-leak`, `bypassed-rewrite`, `bypassed-changed`, `downhill-beyond-rewrites`, `sidestep-leaks`, `sidestep-preimage`,
+`sidestep-rewriters`, `follower-steers`, `follower-marked`, `follower-begins`, `follower-ends`, `exit-one-zone`, `tail-of-outer-exits`,
+`samples-new-exit`, `detour-relabelled`, `hairpin-u-turns`, `hairpin-edit`, `respelled-layers`, `hairpin-in-an-audit`, `handovers-source`,
+`dead-end-changed-rewrites`, `dead-end-far-rewrites`, `wanted-before`, `upstream-rewrites`, `departure-edges`, `departure-own-filter`,
+`departure-longer`, `audit-route-denies`, `floor-leaks`, `floor-steered-state`, `floor-bound-steers`, `floor-touched-site`, `escape-fenced`,
+`listing-hides`, `passes-over-edit`, `sweep-trusts-floor`, `remarks-cycle`, `sibling-before`, `sibling-steers`, `longer-coloured`, `sidestep-ports`,
+`sidestep-u-turns`, `sidestep-links`, `sidestep-steered-heights`, `sidestep-closed-flows`, `away-own-site`, `tunnel-apart`, `tunnel-edge-exit`,
+`tunnel-marker`, `remarks-class`, `remarks-links`, `remarks-edited`, `remarks-cross-the-fence`, `crowd-apart`, `crowd-filters`.
+
+Some look redundant, such as `listing-hides` and `bypassed-changed`. They stay, since that hasn't been shown.
+
+### The final soak
+
+It ran for 43 minutes on 12 shared cores. Each of the first two commits showed a wrong answer, which the next one mends. These are thousands of steps:
+
+| arguments | fa2bec30 | a50878ff | f04d36de |
+|---|---|---|---|
+| `--around kept --verdicts-only` | 6,807 | 7,821 | 11,855 |
+| `--around kept --verdicts-only --focus` | 5,779 | 6,705 | 8,846 |
+| `--around kept --low-budget --focus` | 0 | 958 | 1,472 |
+| `--rollouts --verdicts-only --no-intents` | 319 | 528 | 1,034 |
+| `--rollouts --verdicts-only --no-intents --focus` | 160 | 252 | 465 |
+| `--probing --verdicts-only` | 175 | 176 | 257 |
+| `--dense --verdicts-only` | 123 | 165 | 201 |
+| `--rollouts --verdicts-only --few-u-turns` | 101 | 143 | 203 |
+| `--rollouts --verdicts-only --longer 6` | 106 | 128 | 155 |
+| `--around kept --low-budget` | 0 | 151 | 190 |
+| `--around kept` | 47 | 75 | 120 |
+| `--rollouts --verdicts-only --only-rewrites` | 45 | 57 | 85 |
+| `--rollouts` | 25 | 42 | 82 |
+| `--low-budget` | 36 | 42 | 52 |
+| `--rollouts --low-limits` | 36 | 35 | 45 |
+| `tiers.py` | 27 | 32 | 44 |
+| `--tenants --verdicts-only --no-intents --focus` | 16 | 39 | 44 |
+| `--tiers` | 11 | 22 | 24 |
+| None | 9 | 13 | 18 |
+| `--handovers` | 8 | 17 | 14 |
+| `--local` | 6 | 6 | 10 |
+| `--waves 0 --changes 60` | 2 | 7 | 10 |
+| `--rollouts --marks` | 5 | 5 | 5 |
+| `--dense` | 4 | 5 | 5 |
+| `--tenants` | 2 | 4 | 6 |
+| `--local --tenants` | 1 | 2 | 3 |
+| `--large --verdicts-only` | 1 | 2 | 1 |
+| **All** | 13,849 | 17,434 | 25,245 |
+| Failed runs | 2, of one cause | 1 | 0 |
+
+That is 56.5 million, but only 25.2 million on the final engine, so the aim of 50 million there wasn't met. 93% of the steps had no audits, and one set-up each.
+Two other builds agreed too: 1.4 million steps of fa2bec30 with small constants, and 0.3 million of a50878ff with every VRF a suspect.
+
+The last wrong answer took about as many steps to find as the final engine has had. We expect that others remain.
