@@ -7,7 +7,7 @@ generator still mislabelled one planted fault, so a run there can end in "wrong 
 The baseline already has the final shape of the cluster and the compact tables, and its engine is exact. What it lacks is
 every shortcut: a broad change visits its classes one by one, which takes seconds at full size. With 20 broad changes a
 second it can't keep up at all, so a comparison on the standard wave says only "never" against some milliseconds.
-Comparisons therefore use `--broad 0`, a smaller `--scale`, or the engine alone. docs/performance.md has them.
+Comparisons therefore use `--broad 0`, a smaller `--scale`, or the engine alone. [The earlier figures](measuring-0.7.0.md#earlier-releases) have one.
 
 ## 0.2.0 against 0.3.0
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Plots wait against rate. It needs jq and gnuplot.
 #
-#   hopcheck bench --job sweep --json | scripts/plot-sweep.sh > docs/wait-by-rate.svg
+#   hopcheck bench --job sweep --json | scripts/plot-sweep.sh > wait-by-rate.svg
 set -euo pipefail
 
 # An endless wait has no point.
