@@ -368,9 +368,12 @@ fn a_node_can_be_replaced_after_a_restore_at_other_addresses() {
     members.current_dir(cluster.dir.path()).args(["log", "members", "--config", "next.toml"]);
     let _members = Background::start(&mut members);
     eventually("log4 has taken the place of log3", || {
+        // All must say so: until log4 has joined, it lists the members of its own file.
         let lines = run(&cluster, "log status --json", "next.toml").json();
-        let members = lines.last()?["status"]["members"].as_array()?.iter();
-        members.map(|it| &it["name"]).eq(logs.map(|it| it.0).iter()).then_some(())
+        let lists = lines.iter().filter_map(|it| it["status"]["members"].as_array());
+        let names = logs.map(|it| it.0);
+        let agreeing = lists.filter(|all| all.iter().map(|it| &it["name"]).eq(names.iter()));
+        (agreeing.count() == logs.len()).then_some(())
     });
     await_whole("next.toml");
 
