@@ -146,4 +146,7 @@ It ran for 43 minutes on 12 shared cores. Each of the first two commits showed a
 That is 56.5 million, but only 25.2 million on the final engine, so the aim of 50 million there wasn't met. 93% of the steps had no audits, and one set-up each.
 Two other builds agreed too: 1.4 million steps of fa2bec30 with small constants, and 0.3 million of a50878ff with every VRF a suspect.
 
-The last wrong answer took about as many steps to find as the final engine has had. We expect that others remain.
+A later soak of the final engine added 12.6 million steps, which makes 37.9 million with no wrong verdict. One of its runs failed another check, and wasn't looked into:
+after `--waves 0 --changes 60 --from 88056150400024`, the kept proof has 316 marks, and a fresh one 48. Needless marks cost only time.
+
+The last wrong answer took some 25 million steps to find. We expect that others remain.

@@ -126,6 +126,9 @@ Speed work went on beside those mends, and only the first two held up landings i
 - The promise checker took the audit of a timed, `unchecked` change for a finding that blames it. It now checks that line as any other audit. So a timed change that is given up no longer fails the check by itself, but only if a fault is missed.
 - The scrub's test took an unfinished checkpoint for a finished one, and could damage a segment that was about to be read. That this caused the failure is by reading. A sweep that reads a later segment could do the same.
 
+On minute 126's main a third hung. It didn't wait until a log node had been replaced, and then took away two of the three old voters. Under stress about one run in four hung, and none of 144 with the right wait.
+A second reader accepted each of the three changes, and sees a narrower race in the last: the members may agree before their entry is committed.
+
 **The shared scripts:** 211 of 219 pass on 074e304a. `chained-backlog-never-drains` fails about as often on 0.6.0. `restore-same-second` fails one time in six, since it kills a second node while the first waits for its `log_id`.
 
 **Stored formats.** Folders and backups of every release, 0.7.0 included, are in the tests.
@@ -139,7 +142,7 @@ Speed work went on beside those mends, and only the first two held up landings i
 ### What comes next
 
 1. The timed loop that ended `expired` in the last fault check, and a bound on the sweep that `faults` waits for.
-2. The soak, until 50 million steps on one commit find nothing. About ten new guards have no case that catches a bug planted in them.
+2. The soak, until 50 million steps on one commit find nothing. The kept cases miss 63 of 224 planted bugs.
 3. What 0.6.0 did quicker: 2 ms before the acknowledgement, the highest rate, the gate, and late findings within their second. One untested guess for the first is that the pool's bursts take cores from the log.
 4. A leaked default route, which makes one shard follow a whole VRF.
 5. Broad steps beside a large fault, which still visit every class.
