@@ -42,7 +42,8 @@ def proxy_of_spine1(
         {own}
         ports = {{ 1 = "t1", 2 = "t2", Ethernet2 = "t2" }}
     """)
-    command = [HOPCHECK, "proxy", "--server", cluster.server, "--simulate", "proxy.toml"]
+    simulate = ["--simulate"] if has_p4runtime else []
+    command = [HOPCHECK, "proxy", "--server", cluster.server, *simulate, "proxy.toml"]
     with subprocess.Popen(command, cwd=cluster.folder, stderr=subprocess.PIPE, text=True) as proxy:
         try:
             assert proxy.stderr is not None
