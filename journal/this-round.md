@@ -149,3 +149,7 @@ A second reader accepted each of the three changes, and sees a narrower race in 
 6. A fast path for gated and timed changes in the leader. Scale-out has no open question until that is there.
 
 **On working.** One quiet machine for nine people meant that several changes were landed on figures from a single process. Twice, two people mended the same thing at once.
+
+## A fifth session (2027-01-08 and 09)
+
+Sessions 2 to 4 didn't land. CI failed on the scrub's test, and a test of the proxy would have failed after it. This session mends both, then the wrong answers that were left, and then takes the list above in order.
