@@ -84,7 +84,11 @@ impl Background {
         if let Some(worker) = &self.inline {
             let sorted = sort(&sealed, writes, self.ledger.settings())?;
             worker.store_segment(&sealed, sorted).ok_or(Error::Interrupted)?;
-            return worker.store_checkpoint().map(drop);
+            return match worker.store_checkpoint() {
+                // The store has noted it.
+                Ok(_) | Err(Error::Damaged { .. }) => Ok(()),
+                Err(error) => Err(error),
+            };
         }
         let (own, settings) = (sealed.clone(), *self.ledger.settings());
         let thread = std::thread::Builder::new().name("ledger-sort".into());

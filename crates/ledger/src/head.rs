@@ -98,7 +98,7 @@ pub struct Progress {
     pub logged_us: Option<u64>,
     pub stored: Position,
     pub notices: u64,
-    /// A file has failed a check. The machine fails its next call, and the node should stop.
+    /// A file has failed a check. Entries are still applied, but no snapshot is taken.
     pub damaged: bool,
 }
 

@@ -1,4 +1,5 @@
-//! Applying entries. This touches only memory, so it never waits for a disk that is keeping up.
+//! Applying entries. This touches only memory, so it never waits for a disk that is keeping up,
+//! and goes on when a file is damaged.
 //!
 //! A segment holds either steps, or the network and a base: the tables at a position inside a
 //! segment are rebuilt from its steps alone.
@@ -93,9 +94,7 @@ impl LedgerMachine {
     }
 
     fn session(&mut self) -> Result<&mut Session, Error> {
-        let session = self.session.as_mut().ok_or(Error::Interrupted)?;
-        session.store.require_intact()?;
-        Ok(session)
+        self.session.as_mut().ok_or(Error::Interrupted)
     }
 
     fn announce(&self, restored: bool) {
@@ -159,6 +158,8 @@ impl Machine for LedgerMachine {
     }
 
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
+        // The log's checksum of a new snapshot could pass off the damage as the truth.
+        self.session()?.store.require_intact()?;
         // On a full disk no file can be written until this has freed some.
         self.session()?.background.trim();
         self.session()?.seal()?;

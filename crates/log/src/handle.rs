@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::applier::SharedMachine;
+use crate::damage::Damage;
 use crate::folder::Folder;
 use crate::host::{RealHost, STOP_PATIENCE, SharedHost};
 use crate::lead::Order;
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub is_reached: AtomicBool,
     /// See [`Log::set_machine_stuck`].
     pub is_machine_stuck: AtomicBool,
+    pub damage: Arc<Damage>,
     /// See [`Log::set_halt`].
     pub halt: Mutex<Option<String>>,
     /// See [`Log::end_term`].
@@ -152,6 +154,7 @@ impl Log {
             wants_snapshot: AtomicBool::default(),
             is_reached: AtomicBool::new(true),
             is_machine_stuck: AtomicBool::default(),
+            damage: Arc::default(),
             halt: Mutex::default(),
             unwanted_term: Mutex::default(),
             ended: watch::Sender::new(false),
@@ -224,6 +227,12 @@ impl Log {
     /// Says whether the machine's own writes fail or hang. That counts as trouble with the disk.
     pub fn set_machine_stuck(&self, is_stuck: bool) {
         self.shared.is_machine_stuck.store(is_stuck, Ordering::Relaxed);
+    }
+
+    /// Says that one of the machine's files is damaged. The node hands leadership over, goes on
+    /// voting, and stops once a restart can mend it.
+    pub fn note_damage(&self, damage: impl std::fmt::Display) {
+        self.shared.damage.note(damage);
     }
 
     /// Says why the log's user serves nobody, which must be that the log has lost acknowledged

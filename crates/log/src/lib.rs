@@ -15,6 +15,7 @@ mod addresses;
 mod admin;
 mod applier;
 mod backup;
+mod damage;
 mod error;
 mod folder;
 mod fork;

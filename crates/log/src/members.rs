@@ -95,7 +95,7 @@ fn absent(Member { name, address }: &Member) -> Declined {
 
 /// With fewer, the change could be neither finished nor undone.
 async fn await_healthy_majority(replica: &Replica, wanted: &Members) -> Reply<()> {
-    let is_healthy = |id| replica.recent_report(id).is_some_and(|it| it.is_healthy());
+    let is_healthy = |id| replica.recent_report(id).is_some_and(|it| it.can_vote());
     let began_at = Instant::now();
     while !wanted.any_majority(is_healthy) {
         if began_at.elapsed() > ABSENCE {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopcheck_net::{Config, Node};
 use openraft::alias::LeaderIdOf;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::addresses::{Addresses, Answered, Dispute};
@@ -23,7 +23,7 @@ use crate::snapshot::Snapshots;
 use crate::spares::Spares;
 use crate::store::{Contents, Store};
 use crate::wire::{LeastTerm, Report};
-use crate::{Condition, History, LogError};
+use crate::{Condition, History};
 
 /// A peer whose last report is older than this counts as out of reach.
 const RECENT: Duration = Duration::from_secs(1);
@@ -67,7 +67,6 @@ pub(crate) struct Replica {
     pub transfers: Arc<()>,
     /// Told when the leader's snapshot fits only in place of this node's, which can be spared.
     pub needs_room: Notify,
-    pub failures: mpsc::UnboundedSender<LogError>,
 }
 
 impl Replica {
@@ -132,8 +131,13 @@ impl Replica {
         self.shared.is_reached.load(Ordering::Relaxed)
     }
 
-    /// Why this node's writes make no progress.
+    /// Why this node's disk makes it unfit to lead.
     pub fn disk_trouble(&self) -> Option<&'static str> {
+        self.write_trouble().or(self.shared.damage.is_found().then_some("a file is damaged"))
+    }
+
+    /// Why this node's writes make no progress.
+    fn write_trouble(&self) -> Option<&'static str> {
         let is_machine_stuck = self.shared.is_machine_stuck.load(Ordering::Relaxed);
         (self.store.is_disk_full().then_some("the disk is full"))
             .or(self.store.is_disk_stalled().then_some("the disk has stopped completing writes"))
@@ -201,7 +205,8 @@ impl Replica {
             is_forked: false,
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
-            has_disk_trouble: self.disk_trouble().is_some(),
+            has_disk_trouble: self.write_trouble().is_some(),
+            has_damage: self.shared.damage.is_found(),
             is_reached: self.is_reached(),
         }
     }
@@ -247,8 +252,9 @@ impl Replica {
         reports.iter().map(|(id, (_, report))| (*id, report.clone())).chain([own]).collect()
     }
 
-    /// Stops the node.
-    pub fn fail(&self, error: LogError) {
-        _ = self.failures.send(error);
+    /// Whether another voter is fit to lead.
+    pub fn has_healthy_peer(&self) -> bool {
+        let is_healthy = |id| self.recent_report(id).is_some_and(|it| it.is_healthy());
+        self.latest_members().voter_ids().any(|id| id != self.id && is_healthy(id))
     }
 }

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::applier::{Applier, SharedMachine};
+use crate::damage::await_mending;
 use crate::folder::Folder;
 use crate::handle::Shared;
 use crate::host::{Lane, STOP_PATIENCE};
@@ -84,7 +85,6 @@ impl Launch {
         let opened = self.folder.host.offload(Lane::Apply, open).await;
         let opened = opened.map_err(LogError::disk(self.folder.root()))?;
         let (store, writing) = Store::new(&self.folder, opened.segments, opened.contents);
-        let (failures, mut failed) = mpsc::unbounded_channel();
         let name = self.folder.owner.name.clone();
         let replica = Arc::new(Replica {
             config: self.config.clone(),
@@ -111,11 +111,11 @@ impl Launch {
             tail: Default::default(),
             transfers: Default::default(),
             needs_room: Default::default(),
-            failures,
         });
-        *self.shared.status.lock() = LogStatus::of(&replica);
-        // It was said of the data that the node had before.
+        // These were said of the data that the node had before.
         self.shared.halt.lock().take();
+        self.shared.damage.forget();
+        *self.shared.status.lock() = LogStatus::of(&replica);
         self.opened.take().map(|opened| opened.send(()));
 
         let Inbox { links, orders, stop } = inbox;
@@ -140,7 +140,6 @@ impl Launch {
             biased;
             ending = self.take_part(&replica, &started, orders) => ending,
             Some(Ok(Err(error))) = writer.join_next() => Err(LogError::disk(&replica.root)(error)),
-            Some(error) = failed.recv() => Err(error),
             () = replica.needs_room.notified() => Ok(Ending::MakeRoom),
             () = stopping => Ok(Ending::Stopped),
             () = serving => Ok(Ending::Stopped),
@@ -177,6 +176,7 @@ impl Launch {
         let snapshots = replica.snapshots.clone();
         let mut applier = Applier::new(replica.host.clone(), self.machine.clone(), snapshots);
         applier.is_in_use = replica.is_in_use.clone();
+        applier.damage = replica.shared.damage.clone();
         let (waiting, growth) = (applier.waiting.clone(), applier.growth.clone());
         let settings = Arc::new(raft_settings(&self.config));
         let (peers, store) = (Peers(replica.clone()), replica.store.clone());
@@ -187,7 +187,8 @@ impl Launch {
         tokio::select! {
             biased;
             error = Supervisor::new(replica, &raft, growth).run() => Err(error),
-            error = scrub(replica) => Err(error),
+            error = await_mending(replica) => Err(error),
+            never = scrub(replica) => match never {},
             never = relieve(replica) => match never {},
             never = lead(replica, &raft, waiting, orders) => match never {},
         }

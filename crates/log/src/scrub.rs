@@ -1,8 +1,6 @@
 //! Reads all of a node's files now and then, so that damage is mended while the peers' copies are good.
-//!
-//! A node mends itself as at any start, which takes its disk out of the log until it has caught up.
-//! So it stops for that only while all the other voters are whole.
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
@@ -12,49 +10,37 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::error::{damaged, is_damage};
+use crate::error::damaged;
 use crate::host::Lane;
 use crate::replica::Replica;
 use crate::snapshot::{FileSum, Manifest, as_damage, file_path};
 use crate::store::{has_damage, numbered, numbers};
-use crate::{Condition, LogError};
 
 /// Slow enough to leave the disk to the log. The default `max_mib` takes nine minutes.
 const CHUNK_BYTES: u64 = 1 << 20;
 const CHUNK_REST: Duration = Duration::from_millis(32);
-const PEERS_REST: Duration = Duration::from_secs(1);
 
-/// Returns only once damage is found, and the node can be spared.
-pub(crate) async fn scrub(replica: &Replica) -> LogError {
-    let every = Duration::from_secs(replica.config.log.scrub_every_s);
-    // Nodes that started together don't find their damage, and stop, at the same moment.
-    sleep(every / 256 * (replica.id % 64) as u32).await;
-    let damage = loop {
-        sleep(every).await;
+pub(crate) async fn scrub(replica: &Replica) -> Infallible {
+    let (every, damage) =
+        (Duration::from_secs(replica.config.log.scrub_every_s), &replica.shared.damage);
+    // Nodes that started together aren't busy with this at the same moment.
+    sleep(every.saturating_add(every / 256 * (replica.id % 64) as u32)).await;
+    while !damage.is_found() {
         // The machine's newer files are checked as they join a snapshot.
         replica.shared.wants_snapshot.store(true, Ordering::Relaxed);
-        match check_snapshot(replica).await.and(check_segments(replica).await) {
-            Err(error) if is_damage(&error) => break error,
-            Err(error) => tracing::warn!(%error, "can't check this node's files"),
-            Ok(()) => {}
+        if let Err(error) = check_files(replica).await
+            && !damage.note_if_damage(&error)
+        {
+            tracing::warn!(%error, "can't check this node's files");
         }
-    };
-    tracing::error!(%damage, "this node will stop to be mended, once all its peers are whole");
-    while !can_be_spared(replica) {
-        sleep(PEERS_REST).await;
+        sleep(every).await;
     }
-    LogError::stopped(damage)
+    std::future::pending().await
 }
 
-fn can_be_spared(replica: &Replica) -> bool {
-    let members = replica.latest_members();
-    let is_whole = |id| {
-        replica
-            .recent_report(id)
-            .is_some_and(|it| it.is_healthy() && it.condition == Condition::Whole)
-    };
-    members.voter_ids().all(|id| id == replica.id || is_whole(id))
-        && members.is_quorum(|id| id != replica.id)
+/// Checks all that a start would read.
+pub(crate) async fn check_files(replica: &Replica) -> io::Result<()> {
+    check_snapshot(replica).await.and(check_segments(replica).await)
 }
 
 async fn check_snapshot(replica: &Replica) -> io::Result<()> {

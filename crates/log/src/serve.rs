@@ -1,6 +1,7 @@
 //! The answering side of the log's links.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
@@ -179,12 +180,22 @@ fn is_surplus(replica: &Replica, offered: &Manifest) -> bool {
 async fn fresh_snapshot(replica: &Replica, raft: &Raft) -> Reply<Arc<Snapshot>> {
     let committed = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
     let committed = committed.map_err(|_| Declined::NotLeading)?.index();
+    let damage = &replica.shared.damage;
     loop {
+        // It is about to hand over.
+        if damage.is_found() && replica.has_healthy_peer() {
+            return Err(Declined::NotLeading);
+        }
         let covers = |snapshot: &Arc<Snapshot>| {
             snapshot.manifest.covers.last.is_some_and(|last| last.index >= committed)
         };
         if let Some(snapshot) = replica.snapshots.current().filter(covers) {
             return Ok(snapshot);
+        }
+        if damage.prevents_snapshots.load(Ordering::Relaxed) {
+            return Err(Declined::failed(
+                "the leader has a damaged file, and no peer can take over",
+            ));
         }
         if !replica.host.has_room(&replica.root) {
             return Err(Declined::failed("the leader's disk is too full for a snapshot"));

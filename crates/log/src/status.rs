@@ -47,7 +47,7 @@ pub struct LogStatus {
     pub snapshot_index: Index,
     /// The size of the entries kept on disk, snapshots apart.
     pub log_bytes: u64,
-    /// Why this node can't write, as with a full disk.
+    /// What is wrong with this node's disk: it is full or stalled, or has a damaged file.
     pub disk_trouble: Option<String>,
     pub members: Vec<MemberStatus>,
 }
@@ -61,7 +61,7 @@ pub struct MemberStatus {
     pub voter: bool,
     /// Whether it has answered lately.
     pub reachable: bool,
-    /// Whether it is reachable, votes, hears a leader, can write, and has applied nearly all of the log.
+    /// Whether it is reachable, votes, hears a leader, has a sound disk, and has applied nearly all of the log.
     pub caught_up: bool,
     /// The last entry that it has.
     pub durable_index: Option<Index>,

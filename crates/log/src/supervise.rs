@@ -246,7 +246,7 @@ impl<'a> Supervisor<'a> {
             && self.handed_over_at.elapsed() > HANDOVER
         {
             tracing::warn!(
-                "handing over: this node can't write, is out of reach, or has had its clock set"
+                "handing over: this node has disk trouble, is out of reach, or has had its clock set"
             );
             self.handed_over_at = Instant::now();
             _ = trigger.transfer_leader(heir).await;

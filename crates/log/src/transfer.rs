@@ -13,8 +13,7 @@ use bytes::Bytes;
 use hopcheck_net::{Frame, Link, LinkError};
 use tokio::time::timeout;
 
-use crate::LogError;
-use crate::error::{damaged, is_damage};
+use crate::error::damaged;
 use crate::host::{Lane, SharedHost};
 use crate::replica::Replica;
 use crate::snapshot::{Manifest, Snapshot, as_damage, file_path};
@@ -35,18 +34,14 @@ pub(crate) fn is_broken_off(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::ConnectionAborted
 }
 
-/// Stops the node if its own copy is damaged, so that its next start mends that.
+/// Breaks off if this node's own copy is damaged, and notes that.
 pub(crate) async fn send(
     replica: &Replica,
     snapshot: &Snapshot,
     link: &mut Link,
 ) -> io::Result<()> {
     let sent = send_files(&replica.host, snapshot, link).await;
-    sent.inspect_err(|error| {
-        if is_damage(error) {
-            replica.fail(LogError::stopped(error));
-        }
-    })
+    sent.inspect_err(|error| _ = replica.shared.damage.note_if_damage(error))
 }
 
 async fn send_files(host: &SharedHost, snapshot: &Snapshot, link: &mut Link) -> io::Result<()> {

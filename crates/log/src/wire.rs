@@ -167,7 +167,10 @@ pub(crate) struct Report {
     pub caught_up: bool,
     /// Whether it has applied all that it knew, a moment ago, to be committed by a live leader.
     pub is_current: bool,
+    /// Whether its writes make no progress.
     pub has_disk_trouble: bool,
+    /// Whether it is waiting to stop and be [mended](crate::damage).
+    pub has_damage: bool,
     /// See [`crate::Log::set_reached`].
     pub is_reached: bool,
 }
@@ -183,9 +186,14 @@ impl Report {
         self.caught_up && self.vote.is_some_and(|it| it.committed && it.leader_id.node_id == id)
     }
 
-    /// Whether it can be counted on for a quorum, or to lead.
-    pub fn is_healthy(&self) -> bool {
+    /// Whether it can be counted on for a quorum.
+    pub fn can_vote(&self) -> bool {
         self.caught_up && !self.has_disk_trouble
+    }
+
+    /// Whether it is also fit to lead.
+    pub fn is_healthy(&self) -> bool {
+        self.can_vote() && !self.has_damage
     }
 
     pub fn is_rolled_back(&self) -> bool {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use hopcheck_net::Config;
 use serde_json::Value;
 
-use crate::harness::{Cluster, change, eventually, route};
+use crate::harness::{Cluster, Run, change, eventually, route};
 
 fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     // A running node may remove a folder while it is being listed.
@@ -116,6 +116,41 @@ fn damage_that_nothing_reads_is_found_and_mended_once_the_peers_are_whole() {
     }
     eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
     assert!(folder.join("set-aside.1").exists());
+}
+
+#[test]
+fn a_node_whose_snapshot_meets_damage_votes_until_its_peers_are_whole() {
+    let mut cluster = Cluster::fabric(&[]);
+    let victim = cluster.leader();
+    let peer = ["log1", "log2"].into_iter().find(|name| *name != victim).unwrap();
+    let (ledger, log) =
+        (cluster.folder().join(&victim).join("ledger"), cluster.node(&victim)["log"].clone());
+    let has_said = |words| fs::read_to_string(log.as_str().unwrap()).unwrap().contains(words);
+    eventually("the base's segments have been read for a checkpoint", || {
+        files(&ledger, "checkpoint").into_iter().find(|it| !it.ends_with("unfinished.checkpoint"))
+    });
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    cluster.kill(peer);
+
+    // The segments go once the checkpoint has taken their place.
+    let paths = [segments(&ledger), files(&ledger, "checkpoint")].concat();
+    let open = paths.iter().filter_map(|it| fs::File::options().write(true).open(it).ok());
+    open.for_each(|file| file.write_all_at(b"rot", 20).unwrap());
+    // The scrub is a day away, and this takes the first snapshot. It comes from the other node, which
+    // can neither be elected nor commit a change without the victim's vote.
+    Run::new(cluster.dir.path(), &["log", "backup", "--config=cluster/cluster.toml", "backup"], "")
+        .exits(0);
+    assert!(has_said("will stop to be mended"));
+    cluster.submit(&change("tor1", 1, &[])).exits(0);
+    assert!(!has_said("the log stopped"));
+
+    cluster.restart(peer);
+    eventually("it has stopped", || has_said("the log stopped").then_some(()));
+    cluster.reap(&victim);
+    cluster.restart(&victim);
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    cluster.kill(peer);
+    cluster.submit(&change("tor1", 2, &[])).exits(0);
 }
 
 #[test]

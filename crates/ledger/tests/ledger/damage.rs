@@ -56,7 +56,10 @@ fn damage_in_a_snapshot_is_reported_and_never_served() {
         } else if let Err(error) = compare::all(&node.ledger(), &node.plain, &mut random) {
             assert!(matches!(error, Error::Damaged { .. }), "seed {seed}: {error}");
             assert!(node.ledger().progress().borrow().damaged);
-            let refusal = node.machine.apply(0, Entry::BaseDone.encode()).unwrap_err();
+            (0..30).for_each(|_| node.apply(&random.entry()));
+            let again = compare::all(&node.ledger(), &node.plain, &mut random);
+            assert!(matches!(again, Ok(_) | Err(Error::Damaged { .. })), "seed {seed}");
+            let refusal = node.machine.snapshot().err().unwrap();
             assert_eq!(refusal.kind(), ErrorKind::InvalidData);
             at_read += 1;
         }

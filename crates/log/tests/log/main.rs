@@ -210,6 +210,43 @@ async fn damaged_files_are_mended_from_peers() {
 }
 
 #[tokio::test]
+async fn nodes_that_find_damage_at_once_stop_one_at_a_time() {
+    let mut cluster = Cluster::start().await;
+    cluster.settle().await;
+    let [a, b] = ["a", "b"].map(|name| cluster.log(name));
+    cluster.down(&["c"]).await;
+    [&a, &b].iter().for_each(|log| log.note_damage("rot"));
+    cluster.write(10).await;
+    cluster.up(&["c"]).await;
+    let [first, second] = tokio::select! {
+        _ = a.failed() => ["a", "b"],
+        _ = b.failed() => ["b", "a"],
+        never = eventually("one to stop", || None) => never,
+    };
+    cluster.write(10).await;
+    cluster.up(&[first]).await;
+    let log = cluster.log(second);
+    tokio::select! {
+        _ = log.failed() => cluster.up(&[second]).await,
+        () = eventually("the other to stop", || None) => {}
+    }
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_sole_node_stops_for_damage_that_its_own_log_can_mend() {
+    let mut cluster = Cluster::of(&["a"]).await;
+    cluster.write(1000).await;
+    let log = cluster.log("a");
+    log.note_damage("rot");
+    tokio::select! {
+        _ = log.failed() => cluster.up(&["a"]).await,
+        () = eventually("it to stop", || None) => {}
+    }
+    cluster.settle().await;
+}
+
+#[tokio::test]
 async fn an_interrupted_snapshot_is_taken_later() {
     let mut cluster = Cluster::start().await;
     cluster.settle().await;
