@@ -18,4 +18,4 @@
 
 **Tried, for a route with no past.** In the import of a healthy fabric of five switches, one spine's routes were given each other stand-in. With `deny` the audit had an `inconsistent` fault, and with `discard` 12 black holes. With those of its routes left out, so that shorter ones decide, the audit had a black hole too. Only `deliver` raises no false alarm while the rule stands.
 
-**Still open.** Other unmodelled routes are still `deliver`: one that has only ports which the network lacks, one over a shared segment to a gateway that no neighbour has, or one whose next hop is lacking in a dump or in an agent's first tables. If an aggregate is such a route for a while, its unused part pages afterwards. A waiver ends that. `known_issue_a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing` in `crates/feeds/tests/feeds/open_bugs.rs` shows the stand-in.
+**Still open.** Other unmodelled routes are still `deliver`: one that has only ports which the network lacks, one over a shared segment to a gateway that no neighbour has, or one whose next hop is lacking in a dump or in an agent's first tables. An aggregate's unused part can page while it is such a route, but [no longer afterwards](../claims-under-unmodelled-routes.md). `known_issue_a_route_whose_next_hop_is_yet_to_be_told_delivers_nothing` in `crates/feeds/tests/feeds/open_bugs.rs` shows the stand-in.

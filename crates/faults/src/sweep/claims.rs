@@ -129,6 +129,8 @@ pub(super) struct Claims {
     pub fragile: Scope,
     /// The same for filters that relay.
     pub fragile_matches: Vec<Match>,
+    /// What some switch gives to an unmodelled route, and so may only seem to deliver.
+    pub unmodelled: Scope,
     /// The destinations of all rules that rewrite.
     pub rewritten: Scope,
     /// The matches of all filters that divert.
@@ -195,9 +197,10 @@ impl ClaimsReader {
 
     pub fn finish(self) -> Claims {
         let ClaimsReader { network, scope, local, rewritten, switches } = self;
-        let (mut claims, mut fragile) = (Claims::default(), Vec::new());
+        let (mut claims, mut fragile, mut unmodelled) = (Claims::default(), Vec::new(), Vec::new());
         for (id, Reading { tables, longest, mut own }) in switches {
             longest.finish(|part, it| keep(&mut own, part, it));
+            unmodelled.extend(own.extract_if(.., |it| it.2 == Handling::Unmodelled).map(|it| it.0));
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
             claims.diverting.extend(filters.clone().map(|it| it.matching));
@@ -225,13 +228,13 @@ impl ClaimsReader {
         claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
         let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
-        Claims { fragile, rewritten, local, ..claims }
+        Claims { fragile, unmodelled: unmodelled.into_iter().collect(), rewritten, local, ..claims }
     }
 }
 
 fn keep(own: &mut Vec<(KeyRange, Prefix, Handling)>, part: KeyRange, route: &(Prefix, Handling)) {
     let &(prefix, handling) = route;
-    if matches!(handling, Handling::Claims | Handling::Relays) {
+    if matches!(handling, Handling::Claims | Handling::Relays | Handling::Unmodelled) {
         own.push((part, prefix, handling));
     }
 }

@@ -25,6 +25,8 @@ pub struct Debts {
     /// By id, since a restored log may number them otherwise.
     pub(super) vrfs: Vec<Name>,
     pub(super) owed: Vec<Owed>,
+    /// By switch, what it claimed until an unmodelled route took over.
+    pub(super) hidden: BTreeMap<Name, Vec<Part>>,
     pub(super) accepted: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
     pub(super) lapsed: Vec<Lapsed>,
@@ -264,7 +266,7 @@ impl Debts {
 
     /// Whether it differs in more than how far it has got.
     pub fn has_news_for(&self, older: &Debts) -> bool {
-        (self.load, self.unread) != (older.load, older.unread)
+        (self.load, self.unread, &self.hidden) != (older.load, older.unread, &older.hidden)
             || (&self.owed, &self.accepted, &self.lapsed)
                 != (&older.owed, &older.accepted, &older.lapsed)
     }
@@ -395,6 +397,9 @@ impl Debts {
             alike.and_modify(|known| known.parts.extend(&it.parts)).or_insert(it);
         }
         self.owed = owed.into_values().collect();
+        for (switch, parts) in other.hidden {
+            self.hidden.entry(switch).or_default().extend(parts);
+        }
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
         self.suspended.extend(other.suspended);
         self.lapsed.extend(other.lapsed);

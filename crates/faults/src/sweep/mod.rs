@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `debts` | what is remembered from one sweep to the next |
 //! | `shard` | the order of work for one shard |
-//! | `claims` | which destinations a switch has as its own |
+//! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
 //! | `owing`, `payment` | what that leaves owed, and what retires or pays it |
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
@@ -29,6 +29,7 @@ mod audits;
 mod claims;
 mod debts;
 mod denials;
+mod hidden;
 mod lapses;
 mod lookback;
 mod moves;

@@ -25,10 +25,11 @@ pub(super) struct Route {
     pub handling: Handling,
     pub has_ports: bool,
     /// Of its action and its live ports.
-    digest: u64,
+    pub digest: u64,
 }
 
 /// A range that a switch routes otherwise after a step.
+#[derive(Clone, Copy)]
 pub(super) struct RouteMove {
     pub switch: SwitchId,
     pub range: KeyRange,

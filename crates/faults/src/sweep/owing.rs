@@ -17,6 +17,7 @@ use super::claims::{Handling, undeclared};
 use super::debts::{
     Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, step_of,
 };
+use super::hidden::{HiddenClaims, is_unmodelled};
 use super::moves::{FilterMove, Moves, Route, RouteMove};
 use super::ranges::{
     RangeMap, destinations, difference, host_of, intersection, outside, prefixes, union,
@@ -59,14 +60,18 @@ pub(super) struct Account {
     /// What a lost log owed. A resync that shows the same loss is no news.
     inherited: BTreeMap<Demand, Scope>,
     pub since_restore: Option<SinceRestore>,
+    pub hidden: HiddenClaims,
 }
 
 impl Account {
     /// Of two debts for one destination, the later in the list counts.
     pub fn open(debts: &Debts, scope: &Scope) -> Self {
         let notes = debts.since_restore.as_ref();
-        let mut account =
-            Self { since_restore: notes.map(|it| it.within(scope)), ..Self::default() };
+        let mut account = Self {
+            since_restore: notes.map(|it| it.within(scope)),
+            hidden: HiddenClaims::open(&debts.hidden, scope),
+            ..Self::default()
+        };
         for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
             if notes.is_some() && owed.is_inherited() && owed.was_due(notes) {
                 let known = account.inherited.entry(demand.clone()).or_default();
@@ -173,7 +178,9 @@ impl Account {
 
     pub fn handle_step(&mut self, occasion: &Occasion, moves: &Moves) {
         let expected = Expected::of(occasion);
-        for route in &moves.routes {
+        let routes = self.hidden.reveal(&moves.routes, occasion.network);
+        for route in &routes {
+            self.hide(occasion, &expected.whole, route);
             self.end_retirements(occasion, route);
             self.withdraw(occasion, &expected, route);
             self.follow_loopbacks(occasion, &expected.whole, route);
@@ -181,7 +188,7 @@ impl Account {
         let is_a_first_resync =
             self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion.step));
         if is_a_first_resync
-            && (occasion.may_have_lost || moves.routes.iter().any(|it| occasion.loses(it)))
+            && (occasion.may_have_lost || routes.iter().any(|it| occasion.loses(it)))
         {
             let notes = self.notes(occasion).expect("it follows a restore");
             notes.losing_resyncs.insert(occasion.moment.position);
@@ -192,7 +199,7 @@ impl Account {
             outside(range, &known.flat_map(|it| it.within(range)).collect())
         };
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
-        let given_up = moves.routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
+        let given_up = routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
             news(&WHOLE, it.range).into_iter().map(|range| RouteMove { range, ..*it })
         });
         let given_up = Vec::from_iter(given_up);
@@ -201,14 +208,25 @@ impl Account {
         moves.filters.iter().for_each(|it| self.lose_filter(occasion, it, news));
         if let Some(witness) = occasion.witness {
             let host = host_of(&witness.header);
-            let was_unmodelled = |it: &RouteMove| {
-                it.range.covers(&host)
-                    && it.before.is_some_and(|it| it.handling == Handling::Unmodelled)
-            };
+            let was_unmodelled =
+                |it: &RouteMove| it.range.covers(&host) && is_unmodelled(it.before);
             let is_news = !news(&demand_of(&only(&witness.header)), host).is_empty();
-            if is_news && !moves.routes.iter().any(was_unmodelled) {
+            if is_news && !routes.iter().any(was_unmodelled) {
                 self.believe(occasion, witness);
             }
+        }
+    }
+
+    /// Notes what the move would have lost, if it had led to a route that is modelled.
+    fn hide(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+        let is_own = |it: &Route| matches!(it.handling, Handling::Claims | Handling::Relays);
+        let Some(before) = moved.before.filter(|it| is_own(it) && is_unmodelled(moved.after))
+        else {
+            return;
+        };
+        let switch = occasion.network.switch_name(moved.switch);
+        for range in occasion.beyond_links(moved).into_iter().flat_map(|it| outside(it, expected)) {
+            self.hidden.hide(switch, range, before.prefix);
         }
     }
 

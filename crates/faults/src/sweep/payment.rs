@@ -2,6 +2,7 @@
 //!
 //! A deny only hides a loss, so headers are paid for only by one that is delivered and that every rule
 //! forwards as it would them. Permits and denies don't tell them apart: without those, they arrive too.
+//! An unmodelled route may only hide a loss too, so nothing is paid for while one stands.
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{Key, KeyRange, Match, Scope};
@@ -35,8 +36,10 @@ pub(super) fn unpaid(engine: &mut Engine, mut owed: Owed, claims: &Claims) -> Ve
         let Some(mut owed) = open.pop() else { break };
         let Demand::Delivery(fields) = owed.demand else { continue };
         let delivered = stand_in::delivered(engine, &owed.parts, fields);
-        let (back, denied): (Vec<_>, _) =
-            owed.parts.drain(..).partition(|it| delivered.holds(it.range().first));
+        let is_back = |it: &Part| {
+            delivered.holds(it.range().first) && !claims.unmodelled.touches(it.vrf, it.dst)
+        };
+        let (back, denied): (Vec<_>, _) = owed.parts.drain(..).partition(is_back);
         let debt = |fields, parts| Owed { demand: Demand::Delivery(fields), parts, ..owed.clone() };
         left.push(debt(fields, denied));
         let tells_apart = |filter: &&Match| {

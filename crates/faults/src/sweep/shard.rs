@@ -59,6 +59,7 @@ pub(super) async fn sweep(
     let leak_claims = claimed_in(source, past.account.leak_targets(), sweep.at).await?;
     past.account.settle(&claimed, &leak_claims, &scope);
     let gains = past.gains(&claims, &claimed, network);
+    let hidden = std::mem::take(&mut past.account.hidden).close();
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
     let denied = past
         .denials
@@ -128,6 +129,7 @@ pub(super) async fn sweep(
             swept_ms: sweep.now_ms,
             vrfs: vrfs.collect(),
             owed,
+            hidden,
             accepted,
             suspended: acceptances.suspended,
             lapsed: acceptances.lapsed,

@@ -22,6 +22,7 @@ mod retirements;
 mod stops;
 mod sweeps;
 mod unheard;
+mod unmodelled;
 mod unswept;
 mod upgrades;
 mod world;
