@@ -33,5 +33,5 @@ For those classes the rule is thus that nothing stands which wasn't accepted. A 
 Each of these errs towards a page, and has no test.
 
 - The history no longer reaches back to the mistake, although sweeps hold it while there is room, or a restore came between.
-- The same prefixes have another newer fault of the same kind. They page until that ends.
+- The same prefixes have another newer fault of the same kind. [Two faults of one class](two-faults-of-one-class.md) later tested this and the last, and mended part of it.
 - A class is too complex to tell apart: past 4,096 matches, or after about 700 walks in one sweep at full size. That matters only if an older fault had just some of its headers.

@@ -87,7 +87,7 @@ impl<'a> Standing<'a> {
                     if ending.is_stuck() { reach.crossed[ending.vertex] } else { Set::NONE },
                 );
                 let set = bdd.and(counted, ending.set);
-                add(bdd, self.cause_of(ending), set);
+                add(bdd, self.analysis.cause_of(ending), set);
             }
         }
 
@@ -98,7 +98,7 @@ impl<'a> Standing<'a> {
         let reach = analysis.graph.forward(bdd, mixed, |_| true);
         for ending in endings().filter(|ending| ending.end == End::Denied) {
             let set = bdd.and(reach[ending.vertex], ending.set);
-            add(bdd, self.cause_of(ending), set);
+            add(bdd, self.analysis.cause_of(ending), set);
         }
         causes
     }
@@ -148,34 +148,13 @@ impl<'a> Standing<'a> {
         causes
     }
 
-    /// Of an ending that loses or denies.
-    fn cause_of(&self, ending: &Ending) -> Cause {
-        let (stack, spot) = self.analysis.graph.vertex(ending.vertex).parts();
-        let route = match self.analysis.class.under(stack) {
-            Some(class) => class.route(Side::After, ending.switch).map(|(_, level)| level.dest),
-            None if ending.end == End::Discard && !ending.by_filter => {
-                return Cause::LeakedLoss(ending.switch);
-            }
-            None => None,
-        };
-        match (ending.end, spot) {
-            (End::Denied, Spot::EcmpSet(_)) => Cause::Deny(ending.switch, Denier::OutFilter),
-            (End::Denied, _) if ending.by_filter => Cause::Deny(ending.switch, Denier::InFilter),
-            (End::Denied, _) => Cause::Deny(ending.switch, Denier::Route),
-            (end, _) => Cause::Loss(
-                ending.switch,
-                end,
-                route.filter(|_| end == End::Discard && !ending.by_filter),
-            ),
-        }
-    }
-
     /// `header` must be one for which the cause stands.
     pub fn witness(&self, bdd: &Bdd, cause: &Cause, header: Header) -> Violation {
         let tracer = Tracer::new(&self.analysis, bdd, header);
         let entries = &self.starts[..self.entry_count];
-        let is_cause =
-            |ending: &Ending| ending.end != End::Delivered && self.cause_of(ending) == *cause;
+        let is_cause = |ending: &Ending| {
+            ending.end != End::Delivered && self.analysis.cause_of(ending) == *cause
+        };
         let delivered = |&start: &VertexId| bdd.holds(self.analysis.fate(start).delivered, &header);
         let witness = match cause {
             Cause::Cycle(switches) => {
@@ -221,5 +200,29 @@ impl<'a> Standing<'a> {
         let mut witness = witness.expect("a cause has a path that shows it");
         witness.blame_the_last_rule();
         witness
+    }
+}
+
+impl Analysis<'_> {
+    /// Of an ending that loses or denies.
+    pub(super) fn cause_of(&self, ending: &Ending) -> Cause {
+        let (stack, spot) = self.graph.vertex(ending.vertex).parts();
+        let route = match self.class.under(stack) {
+            Some(class) => class.route(self.view.side, ending.switch).map(|(_, level)| level.dest),
+            None if ending.end == End::Discard && !ending.by_filter => {
+                return Cause::LeakedLoss(ending.switch);
+            }
+            None => None,
+        };
+        match (ending.end, spot) {
+            (End::Denied, Spot::EcmpSet(_)) => Cause::Deny(ending.switch, Denier::OutFilter),
+            (End::Denied, _) if ending.by_filter => Cause::Deny(ending.switch, Denier::InFilter),
+            (End::Denied, _) => Cause::Deny(ending.switch, Denier::Route),
+            (end, _) => Cause::Loss(
+                ending.switch,
+                end,
+                route.filter(|_| end == End::Discard && !ending.by_filter),
+            ),
+        }
     }
 }

@@ -109,7 +109,7 @@ fn no_longer_delivered(walker: &mut Walker, class: &Class, switch: SwitchId) -> 
 }
 
 /// Those headers of some matches that are in the `set_of` their class, or in `fallback` if it has none.
-fn extent(
+pub(super) fn extent(
     plane: &Plane,
     walker: &mut Walker,
     matches: impl Iterator<Item = Match>,

@@ -4,6 +4,7 @@ mod causes;
 mod classes;
 mod excuses;
 mod extents;
+mod growth;
 mod header;
 mod local;
 mod search;

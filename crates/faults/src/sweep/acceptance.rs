@@ -182,14 +182,15 @@ impl<'a> Acceptances<'a> {
         self.replay(source, headers).await
     }
 
+    /// Returns what is excused for this sweep only.
     pub async fn review_lapses(
         &mut self,
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
-    ) -> Result<(), Unsupplied> {
+    ) -> Result<Vec<Accepted>, Unsupplied> {
         let back = lapses::review(sweep, source, &mut self.lapsed, &self.suspended).await?;
-        self.current = tidy(self.current.drain(..).chain(back));
-        Ok(())
+        self.current = tidy(self.current.drain(..).chain(back.accepted));
+        Ok(back.excused)
     }
 
     /// Cuts a scope wherever a rule, an `expect` or an acceptance begins or ends. Also says how many

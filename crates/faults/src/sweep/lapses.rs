@@ -3,6 +3,9 @@
 //! No header can speak for those, since only some may have been mended. So their acceptance *lapses*,
 //! and remembers when it last held. The engine then judges all that has changed since as one step. Where
 //! that has no new finding of the fault's kind, nothing stands that wasn't accepted.
+//!
+//! New findings may be another fault's. If none has a path to the cause, that is *excused*, for one sweep
+//! only: the other fault may just hide the mistake, and the step that bares it again is `safe`.
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
@@ -10,7 +13,7 @@ use std::slice::from_ref;
 use foldhash::HashSet;
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Change, Expect, Header, KeyRange, Match, Op, Prefix, Reason, Scope, Seq, Step, SwitchId,
+    Change, Expect, Header, KeyRange, Kind, Match, Op, Prefix, Reason, Scope, Seq, Step, SwitchId,
     Tables, Violation,
 };
 
@@ -22,6 +25,15 @@ use crate::probes::listed_prefixes;
 
 /// With new findings in more prefixes than this, all of an acceptance waits for a later sweep.
 const MOST_PREFIXES: usize = 32;
+/// Telling two faults of a class apart takes a visit to each switch. Every sweep does it anew, and
+/// pages wait for sweeps, so it gets seconds. The classes that are left aren't excused.
+const MOST_VISITS: usize = 400_000;
+
+#[derive(Default)]
+pub(super) struct Reviewed {
+    pub accepted: Vec<Accepted>,
+    pub excused: Vec<Accepted>,
+}
 
 /// Takes out of `lapsed` what is accepted again. It waits while a replayed header has the overlap.
 pub(super) async fn review(
@@ -29,17 +41,31 @@ pub(super) async fn review(
     source: &mut Source<'_, impl Supplier>,
     lapsed: &mut Vec<Lapsed>,
     suspended: &[Suspended],
-) -> Result<Vec<Accepted>, Unsupplied> {
-    let mut accepted = Vec::new();
+) -> Result<Reviewed, Unsupplied> {
+    let (mut reviewed, mut visits) = (Reviewed::default(), MOST_VISITS);
     for it in lapsed.iter_mut().filter(|it| !it.is_overlapped_by(suspended)) {
         let (engine, step) = net_change(sweep, source, it).await?;
-        let within = without_new_findings(&engine, step, it);
+        let mut within = without_new_findings(&engine, &step, it, it.headers.within.clone());
+        let left = difference(&it.headers.within, &within);
+        let shared = with_another_cause(&engine, &step, it, &left);
+        if !shared.ranges().is_empty() {
+            // The other fault's prefixes may have been too many to set aside one by one.
+            let alone = without_new_findings(&engine, &step, it, difference(&left, &shared));
+            within = union([&within, &alone]);
+            let spared = engine.snapshot().apply_sparing(&step, &it.cause, &shared, &mut visits);
+            reviewed.excused.extend(spared.into_iter().filter_map(|(fields, within)| {
+                let matching = it.headers.matching.and(&fields)?;
+                let headers = Headers { matching, within: intersection(&within, &shared) };
+                Some(Accepted { cause: it.cause.clone(), headers })
+            }));
+        }
         it.headers.within = difference(&it.headers.within, &within);
-        accepted
+        reviewed
+            .accepted
             .push(Accepted { cause: it.cause.clone(), headers: Headers { within, ..it.headers } });
     }
     lapsed.retain(|it| !it.headers.within.ranges().is_empty());
-    Ok(accepted)
+    Ok(reviewed)
 }
 
 /// The tables as they were when the acceptance last held, and one step that leads to the sweep's.
@@ -107,13 +133,24 @@ fn digest(switch: SwitchId, op: &Op) -> u128 {
     xxhash_rust::xxh3::xxh3_128(&postcard::to_allocvec(&(switch, op)).expect("it is plain data"))
 }
 
+/// The classes of a part that have both the lapsed cause and another of its kind, after the step.
+fn with_another_cause(engine: &Engine, step: &Step, lapsed: &Lapsed, part: &Scope) -> Scope {
+    if part.ranges().is_empty() || !matches!(lapsed.kind, Kind::BlackHole | Kind::Inconsistent) {
+        return Scope::default();
+    }
+    let mut now = engine.snapshot();
+    now.apply(step);
+    let own = now.classes_with(part, |_, cause| cause == lapsed.cause);
+    now.classes_with(&own, |kind, cause| kind == lapsed.kind && cause != lapsed.cause)
+}
+
 /// Each witness's prefix is set aside as expected, until no other has a new finding.
-fn without_new_findings(engine: &Engine, mut step: Step, lapsed: &Lapsed) -> Scope {
-    let Lapsed { kind, intent, headers, .. } = lapsed;
-    let mut left = headers.within.clone();
+fn without_new_findings(engine: &Engine, step: &Step, lapsed: &Lapsed, part: Scope) -> Scope {
+    let Lapsed { kind, intent, .. } = lapsed;
+    let (mut left, mut step) = (part.clone(), step.clone());
     for _ in 0..MOST_PREFIXES {
         let mut copy = engine.snapshot();
-        let judgement = copy.judge(&step);
+        let judgement = copy.judge_within(&step, &part, &[]);
         if judgement.doubt == Some(Reason::TooComplex) {
             break;
         }

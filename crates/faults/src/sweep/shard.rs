@@ -85,10 +85,11 @@ pub(super) async fn sweep(
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
-    acceptances.review_lapses(sweep, source).await?;
+    let excused = acceptances.review_lapses(sweep, source).await?;
 
     let mut audits_left = MOST_AUDITS;
     let findings = loop {
+        let accepted = tidy(acceptances.current.iter().chain(&excused).cloned());
         let agenda = Agenda {
             scope: &scope,
             claims: &claims,
@@ -96,7 +97,7 @@ pub(super) async fn sweep(
             gains: &gains,
             watches: &sweep.watches,
             waivers: &sweep.waivers,
-            accepted: &acceptances.current,
+            accepted: &accepted,
         };
         let findings = audits::audit(&mut engine, &agenda);
         audits_left -= 1;

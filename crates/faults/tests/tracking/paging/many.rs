@@ -14,7 +14,10 @@ pub fn subnets(count: usize) -> Vec<String> {
 
 /// tor2 has them, and tor1 reaches them by spine2. spine1 has no route for them.
 pub fn with_subnets(subnets: &[String]) -> Scene {
-    let mut scene = Scene::new(Default::default());
+    with_subnets_in(Scene::new(Default::default()), subnets)
+}
+
+pub fn with_subnets_in(mut scene: Scene, subnets: &[String]) -> Scene {
     scene.lead("tor2", ALL, &["h"]);
     let routes = subnets.iter().map(|it| route(it, json!({"ports": ["h2"]})));
     scene.world.submit("tor2", routes.collect());
@@ -133,8 +136,7 @@ fn so_it_is_if_many_filters_pick_the_older_ones_by_their_ports() {
 
 /// More prefixes than a sweep replays meet a null route from one port, as expected. A mistake then sends
 /// them there from all, by the filters `all` and `few`.
-fn overlapped(is_swept_between: bool) -> Scene {
-    let mut scene = with_subnets(&subnets(2600));
+pub fn overlap(mut scene: Scene, is_swept_between: bool) -> Scene {
     scene.world.submit("spine1", vec![route(ALL, "discard".into())]);
     let astray = |id, dst| filter(id, json!({"dst": dst}), json!({"ports": ["up1"]}));
     let mut meant = astray("meant", ALL);
@@ -152,7 +154,7 @@ fn overlapped(is_swept_between: bool) -> Scene {
 #[test]
 fn an_expected_fault_of_very_many_prefixes_pages_just_until_all_of_an_overlap_is_mended() {
     for is_swept_between in [true, false] {
-        let mut scene = overlapped(is_swept_between);
+        let mut scene = overlap(with_subnets(&subnets(2600)), is_swept_between);
         scene.leader.fail_over();
         scene.world.submit("tor1", vec![unfilter("all")]);
         assert_ne!(scene.settle(), 0, "prefixes that no sweep replays still have the mistake");

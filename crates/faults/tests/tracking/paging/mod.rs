@@ -8,6 +8,7 @@ mod denies;
 mod excuses;
 mod flaps;
 mod grouping;
+mod lapses;
 mod leader;
 mod links;
 mod loops;
