@@ -18,6 +18,8 @@ held it up, even an expected one at another switch. Nothing unexpected stood the
 The search finds the classes that have both causes. The others are judged in bulk as before, and so no longer wait because the newer fault has over 32 prefixes.
 Each class with both is walked on both sides, in every sweep. Pages wait for sweeps, so a shard gets 400,000 visits: 4,000 classes on 100 switches, and 40 on 10,000. No cost was measured at size.
 
+The random histories have too few classes for an acceptance to lapse. So the walk has its own random test, against the oracle. Seeds 0 to 2,999 pass. It covers losses, not denies.
+
 ## What is left
 
 Each errs towards a page.

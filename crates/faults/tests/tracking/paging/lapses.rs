@@ -1,12 +1,15 @@
 //! An overlap ends for more prefixes than a sweep replays, and all isn't as it was before.
 
+use hopcheck_cluster::reads;
 use hopcheck_ledger::Ledger;
+use hopcheck_model::{Header, Key, Kind, Scope};
+use hopcheck_oracle::{Finding, Site};
 use serde_json::{Value, json};
 
 use super::cases::Scene;
 use super::many::{ALL, overlap, subnets, with_subnets, with_subnets_in};
 use super::overlaps::{filter, unfilter};
-use super::world::route;
+use super::world::{SWITCHES, World, headers, route};
 
 /// That of the filter `few`. No sweep replays its subnets.
 const FEW: &str = "10.83.192.0/22";
@@ -68,4 +71,48 @@ fn an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history() {
     assert_ne!(scene.settle(), 0, "the mistake stands");
     scene.world.submit("tor1", vec![unfilter("all"), unfilter("few")]);
     assert_eq!(scene.settle(), 0, "it was expected");
+}
+
+/// By the oracle, the black holes of each rack that loses the header at a switch.
+fn losses_at(world: &World, header: &Header, switch: &str) -> Vec<Finding> {
+    let id = |name| world.oracle.network().switch_id(name).unwrap();
+    let of_racks =
+        SWITCHES[..2].iter().map(|it| world.oracle.findings_from(header, &[id(it)]).unwrap());
+    let own = of_racks.filter(|all| all.iter().any(|it| it.site == Site::Switch(id(switch))));
+    own.flatten()
+        .filter(|it| it.kind == Kind::BlackHole && matches!(it.site, Site::Entry(..)))
+        .collect()
+}
+
+#[test]
+fn no_cause_is_spared_by_a_random_step_that_leads_an_entry_into_it() {
+    let (mut worsened, mut spared_beside_harm, all) = (0, 0, Scope::everything());
+    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(60, |it| it.parse().unwrap()) {
+        let mut world = World::new(seed);
+        for _ in 0..20 {
+            let (ledger, head) = (world.ledger(), world.ledger().head());
+            let before =
+                reads::engine_at(&ledger, head.stored, &all, &head.targets, |_| true).unwrap();
+            let places = headers().flat_map(|header| SWITCHES.map(|switch| (header, switch)));
+            let old = Vec::from_iter(places.map(|it| (it, losses_at(&world, &it.0, it.1))));
+            let ((step, judgement), mut after) = (world.step(), before.snapshot());
+            after.apply(&step);
+            for ((header, switch), old) in old {
+                let mut faults = after.faults_of(&header).unwrap();
+                faults.retain(|it| {
+                    it.witness.kind == Kind::BlackHole && it.cause.starts_with(switch)
+                });
+                let [fault] = &faults[..] else { continue };
+                let spared = before.snapshot().apply_sparing(&step, &fault.cause, &all, &mut 1000);
+                let is_spared =
+                    spared.iter().any(|it| it.0.holds(&header) && it.1.holds(Key::of(&header)));
+                let is_worse =
+                    losses_at(&world, &header, switch).iter().any(|it| !old.contains(it));
+                assert!(!(is_spared && is_worse), "seed {seed}: {} for {header:?}", fault.cause);
+                worsened += usize::from(is_worse);
+                spared_beside_harm += usize::from(is_spared && !judgement.is_safe());
+            }
+        }
+    }
+    assert!(worsened > 200 && spared_beside_harm > 200, "{worsened}, {spared_beside_harm}");
 }
