@@ -119,6 +119,23 @@ The last row's p50 was 13 ms, so it may have met one slow step, and not its limi
 - **The proxy,** by its `wave` example, with 6,000 switches and 20,000 writes a second for 3 s: direct 1.9/5.6/10.4, observed 3.3/8.9/18.2, enforced 32.5/217/372.
   In the 12 s of warming up after the enforcing proxy started, 2,747 of 6,000 writes failed, the first because an earlier write "may still land". None failed afterwards.
 
+## More failures, on 382711ff
+
+One run each of full-size `larkspur`, by its name in `scripts/measure.sh`. Every answer agreed with its label. None was decided again from scratch. Waits are in ms.
+
+| run | seed | p99 | longest | the worst second's p99 | |
+|---|---|---|---|---|---|
+| `pause-verifier` | 1598 | 48.6 | 209 | 186 | Replicas back in 4.3 s |
+| `cut-verifier` | 29987 | 12.4 | 134 | 106 | In 4.4 s |
+| `pause-leader` | 11907 | 95.4 | 202 | 176 | |
+| `cut-leader` | 5033 | 107 | 203 | 186 | |
+| `kill-gateway` | 24666 | 9.4 | 108 | 72.6 | |
+| `pause-gateway` | 4702 | 13.3 | 182 | 153 | |
+| `cut-gateway` | 26355 | 32.8 | 181 | 151 | |
+| `overload` | 18849 | 811 | 945 | 840 | Recovered in 0.5 s |
+| `cut-logs` | 23794 | 11192 | 11737 | 11622 | In 2 s |
+| `freeze-gated` | 18263 | endless | endless | endless | It never recovered. The p50 was 5.8 s, and 15,940 had no answer 15 s after the last change |
+
 ## What failed, and what was left out
 
 - We meant to lower the priority of the pool's threads in two runs, to see whether they cause the slower acknowledgements. The script changed no thread, and that part hadn't been tried beforehand. So those are two more plain runs, and the question is open.
