@@ -84,6 +84,29 @@ out, since a load of 119 had made the batches half a second long.
 What every replica copies is the other cost. A verifier with two replicas had 161 to 215 MiB among 32, and 506 MiB
 among 2. So about 70 MiB of each replica is not its range, at that scale.
 
+## A leak into a large VRF
+
+`larkspur+leak` stopped every verdict. The guess was that one shard can't keep up with a whole VRF. A profile showed that it
+hadn't come that far: it was still taking the VRF in. Each message of tables was applied as a step, so the proof was mended again and again on a
+VRF that was half there, with marks for the routes that had yet to come. The leader was far from its limit of a million steps, so the
+acknowledgements may not have stopped at all: their figures turn endless exactly where verdicts are missing. We didn't check how `bench` counts them.
+
+A replica now counts the rules as they come. Past 20,000, and a 32nd of the routes that it holds, it is built again with them, as it already was for a
+timed change. The 32 is an estimate from the runs below, and wasn't tuned. Scale 0.1, 4,000 changes a second, the whole cluster on four busy cores, one run each:
+
+| version | seed | waited after the wave | unanswered of 56,000 | p50 | the leak's verdict | a verifier |
+|---|---|---|---|---|---|---|
+| Applied as steps | 1 | 10 s | 44,497 | endless | none | 830 MiB |
+| Built again for any /0 | 1 | 10 s | 2,509 | 4.6 s | 8.4 s | 600 MiB |
+| Applied as steps | 5501 | 45 s | 35,235 | endless | none | 3.2 GiB |
+| Built again by count (chosen) | 5501 | 45 s | 0, and 2 `too_complex` | 6.3 s | 26 s | 490 MiB |
+
+The length of the prefix lost because a /8 can hold as much, and a /0 can be empty. Dropping the proof while the rules come, and proving once at the end, wasn't built.
+It would still write routes one by one, but it would also serve the gate and dry runs, which must stay at their position and so still apply a mirror as steps.
+
+What is left: the build takes 8 s here, all verdicts wait for it, and it grows with the VRF. Broad changes beside the leak are then searched prefix by prefix, for
+seconds each. Full size wasn't measured. To have no pause, the shards of the target would have to judge the leaked packets, each for its own range.
+
 ## Reference
 
 The details that the manual leaves out, as of 413c3f24.

@@ -123,3 +123,40 @@ fn paused_nodes_are_passed_over_and_catch_up() {
         }
     });
 }
+
+#[test]
+fn a_leak_into_a_large_vrf_has_its_shard_built_again_and_judged_exactly() {
+    let host = |it: u32| format!("10.2.{}.{}/32", it / 256, it % 256);
+    let (dir, mut base) = (harness::fabric(), String::new());
+    for (switch, port) in [("tor1", "up1"), ("spine1", "t2"), ("spine2", "t2"), ("tor2", "h")] {
+        // The first host loops, far from the range of the shard that has `red`.
+        let port = |it| if (switch, it) == ("spine1", 0) { "t1" } else { port };
+        let routes = Vec::from_iter((0..6_000).map(|it| route(&host(it), &[port(it)])));
+        base += &change(switch, 0, &routes);
+    }
+    let network = harness::NETWORK.replacen('{', r#"{"vrfs": ["default", "red"], "#, 1);
+    std::fs::write(dir.path().join("network.json"), network).unwrap();
+    std::fs::write(dir.path().join("base.jsonl"), base).unwrap();
+    let cluster = Cluster::start_in(dir, &["--shards", "2"]);
+    cluster.run("load", &["base.jsonl"], "").exits(0);
+
+    let leak = [serde_json::json!({"op": "set_route", "vrf": "red", "dst": "0.0.0.0/0",
+        "action": {"lookup": "default"}})];
+    let unleak = [serde_json::json!({"op": "delete_route", "vrf": "red", "dst": "0.0.0.0/0"})];
+    let changes = [
+        change("tor1", 1, &leak),
+        change("tor1", 2, &unleak),
+        change("tor1", 3, &[route(&host(0), &["up2"])]),
+        change("tor1", 4, &leak),
+    ]
+    .concat();
+    let check = ["check", "--json", "--network", "network.json", "--base", "base.jsonl", "-"];
+    let right = Run::new(cluster.dir.path(), &check, &changes).exits(1).verdicts();
+    assert!(right[0].contains("loop") && right[3] == "tor1 4 safe", "{right:?}");
+    assert_eq!(cluster.submit(&changes).verdicts(), right);
+    eventually("a verifier says that it built the replica again", || {
+        let logs = std::fs::read_dir(cluster.folder().join("logs")).unwrap();
+        let mut texts = logs.filter_map(|it| std::fs::read_to_string(it.ok()?.path()).ok());
+        texts.find(|it| it.contains("building a replica again"))
+    });
+}

@@ -108,6 +108,8 @@ impl Fetcher {
                     self.mirror_from(&node, assignment, lack, replica).await
                 }
                 Some(lack) => {
+                    let shard = assignment.shard.0;
+                    tracing::info!(shard, "building a replica again, for a rewrite's routes");
                     targets.extend(lack.targets.iter().chain(replica.mirrored().iter()));
                     Ok(CaughtUp::TooFarBehind)
                 }
@@ -143,23 +145,30 @@ impl Fetcher {
             }
         };
         let mut link = self.ask(node, need).await?;
-        let caught_up = self.take_rules(&mut link, |rules| take(replica, rules)).await?;
-        if caught_up == CaughtUp::Yes {
-            replica.handle_mirrored();
+        while replica.lack().is_some_and(|it| !it.from_the_start) {
+            match self.next(&mut link).await? {
+                Supply::Rules(rules) => take(replica, &rules),
+                Supply::Done => {
+                    replica.handle_mirrored();
+                    break;
+                }
+                Supply::Gone => return Ok(CaughtUp::TooFarBehind),
+                _ => bail!("steps came in place of tables"),
+            }
         }
-        Ok(caught_up)
+        Ok(CaughtUp::Yes)
     }
 
     async fn take_rules(
         &self,
         link: &mut Link,
         mut take: impl FnMut(&Rules),
-    ) -> anyhow::Result<CaughtUp> {
+    ) -> anyhow::Result<()> {
         loop {
             match self.next(link).await? {
                 Supply::Rules(rules) => take(&rules),
-                Supply::Done => return Ok(CaughtUp::Yes),
-                Supply::Gone => return Ok(CaughtUp::TooFarBehind),
+                Supply::Done => return Ok(()),
+                Supply::Gone => bail!("the tables are gone"),
                 _ => bail!("steps came in place of tables"),
             }
         }
@@ -273,10 +282,7 @@ impl Fetcher {
             let load = |rules: &Rules| {
                 rules.for_each(|switch, op| engine.load(switch, std::slice::from_ref(op)))
             };
-            ensure!(
-                self.take_rules(&mut link, load).await? == CaughtUp::Yes,
-                "the tables are gone"
-            );
+            self.take_rules(&mut link, load).await?;
             lacking.extend(engine.unmirrored().iter());
             if lacking.is_empty() {
                 break;
@@ -292,10 +298,7 @@ impl Fetcher {
             link = self.ask(node, Need::Routes(assignment, position, switches)).await?;
             let load =
                 |rules: &Rules| rules.for_each(|switch, op| engine.load_followed(switch, op));
-            ensure!(
-                self.take_rules(&mut link, load).await? == CaughtUp::Yes,
-                "the tables are gone"
-            );
+            self.take_rules(&mut link, load).await?;
         }
         engine.finish_load();
         if !intents.is_empty() {
