@@ -152,4 +152,14 @@ A second reader accepted each of the three changes, and sees a narrower race in 
 
 ## A fifth session (2027-01-08 and 09)
 
-Sessions 2 to 4 didn't land. CI failed on the scrub's test, and a test of the proxy would have failed after it. This session mends both, then the wrong answers that were left, and then takes the list above in order.
+Sessions 2 to 4 didn't land. CI failed on the scrub's test, and a test of the proxy would have failed after it. Both are mended. The first was the product's fault, so session 4 was wrong to rule against the test: any reader but the scrub stopped a damaged node at once.
+
+Interruptions took most of the session. It also mended three missed pages, part of a needless one, and part of the leak's stall. The wrong answers weren't closed, so no speed work began. The record of pages gained the optional `hidden` (9c492134).
+
+**These come next, before the list above:**
+
+1. The one find in 76.7 million soak steps on bc37e596: a lost mark, when an aggregate with a null route loses its last exit (`proof/src/routes/ends.rs`).
+2. The missed late finding. Under a new leader with no handed time, a source that is heard only by its sign-off skips the wait, and is stamped `Doubted`.
+3. Seed 5067 of `paging::networks`, and 7335 of `paging::alerts::so_they_do_with_all_of_that`. Either the judge or the product is wrong.
+4. A starved sweep, which probably failed the promise test once on busy cores.
+5. A second reader for the ledger's changed test of damage, and the independent fault check again.
