@@ -146,7 +146,41 @@ It ran for 43 minutes on 12 shared cores. Each of the first two commits showed a
 That is 56.5 million, but only 25.2 million on the final engine, so the aim of 50 million there wasn't met. 93% of the steps had no audits, and one set-up each.
 Two other builds agreed too: 1.4 million steps of fa2bec30 with small constants, and 0.3 million of a50878ff with every VRF a suspect.
 
-A later soak of the final engine added 12.6 million steps, which makes 37.9 million with no wrong verdict. One of its runs failed another check, and wasn't looked into:
+A later soak of the final engine added 12.6 million steps, which makes 37.9 million with no wrong verdict. One of its runs failed [another check](#needless-marks):
 after `--waves 0 --changes 60 --from 88056150400024`, the kept proof has 316 marks, and a fresh one 48. Needless marks cost only time.
 
 The last wrong answer took some 25 million steps to find. We expect that others remain.
+
+## The extra session
+
+### Needless marks
+
+The wave's dry runs each spoil a rule and put it back. Where that rule is a permit above a default deny, the deny leaves the fence, and nothing brings it
+back when the permit returns. Nine such denies made the 268 needless marks: 216 with closed flows, 48 among exits and 4 in zones. They last until the next load.
+Our first guess, that a fresh proof picks another fence, was wrong: the two fences were the same.
+
+| option | result |
+|---|---|
+| Move the deny back in the step that brings the permit | Not built. A shelf holds for both sides of a step, and before that step the deny acted outside the fence |
+| Prove everything afresh | Not built. It would hold up the shard for each such step |
+| Remember the denies that left, and look at them again once a step with a permit for their switch has closed | The kept proof has 48 marks, as a fresh one does. 181,000 steps around three cases of the fence agreed |
+
+The last is [a patch](../experiments/refenced-denies), and **isn't in the engine**, so that seed still fails. It was ready only after the engine froze, and gains only time.
+It still needs a test of its own, planted bugs, a soak and a timing.
+
+### A step that is too complex
+
+`--large --verdicts-only --from 159405076000011 --seeds 1` fails at turn 16, which removes a switch and an edge port from a network of 21,790 routes and 949 filters.
+The search looks at 153,000 cubes in 8 s, with no sweep and no walk, and gives up. The answer is `unknown`, with the same black hole that makes the checker say `unsafe`.
+That is no wrong verdict, but the comparison counts it as a failure. It isn't mended, and its shrinking was stopped after a quarter of an hour.
+
+### Five more planted bugs
+
+| way | tried | caught |
+|---|---|---|
+| `hunt.rs` from the kept cases, 20 s each | 63 | `respelled-across-shelves` (a lost mark), `passes-over-edit` (a loss taken as expected) |
+| A case written by hand from the guard's argument | 24 | `hairpin-edit` and `remarks-class` (each a false `safe`), `tunnel-apart` (a fault that an audit missed) |
+| `hunt.rs` from those 24, 10 s each | 27 | No others |
+
+Their cases are kept, which leaves 58 of the list above. In most of the handwritten cases the intended finding arose, and the engine found it with the guard off too.
+That suggests that guards overlap, but shows none to be needless, so none was deleted. `hunt.rs` runs no audits, so it can't catch an audit's guard. The generators are unchanged.
