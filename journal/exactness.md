@@ -173,6 +173,7 @@ It still needs a test of its own, planted bugs, a soak and a timing.
 `--large --verdicts-only --from 159405076000011 --seeds 1` fails at turn 16, which removes a switch and an edge port from a network of 21,790 routes and 949 filters.
 The search looks at 153,000 cubes in 8 s, with no sweep and no walk, and gives up. The answer is `unknown`, with the same black hole that makes the checker say `unsafe`.
 That is no wrong verdict, but the comparison counts it as a failure. It isn't mended, and its shrinking was stopped after a quarter of an hour.
+Seed 408435297400566 of `--around kept --verdicts-only`, with b0f249e1's cases, also gives up, with mixed settings and on a step that is safe. It wasn't looked into.
 
 ### Five more planted bugs
 
@@ -184,3 +185,20 @@ That is no wrong verdict, but the comparison counts it as a failure. It isn't me
 
 Their cases are kept, which leaves 58 of the list above. In most of the handwritten cases the intended finding arose, and the engine found it with the guard off too.
 That suggests that guards overlap, but shows none to be needless, so none was deleted. `hunt.rs` runs no audits, so it can't catch an audit's guard. The generators are unchanged.
+
+### The soak, and another false `safe`
+
+| commit | steps | failures |
+|---|---|---|
+| b0f249e1 | 18.1 million | The two steps that are too complex |
+| bc37e596, the frozen engine | 76.7 million | One lost mark, which makes a false `safe` |
+| With that mended | 0.3 million | None |
+
+**So the aim of 50 million steps with no find still isn't met.** Of the 76.7 million, 98% were variations with no audits and one set-up each: six extra runs of those went beside `soak.sh`.
+
+The recheck found the lost mark, at seed 52564361508361. A class leaves the null routes around it to the marks of an outer exit. One step removed that exit, and gave
+the class a rule at the same switch that is no end. Each half hid the other, so the class wasn't checked again. We made a false `safe` of it by hand, `exit-goes-behind-a-longer-route`.
+With 140 more switches it shows with the default settings, since the aggregate is then too large to be proved afresh at once.
+
+Now every class inside is checked again when an end goes, and not only if that end had followers. The cost wasn't measured.
+`follower-goes-with-its-exit` had the same cause, and its mend was too narrow.
