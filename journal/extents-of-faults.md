@@ -30,8 +30,21 @@ For those classes the rule is thus that nothing stands which wasn't accepted. A 
 
 ## What is left
 
-Each of these errs towards a page, and has no test.
+Each of these errs towards a page.
 
 - The history no longer reaches back to the mistake, although sweeps hold it while there is room, or a restore came between.
 - The same prefixes have another newer fault of the same kind. [Two faults of one class](two-faults-of-one-class.md) later tested this and the last, and mended part of it.
 - A class is too complex to tell apart: past 4,096 matches, or after about 700 walks in one sweep at full size. That matters only if an older fault had just some of its headers.
+
+## Too many matches, reproduced
+
+`paging::bounds` has an expected fault and a deny during an outage, each beside filters by source port and by destination port. Both are silent with 120 filters and page with 130. They are still open, and the bound on walks still has no test.
+
+**Wrong guess:** that 4,096 matches take thousands of filters. They are disjoint, so two fields multiply.
+
+| option | outcome |
+|---|---|
+| Allow more matches | At 3,721 the first scene already takes 13 s on a busy machine, against 0.1 s past the bound. A third field multiplies again. The silent tests use 60 filters to save time |
+| Walk every class | On paper: a minute for each 700 at full size, while pages that no verdict shows wait for the sweep |
+| Let a walked class speak for the others, or accept a whole class | On paper: it silences an older fault that nobody expected |
+| Store acceptances and denials as diagrams, and spread the walks over sweeps | Not built. It looks right, but needs a new stored format, and audits that take a diagram as an excuse |

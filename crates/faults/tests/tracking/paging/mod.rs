@@ -2,6 +2,7 @@
 
 mod alerts;
 mod backlog;
+mod bounds;
 mod cases;
 mod claims;
 mod denies;
