@@ -72,6 +72,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [pages-from-what-is-owed](pages-from-what-is-owed.md), [samples-and-alerts](samples-and-alerts.md): what pages. [denies-and-overlaps](denies-and-overlaps.md), [past-the-bounds-of-a-sweep](past-the-bounds-of-a-sweep.md), [two-faults-of-one-class](two-faults-of-one-class.md) and [extents-of-faults](extents-of-faults.md) complete it.
 - [alerts-follow-destinations](alerts-follow-destinations.md), [alert-delivery](alert-delivery.md): what one alert is, and how it is posted.
+- [starved-sweeps](starved-sweeps.md): sweeps on busy cores, and after failovers.
 - [claims-under-unmodelled-routes](claims-under-unmodelled-routes.md): a needless page that was gone, and three missed ones beside it.
 - [fault-tracking](fault-tracking.md): when a fault opened and cleared.
 - [local-prefixes](local-prefixes.md): a healthy network is quiet.

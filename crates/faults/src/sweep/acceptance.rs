@@ -24,7 +24,7 @@ use super::audits::{lacks_a_route, reach_of};
 use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, tidy};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
-use super::supply::{Source, Supplier, Unsupplied, Window};
+use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::trail::{Meant, Sight, Trail, has};
 use super::{Sweep, Witnessed, lapses, stand_in};
 
@@ -249,7 +249,8 @@ impl<'a> Acceptances<'a> {
         headers: BTreeSet<Header>,
     ) -> Result<(), Unsupplied> {
         let sound_at = self.last_seen_sound(source, &headers).await?;
-        let trails = self.follow(&mut self.load(source, &headers).await?, &headers, &sound_at);
+        let trails =
+            self.follow(&mut self.load(source, &headers).await?, &headers, &sound_at).await;
         self.replayed.extend(headers);
 
         let (rulings, mut candidates): (Vec<_>, Vec<_>) = self.conclude(trails).into_iter().unzip();
@@ -327,6 +328,7 @@ impl<'a> Acceptances<'a> {
         let checkpoints = BTreeSet::from_iter(chosen.map(|(_, it)| it.position));
         let Replay { mut engine, .. } = self.load(source, headers).await?;
         for placed in self.window.steps() {
+            yield_now().await;
             stand_in::apply(&mut engine, &placed.step);
             if checkpoints.contains(&placed.position) {
                 let is_sound = |it: &&Header| {
@@ -443,7 +445,7 @@ impl<'a> Acceptances<'a> {
         self.current = tidy(self.current.drain(..));
     }
 
-    fn follow(
+    async fn follow(
         &self,
         replay: &mut Replay,
         headers: &BTreeSet<Header>,
@@ -475,6 +477,7 @@ impl<'a> Acceptances<'a> {
         let mut spare_looks = SWITCHES_FOR_STEPS / replay.engine.network().switch_slots().max(1);
         let (mut expectations, mut witnesses) = (&self.expectations[..], self.witnesses);
         for placed in self.window.steps() {
+            yield_now().await;
             let (position, step) = (placed.position, &*placed.step);
             let own = take_through(&mut expectations, position, |it| it.position);
             let shown = take_through(&mut witnesses, position, |it| it.position);

@@ -44,6 +44,7 @@ mod supply;
 mod trail;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 
 use futures::FutureExt;
 use hopcheck_cluster::message::{Assignment, Question, Response};
@@ -259,8 +260,13 @@ impl Sweep {
             let snapshots = kept.iter().filter_map(snapshot).collect();
             let assignment = Assignment { shard: ShardId(0), range, base: self.debts.load };
             let supplier = &mut FromLedger { ledger, queued: VecDeque::new() };
-            let response = Self::respond(&question, assignment, snapshots, supplier).now_or_never();
-            response.expect("a ledger never waits").map_err(|error| error.to_string())
+            let mut responding = pin!(Self::respond(&question, assignment, snapshots, supplier));
+            // A ledger never waits, so it only yields.
+            loop {
+                if let Some(response) = responding.as_mut().now_or_never() {
+                    break response.map_err(|error| error.to_string());
+                }
+            }
         };
         let ranges = KeyRange::cut_at(cuts.iter().copied());
         Swept::merge(ranges.into_iter().enumerate().map(respond).collect::<Result<_, _>>()?)

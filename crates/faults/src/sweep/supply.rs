@@ -1,6 +1,7 @@
 //! How a sweep reads steps from a log node, and tables from snapshots, or else from that node.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 
 use bytes::Bytes;
 use hopcheck_cluster::message::{Assignment, Need, Supply};
@@ -45,6 +46,19 @@ pub struct Unsupplied(pub String);
 
 fn gone() -> Unsupplied {
     Unsupplied("that part of the history isn't there".into())
+}
+
+/// Lets the caller move a long sweep to another thread.
+pub(super) async fn yield_now() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 /// Supplies from a ledger at hand, and so never waits.
@@ -134,6 +148,7 @@ impl<'a, S: Supplier> Source<'a, S> {
 
     /// Asks for the rules that bear on a scope. [`Self::rules`] reads them.
     pub async fn open(&mut self, scope: Scope, at: Position) -> Result<Setup, Unsupplied> {
+        yield_now().await;
         let Some(own) = self.snapshots.iter().find(|it| it.holds(&scope, at)).map(Snapshot::share)
         else {
             return self.open_logged(scope, at).await;

@@ -1,10 +1,13 @@
-//! Sweeps a shard, on a thread that gets only the cores which verdicts leave idle.
+//! Sweeps a shard, on a thread that gives way to verdicts unless that starves it.
 //!
 //! It works on two snapshots of the replica: where it ends, and where the last one did. The steps
 //! between them, which no replica keeps, come from a log node.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 
 use bytes::Bytes;
 use hopcheck_cluster::Replica;
@@ -76,7 +79,8 @@ impl Sweeper {
         let snapshots = self.last.iter().chain(&self.next).map(Snapshot::share).collect();
         let task = async move {
             let _permit = copies.acquire().await;
-            let response = fetcher.sweep(assignment, &sweep, snapshots).await;
+            let sweeping = fetcher.sweep(assignment, &sweep, snapshots);
+            let response = unless_dropped(&dropped, sweeping).await;
             if let Some(orders) = orders.upgrade() {
                 _ = orders
                     .send(Order::Swept(SweepEnd(FromReplica::Respond { id, response }, dropped)));
@@ -100,4 +104,17 @@ impl Drop for Sweeper {
     fn drop(&mut self) {
         self.give_up();
     }
+}
+
+/// Ends a sweep that was given up when it next yields, since the next one may wait for its permit.
+async fn unless_dropped(
+    dropped: &AtomicBool,
+    sweeping: impl Future<Output = Option<Response>>,
+) -> Option<Response> {
+    let mut sweeping = pin!(sweeping);
+    poll_fn(|context| match dropped.load(Ordering::Relaxed) {
+        true => Poll::Ready(None),
+        false => sweeping.as_mut().poll(context),
+    })
+    .await
 }
