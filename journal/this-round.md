@@ -163,3 +163,7 @@ Interruptions took most of the session. It also mended three missed pages, part 
 3. Seed 5067 of `paging::networks`, and 7335 of `paging::alerts::so_they_do_with_all_of_that`. Either the judge or the product is wrong.
 4. A starved sweep, which probably failed the promise test once on busy cores.
 5. A second reader for the ledger's changed test of damage, and the independent fault check again.
+
+## A sixth session (2027-01-09)
+
+The fifth was cut off, so nothing had landed since session 1. This one began with the list above, and with the two faults that stop verdicts: the leak, and the gate's backlog.
