@@ -65,6 +65,7 @@ impl Upkeep<'_> {
             let new = hairpins_among(tables, id, old);
             if new != *old {
                 self.prover.tables.set_hairpins(id, new);
+                self.touches.took_a_hairpin = true;
                 (self.touches.is_steady, self.touches.only_narrows) = (false, false);
                 self.note_edited(id);
             }
