@@ -19,7 +19,9 @@ ln -sfn "$root/crates/compare/tests/cases" kept
 runs=(
     "40 --around kept --verdicts-only"
     "30 --around kept --verdicts-only --focus"
+    "30 --around kept --verdicts-only --nested"
     "30 --rollouts --verdicts-only --no-intents"
+    "10 --rollouts --verdicts-only --no-intents --nested"
     "15 --rollouts --verdicts-only --no-intents --focus"
     "20 --around kept"
     "20 --rollouts"

@@ -72,6 +72,9 @@ fn compare_cases(
     };
     let outcomes = seeds.into_par_iter().map(|seed| {
         let mut case = make(seed);
+        if features.nested {
+            random::add_nested_routes(&mut case, seed);
+        }
         if features.focus {
             focus(&mut case, seed);
         }

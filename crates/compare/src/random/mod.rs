@@ -12,6 +12,7 @@ mod kept;
 mod large;
 mod local;
 mod marks;
+mod nested;
 mod rewrites;
 mod rollouts;
 mod routed;
@@ -20,6 +21,7 @@ mod tiers;
 mod topology;
 
 pub use focus::focus;
+pub(crate) use nested::add_nested_routes;
 pub use rollouts::variation;
 
 use crate::{Case, Turn, Way};
@@ -77,6 +79,9 @@ pub struct Features {
     /// Have each step expect all findings but one class's, so that no other hides a missed one
     #[arg(long)]
     pub focus: bool,
+    /// Have many changes also set and delete routes for prefixes inside and around one another
+    #[arg(long)]
+    pub nested: bool,
     /// Take this many times as many steps
     #[arg(long, value_name = "TIMES")]
     pub longer: Option<usize>,
