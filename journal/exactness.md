@@ -202,3 +202,39 @@ With 140 more switches it shows with the default settings, since the aggregate i
 
 Now every class inside is checked again when an end goes, and not only if that end had followers. The cost wasn't measured.
 `follower-goes-with-its-exit` had the same cause, and its mend was too narrow.
+
+## The sixth session
+
+### That mend was right, but dear
+
+It had every class inside a withdrawn end checked again, even those that a longer route had long hidden that end from. We withdrew routes one at a time from networks
+at a twentieth of full size, and counted the classes whose ends were compared:
+
+| steps | before the mend | af0e60e1 | now |
+|---|---|---|---|
+| `larkspur`: 64 default routes that are ends | 64 | 897,080 | 64 |
+| `larkspur`: 100 aggregates that are ends | 100 | 65,531 | 100 |
+| `larkspur`: 100 aggregates that relay | 2,772 | 2,772 | 2,772 |
+| `larkspur`: a wave of 80,000 changes | 2,694 | 2,850 | 2,693 |
+| `mesh`: 8 default routes that are ends | 95,141 | 114,896 | 9 |
+| `mesh`: a wave of 80,000 changes | 796 | 1,124 | 796 |
+
+The worst withdrawal held up the engine for 107 ms on a busy machine, and now takes 0.3 ms. The waves would never have shown it. On `mesh`, the narrower mend of
+`follower-goes-with-its-exit` had the same cost.
+
+Both had mended the wrong half. A member that comes between a class and an outer end already has that class checked. But it asked whether there *is* such an end,
+and shorter prefixes are checked first, so the end had gone by then. It now also counts the ends that have gone since the classes were last checked, and both earlier mends are out.
+
+### Its siblings
+
+The check of a class reads only the ends that no member hides from it. At one switch, a step can change those in these ways:
+
+| the end | the member between | who has the class checked |
+|---|---|---|
+| Comes, goes or changes | None afterwards, or a follower | The end's layer |
+| Comes, goes or changes | Hides it before and after | Nobody needs to |
+| Is there before or after | Comes or goes, as a route, a placeholder or a filter | The member. `exit-goes-behind-a-longer-route` |
+| Is there before or after | Begins or ceases to follow, by its route, its group or an edit | The member. `exit-goes-as-its-follower-turns` |
+| Any | Becomes an end, or ceases to be one | The member, as any end does |
+
+`--nested` adds such steps to any generator's cases. With the bug put back, `--around kept --verdicts-only --nested` loses a mark 8 times in 523,000 steps, where the soak had needed 77 million for one.

@@ -1,4 +1,4 @@
-//! Tests that tenants who come and go leave nothing behind.
+//! Tests that tenants who come and go leave nothing behind, and that a route's going costs only what it changes.
 
 use std::sync::Arc;
 
@@ -184,4 +184,13 @@ fn tenants_leave_nothing_behind() {
         }
         assert!(ring.kept().iter().all(|&count| count > 0));
     }
+}
+
+#[test]
+fn a_withdrawn_exit_spares_the_classes_that_a_longer_route_hid_it_from() {
+    let mut ring = Ring::new(Limits::default());
+    tenant(0).iter().for_each(|rule| ring.write(rule.0, &rule.1));
+    let before = ring.proof.routes.ends.checked_classes;
+    ring.write(0, &route(0, "0.0.0.0/0", &via("x")).2);
+    assert_eq!(ring.proof.routes.ends.checked_classes - before, 1);
 }
