@@ -71,6 +71,10 @@ impl Alert {
         self
     }
 
+    pub fn is_apart(&self) -> bool {
+        self.labels.contains_key("position")
+    }
+
     pub fn of_blind_spot(switch: &str, why: &str, since_ms: u64) -> Self {
         let summary = format!("the tables of {switch} aren't known");
         let mut alert = Self::new(BLIND_SPOT, "critical", &summary, since_ms);
@@ -175,7 +179,7 @@ impl Alert {
 
     /// Follows from the labels. For the first alert of a root cause, it is that cause's id.
     pub fn fingerprint(&self) -> String {
-        match self.fault().filter(|_| !self.labels.contains_key("position")) {
+        match self.fault().filter(|_| !self.is_apart()) {
             Some(id) => id.into(),
             None => format!(
                 "{:016x}",

@@ -151,7 +151,7 @@ impl Outbox {
         let Situation { paging, register, stored, now_ms, .. } = *situation;
         self.take_back(now_ms);
         let led_ms = *self.led_ms.get_or_insert(now_ms);
-        let mut due = Vec::from_iter(paging.alerts.iter().map(|it| self.told_apart(it.clone())));
+        let mut due = self.told_apart(&paging.alerts);
         due.extend(self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms));
         due.extend(situation.of_unmodelled(self.firing()));
         due.extend(self.of_unchecked(situation));
@@ -207,13 +207,22 @@ impl Outbox {
         self.alerts.values().map(|it| &it.alert)
     }
 
-    /// An alert keeps its labels, so a warning that has yet to end would hide a graver one.
-    fn told_apart(&self, alert: Alert) -> Alert {
-        let apart = alert.clone().apart(Position(alert.position.unwrap_or_default()));
-        let earlier = self.alerts.get(&alert.fingerprint());
-        let is_apart = earlier.is_some_and(|it| alert.is_graver_than(&it.alert))
-            || earlier.is_none() && self.alerts.contains_key(&apart.fingerprint());
-        if is_apart { apart } else { alert }
+    /// An alert keeps its labels, so a warning that has yet to end would hide a graver one. That gets a
+    /// `position`, but none that another of them has, or it would hide that in turn.
+    fn told_apart(&self, alerts: &[Alert]) -> Vec<Alert> {
+        let taken = BTreeSet::from_iter(alerts.iter().map(Alert::fingerprint));
+        let relabelled = |alert: &Alert| {
+            let mut all =
+                (alert.position.unwrap_or_default()..).map(|it| alert.clone().apart(Position(it)));
+            let apart = all.find(|it| !taken.contains(&it.fingerprint())).expect("few are taken");
+            let is_apart = match self.alerts.get(&alert.fingerprint()) {
+                _ if alert.is_apart() => false,
+                Some(earlier) => alert.is_graver_than(&earlier.alert),
+                None => self.alerts.contains_key(&apart.fingerprint()),
+            };
+            if is_apart { apart } else { alert.clone() }
+        };
+        alerts.iter().map(relabelled).collect()
     }
 
     fn of_unchecked(&mut self, situation: &Situation) -> Option<Alert> {

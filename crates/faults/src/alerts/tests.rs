@@ -1,5 +1,6 @@
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_ledger::Base;
+use serde_json::json;
 
 use super::*;
 use crate::{Paging, stored};
@@ -278,4 +279,30 @@ fn a_wait_for_a_resync_once_over_holds_up_no_page_of_the_next_leader() {
     fail_over(&mut outbox);
     update(&mut outbox, &paging, None, &spots[1..], 62_000);
     assert!(paged(&mut outbox).contains(&"old".into()));
+}
+
+/// All have one root cause, and blame one step.
+fn outage(severity: &str, destinations: &str) -> Alert {
+    let labels = json!({"alertname": "HopcheckFault", "fault": "f", "severity": severity});
+    let about = json!({"destinations": destinations});
+    let alert = json!({"labels": labels, "annotations": about, "starts_ms": 0, "position": 8});
+    serde_json::from_value(alert).unwrap()
+}
+
+#[test]
+fn no_outage_takes_the_labels_of_another_that_still_fires() {
+    let (older, newer) = (outage("critical", "a").apart(Position(8)), outage("critical", "b"));
+    for warning in [None, Some(outage("warning", "b"))] {
+        let (outbox, paging) = (&mut Outbox::default(), &mut Paging::default());
+        paging.alerts = warning.into_iter().chain([older.clone()]).collect();
+        update(outbox, paging, None, &[], 0);
+        paging.alerts = vec![older.clone(), newer.clone()];
+        let [first, later] = [1, 2].map(|now_ms| {
+            update(outbox, paging, None, &[], now_ms);
+            Vec::from_iter(outbox.firing().cloned())
+        });
+        assert_eq!(first.iter().filter(|it| it.is_critical()).count(), 2, "{first:?}");
+        assert!(first.contains(&older));
+        assert_eq!(first, later);
+    }
 }

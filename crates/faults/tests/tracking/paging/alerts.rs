@@ -380,6 +380,7 @@ fn so_they_do_in_histories_that_once_went_wrong() {
         (606, false),
         (615, true),
         (1003, false),
+        (7335, true),
     ] {
         check(seed, Mix { has_flaps, is_varied: true });
     }

@@ -141,3 +141,15 @@ fn a_blanket_expect_does_not_excuse_an_older_fault_by_giving_it_another_cause() 
         assert_eq!(scene.settle(), pages);
     }
 }
+
+#[test]
+fn but_it_covers_a_wider_loss_that_takes_a_mistakes_place() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lead("spine1", HOSTS[0], &[]);
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit_expecting("tor1", vec![route(HOSTS[0], "discard".into())], json!({}));
+    scene.lead("tor1", HOSTS[0], &[]);
+    assert_eq!(scene.settle(), 0, "no packet comes to the mistake");
+    scene.lead("tor1", HOSTS[0], &["up1", "up2"]);
+    assert_eq!(scene.settle(), 1);
+}
