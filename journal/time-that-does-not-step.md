@@ -76,6 +76,7 @@ While any source measures, the cluster's time doesn't jump with them. It runs on
 
 The time then starts afresh from the machines' clocks, which may have come back fast. If no source measures, late reports wait until most sources have caught up, for 30 s at most, after which the sources count as never level.
 A source that measures could catch up just by measuring again, so with such sources nothing waits. Until a source has caught up, its changes are [doubted](doubted-spans.md).
+[Sign-offs in an outage](sign-offs-in-an-outage.md) has since narrowed those doubts.
 
 ### Wrong clocks
 

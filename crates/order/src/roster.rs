@@ -30,6 +30,24 @@ enum Sends {
     Nothing,
     TimedChanges,
     Progress,
+    /// Progress, by a clock whose offset it measures.
+    MeasuredProgress,
+    /// It sent that, and is a source no more.
+    NothingSinceMeasured,
+}
+
+impl Sends {
+    fn is_source(self) -> bool {
+        !matches!(self, Self::Nothing | Self::NothingSinceMeasured)
+    }
+
+    fn is_progress(self) -> bool {
+        matches!(self, Self::Progress | Self::MeasuredProgress)
+    }
+
+    fn is_measured(self) -> bool {
+        matches!(self, Self::MeasuredProgress | Self::NothingSinceMeasured)
+    }
 }
 
 /// What is known of one switch. This is a stored format.
@@ -79,15 +97,19 @@ impl Roster {
     }
 
     pub(crate) fn sources(&self) -> impl Iterator<Item = SwitchId> {
-        self.iter().filter(|(_, it)| it.sends != Sends::Nothing).map(|it| it.0)
+        self.iter().filter(|(_, it)| it.sends.is_source()).map(|it| it.0)
     }
 
     /// Whether the report is news, and so makes its switch a source.
     pub(crate) fn handle_progress(&mut self, progress: Progress) -> bool {
         let known = self.get(progress.switch);
         let is_news = known.is_none_or(|it| it.sign_off == (0, Seq(0)) || it.is_before(progress));
-        if is_news && known.is_none_or(|it| it.sends != Sends::Progress || it.is_leaving) {
-            self.enrol(progress.switch, Sends::Progress).is_leaving = false;
+        // One that says both in turn mustn't have the roster stored at every report.
+        let measures =
+            progress.is_measured || known.is_some_and(|it| it.sends == Sends::MeasuredProgress);
+        let sends = if measures { Sends::MeasuredProgress } else { Sends::Progress };
+        if is_news && known.is_none_or(|it| it.sends != sends || it.is_leaving) {
+            self.enrol(progress.switch, sends).is_leaving = false;
         }
         is_news
     }
@@ -101,9 +123,8 @@ impl Roster {
 
     pub(crate) fn handle_timed_change(&mut self, switch: SwitchId, seq: Seq) {
         let known = self.get(switch);
-        if known.is_none_or(|it| it.sends == Sends::Nothing || it.is_leaving && seq > it.sign_off.1)
-        {
-            let sends = known.map(|it| it.sends).filter(|&it| it != Sends::Nothing);
+        if known.is_none_or(|it| !it.sends.is_source() || it.is_leaving && seq > it.sign_off.1) {
+            let sends = known.map(|it| it.sends).filter(|it| it.is_source());
             let own = self.enrol(switch, sends.unwrap_or(Sends::TimedChanges));
             // After a failover, a change can come again behind its own sign-off.
             own.is_leaving = seq <= own.sign_off.1;
@@ -116,7 +137,7 @@ impl Roster {
     pub(crate) fn handle_sign_off(&mut self, progress: Progress, horizon_us: u64) {
         // Whoever sent a file can't speak for a switch that has an agent.
         let is_void = |it: &Enrolment| {
-            !it.is_before(progress) || progress.is_end_of_input() && it.sends == Sends::Progress
+            !it.is_before(progress) || progress.is_end_of_input() && it.sends.is_progress()
         };
         if !self.get(progress.switch).is_some_and(is_void) {
             let own = self.edit(progress.switch);
@@ -126,15 +147,21 @@ impl Roster {
         }
     }
 
+    pub(crate) fn has_signed_off(&self, switch: SwitchId) -> bool {
+        self.get(switch).is_some_and(|it| it.is_leaving)
+    }
+
     /// Whether the source has signed off, and all its changes are in.
     pub(crate) fn may_leave(&self, switch: SwitchId, received: Seq) -> bool {
         let may = |it: &Enrolment| it.is_leaving && it.sign_off.1 <= received;
-        self.get(switch).is_some_and(|it| it.sends != Sends::Nothing && may(it))
+        self.get(switch).is_some_and(|it| it.sends.is_source() && may(it))
     }
 
     pub(crate) fn remove(&mut self, switch: SwitchId) {
         let own = self.edit(switch);
-        (own.sends, own.stale_since_us) = (Sends::Nothing, None);
+        own.sends =
+            if own.sends.is_measured() { Sends::NothingSinceMeasured } else { Sends::Nothing };
+        own.stale_since_us = None;
     }
 
     /// Ends a source for good, whatever changes it has told of and never sent.
@@ -147,22 +174,35 @@ impl Roster {
     /// makes each such switch a source again, until its changes are in.
     pub(crate) fn recall_leavers(&mut self, received: impl Fn(SwitchId) -> Seq) {
         let is_early = |(switch, it): &(SwitchId, &Enrolment)| {
-            it.sends == Sends::Nothing && it.is_leaving && it.sign_off.1 > received(*switch)
+            !it.sends.is_source() && it.is_leaving && it.sign_off.1 > received(*switch)
         };
         for switch in Vec::from_iter(self.iter().filter(is_early).map(|it| it.0)) {
-            self.edit(switch).sends = Sends::TimedChanges;
+            let own = self.edit(switch);
+            own.sends = match own.sends {
+                Sends::NothingSinceMeasured => Sends::MeasuredProgress,
+                _ => Sends::TimedChanges,
+            };
         }
     }
 
     /// Whether the switch is a source, or signed off at or after this `seq` or this time.
     pub(crate) fn was_source_since(&self, switch: SwitchId, seq: Seq, time_us: u64) -> bool {
         self.get(switch).is_some_and(|it| {
-            it.sends != Sends::Nothing || it.sign_off.1 >= seq || it.sign_off.0 >= time_us
+            it.sends.is_source() || it.sign_off.1 >= seq || it.sign_off.0 >= time_us
         })
     }
 
     pub(crate) fn reports_progress(&self, switch: SwitchId) -> bool {
-        self.get(switch).is_some_and(|it| it.sends == Sends::Progress)
+        self.get(switch).is_some_and(|it| it.sends.is_progress())
+    }
+
+    /// The sources that have told the time by their clocks, each with whether it measures.
+    pub(crate) fn clocks(&self) -> impl Iterator<Item = (usize, bool)> {
+        let has_told = |it: &Enrolment| {
+            it.sends.is_progress() || it.sends.is_source() && it.is_leaving && it.sign_off.0 > 0
+        };
+        let those = self.switches.iter().enumerate().filter(move |it| has_told(it.1));
+        those.map(|(index, it)| (index, it.sends.is_measured()))
     }
 
     pub(crate) fn stale_since_us(&self, switch: SwitchId) -> Option<u64> {

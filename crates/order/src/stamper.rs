@@ -128,6 +128,16 @@ impl Stamper {
         moment.time_us.max(latest_us.unwrap_or(0).min(self.frontier_us))
     }
 
+    /// Whether a change of this date may yet have come after an untimed step that is dated later.
+    pub fn is_lagging(&self, switch: SwitchId, at_us: u64, sources: &Sources) -> bool {
+        at_us < self.untimed_us
+            && sources.clock.may_be_ahead_of(
+                switch.index(),
+                at_us,
+                sources.roster.has_signed_off(switch),
+            )
+    }
+
     /// A timed change is a step alone.
     pub fn stamp_timed(&mut self, report: Report, sources: &Sources) -> Option<Stamp> {
         self.begin_step(sources)?;
@@ -141,7 +151,7 @@ impl Stamper {
                 self.frontier_us = self.frontier_us.max(arrived_us);
                 Timing::Doubted(base)
             }
-            None if at_us < self.untimed_us && clock.may_be_fast() => Timing::Lagging,
+            None if self.is_lagging(report.switch, at_us, sources) => Timing::Lagging,
             None => report.moment.timing,
         };
         self.frontier_us = self.frontier_us.max(at_us);

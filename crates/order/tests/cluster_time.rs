@@ -31,13 +31,17 @@ struct Scene {
     /// How far their clocks have been set since the leader began.
     nodes_step_us: i64,
     true_us: u64,
+    /// What earlier leaders have logged.
+    stored: Roster,
 }
 
 impl Scene {
     fn new(switches: Vec<Switch>, nodes_skew_us: i64, true_us: u64, is_heir: bool) -> Self {
         let count = switches.len();
         let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
-        let mut scene = Self { sequencer, switches, nodes_skew_us, nodes_step_us: 0, true_us };
+        let stored = Roster::default();
+        let mut scene =
+            Self { sequencer, switches, nodes_skew_us, nodes_step_us: 0, true_us, stored };
         let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
         scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
         scene
@@ -186,9 +190,14 @@ fn takeover(sources: usize, delay_us: u64, nodes_skew_us: i64) -> Scene {
 }
 
 /// The leader changes, and reports are then so late.
-fn hand_over(old: Scene, delay_us: u64) -> Scene {
+fn hand_over(mut old: Scene, delay_us: u64) -> Scene {
     let switches = old.switches.iter().map(|&it| Switch { claimed_us: 0, ..it }).collect();
-    let mut scene = Scene::new(switches, old.nodes_skew_us + old.nodes_step_us, old.true_us, true);
+    let mut scene = Scene::new(switches, old.nodes_skew_us + old.nodes_step_us, old.true_us, false);
+    scene.stored = old.stored;
+    while let Some((page, switches)) = old.sequencer.poll_roster() {
+        scene.stored.insert_page(page, switches);
+    }
+    scene.sequencer.resume(scene.stored.clone(), None, scene.wall_us());
     let mut time = old.sequencer.handed_time();
     time.told_ahead_us -= old.nodes_step_us;
     scene.sequencer.resume_time(Some(time), false);

@@ -4,7 +4,8 @@
 //! [lagging](hopcheck_order::Stamp::is_lagging) report that is dated earlier than such a step, and placed later, came
 //! before it if the lag is a backlog, and after it if not. Then no state between the two is sure to have
 //! existed, for the headers that both touch. The same goes for a stalled report on another time that is
-//! dated before a doubted one's arrival, though it is placed after it.
+//! dated before a doubted one's arrival, though it is placed after it. Lagging reports on one time keep
+//! the order of their dates, whichever was placed first.
 
 use crate::history::Past;
 use crate::reach;
@@ -41,10 +42,20 @@ impl<'a> Lagging<'a> {
     fn is_amid_overtaking(&self, own: &Past) -> bool {
         let touches = |it: &Past| reach::overlap(&it.reach, &own.reach);
         let is_by = |a: &Past, b: &Past| a.stamp.at_us <= b.stamp.at_us + self.brief_us;
-        let earlier = self.reports.iter().filter(|it| is_by(it, own));
-        earlier.filter(|it| touches(it)).map(|it| it.position).max().is_some_and(|last| {
+        // Of the earlier reports on each time, the one that was placed last.
+        let mut lasts: Vec<&Past> = Vec::new();
+        for &report in self.reports.iter().filter(|it| is_by(it, own) && touches(it)) {
+            match lasts.iter_mut().find(|it| it.stamp.timing == report.stamp.timing) {
+                Some(last) if last.position < report.position => *last = report,
+                Some(_) => {}
+                None => lasts.push(report),
+            }
+        }
+        lasts.into_iter().any(|last| {
+            let is_on_its_time =
+                |it: &Past| it.stamp.is_lagging() && last.stamp.shares_time_with(&it.stamp);
             let later = self.steps.iter().filter(|it| is_by(own, it));
-            later.filter(|it| it.position < last).any(touches)
+            later.filter(|it| it.position < last.position && !is_on_its_time(it)).any(touches)
         })
     }
 }

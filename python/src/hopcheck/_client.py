@@ -286,8 +286,9 @@ class Client:
 
     def sign_off(self, seqs: Mapping[str, int]) -> None:
         """Ends these sources, each after its last `seq`."""
-        time_us = self.now_us() if self._clock.is_in_use else time.time_ns() // 1000
-        self._report(seqs, time_us=time_us, sign_off=True)
+        is_measured = self._clock.is_in_use
+        time_us = self.now_us() if is_measured else time.time_ns() // 1000
+        self._report(seqs, time_us=time_us, sign_off=True, is_measured=is_measured)
 
     def _report(self, seqs: Mapping[str, int], **fields: int) -> None:
         reports = ({"switch": switch, "seq": seq, **fields} for switch, seq in seqs.items())

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Clock, NEVER};
+use super::{Clock, NEVER, Voter};
 
 /// After a restart, sources that were level have this long to get through their backlog.
 const CATCH_UP_US: u64 = 30_000_000;
@@ -37,14 +37,19 @@ impl Clock {
         }
     }
 
-    /// These sources reported to an earlier leader, whose time may have been another.
-    pub fn inherit(&mut self, switches: impl Iterator<Item = usize>) {
+    /// These sources reported to an earlier leader, whose time may have been another. Each comes with
+    /// whether it measures.
+    pub fn inherit(&mut self, sources: impl Iterator<Item = (usize, bool)>) {
         (self.inherited_us, self.took_over_us) = (self.steady_us, self.present_us());
-        switches.for_each(|switch| self.voter(switch).level_since_us = NEVER);
+        for (switch, measures) in sources {
+            *self.voter(switch) =
+                Voter { measures, is_inherited: true, level_since_us: NEVER, ..Voter::default() };
+        }
     }
 
     /// Carries on with that leader's time.
-    pub fn resume(&mut self, switches: &[usize], handed: HandedTime) {
+    pub fn resume(&mut self, switches: &[usize], handed: HandedTime, was_level: bool) {
+        self.were_in_step = was_level;
         if handed.does_any_measure {
             self.nodes.followed_us = handed.base_ahead_us();
         }
@@ -54,8 +59,7 @@ impl Clock {
         let best = lead_us.filter(is_abreast).map(|it| self.nodes_offset_us().saturating_add(it));
         for &switch in switches {
             let voter = self.voter(switch);
-            // Until it is heard, any may be one that measures.
-            (voter.best, voter.measures) = (best, handed.does_any_measure);
+            voter.best = best;
             if best.is_some() && !handed.has_doubts {
                 (voter.is_in_step, voter.level_since_us) = (Some(true), 0);
             }
@@ -66,9 +70,13 @@ impl Clock {
         (self.took_over_us, self.has_inherited_doubts) = (self.present_us(), handed.has_doubts);
     }
 
-    /// The sources were level with the nodes before those restarted.
-    pub fn expect_backlog(&mut self) {
-        self.catching_up_until_us = self.steady_us + CATCH_UP_US;
+    /// That leader's time is lost. The log tells only whether its sources [were level](Self::is_level).
+    pub fn restart(&mut self, was_level: bool) {
+        if was_level {
+            self.catching_up_until_us = self.steady_us + CATCH_UP_US;
+        }
+        (self.were_in_step, self.has_inherited_doubts) = (was_level, !was_level);
+        self.count_votes();
     }
 }
 

@@ -53,6 +53,8 @@ pub(crate) struct Clock {
     /// When this leader took over, by the steady time and by the present.
     inherited_us: u64,
     took_over_us: u64,
+    /// How far the log's time had got by then.
+    pub logged_until_us: u64,
     voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
@@ -63,12 +65,14 @@ pub(crate) struct Clock {
     pub is_confirmed: bool,
     /// Whether most of those that have been heard are in step. `None` if none has been.
     are_in_step: Option<bool>,
-    /// The same of those that don't measure.
+    /// The last that was known of that, to this leader or from the log.
+    were_in_step: bool,
+    /// `are_in_step` for those that don't measure.
     are_unmeasured_in_step: Option<bool>,
     does_any_measure: bool,
-    /// A source of an earlier leader has yet to say whether it measures.
-    is_any_unheard: bool,
-    /// The latest `report_due_us` of those.
+    /// The present when that last held. The changes of such a source outlast it.
+    measured_until_us: u64,
+    /// The latest `report_due_us` of the sources that are unheard.
     reports_due_us: Option<u64>,
     is_any_doubted: bool,
     /// The last leader's sources may have been on several times.
@@ -83,6 +87,8 @@ struct Voter {
     /// What its clock is known to have reached.
     best: Option<i64>,
     measures: bool,
+    /// It reported its progress to an earlier leader.
+    is_inherited: bool,
     /// For how many epochs in a row it has been level with the nodes.
     level_epochs: u16,
     has_stepped_back: bool,
@@ -96,7 +102,7 @@ struct Voter {
 }
 
 impl Voter {
-    /// It reported to an earlier leader, and nothing is known of its clock.
+    /// It reported to an earlier leader, and nothing shows how its clock stands to this one's.
     fn is_unheard(&self) -> bool {
         self.is_in_step.is_none() && self.level_since_us == NEVER
     }
@@ -145,6 +151,7 @@ impl Clock {
             catching_up_until_us: 0,
             inherited_us: 0,
             took_over_us: 0,
+            logged_until_us: 0,
             voters: Vec::new(),
             epoch_began_us: 0,
             counted_us: 0,
@@ -152,9 +159,10 @@ impl Clock {
             sources: 0,
             is_confirmed: false,
             are_in_step: None,
+            were_in_step: false,
             are_unmeasured_in_step: None,
             does_any_measure: false,
-            is_any_unheard: false,
+            measured_until_us: 0,
             reports_due_us: None,
             is_any_doubted: false,
             has_inherited_doubts: false,
@@ -213,6 +221,18 @@ impl Clock {
         voter.is_in_step = voter.is_in_step.max(Some(is_in_step));
         // A new leader's first steps can't wait for the next count.
         self.is_count_due |= is_first;
+    }
+
+    /// A sign-off may be all that a new leader hears of a source. One that is late is no vote against
+    /// the time, since no later report could take that back.
+    pub fn handle_sign_off(&mut self, report: &Progress) {
+        let is_news = |it: &Voter| it.level_since_us == NEVER && !it.measures && !it.has_left;
+        if self.voters.get(report.switch.index()).is_some_and(is_news)
+            && !report.is_measured
+            && report.time_us >= self.present_us().saturating_sub(self.settings.patience_us())
+        {
+            self.handle_report(report, 0);
+        }
     }
 
     /// The switch is no longer a source. Its vote lapses once its last changes have had their turn.
@@ -295,6 +315,9 @@ impl Clock {
         self.count_lag();
         self.note_jump();
         self.count_doubts();
+        if self.does_any_measure || self.measured_until_us > self.present_us() {
+            self.measured_until_us = self.present_us();
+        }
         if self.steady_us >= self.epoch_began_us + EPOCH_US {
             self.epoch_began_us = self.steady_us;
             let (nodes, patience_us) = (self.nodes_offset_us(), self.settings.patience_us());

@@ -18,8 +18,8 @@ impl Sources {
         let switches = Vec::from_iter(self.iter().map(|it| it.0.index()));
         self.is_time_new = handed.is_none() && self.count() > 0;
         match handed {
-            Some(handed) => self.clock.resume(&switches, handed),
-            None if was_level && self.count() > 0 => self.clock.expect_backlog(),
+            Some(handed) => self.clock.resume(&switches, handed, was_level),
+            None if self.count() > 0 => self.clock.restart(was_level),
             None => {}
         }
     }

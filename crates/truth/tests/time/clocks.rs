@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Change, Seq, SwitchId};
 use hopcheck_order::Settings;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -303,6 +303,114 @@ fn and_so_they_do_if_the_changes_of_the_outage_come_ahead_of_any_progress() {
     assert!(percent(&stories, |it| it.contains("late:")) >= 10, "the traces prove nothing");
 }
 
+/// Every source signs off before the log nodes are back, so the new leader hears nothing else of any.
+/// The old one may have placed some changes, and overtaken the stalled switch's.
+fn last_outage(seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let (mut trace, back_us) = (stalled_migration(seed, rng), 6_000_000);
+    let from_us = *[200_000, 800_000, 1_400_000].choose(rng).unwrap();
+    for switch in (0..5).map(SwitchId) {
+        let found_us = back_us + *[0, 3000, 20_000, 600_000, 2_500_000].choose(rng).unwrap();
+        for (change, _) in &mut trace.changes {
+            if change.switch == switch && change.at_us > Some(from_us) {
+                change.at_us = Some(found_us);
+            }
+        }
+        trace.silences_us.push((switch, from_us..found_us + rng.random_range(1000..400_000)));
+    }
+    let (failovers_us, sign_off_us) = (vec![back_us], Some(2_500_000));
+    let unmeasured = if rng.random() { some_sources(rng) } else { Vec::new() };
+    Trace { failovers_us, sign_off_us, restarts: true, measures: rng.random(), unmeasured, ..trace }
+}
+
+/// The story, if it has no phantom, misses nothing, and leaves nothing in doubt.
+fn proved_story(trace: &Trace) -> Result<String, String> {
+    honest_story(trace).and_then(|it| if is_proved(&it) { Ok(it) } else { Err(it) })
+}
+
+#[test]
+fn a_loop_is_found_though_a_new_leader_hears_its_switches_only_sign_off() {
+    let changes = [("b", "a", 300.0, 2600.0), ("a", "out", 422.0, 2000.0)];
+    let silence = |it| (SwitchId(it), 200_000..if it == 2 { 2_600_000 } else { 2_000_000 });
+    for (measures, unmeasured) in [(false, vec![]), (true, vec![]), (true, vec![A])] {
+        let story = proved_story(&Trace {
+            failovers_us: vec![2_000_000],
+            restarts: true,
+            sign_off_us: Some(1_000_000),
+            silences_us: (0..5).map(silence).collect(),
+            measures,
+            unmeasured,
+            ..trace(&[], &changes)
+        });
+        assert_eq!(story.as_deref(), Ok("safe safe late:b1:loop"));
+    }
+}
+
+#[test]
+fn sources_that_sign_off_in_an_outage_leave_all_proved() {
+    let stories = check_so_many(200, &[], |seed, rng| {
+        proved_story(&Trace { restarts: rng.random_bool(0.75), ..last_outage(seed, rng) })
+    });
+    assert!(percent(&stories, |it| it.contains("late:")) >= 10, "the traces prove nothing");
+}
+
+#[test]
+fn and_beside_untimed_changes_and_further_failovers_if_none_measures() {
+    check_so_many(200, &[], |seed, rng| {
+        let mut trace = Trace { measures: false, restarts: rng.random(), ..last_outage(seed, rng) };
+        trace
+            .failovers_us
+            .extend(rng.random_bool(0.5).then(|| rng.random_range(6_001_000..9_000_000)));
+        // An untimed change may be dated up to the longest wait before it came, so none is that close.
+        if trace.changes[1].1 > trace.changes[0].1 + 200_000 && rng.random_bool(0.75) {
+            trace.changes.iter_mut().filter(|it| it.0.switch == A).for_each(|(change, true_us)| {
+                (change.time_us, *true_us) = (None, change.at_us.unwrap());
+            });
+            trace.changes.sort_by_key(|it| it.1);
+            trace.without_progress = vec![A];
+        }
+        proved_story(&trace)
+    });
+}
+
+#[test]
+fn sign_offs_in_an_outage_do_not_hide_that_some_sources_measured_a_wrong_time() {
+    check_so_many(100, &[], |seed, rng| {
+        let (nodes_skews_us, unmeasured) = (vec![(0, 2_000_000)], some_sources(rng));
+        let mut trace = last_outage(seed, rng);
+        trace.failovers_us.retain(|_| rng.random());
+        honest_story(&Trace { nodes_skews_us, measures: true, unmeasured, ..trace })
+    });
+}
+
+/// The sign-offs seem to be from the outage, but changes went on after it, on both times. Beside untimed
+/// changes, the last leader must hear some source's progress, or it sees just what right clocks would show.
+#[test]
+fn nor_that_the_nodes_came_back_fast() {
+    check_so_many(100, &[], |seed, rng| {
+        let mut trace = prompt_restart(5_000_000, seed, rng);
+        let (back_us, mut stalled) = (trace.failovers_us[0], some_sources(rng));
+        if rng.random() {
+            trace.changes.iter_mut().for_each(|it| it.0.time_us = Some(it.1 as i64));
+            trace
+                .failovers_us
+                .extend(rng.random_bool(0.5).then(|| rng.random_range(back_us..3_000_000)));
+            trace.without_progress.clear();
+            stalled = (0..5).map(SwitchId).filter(|_| rng.random_bool(0.7)).collect();
+        }
+        for switch in stalled {
+            let found_us = rng.random_range(2_600_000..4_500_000);
+            for (change, _) in &mut trace.changes {
+                if change.switch == switch && change.at_us >= Some(back_us) {
+                    change.at_us = Some(found_us);
+                }
+            }
+            trace.silences_us.push((switch, back_us..found_us));
+            trace.remeasures_us.remove(&switch);
+        }
+        honest_story(&Trace { sign_off_us: Some(2_500_000), ..trace })
+    });
+}
+
 #[test]
 fn a_switch_that_reports_no_more_progress_after_a_restart_holds_changes_up_only_once() {
     let changes = [("a", "out", 600.0, 601.0), ("a", "b", 900.0, 901.0)];
@@ -322,4 +430,20 @@ fn an_untimed_change_leaves_lagging_reports_about_other_packets_proved() {
     trace.silences_us = vec![(A, 0..3_000_000)];
     trace.changes[0].0.ops = Vec::new();
     assert_eq!(honest_story(&trace).unwrap(), "safe stale safe late:b1:loop");
+}
+
+/// The idle switch keeps the cluster's time: it measures, or it sends untimed changes that touch nothing.
+#[test]
+fn slow_sources_that_share_no_packets_with_others_leave_all_proved() {
+    let stories = check_so_many(200, &[], |seed, rng| {
+        let (mut trace, idle) = (stalled_migration(seed, rng), SwitchId(4));
+        if rng.random() {
+            let untimed = Change { at_us: Some(100_000), ..Change::new(idle, Seq(1), Vec::new()) };
+            trace.changes.insert(0, (untimed, 100_000));
+            trace.without_progress = vec![idle];
+        }
+        let (nodes_skews_us, unmeasured) = (vec![(0, 3_000_000)], (0..4).map(SwitchId).collect());
+        proved_story(&Trace { nodes_skews_us, unmeasured, ..trace })
+    });
+    assert!(percent(&stories, |it| it.contains("late:")) >= 5, "the traces prove nothing");
 }

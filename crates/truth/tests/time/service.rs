@@ -511,12 +511,18 @@ impl Trace {
             let is_silent = |index: usize| {
                 self.silences_us.iter().any(|it| it.0.index() == index && it.1.contains(&trace_us))
             };
+            // A sign-off that is made in a silence comes at its end.
+            let last_us = |index: usize| {
+                let own = self.silences_us.iter().filter(|it| it.0.index() == index);
+                let begun = own.filter(|it| START_US + it.1.start <= sign_off_us);
+                begun.map(|it| START_US + it.1.end).fold(sign_off_us, u64::max)
+            };
             let due = (0..lanes.len())
                 .filter(|&it| !is_silent(it))
                 .filter(|&it| !self.without_progress.contains(&SwitchId(it as u32)))
                 .filter(|&index| {
                     (now_us / TICK_US + index as u64).is_multiple_of(MARK_EVERY_US / TICK_US)
-                        && now_us < sign_off_us + MARK_EVERY_US
+                        && now_us < last_us(index) + MARK_EVERY_US
                 });
             let mark = |index: usize| {
                 let switch = SwitchId(index as u32);
@@ -526,6 +532,7 @@ impl Trace {
                 let Backlog { from_us, delay_us } = self.backlog;
                 let made_us =
                     START_US.saturating_add_signed(from_us).clamp(now_us - delay_us, now_us);
+                let made_us = made_us.min(sign_off_us + MARK_EVERY_US);
                 let clock_us = made_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
                 let unsent_us =
                     lanes[index].iter().take(LOOK_AHEAD).filter_map(|change| change.time_us).min();
