@@ -198,6 +198,7 @@ fn hand_over(mut old: Scene, delay_us: u64) -> Scene {
         scene.stored.insert_page(page, switches);
     }
     scene.sequencer.resume(scene.stored.clone(), None, scene.wall_us());
+    assert_eq!(scene.sequencer.sources().len(), scene.switches.len());
     let mut time = old.sequencer.handed_time();
     time.told_ahead_us -= old.nodes_step_us;
     scene.sequencer.resume_time(Some(time), false);

@@ -230,14 +230,26 @@ fn right_clocks_leave_all_proved_in_a_stall_whichever_sources_measure() {
     assert_proved(&stories, 100);
 }
 
+fn fast_restart_in_a_stall(seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let restart = prompt_restart(SKEWS_US.choose(rng).unwrap().abs(), seed, rng);
+    let Trace { base, changes, .. } = stalled_migration(seed, rng);
+    let stalls = changes.iter().map(|(it, true_us)| (it.switch, *true_us..it.at_us.unwrap()));
+    let silences_us = if rng.random() { stalls.collect() } else { Vec::new() };
+    Trace { base, changes, silences_us, without_progress: vec![], ..restart }
+}
+
 #[test]
 fn nor_do_nodes_that_come_back_fast_in_a_stall() {
     check_so_many(100, &[1873, 2161, 2296, 3748], |seed, rng| {
-        let restart = prompt_restart(SKEWS_US.choose(rng).unwrap().abs(), seed, rng);
-        let Trace { base, changes, .. } = stalled_migration(seed, rng);
-        let stalls = changes.iter().map(|(it, true_us)| (it.switch, *true_us..it.at_us.unwrap()));
-        let silences_us = if rng.random() { stalls.collect() } else { Vec::new() };
-        honest_story(&Trace { base, changes, silences_us, without_progress: vec![], ..restart })
+        honest_story(&fast_restart_in_a_stall(seed, rng))
+    });
+}
+
+#[test]
+fn nor_does_a_roster_that_does_not_say_who_measures() {
+    check_so_many(100, &[], |seed, rng| {
+        let trace = [fast_restart_in_a_stall, outage, last_outage].choose(rng).unwrap()(seed, rng);
+        honest_story(&Trace { measures: true, upgrade_us: trace.failovers_us[0], ..trace })
     });
 }
 

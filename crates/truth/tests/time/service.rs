@@ -76,6 +76,8 @@ pub struct Trace {
     pub measures: bool,
     /// But not these.
     pub unmeasured: Vec<SwitchId>,
+    /// No leader learns who measures before this time, so the roster is as earlier releases stored it.
+    pub upgrade_us: u64,
     /// When each sets its clock again, by the time that it is then told, if it does.
     pub remeasures_us: BTreeMap<SwitchId, u64>,
     pub backlog: Backlog,
@@ -544,7 +546,7 @@ impl Trace {
                 let has_lost_one = self.lost_us.get(&switch).is_some_and(|&it| it <= trace_us);
                 Progress {
                     sign_off: now_us >= sign_off_us,
-                    is_measured: self.is_measured(switch),
+                    is_measured: self.is_measured(switch) && trace_us >= self.upgrade_us,
                     ..Progress::new(switch, time_us, last_seqs[index].max(Seq(has_lost_one.into())))
                 }
             };
