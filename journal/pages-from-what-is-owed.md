@@ -88,7 +88,7 @@ When the last switch stops claiming it, the address is **owed**. A sweep counts 
 | | |
 |---|---|
 | Also owed | What was translated, tunnelled or leaked to another VRF, if the verdict of the change that ended that shows a loss. The witness of any such verdict. A switch's lost route to a declared loopback |
-| Not owed | What the change expected to lose, or replaced by a `deny`. A link's subnet. A route that only stood in for an unmodelled one ([since refined](claims-under-unmodelled-routes.md)) |
+| Not owed | What the change expected to lose, or replaced by a `deny`. A link's subnet. A route that only stood in for an unmodelled one ([now only a summary's unused part](claims-under-unmodelled-routes.md)) |
 | Paid | When a switch claims it, or it is delivered and none of its packets is lost. A filter that brings back some ports pays only for those. What is denied everywhere is silent, but still owed |
 | Retired by a waiver | If that is granted after the page, while the loss stands, and names no more than the lost prefix |
 | Retired by a later `expect` | If its change withdraws the route on the switch that lost it. On another switch the `expect` must name no more than the route that was lost. It is owed again once those switches send it on as before |

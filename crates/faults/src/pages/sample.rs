@@ -15,7 +15,7 @@ use crate::moments::moment_of;
 use crate::probes::{listed_headers, listed_prefixes};
 use crate::replay::{Life, Probe, lives};
 use crate::sieve::engine_for;
-use crate::sweep::{Debts, LOST};
+use crate::sweep::{Debts, LOST, prefix_in_doubt};
 use crate::waivers::covers;
 use crate::{network_of, step_at};
 
@@ -162,7 +162,8 @@ impl Sample {
         self.origin == Origin::Verdict && !self.has_stood && self.opened.switch.is_none()
     }
 
-    /// Says whether it may page with no sweep: the end of an unmodelled rule shows losses that it hid.
+    /// Says whether it may page with no sweep: the end of an unmodelled rule shows losses that it hid,
+    /// and a new one may seem to deliver what a null route has always discarded.
     fn take_step(&mut self, placed: &Placed, network: &Network) -> bool {
         self.opened = moment_of(placed, network, self.opened.unix_ms);
         if let Footprint::Routes(routes) = placed.step.footprint()
@@ -170,7 +171,14 @@ impl Sample {
         {
             self.part = routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect();
         }
-        !placed.step.ops().any(|(_, op)| matches!(op, Op::DeleteUnmodelled { .. }))
+        let is_discarded = self.fault.witness.paths.iter().any(|it| it.end == End::Discard);
+        let discarded = self.header().resolve(network).filter(|_| is_discarded);
+        !placed.step.ops().any(|(_, op)| match op {
+            Op::SetUnmodelled(rule) if prefix_in_doubt(rule).is_some() => {
+                discarded.is_some_and(|it| rule.matching.holds(&it))
+            }
+            _ => matches!(op, Op::DeleteUnmodelled { .. }),
+        })
     }
 
     fn is_of_an_unlinked_port(&self) -> bool {

@@ -42,8 +42,8 @@ pub(crate) fn debts_ahead(
         account.handle_step(&occasion, &moves);
         switches.declare(step);
     }
-    let leak_claims = claimed_in(account.leak_targets(), ledger, sweep.at)?;
-    account.settle(&Scope::default(), &leak_claims, &Scope::everything());
+    let asked = account.claims_to_read([], &Scope::default());
+    account.settle(&Scope::default(), &claimed_in(asked, ledger, sweep.at)?, &Scope::everything());
     Ok(Debts::only(account.close(), sweep.at, &switches.network))
 }
 

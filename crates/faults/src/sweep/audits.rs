@@ -15,7 +15,8 @@ use hopcheck_model::{
 };
 
 use super::claims::Claims;
-use super::debts::{Accepted, Demand, Headers, Owed, step_of};
+use super::debts::{Accepted, Demand, Headers, Owed, Part, step_of};
+use super::hidden::route_over;
 use super::ranges::{destinations, difference, intersection, union};
 use super::{Found, LOST, Origin, stand_in};
 use crate::alerts::SHOWN_ADDRESSES;
@@ -42,6 +43,8 @@ pub(super) struct Agenda<'a> {
     pub watches: &'a [Scope],
     pub waivers: &'a [Expect],
     pub accepted: &'a [Accepted],
+    /// What only seems to be delivered, by an unmodelled summary.
+    pub unwanted: &'a [Part],
 }
 
 #[derive(Default)]
@@ -136,11 +139,11 @@ impl Auditor<'_> {
         }
         let audit = self.engine.audit_within(&part);
         let (all, mut too_complex) = (audit.faults, audit.too_complex);
-        let accepted = |cause: &str| {
-            let all = self.by_cause.get(cause).into_iter().flatten();
-            Vec::from_iter(all.flat_map(|it| it.matches_in(&part)))
+        let accepted = |fault: &Fault| {
+            let all = self.by_cause.get(fault.cause.as_str()).into_iter().flatten();
+            Vec::from_iter(all.flat_map(|it| it.matches_in(&part)).chain(self.unwanted_at(fault)))
         };
-        let own = BTreeMap::from_iter(all.iter().map(|it| (it.cause.clone(), accepted(&it.cause))));
+        let own = BTreeMap::from_iter(all.iter().map(|it| (it.cause.clone(), accepted(it))));
         let excuses = Excuses { own, common: self.agenda.waivers.to_vec() };
         let may_be_excused = |fault: &Fault| {
             let header = self.header_of(fault);
@@ -167,6 +170,14 @@ impl Auditor<'_> {
         self.findings.counted.extend(excuses.own.into_keys());
         self.findings.standing.extend(unexcused.iter().cloned());
         Listing { unexcused, all, is_complete }
+    }
+
+    /// A null route within a summary is there for its unused part.
+    fn unwanted_at(&self, fault: &Fault) -> impl Iterator<Item = Match> {
+        let reach = reach_of(&self.header_of(fault), &fault.witness);
+        let is_within =
+            move |it: &&Part| reach.ranges().iter().all(|own| route_over(it).covers(own));
+        self.agenda.unwanted.iter().filter(is_within).map(|it| Match::route(it.vrf, it.dst))
     }
 
     fn header_of(&self, fault: &Fault) -> Header {

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use hopcheck_engine::RuleReader;
 use hopcheck_model::{
     Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
-    PortSet, Prefix, Scope, Stage, SwitchId, Tables, VrfId,
+    PortSet, Prefix, Scope, Stage, SwitchId, Tables, Unmodelled, VrfId,
 };
 
 use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes};
@@ -26,8 +26,10 @@ pub(super) enum Handling {
     Forwards,
     Denies,
     Drops,
-    /// The route stands in for one that the model can't express.
+    /// The route delivers, in place of one that the model can't express.
     Unmodelled,
+    /// The same, where the switch is known to have had no claim. The tables alone never say so.
+    Unused,
 }
 
 /// One switch. Its tables may lack rules that don't matter to the questions that it is asked.
@@ -54,10 +56,10 @@ impl<'a> View<'a> {
 
     pub fn route(&self, (vrf, dst): (VrfId, Prefix), action: &Action) -> Handling {
         let own = Match::route(vrf, dst);
-        let is_a_stand_in = self.tables.unmodelled.values().any(|rule| {
-            let is_a_filter = matches!(rule.hook, Some(Hook::Filter { .. }));
-            !is_a_filter && rule.matching.dst == own.dst && rule.matching.covers(&own)
-        });
+        let is_its_rule =
+            |it: &Arc<Unmodelled>| prefix_in_doubt(it) == Some(dst) && it.matching.covers(&own);
+        let is_a_stand_in =
+            *action == Action::Deliver && self.tables.unmodelled.values().any(is_its_rule);
         if is_a_stand_in { Handling::Unmodelled } else { self.handling(Some(vrf), dst, action) }
     }
 
@@ -92,6 +94,11 @@ impl<'a> View<'a> {
             _ => Handling::Drops,
         }
     }
+}
+
+/// The prefix of the routes that a rule may be about.
+pub(crate) fn prefix_in_doubt(rule: &Unmodelled) -> Option<Prefix> {
+    rule.matching.dst?.as_prefix().filter(|_| !matches!(rule.hook, Some(Hook::Filter { .. })))
 }
 
 /// Whether a filter can keep its own switch from delivering an address, other than by policy.
@@ -129,8 +136,8 @@ pub(super) struct Claims {
     pub fragile: Scope,
     /// The same for filters that relay.
     pub fragile_matches: Vec<Match>,
-    /// What some switch gives to an unmodelled route, and so may only seem to deliver.
-    pub unmodelled: Scope,
+    /// What each switch gives to an unmodelled route, and so may only seem to deliver.
+    pub unmodelled: BTreeMap<SwitchId, Scope>,
     /// The destinations of all rules that rewrite.
     pub rewritten: Scope,
     /// The matches of all filters that divert.
@@ -197,10 +204,11 @@ impl ClaimsReader {
 
     pub fn finish(self) -> Claims {
         let ClaimsReader { network, scope, local, rewritten, switches } = self;
-        let (mut claims, mut fragile, mut unmodelled) = (Claims::default(), Vec::new(), Vec::new());
+        let (mut claims, mut fragile) = (Claims::default(), Vec::new());
         for (id, Reading { tables, longest, mut own }) in switches {
             longest.finish(|part, it| keep(&mut own, part, it));
-            unmodelled.extend(own.extract_if(.., |it| it.2 == Handling::Unmodelled).map(|it| it.0));
+            let unmodelled = own.extract_if(.., |it| it.2 == Handling::Unmodelled);
+            claims.unmodelled.insert(id, unmodelled.map(|it| it.0).collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
             claims.diverting.extend(filters.clone().map(|it| it.matching));
@@ -228,7 +236,7 @@ impl ClaimsReader {
         claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
         let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
-        Claims { fragile, unmodelled: unmodelled.into_iter().collect(), rewritten, local, ..claims }
+        Claims { fragile, rewritten, local, ..claims }
     }
 }
 

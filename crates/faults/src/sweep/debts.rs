@@ -27,6 +27,8 @@ pub struct Debts {
     pub(super) owed: Vec<Owed>,
     /// By switch, what it claimed until an unmodelled route took over.
     pub(super) hidden: BTreeMap<Name, Vec<Part>>,
+    /// By switch, what it didn't claim until then, and no switch has rerouted since.
+    pub(super) unused: BTreeMap<Name, Vec<Part>>,
     pub(super) accepted: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
     pub(super) lapsed: Vec<Lapsed>,
@@ -399,6 +401,9 @@ impl Debts {
         self.owed = owed.into_values().collect();
         for (switch, parts) in other.hidden {
             self.hidden.entry(switch).or_default().extend(parts);
+        }
+        for (switch, parts) in other.unused {
+            self.unused.entry(switch).or_default().extend(parts);
         }
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
         self.suspended.extend(other.suspended);

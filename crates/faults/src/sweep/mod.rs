@@ -57,6 +57,7 @@ use hopcheck_model::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::ahead::debts_ahead;
+pub(crate) use self::claims::prefix_in_doubt;
 pub use self::debts::Debts;
 pub use self::lookback::Lookback;
 pub(crate) use self::ranges::{intersection, union};

@@ -11,12 +11,12 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_engine::RuleReader;
 use hopcheck_model::{
     Action, Edit, Filter, KeyRange, LocalPrefixes, Name, Network, Op, Port, PortSet, Prefix, Scope,
-    Step, SwitchId, Tables,
+    Step, SwitchId, Tables, Unmodelled,
 };
 use xxhash_rust::xxh3::Xxh3;
 
-use super::claims::{Handling, View, diverts};
-use super::ranges::{LongestMatch, RangeMap, outside, prefixes};
+use super::claims::{Handling, View, diverts, prefix_in_doubt};
+use super::ranges::{LongestMatch, RangeMap, destinations, outside, prefixes};
 
 /// A switch's longest route for a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,13 @@ pub(super) struct Route {
     pub has_ports: bool,
     /// Of its action and its live ports.
     pub digest: u64,
+}
+
+/// Whether a route of this length or more takes packets on.
+pub(super) fn leads_on(route: Option<Route>, length: u8) -> bool {
+    route.is_some_and(|it| {
+        it.prefix.length() >= length && !matches!(it.handling, Handling::Drops | Handling::Denies)
+    })
 }
 
 /// A range that a switch routes otherwise after a step.
@@ -99,6 +106,9 @@ impl Survey {
                 Op::SetFilter(filter) => _ = own.filters.insert(filter.id.clone()),
                 Op::DeleteFilter { id } => _ = own.filters.insert(id.clone()),
                 Op::Clear => own.is_whole = true,
+                Op::SetUnmodelled(rule) => {
+                    own.routes.extend(in_doubt(rule, &self.network).ranges())
+                }
                 _ => own.routes.extend(op.route().map(|(vrf, dst)| KeyRange::of(vrf, dst))),
             }
         }
@@ -142,6 +152,11 @@ fn switches_beside(network: &Network, step: &Step, is_expecting: bool) -> BTreeS
         }
     }
     switches
+}
+
+/// Where a new rule may make a route unmodelled, although that stays as it is.
+fn in_doubt(rule: &Unmodelled, network: &Network) -> Scope {
+    prefix_in_doubt(rule).map(|_| destinations(&rule.matching, network)).unwrap_or_default()
 }
 
 fn edit(network: &mut Network, step: &Step) {
@@ -288,7 +303,7 @@ impl Switches {
         let is_close = is_expecting || self.interests[&switch].0.is_close;
         let matters = |port: &str| is_close || self.is_edge(switch, port);
         let (mut written, mut filters, mut is_whole) = (Vec::new(), Vec::new(), is_beside);
-        let (mut ports, mut groups) = (Vec::new(), Vec::new());
+        let (mut ports, mut groups, mut doubted) = (Vec::new(), Vec::new(), Vec::<KeyRange>::new());
         for (_, op) in step.ops().filter(|it| it.0 == switch) {
             let had_one = |id| tables.groups.get(id).is_some_and(|it| it.iter().any(matters));
             match op {
@@ -299,6 +314,7 @@ impl Switches {
                 Op::DeleteGroup { id } if had_one(id) => groups.push(id),
                 Op::SetFilter(filter) => filters.push(&filter.id),
                 Op::DeleteFilter { id } => filters.push(id),
+                Op::SetUnmodelled(rule) => doubted.extend(in_doubt(rule, &self.network).ranges()),
                 Op::Clear => {
                     is_whole = true;
                     written.push(KeyRange::ALL);
@@ -318,7 +334,7 @@ impl Switches {
         let set = step.ops().filter(|it| it.0 == switch).filter_map(|(_, op)| op.route());
         let routes = altered.chain(set).map(|(vrf, dst)| KeyRange::of(vrf, dst));
         Reach {
-            routes: routes.flat_map(|it| self.scope.within(it)).collect(),
+            routes: routes.chain(doubted).flat_map(|it| self.scope.within(it)).collect(),
             written: written.into_iter().collect(),
             filters: (!is_broad).then_some(filters),
         }

@@ -17,8 +17,8 @@ use super::claims::{Handling, undeclared};
 use super::debts::{
     Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, step_of,
 };
-use super::hidden::{HiddenClaims, is_unmodelled};
-use super::moves::{FilterMove, Moves, Route, RouteMove};
+use super::hidden::{Hidden, is_unmodelled};
+use super::moves::{FilterMove, Moves, RouteMove, leads_on};
 use super::ranges::{
     RangeMap, destinations, difference, host_of, intersection, outside, prefixes, union,
 };
@@ -35,8 +35,16 @@ struct Debt {
     names: Names,
     retired_by: Vec<Retirement>,
     is_adopted: bool,
+    condition: Option<Condition>,
+}
+
+/// What a new debt depends on. The end of its sweep decides that.
+#[derive(Clone, Copy)]
+enum Condition {
     /// It was leaked to this VRF, and is owed only as far as that has a claim for it.
-    leaked_to: Option<VrfId>,
+    ClaimedIn(VrfId),
+    /// Its route was unmodelled, and it isn't owed if that is a summary.
+    NoSummary,
 }
 
 /// A step, as far as debts depend on it.
@@ -60,7 +68,7 @@ pub(super) struct Account {
     /// What a lost log owed. A resync that shows the same loss is no news.
     inherited: BTreeMap<Demand, Scope>,
     pub since_restore: Option<SinceRestore>,
-    pub hidden: HiddenClaims,
+    pub hidden: Hidden,
 }
 
 impl Account {
@@ -69,7 +77,7 @@ impl Account {
         let notes = debts.since_restore.as_ref();
         let mut account = Self {
             since_restore: notes.map(|it| it.within(scope)),
-            hidden: HiddenClaims::open(&debts.hidden, scope),
+            hidden: Hidden::open(debts, scope),
             ..Self::default()
         };
         for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
@@ -85,7 +93,7 @@ impl Account {
                     names: part.names,
                     retired_by: retired_by.clone(),
                     is_adopted: *is_adopted,
-                    leaked_to: None,
+                    condition: None,
                 };
                 scope.within(part.range()).for_each(|range| account.owe(demand, range, &debt));
             }
@@ -202,9 +210,12 @@ impl Account {
         let given_up = routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
             news(&WHOLE, it.range).into_iter().map(|range| RouteMove { range, ..*it })
         });
-        let given_up = Vec::from_iter(given_up);
+        let (unmodelled, given_up): (Vec<_>, Vec<_>) =
+            given_up.partition(|it| is_unmodelled(it.before));
         given_up.iter().for_each(|it| self.give_up(occasion, &expected.whole, it));
         given_up.iter().for_each(|it| self.lose_route(occasion, &expected.whole, it));
+        unmodelled.iter().for_each(|it| self.lose_unmodelled(occasion, &expected.whole, it));
+        routes.iter().for_each(|it| self.hidden.handle_move(it));
         moves.filters.iter().for_each(|it| self.lose_filter(occasion, it, news));
         if let Some(witness) = occasion.witness {
             let host = host_of(&witness.header);
@@ -217,22 +228,47 @@ impl Account {
         }
     }
 
-    /// Notes what the move would have lost, if it had led to a route that is modelled.
+    /// Notes what a switch did with the addresses that an unmodelled route takes over.
     fn hide(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
-        let is_own = |it: &Route| matches!(it.handling, Handling::Claims | Handling::Relays);
-        let Some(before) = moved.before.filter(|it| is_own(it) && is_unmodelled(moved.after))
-        else {
-            return;
-        };
+        let Some(after) = moved.after.filter(|_| is_unmodelled(moved.after)) else { return };
         let switch = occasion.network.switch_name(moved.switch);
-        for range in occasion.beyond_links(moved).into_iter().flat_map(|it| outside(it, expected)) {
-            self.hidden.hide(switch, range, before.prefix);
+        // A longer route is a new one, with no past.
+        if let Some(before) = moved.before.filter(|it| after.prefix.covers(it.prefix)) {
+            let names = Names { claimed: before.prefix, lost: after.prefix };
+            let own = || difference(&occasion.beyond_links(moved).into_iter().collect(), expected);
+            let (claimed, used) = match before.handling {
+                Handling::Claims | Handling::Relays | Handling::Unmodelled => (own(), own()),
+                // It may have been a summary itself.
+                Handling::Leaks(_) if before.prefix == after.prefix => (Scope::default(), own()),
+                Handling::Leaks(_) => (own(), own()),
+                _ => Default::default(),
+            };
+            claimed.ranges().iter().for_each(|&it| self.hidden.note_claimed(switch, it, names));
+            for range in outside(moved.range, &used) {
+                self.hidden.note_unused(switch, range, names);
+            }
+        }
+        self.take_back(switch, moved.range, after.prefix);
+    }
+
+    /// An unmodelled route pays only what the same switch owes for just its prefix.
+    fn take_back(&mut self, switch: &Name, range: KeyRange, route: Prefix) {
+        let Some(debts) = self.debts.get_mut(&WHOLE) else { return };
+        let own = debts.within(range).filter(|(_, it)| {
+            it.switch.as_ref() == Some(switch)
+                && it.names.claimed == route
+                && it.condition.is_none()
+        });
+        for part in Vec::from_iter(own.map(|(part, _)| part)) {
+            debts.remove(part);
+            self.hidden.note_claimed(switch, part, Names::only(route));
         }
     }
 
     /// A link's address is given up with no debt. So in a resync that says nothing of what a lost log
     /// owes, which may have seen another switch deliver it afterwards.
     fn give_up(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+        moved.before.iter().for_each(|it| self.hidden.handle_loss(moved.range, it.prefix));
         let is_a_delivery = |it: &Demand| matches!(it, Demand::Delivery(_));
         self.alter(moved.range, |demand, debt| {
             (is_a_delivery(demand) && !debt.is_adopted).then_some(None)
@@ -254,17 +290,21 @@ impl Account {
     }
 
     fn lose_route(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
-        let (Some(before), after) = (moved.before, moved.after) else { return };
-        if after.is_some_and(|it| it.handling == Handling::Denies) {
-            return;
-        }
-        let longer = after.map(|it| it.prefix).filter(|it| before.prefix.covers(*it));
-        let names = Names { claimed: before.prefix, lost: longer.unwrap_or(before.prefix) };
-        let leaked_to = if let Handling::Leaks(vrf) = before.handling { Some(vrf) } else { None };
-        let debt = Debt { leaked_to, ..occasion.debt(Some(moved.switch), names) };
-        for range in occasion.beyond_links(moved) {
-            outside(range, expected).into_iter().for_each(|part| self.owe(&WHOLE, part, &debt));
-        }
+        let Some((debt, lost)) = occasion.debt_of(moved, expected) else { return };
+        lost.ranges().iter().for_each(|&part| self.owe(&WHOLE, part, &debt));
+    }
+
+    /// It may never have delivered them, so it doesn't speak for what is owed already, or for a
+    /// retired prefix inside it.
+    fn lose_unmodelled(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+        let Some((debt, lost)) = occasion.debt_of(moved, expected) else { return };
+        let debts = self.debts.entry(WHOLE).or_default();
+        let older = debts.within(moved.range).filter(|(_, it)| {
+            let yields = !it.retired_by.is_empty() && it.names.claimed.covers(debt.names.claimed);
+            it.condition.is_none() && !yields
+        });
+        let new = difference(&lost, &older.map(|(part, _)| part).collect());
+        new.ranges().iter().for_each(|&part| debts.insert(part, debt.clone()));
     }
 
     fn lose_filter(
@@ -405,22 +445,46 @@ impl Account {
         }
     }
 
-    /// The destinations in other VRFs whose claims [`Self::settle`] has to know.
-    pub fn leak_targets(&self) -> Scope {
-        let debts = self.debts.values().flat_map(RangeMap::iter);
-        debts.flat_map(|(range, it)| it.leaked_to.map(|vrf| in_vrf(*range, vrf))).collect()
+    /// The destinations whose claims [`Self::settle`] has to know, beyond those that the shard has
+    /// `claimed`. They also tell which of the `routes` are summaries.
+    pub fn claims_to_read(
+        &self,
+        routes: impl IntoIterator<Item = KeyRange>,
+        claimed: &Scope,
+    ) -> Scope {
+        let (mut routes, mut leaked) = (Vec::from_iter(routes), Vec::new());
+        for (range, debt) in self.debts.values().flat_map(RangeMap::iter) {
+            match debt.condition {
+                Some(Condition::ClaimedIn(vrf)) => leaked.push(in_vrf(*range, vrf)),
+                Some(Condition::NoSummary) => {
+                    routes.push(KeyRange::of(range.first.vrf, debt.names.claimed))
+                }
+                None => {}
+            }
+        }
+        routes.retain(|&it| claimed.within(it).next().is_none());
+        routes.into_iter().chain(leaked).collect()
     }
 
-    /// Drops what is `claimed` now, and what is no longer a destination of the shard.
-    pub fn settle(&mut self, claimed: &Scope, leak_claims: &Scope, scope: &Scope) {
+    /// Drops what is `claimed` now, what fails its condition by `all_claimed`, and what is no longer a
+    /// destination of the shard.
+    pub fn settle(&mut self, claimed: &Scope, all_claimed: &Scope, scope: &Scope) {
         for (demand, debts) in &mut self.debts {
             let mut unpaid = RangeMap::default();
             for (range, debt) in debts.iter() {
                 let mut left = Scope::from_iter(scope.within(*range));
-                if let Some(vrf) = debt.leaked_to {
-                    let there = leak_claims.within(in_vrf(*range, vrf));
-                    left =
-                        intersection(&left, &there.map(|it| in_vrf(it, range.first.vrf)).collect());
+                match debt.condition {
+                    Some(Condition::ClaimedIn(vrf)) => {
+                        let there = all_claimed.within(in_vrf(*range, vrf));
+                        let here = there.map(|it| in_vrf(it, range.first.vrf));
+                        left = intersection(&left, &here.collect());
+                    }
+                    Some(Condition::NoSummary)
+                        if all_claimed.touches(range.first.vrf, debt.names.claimed) =>
+                    {
+                        continue;
+                    }
+                    _ => {}
                 }
                 left = match demand {
                     Demand::Delivery(_) => difference(&left, claimed),
@@ -437,7 +501,25 @@ impl Occasion<'_> {
     fn debt(&self, switch: Option<SwitchId>, names: Names) -> Debt {
         let switch = switch.map(|it| self.network.switch_name(it).clone());
         let (since, retired_by) = (self.moment.clone(), Vec::new());
-        Debt { since, switch, names, retired_by, is_adopted: false, leaked_to: None }
+        Debt { since, switch, names, retired_by, is_adopted: false, condition: None }
+    }
+
+    /// What a move that [loses](Self::loses) leaves owed, and where.
+    fn debt_of(&self, moved: &RouteMove, expected: &Scope) -> Option<(Debt, Scope)> {
+        let RouteMove { before, after, .. } = *moved;
+        let before = before.filter(|_| after.is_none_or(|it| it.handling != Handling::Denies))?;
+        let longer = after.map(|it| it.prefix).filter(|it| before.prefix.covers(*it));
+        let names = Names { claimed: before.prefix, lost: longer.unwrap_or(before.prefix) };
+        // The new route may only spell out what an unmodelled one did.
+        let is_replaced = longer == Some(before.prefix) || leads_on(after, before.prefix.length());
+        let condition = match before.handling {
+            Handling::Leaks(vrf) => Some(Condition::ClaimedIn(vrf)),
+            Handling::Unmodelled if is_replaced => Some(Condition::NoSummary),
+            Handling::Unused => Some(Condition::NoSummary),
+            _ => None,
+        };
+        let lost = difference(&self.beyond_links(moved).into_iter().collect(), expected);
+        Some((Debt { condition, ..self.debt(Some(moved.switch), names) }, lost))
     }
 
     /// The addresses of a move that its former route didn't deliver as a link's.
@@ -455,13 +537,15 @@ impl Occasion<'_> {
     /// Whether the switch gives up an address that it got delivered. A rule that only relays may
     /// never have worked, so then the verdict has to agree.
     fn loses(&self, RouteMove { before, after, .. }: &RouteMove) -> bool {
-        let after = after.map(|it| it.handling);
-        !matches!(after, Some(Handling::Claims | Handling::Unmodelled))
-            && match before.map(|it| it.handling) {
-                Some(Handling::Claims) => true,
-                Some(Handling::Relays | Handling::Leaks(_)) => self.may_have_lost,
-                _ => false,
-            }
+        let Some(before) = before else { return false };
+        match (before.handling, after.map(|it| it.handling)) {
+            (_, Some(Handling::Claims | Handling::Unmodelled)) => false,
+            (Handling::Unmodelled, Some(Handling::Relays | Handling::Leaks(_)))
+            | (Handling::Unused, _) => !leads_on(*after, before.prefix.length()),
+            (Handling::Claims | Handling::Unmodelled, _) => true,
+            (Handling::Relays | Handling::Leaks(_), _) => self.may_have_lost,
+            _ => false,
+        }
     }
 }
 
@@ -491,13 +575,6 @@ impl<'a> Expected<'a> {
     fn within(&self, range: KeyRange) -> impl Iterator<Item = (KeyRange, &'a Match)> {
         self.entries.within(range).map(|(part, matching)| (part, *matching))
     }
-}
-
-/// Whether a route of this length or more takes packets on.
-fn leads_on(route: Option<Route>, length: u8) -> bool {
-    route.is_some_and(|it| {
-        it.prefix.length() >= length && !matches!(it.handling, Handling::Drops | Handling::Denies)
-    })
 }
 
 fn demand_of(matching: &Match) -> Demand {

@@ -9,7 +9,7 @@ use hopcheck_model::{Key, KeyRange, Match, Scope};
 
 use super::claims::Claims;
 use super::debts::{Demand, Owed, Part, fields_of, other_fields};
-use super::ranges::{destinations, intersection, prefixes};
+use super::ranges::{destinations, intersection, prefixes, union};
 use super::stand_in;
 
 /// For each debt. What these haven't settled stays owed, and the next sweep goes on with it.
@@ -22,7 +22,7 @@ pub(super) fn unpaid(engine: &mut Engine, mut owed: Owed, claims: &Claims) -> Ve
     let targets = Scope::from_iter(
         targets.flat_map(|it| it.vrfs(vrfs).map(move |vrf| KeyRange::of(vrf, it.dst))),
     );
-    let network = engine.network().clone();
+    let (network, unmodelled) = (engine.network().clone(), union(claims.unmodelled.values()));
     let may_meet = |filter: &Match, part: &Part| {
         let own = Match::route(part.vrf, part.dst);
         filter.overlaps(&own)
@@ -36,9 +36,8 @@ pub(super) fn unpaid(engine: &mut Engine, mut owed: Owed, claims: &Claims) -> Ve
         let Some(mut owed) = open.pop() else { break };
         let Demand::Delivery(fields) = owed.demand else { continue };
         let delivered = stand_in::delivered(engine, &owed.parts, fields);
-        let is_back = |it: &Part| {
-            delivered.holds(it.range().first) && !claims.unmodelled.touches(it.vrf, it.dst)
-        };
+        let is_back =
+            |it: &Part| delivered.holds(it.range().first) && !unmodelled.touches(it.vrf, it.dst);
         let (back, denied): (Vec<_>, _) = owed.parts.drain(..).partition(is_back);
         let debt = |fields, parts| Owed { demand: Demand::Delivery(fields), parts, ..owed.clone() };
         left.push(debt(fields, denied));

@@ -16,7 +16,7 @@ use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
-use super::{Sweep, Swept, payment};
+use super::{Sweep, Swept, hidden, payment};
 use crate::moments::moment_of;
 
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
@@ -56,10 +56,12 @@ pub(super) async fn sweep(
     let mut claims = claims.finish();
 
     let claimed = union(claims.by_switch.values());
-    let leak_claims = claimed_in(source, past.account.leak_targets(), sweep.at).await?;
-    past.account.settle(&claimed, &leak_claims, &scope);
+    let (hidden, unused) = std::mem::take(&mut past.account.hidden).close();
+    let summaries = unused.values().flatten().map(hidden::route_over);
+    let asked = past.account.claims_to_read(summaries, &claimed);
+    let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
+    past.account.settle(&claimed, &all_claimed, &scope);
     let gains = past.gains(&claims, &claimed, network);
-    let hidden = std::mem::take(&mut past.account.hidden).close();
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
     let denied = past
         .denials
@@ -79,6 +81,7 @@ pub(super) async fn sweep(
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
         union(unpaid.iter().chain([&claims.fragile]).chain(denied.iter().map(|it| &it.within)));
+    let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
     let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
     let mut acceptances =
         Acceptances::new((&window, from), old, past.expectations, &witnesses, wanted);
@@ -98,6 +101,7 @@ pub(super) async fn sweep(
             watches: &sweep.watches,
             waivers: &sweep.waivers,
             accepted: &accepted,
+            unwanted: &unwanted,
         };
         let findings = audits::audit(&mut engine, &agenda);
         audits_left -= 1;
@@ -131,6 +135,7 @@ pub(super) async fn sweep(
             vrfs: vrfs.collect(),
             owed,
             hidden,
+            unused,
             accepted,
             suspended: acceptances.suspended,
             lapsed: acceptances.lapsed,

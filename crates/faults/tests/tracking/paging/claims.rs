@@ -155,10 +155,17 @@ fn a_removed_switch_owes_its_prefixes_unless_the_edit_itself_expected_that() {
 }
 
 #[test]
-fn a_route_that_stood_in_for_an_unmodelled_one_leaves_nothing_owed() {
+fn a_summary_that_stood_in_for_an_unmodelled_one_leaves_nothing_owed() {
     let whole = "10.9.0.0/16";
-    for is_unmodelled in [true, false] {
+    for (is_unmodelled, is_a_summary) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
         let mut scene = scene();
+        if is_a_summary {
+            for (switch, port) in [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")] {
+                scene.lead(switch, "10.9.1.0/24", &[port]);
+            }
+        }
         let doubt = json!({"op": "set_unmodelled", "id": "u", "match": {"dst": whole}, "why": "?"});
         let ops =
             [route(whole, "deliver".into())].into_iter().chain(is_unmodelled.then_some(doubt));
@@ -168,7 +175,7 @@ fn a_route_that_stood_in_for_an_unmodelled_one_leaves_nothing_owed() {
         let known =
             vec![route(whole, "discard".into()), json!({"op": "delete_unmodelled", "id": "u"})];
         scene.world.submit("spine1", known);
-        assert_eq!(scene.settle(), usize::from(!is_unmodelled));
+        assert_eq!(scene.settle(), usize::from(!(is_unmodelled && is_a_summary)));
     }
 }
 

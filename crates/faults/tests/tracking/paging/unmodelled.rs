@@ -1,7 +1,7 @@
 //! Routes that are unmodelled for a while. An import has such a route deliver, under a rule that says so.
 
 use hopcheck_ledger::Settings;
-use hopcheck_model::{Expect, Kind, Match};
+use hopcheck_model::{Edit, Expect, Header, Key, Kind, Match, Prefix, Step, VrfId};
 use serde_json::{Value, json};
 
 use super::cases::Scene;
@@ -102,4 +102,236 @@ fn a_lost_prefix_that_an_unmodelled_aggregate_hid_for_a_while_pages_again() {
     spines.iter().for_each(|it| _ = scene.world.submit(it, model(aggregate(it))));
     assert_eq!(scene.settle(), 1);
     assert_eq!(scene.leader.paged("destinations"), [RACK].into());
+}
+
+fn header_to(dst: &str) -> Header {
+    let dst: Prefix = dst.parse().unwrap();
+    Header::to(VrfId(0), dst.family(), dst.bits())
+}
+
+fn black_hole(dst: &str) -> Option<Expect> {
+    let matching = Match::route(VrfId(0), dst.parse().unwrap());
+    Some(Expect { kind: Kind::BlackHole, matching, intent: None })
+}
+
+/// Each is a switch's change, with what that expects.
+type Steps = Vec<(&'static str, Vec<Value>, Option<Expect>)>;
+
+fn on(switch: &'static str, ops: Vec<Value>) -> Steps {
+    vec![(switch, ops, None)]
+}
+
+fn on_spines(op: Value) -> Steps {
+    SWITCHES[2..].iter().flat_map(|it| on(it, vec![op.clone()])).collect()
+}
+
+fn by_port(dst: &str, port: &str) -> Value {
+    route(dst, json!({"ports": [port]}))
+}
+
+/// Plays them within one sweep, and with sweeps and a failover after each. The last time, one shard
+/// has nothing but unused addresses of the aggregate.
+fn after(start: fn() -> Scene, steps: &[Steps]) -> [Scene; 3] {
+    [(false, None), (true, None), (true, Some("10.0.128.0"))].map(|(is_swept, cut)| {
+        let mut scene = start();
+        scene.leader.cuts.extend(cut.map(|it| Key::of(&header_to(it))));
+        for (switch, ops, expect) in steps.concat() {
+            scene.world.submit_with(switch, ops, expect);
+            if is_swept {
+                scene.settle();
+                scene.leader.fail_over();
+            }
+        }
+        scene.settle();
+        scene
+    })
+}
+
+#[track_caller]
+fn assert_paged(scenes: &[Scene], destinations: &[&str]) {
+    for scene in scenes {
+        assert_eq!(Vec::from_iter(scene.leader.paged("destinations")), destinations);
+    }
+}
+
+/// With the aggregate, and with [`RACK`] behind a route of tor2's that was never modelled.
+/// tor2 discards the aggregate too, so no loop or dead end gives the rack's loss away.
+fn with_a_tunnel() -> Scene {
+    let mut scene = with_the_aggregate();
+    scene.world.submit("tor2", [unmodel(RACK), vec![aggregate("spine1")]].concat());
+    SWITCHES[2..].iter().for_each(|it| scene.lead(it, RACK, &["t2"]));
+    assert_eq!(scene.settle(), 0);
+    scene
+}
+
+#[test]
+fn a_route_that_was_never_modelled_is_lost_however_it_ends() {
+    let ends = [
+        on("tor2", model(unroute(RACK))),
+        on("tor2", model(route(RACK, "discard".into()))),
+        [on("tor2", model(by_port(RACK, "up1"))), on("tor2", vec![unroute(RACK)])].concat(),
+    ];
+    for end in ends {
+        let scenes = after(with_a_tunnel, &[end]);
+        assert_paged(&scenes, &[RACK]);
+        for mut scene in scenes {
+            scene.world.submit("tor2", unmodel(RACK));
+            assert_eq!(scene.settle(), 0);
+            assert_eq!(scene.leader.pages.debts().owed_since(&header_to(RACK)), None);
+        }
+    }
+}
+
+#[test]
+fn its_withdrawal_can_be_expected() {
+    let end = vec![("tor2", model(unroute(RACK)), black_hole(RACK))];
+    assert_paged(&after(with_a_tunnel, &[end]), &[]);
+}
+
+#[test]
+fn a_route_that_became_unmodelled_with_the_same_action_is_lost() {
+    for action in [json!("deliver"), json!({"ports": ["h"]})] {
+        for end in [unroute(RACK), route(RACK, "discard".into())] {
+            let steps = [
+                on("tor2", model(route(RACK, action.clone()))),
+                on("tor2", vec![route("10.0.9.1", "deliver".into())]),
+                on("tor2", unmodel(RACK).split_off(1)),
+                on("tor2", model(end)),
+            ];
+            assert_paged(&after(with_a_tunnel, &steps), &[RACK]);
+        }
+    }
+}
+
+#[test]
+fn an_unmodelled_route_that_replaced_a_leak_is_lost() {
+    let with_a_leak = || {
+        let mut scene = with_a_tunnel();
+        let edits = vec![Edit::AddVrf { id: VrfId(1), name: "red".into() }];
+        scene.world.record(Step { edits, ..Step::default() });
+        let mut there = by_port(RACK, "h");
+        there["vrf"] = "red".into();
+        let mut denied = route(RACK, "deny".into());
+        denied["vrf"] = "red".into();
+        scene.world.submit("tor1", vec![denied]);
+        let leak = model(route(RACK, json!({"lookup": "red"})));
+        scene.world.submit("tor2", [vec![there], leak].concat());
+        assert_eq!(scene.settle(), 0);
+        scene
+    };
+    let steps = [on("tor2", unmodel(RACK)), on("tor2", model(unroute(RACK)))];
+    assert_paged(&after(with_a_leak, &steps), &[RACK]);
+}
+
+#[test]
+fn so_is_one_that_came_and_went_over_a_floating_null_route() {
+    let null = model(route(RACK, "discard".into()));
+    let down = vec![("tor2", null.clone(), black_hole(RACK))];
+    let steps = [down, on("tor2", unmodel(RACK)), on("tor2", null)];
+    assert_paged(&after(with_a_tunnel, &steps), &[RACK]);
+}
+
+fn bare() -> Scene {
+    Scene::new(Settings::default())
+}
+
+#[test]
+fn an_aggregate_that_is_modelled_at_last_loses_nothing_and_hides_no_loss() {
+    for switch in ["tor1", "spine1"] {
+        let others = SWITCHES.into_iter().rev().filter(|it| *it != switch);
+        let others = others.flat_map(|it| on(it, vec![aggregate(it)])).collect();
+        let start = [on(switch, unmodel(AGGREGATE)), others].concat();
+        let end = on(switch, model(aggregate(switch)));
+        assert_paged(&after(bare, &[start.clone(), end.clone()]), &[]);
+        let loss = [by_port(RACK, "h"), unroute(RACK)].map(|it| on("tor2", vec![it])).concat();
+        for scene in after(bare, &[start, loss, end]) {
+            assert!(scene.leader.paged("destinations").iter().any(|it| it.contains(RACK)));
+        }
+    }
+}
+
+#[test]
+fn the_unused_part_of_an_aggregate_never_pages_while_a_route_of_it_is_unmodelled() {
+    for switch in ["tor1", "spine1"] {
+        let steps = [on(switch, unmodel(AGGREGATE)), on("spine2", vec![by_port("10.0.0.3", "t1")])];
+        assert_paged(&after(with_a_rack, &steps), &[]);
+        let mut unswept = with_a_rack();
+        unswept.leader.is_overtaxed = true;
+        unswept.world.submit(switch, unmodel(AGGREGATE));
+        assert_eq!(unswept.settle(), 0, "{switch}");
+    }
+}
+
+#[test]
+fn a_rack_in_it_that_a_spine_discards_pages_meanwhile() {
+    let (lost, new) = ([on_spines(unroute(RACK)), on("tor2", vec![unroute(RACK)])], "10.0.8.0/24");
+    for (harm, dst) in [
+        (on("spine1", vec![unroute(RACK)]), RACK),
+        (lost.concat(), RACK),
+        (on("tor2", vec![by_port(new, "h")]), new),
+        (on("tor2", unmodel(new)), new),
+    ] {
+        assert_paged(&after(with_a_rack, &[on("spine2", unmodel(AGGREGATE)), harm]), &[dst]);
+    }
+}
+
+#[test]
+fn so_does_a_prefix_that_it_sent_to_the_unmodelled_route() {
+    let far = "10.0.8.0/24";
+    let steps = [
+        on_spines(by_port(far, "t1")),
+        on("tor1", unmodel(AGGREGATE)),
+        on("spine1", vec![unroute(far)]),
+    ];
+    assert_paged(&after(with_a_rack, &steps), &[far]);
+}
+
+#[test]
+fn a_rack_that_is_retired_meanwhile_is_silent_after_a_sweep() {
+    let retirement = vec![("tor2", vec![unroute(RACK)], black_hole(RACK))];
+    let steps = [on("tor1", unmodel(AGGREGATE)), retirement, on_spines(unroute(RACK))];
+    assert_paged(&after(with_a_rack, &steps), &[]);
+}
+
+#[test]
+fn an_aggregate_is_in_use_once_others_send_it_to_the_unmodelled_route() {
+    let start = [on("tor1", unmodel(AGGREGATE)), on_spines(by_port(AGGREGATE, "t1"))].concat();
+    let null = aggregate("spine1");
+    let withdrawal = [model(unroute(AGGREGATE)), vec![route("10.0.0.0/8", "discard".into())]];
+    for harm in [on("spine1", vec![null]), on("tor1", withdrawal.concat())] {
+        for scene in after(with_a_rack, &[start.clone(), harm.clone()]) {
+            assert!(!scene.leader.paged.is_empty(), "{harm:?}");
+        }
+    }
+}
+
+#[test]
+fn a_prefix_that_fell_to_an_unmodelled_aggregate_can_be_retired_where_it_has_moved() {
+    let (fall, claim) = (on("tor2", vec![unroute(RACK)]), on("tor1", vec![by_port(RACK, "h")]));
+    for moving in [[fall.clone(), claim.clone()], [claim, fall]] {
+        for (expect, pages) in [(black_hole(RACK), false), (None, true)] {
+            let steps = [
+                on("tor2", unmodel(AGGREGATE)),
+                moving.concat(),
+                on_spines(by_port(RACK, "t1")),
+                vec![("tor1", vec![unroute(RACK)], expect)],
+                on_spines(unroute(RACK)),
+                on("tor2", model(aggregate("tor2"))),
+            ];
+            for scene in after(with_a_rack, &steps) {
+                assert_eq!(!scene.leader.paged.is_empty(), pages);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_switch_that_retires_a_prefix_does_not_speak_for_an_unmodelled_route_of_just_that() {
+    let steps = [
+        on("tor1", vec![by_port(RACK, "h")]),
+        on("tor2", unmodel(RACK)),
+        vec![("tor1", vec![unroute(RACK)], black_hole(RACK))],
+        on("tor2", model(route(RACK, "discard".into()))),
+    ];
+    assert_paged(&after(with_a_rack, &steps), &[RACK]);
 }
