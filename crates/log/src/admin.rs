@@ -79,8 +79,21 @@ impl Admin {
 
     /// Makes the log's members exactly the log nodes of the cluster file. New ones must be running.
     pub async fn set_members(&self) -> Result<(), LogError> {
-        let request = Request::SetMembers(Members::listed_in(&self.config));
-        self.ask_leader(&request).await.map(|((), _)| ())
+        let wanted = Members::listed_in(&self.config);
+        let names = wanted.names(|_| true);
+        self.ask_leader::<()>(&Request::SetMembers(wanted)).await?;
+        // The change is committed. A status that is asked for next should show that too.
+        let shows_them = |status: &LogStatus| {
+            let listed = status.members.iter().map(|it| (&it.name, it.voter));
+            listed.eq(names.iter().map(|name| (name, true)))
+        };
+        let until_shown = async |node| {
+            while self.status_of(node).await.is_ok_and(|it| !shows_them(&it)) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        _ = timeout(ANSWER, join_all(self.config.nodes_with(Role::Log).map(until_shown))).await;
+        Ok(())
     }
 
     /// Writes into `folder`, which must be new or empty, all that was committed before the call.

@@ -76,6 +76,12 @@ impl Members {
         Self { voters: vec![nodes.keys().copied().collect()], nodes }
     }
 
+    /// These voters, with the nodes that a later entry adds as learners, and with its addresses.
+    pub fn with_nodes_of(mut self, later: Self) -> Self {
+        self.nodes.extend(later.nodes);
+        self
+    }
+
     /// During a change, a node that is in both sets comes twice.
     pub fn voter_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().flatten().copied()

@@ -3,7 +3,7 @@
 use hopcheck_net::Node;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{GENERATION_SHIFT, Member, NodeId};
+use crate::raft::{GENERATION_SHIFT, Member, Members, NodeId};
 use crate::replica::Replica;
 use crate::{Condition, History, Index};
 
@@ -49,6 +49,8 @@ pub struct LogStatus {
     pub log_bytes: u64,
     /// What is wrong with this node's disk: it is full or stalled, or has a damaged file.
     pub disk_trouble: Option<String>,
+    /// The voters change only once that is committed. A node that has yet to hear from a leader
+    /// can't tell what is, and lists those whom it is waiting for.
     pub members: Vec<MemberStatus>,
 }
 
@@ -80,9 +82,12 @@ impl LogStatus {
 
     /// All that can be told without Raft, which a rejoining node has not started yet.
     pub(crate) fn of(replica: &Replica) -> Self {
+        Self::with_members(replica, &replica.latest_members())
+    }
+
+    pub(crate) fn with_members(replica: &Replica, members: &Members) -> Self {
         let own = replica.report();
         let reports = replica.all_reports();
-        let members = replica.latest_members();
         let snapshot = replica.snapshots.current().and_then(|s| s.manifest.covers.last);
         let member_status = |(id, member): (&NodeId, &Member)| {
             let recent = replica.recent_report(*id);

@@ -302,12 +302,18 @@ impl<'a> Supervisor<'a> {
         // An operator who reads of the halt may stop the node at once, so the mark comes first.
         let halt =
             self.replica.shared.halt.lock().clone().filter(|_| self.replica.is_rolled_back());
+        // Likewise, one who sees that a node has been replaced may take it away at once.
+        let (committed, mut members) =
+            (&metrics.committed_membership_config, self.replica.latest_members());
+        if committed.log_id().is_some() && (leader.is_some() || self.has_recovered) {
+            members = Members::from(committed.membership()).with_nodes_of(members);
+        }
         *self.replica.shared.status.lock() = LogStatus {
             leader,
             waiting_for: halt.or(dispute.flatten().map(|(_, dispute)| dispute.to_string())),
             has_recovered: self.has_recovered,
             applied_index: index(metrics.last_applied),
-            ..LogStatus::of(self.replica)
+            ..LogStatus::with_members(self.replica, &members)
         };
     }
 }
