@@ -35,6 +35,8 @@ pub enum Scenario {
     Elections,
     /// Log nodes with one disk that hangs or is full, or with links that carry nothing
     Stalls,
+    /// Log nodes of which one is taken away as soon as it is shown as replaced
+    Members,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
     Histories,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
@@ -103,6 +105,7 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::PreVotes => log::stage::play(log::votes::STORIES, seed, bug),
         Scenario::Elections => log::stage::play(log::votes::ELECTIONS, seed, bug),
         Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
+        Scenario::Members => log::stage::play(log::members::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),

@@ -200,22 +200,27 @@ impl Logs {
         }
     }
 
-    /// Does what an operator would: edits the file, starts a new node, and asks for the change.
     pub fn replace_one(&self, world: &mut World, faults: &mut Faults, program: Program) {
-        if faults.unmended.is_some() {
-            return;
+        if faults.unmended.is_none() {
+            let old = world.dice.pick(&self.listed());
+            faults.unmended = Some(self.replace(world, old, program));
         }
-        let (old, new) = (world.dice.pick(&self.listed()), format!("log{}", world.now_ms));
+    }
+
+    /// Does what an operator would: edits the file, starts a new node, and asks for the change.
+    /// Returns the new node's name.
+    pub fn replace(&self, world: &mut World, old: String, program: Program) -> String {
+        let new = format!("log{}", world.now_ms);
         tracing::warn!(ms = world.now_ms, old, new, "replacing");
         let mut config = self.config.lock();
         config.nodes.retain(|node| node.name != old);
         config.nodes.push(node(world, &new));
         drop(config);
         *self.leaving.lock() = Some((old, false));
-        faults.unmended = Some(new.clone());
         world.add(&new, program);
         let logs = self.clone();
         world.add(ADMIN, Rc::new(move |environment| logs.clone().set_members(environment).boxed()));
+        new
     }
 
     async fn set_members(self, environment: Environment) {

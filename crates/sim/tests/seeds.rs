@@ -51,6 +51,11 @@ fn one_disk_or_link_that_hangs_is_noticed_and_stops_nothing() {
 }
 
 #[test]
+fn a_node_can_be_taken_away_as_soon_as_it_is_shown_as_replaced() {
+    assert_reached(&pass(Scenario::Members, 0..12), "hasty_removals");
+}
+
+#[test]
 fn logs_of_different_histories_neither_mix_nor_erase_each_other() {
     let outcome = pass(Scenario::Histories, 0..48);
     assert_reached(&outcome, "second_foundings drills restores restores_in_any_order");

@@ -5,6 +5,7 @@
 //! doesn't come back once the faults end.
 
 mod history;
+pub mod members;
 pub mod rejoining;
 pub mod room;
 pub mod stage;

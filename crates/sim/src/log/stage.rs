@@ -12,7 +12,7 @@ pub type Story = (&'static str, usize, fn(&mut StoryRun, &str) -> Result<(), Str
 pub struct StoryRun {
     pub world: World,
     pub(super) run: Run,
-    names: Vec<String>,
+    pub(super) names: Vec<String>,
 }
 
 /// Each disk has an old copy by the time the story starts. All must work again once it is over.
@@ -75,6 +75,21 @@ impl StoryRun {
             self.world.step();
             self.run.failures.check(self.world.now_ms)
         })
+    }
+
+    pub fn step_until(
+        &mut self,
+        what: &str,
+        mut is_done: impl FnMut(&mut World) -> bool,
+    ) -> Result<(), String> {
+        let deadline_ms = self.world.now_ms + RECOVERY_MS;
+        while !is_done(&mut self.world) {
+            if self.world.now_ms > deadline_ms {
+                return Err(format!("gave up waiting until {what}:{}", self.run.logs.describe()));
+            }
+            self.wait(1, 1)?;
+        }
+        Ok(())
     }
 
     pub fn until_all_have_more(&mut self) -> Result<(), String> {
