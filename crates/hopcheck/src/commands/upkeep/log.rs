@@ -289,9 +289,8 @@ impl Source {
                     match history.filter(|it| node.history().is_some_and(|own| own != *it)) {
                         Some(other) => Some(format!("holds another log, {other}")),
                         None => {
-                            voters.extend(
-                                members.into_iter().filter(|it| it.voter).map(|it| it.name),
-                            );
+                            // That peer may not have heard that a new one's vote is committed.
+                            voters.extend(members.into_iter().map(|it| it.name));
                             let has_more =
                                 Some(Holdings { last_term, last_index }) > node.holdings();
                             has_more.then(|| "has a more complete log".into())
@@ -309,8 +308,8 @@ impl Source {
         let is_unlisted = |name: &String| config.nodes_with(Role::Log).all(|it| it.name != *name);
         for name in voters.iter().filter(|name| needs_all && is_kept(name) && is_unlisted(name)) {
             objections += &format!(
-                "\n  {name} votes in this log and may have more, but the cluster file lacks it; \
-                 use the current file"
+                "\n  {name} votes in this log, or is being added, and may have more, but the \
+                 cluster file lacks it; use the current file"
             );
         }
         ensure!(

@@ -53,6 +53,27 @@ fn a_file_that_lacks_members_can_neither_stop_the_log_nor_drop_their_changes() {
 }
 
 #[test]
+fn a_recovery_does_not_overlook_a_node_that_a_peer_shows_as_being_added() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.kill("log1");
+    write_file(&cluster, "next.toml", &[&FIRST_THREE[..], &[("log4", Some(port))]].concat());
+    let mut members = hopcheck();
+    members.current_dir(cluster.dir.path()).args(["log", "members", "--config", "next.toml"]);
+    let _members = Background::start(&mut members);
+    eventually("log2 knows of log4", || {
+        let lines = upkeep(&cluster, "log status --json").json();
+        lines.iter().find(|it| it["name"] == "log2" && it.to_string().contains("log4")).map(drop)
+    });
+    // For all that log2 can tell, the change has been committed since.
+    cluster.kill("log3");
+    let refusal = eventually("the log has stopped", || {
+        let refusal = upkeep(&cluster, "log recover --name log1 --give-up log2,log3").exits(2);
+        Some(refusal.stderr).filter(|it| !it.contains("the log is running"))
+    });
+    assert!(refusal.contains("log4 votes in this log, or is being added"), "{refusal}");
+}
+
+#[test]
 fn a_leader_with_no_quorum_is_not_said_to_run_the_log() {
     let mut cluster = Cluster::fabric(&["--log-nodes", "5"]);
     cluster.submit(&changes(1..=1)).exits(1);
