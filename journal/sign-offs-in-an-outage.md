@@ -42,6 +42,8 @@ In `crates/truth/tests/time/clocks.rs`. A proved trace has no phantom, no miss, 
 | `slow_sources_that_share_no_packets_with_others_leave_all_proved` | 175 of 200, with the rule for overtakers on `Doubted` reports alone | All of 3,000 |
 | `sign_offs_in_an_outage_do_not_hide_…`, with fast nodes | 1 phantom in 100, before the last mend below | None wrong in 3,000 |
 
+On real processes, we patched the promise check to kill every node once, and to end its load as they start again. `NoneMissed` failed on 2 of 6 seeds before, and on none of 10 now. The patch isn't kept.
+
 The leaders in `crates/order/tests/cluster_time.rs` took over a made-up roster. They now get the stored one, and the checks are unchanged.
 
 ## What failed
@@ -55,4 +57,4 @@ The leaders in `crates/order/tests/cluster_time.rs` took over a made-up roster. 
 - After a restart, if some source measures, a change from the outage is still `unchecked` beside an untimed change to the same packets, or one by a source that is already level.
 - So it is after a second change of leader before all those sources are heard. A second restart used to assume that they shared a time.
 - Sources that don't measure, are heard only late, and then sign off, look just like fast nodes. Their changes are `unchecked` beside untimed ones.
-- A roster from an earlier release says that no source measures, until each reports.
+- A roster from an earlier release says that no source measures, until each reports. None of 3,000 restarts on one was wrong.
