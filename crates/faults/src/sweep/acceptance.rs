@@ -21,6 +21,7 @@ use hopcheck_model::{
 use hopcheck_oracle::Oracle;
 
 use super::audits::{lacks_a_route, reach_of};
+use super::classes::{Class, Classes};
 use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, tidy};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
@@ -299,16 +300,22 @@ impl<'a> Acceptances<'a> {
         let setup = source.open(scope.clone(), self.from).await?;
         let mut engine = Engine::new(setup.network.clone(), scope);
         let mut oracle = Oracle::new(setup.network.clone());
-        oracle.apply(&Step { intents: Some(setup.intents.clone()), ..Step::default() });
+        let mut classes = Classes::default();
+        let intents = Step { intents: Some(setup.intents.clone()), ..Step::default() };
+        oracle.apply(&intents);
+        classes.apply(&intents);
+        let mut mirror = |switch, op: &Op| {
+            oracle.load(switch, from_ref(op));
+            classes.load(switch, op);
+        };
         source
             .rules(|switch, op| {
                 engine.load(switch, from_ref(op));
-                oracle.load(switch, from_ref(op));
+                mirror(switch, op);
             })
             .await?;
-        let mirror = |switch, op: &Op| oracle.load(switch, from_ref(op));
         source.finish_load(&mut engine, (self.from, &setup), self.window, mirror).await?;
-        Ok(Replay { engine, oracle })
+        Ok(Replay { engine, oracle, classes, sights: Default::default() })
     }
 
     /// For each header, the last of a few positions at which it had no fault. Nothing is then meant or
@@ -356,7 +363,7 @@ impl<'a> Acceptances<'a> {
         let (mut rulings, mut generalised, mut spoiled) = (Vec::new(), BTreeSet::new(), Vec::new());
         for Trail { header, meant, suspended, seen, harmed } in trails {
             let class = self.class_of(&header);
-            let Some(Sight { faults, listed, network, .. }) = seen else {
+            let Some(Sight { faults, listed, network, .. }) = seen.as_deref() else {
                 // It is too complex to follow, so it keeps what it had.
                 self.current.extend(meant.into_iter().map(|(cause, Meant { all, .. })| {
                     let within = class.unwrap_or(host_of(&header)).into();
@@ -368,9 +375,9 @@ impl<'a> Acceptances<'a> {
                 // The classes of a destination differ only by filters, and each has its own header.
                 let within = match (Match { vrf: None, dst: None, ..matching }) == Match::ANY {
                     true => class.unwrap_or(host_of(&header)).into(),
-                    false => destinations(&matching, &network),
+                    false => destinations(&matching, network),
                 };
-                if has(&faults, &cause) && !meant.contains_key(&cause) {
+                if has(faults, &cause) && !meant.contains_key(&cause) {
                     let may_resume = suspended.iter().any(|it| it.0.cause.as_ref() == Some(&cause));
                     let refusal = Accepted { cause, headers: Headers { matching, within } };
                     spoiled.extend((!may_resume).then(|| refusal.clone()));
@@ -378,7 +385,7 @@ impl<'a> Acceptances<'a> {
                 }
             }
             let lasts = |it: &Fault| {
-                !lacks_a_route(it) || has(&listed, &it.cause) || self.wanted.holds(Key::of(&header))
+                !lacks_a_route(it) || has(listed, &it.cause) || self.wanted.holds(Key::of(&header))
             };
             let candidate = |Meant { all, onsets, .. }: &Meant, within| {
                 let parts = vec![Headers { matching: all.matching, within }];
@@ -508,9 +515,8 @@ impl<'a> Acceptances<'a> {
             }
         }
         trails.retain(Trail::is_followed);
-        if spare_looks == 0 {
-            trails.iter_mut().for_each(|it| it.catch_up(replay.look(&it.header)));
-        }
+        // Steps may have been skipped, and a ruling needs the header's own witnesses.
+        trails.iter_mut().for_each(|it| it.catch_up(replay.look_afresh(&it.header)));
         trails
     }
 }
@@ -565,6 +571,9 @@ impl Expectation {
 struct Replay {
     engine: Engine,
     oracle: Oracle,
+    classes: Classes,
+    /// Since the last step.
+    sights: foldhash::HashMap<Class, Option<Arc<Sight>>>,
 }
 
 impl Replay {
@@ -596,10 +605,24 @@ impl Replay {
         let mut own = step.clone();
         own.changes.iter_mut().for_each(|change| change.ops.retain(is_held));
         self.oracle.apply(&own);
+        self.classes.apply(&own);
+        self.sights.clear();
+    }
+
+    /// The witnesses may be for another header of its class. Every route that came and went in a
+    /// backlog has a header, but few of those routes stand at once.
+    fn look(&mut self, header: &Header) -> Option<Arc<Sight>> {
+        let class = self.classes.of(header);
+        if let Some(sight) = self.sights.get(&class) {
+            return sight.clone();
+        }
+        let sight = self.look_afresh(header);
+        self.sights.insert(class, sight.clone());
+        sight
     }
 
     /// `None` if that is too complex.
-    fn look(&mut self, header: &Header) -> Option<Sight> {
+    fn look_afresh(&mut self, header: &Header) -> Option<Arc<Sight>> {
         let listed = self.engine.faults_of(header)?;
         let faults = Fault::merge(stand_in::faults_if_wanted(&mut self.engine, header)?);
         let switches: Vec<SwitchId> = self.oracle.network().switches().map(|it| it.0).collect();
@@ -611,7 +634,7 @@ impl Replay {
         let is_delivered =
             self.oracle.ends_from(header, &switches).iter().any(|it| it.1 == End::Delivered);
         let network = self.oracle.network().clone();
-        Some(Sight { faults, listed, findings, is_delivered, network })
+        Some(Arc::new(Sight { faults, listed, findings, is_delivered, network }))
     }
 }
 

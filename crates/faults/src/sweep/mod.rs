@@ -27,6 +27,7 @@ mod acceptance;
 mod ahead;
 mod audits;
 mod claims;
+mod classes;
 mod debts;
 mod denials;
 mod hidden;

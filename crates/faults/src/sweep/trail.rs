@@ -20,7 +20,7 @@ pub(super) struct Trail {
     /// By cause.
     pub meant: BTreeMap<String, Meant>,
     pub suspended: Vec<(Overlap, Meant)>,
-    pub seen: Option<Sight>,
+    pub seen: Option<Arc<Sight>>,
     /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
     pub harmed: Vec<(String, Match)>,
 }
@@ -100,14 +100,14 @@ impl Trail {
     }
 
     /// Takes in what stands now, after steps that expected nothing of it.
-    pub fn catch_up(&mut self, now: Option<Sight>) {
+    pub fn catch_up(&mut self, now: Option<Arc<Sight>>) {
         self.advance(now, None, &[]);
     }
 
     /// Takes in what stands after a step.
     pub fn advance(
         &mut self,
-        after: Option<Sight>,
+        after: Option<Arc<Sight>>,
         step: Option<Position>,
         expectations: &[Expectation],
     ) {
@@ -120,7 +120,7 @@ impl Trail {
             }
         }
         self.meant.retain(|cause, _| has(&after.faults, cause));
-        self.resume(before.as_ref(), &after, step);
+        self.resume(before.as_deref(), &after, step);
         self.seen = Some(after);
     }
 
