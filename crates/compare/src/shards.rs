@@ -102,7 +102,14 @@ impl Shards {
             let tables = (!self.engines[index].lacks_for(step).is_empty()).then(|| self.catch_up());
             let engine = &mut self.engines[index];
             let earlier = engine.mirrored().clone();
-            tables.inspect(|tables| mirror(engine, step, |engine| engine.apply(tables)));
+            if let Some(tables) = tables {
+                // A replica does so if the tables are large.
+                if tables.ops().count() % 2 == 0 {
+                    engine.drop_proof();
+                }
+                mirror(engine, step, |engine| engine.apply(&tables));
+                engine.restore_proof();
+            }
             let inverse = take_back.then(|| engine.inverse(step));
             take(engine);
             if let Some(inverse) = inverse {

@@ -97,11 +97,15 @@ impl Engine {
     /// A copy that takes microseconds, since the two share all that neither has written since. Either
     /// may take further steps, on any thread.
     pub fn snapshot(&self) -> Engine {
+        Engine { _lease: Some(self.snapshots.lease(&self.plane)), ..self.fork() }
+    }
+
+    /// A snapshot that is to go its own way, and so takes none of this engine's room for snapshots.
+    pub fn fork(&self) -> Engine {
         let plane = self.plane.snapshot();
         let mut walker = Walker::new(&plane.budget);
         walker.stirred = self.walker.stirred;
-        let _lease = Some(self.snapshots.lease(&plane));
-        Engine { plane, walker, snapshots: Snapshots::default(), _lease }
+        Engine { plane, walker, snapshots: Snapshots::default(), _lease: None }
     }
 
     /// About how much memory its live snapshots and deferred steps hold, beyond its own.

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use crate::candidate::Candidate;
 use crate::numbering::{Ahead, Earlier, number};
 use crate::queue::Awaited;
-use crate::round::must_settle;
 use crate::walks::is_worth_it;
 use crate::{Action, Asker, Gate, Spots, View, stray};
 
@@ -37,7 +36,7 @@ impl<T: Clone> Gate<T> {
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let halted = self.line.followable().filter(|it| !it.1).map(|(it, _)| it.submission());
-        let halted = BTreeSet::from_iter(halted);
+        let halted = BTreeSet::from_iter(halted.chain(self.fetches.submissions()));
         self.queue.resume_submissions(&halted);
         let unnumbered = self.line.followable().filter(|it| it.1 && it.0.candidate.turn.is_some());
         let attempts = unnumbered.map(|(it, _)| it.candidate.attempt).collect();
@@ -70,8 +69,11 @@ impl<T: Clone> Gate<T> {
         }
         let is_edit = candidate.edit.is_some();
         let is_at_rest = self.line.is_empty() && view.committed == view.last();
-        let must_wait = !is_at_rest && (is_edit || must_settle(&candidate.step, view.targets));
-        if must_wait || is_edit && !choice.chosen.is_empty() {
+        let must_wait = !is_at_rest && (is_edit || candidate.must_settle(view));
+        // Shards keep what they have fetched only for the first step of a round.
+        let must_lead =
+            |first: &Candidate<T>| is_edit || candidate.fetches > 0 && first.fetches == 0;
+        if must_wait || choice.chosen.first().is_some_and(must_lead) {
             if choice.chosen.is_empty() {
                 self.rounds.settle(view.last());
             }

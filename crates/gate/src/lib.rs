@@ -7,7 +7,8 @@
 //! Candidates wait in the `queue` until `admit` takes them into the `line`. The shards judge each `entry`
 //! of it in a `round`, ahead of the log. The gate can `decide` one as soon as it has no `blockers`, and a
 //! wide one that would block all others steps `aside`. An entry that a report has got in the way of is
-//! judged again under a `reservation` of its destinations, so nothing starves.
+//! judged again under a `reservation` of its destinations, so nothing starves. One whose rewrite has a new
+//! target leaves the line during the shards' `fetches`.
 //!
 //! A `dry_run` is judged like a line, but never placed.
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`,
@@ -32,6 +33,7 @@ mod doubts;
 mod dry_run;
 mod edit;
 mod entry;
+mod fetches;
 mod footprints;
 mod gate;
 mod given_up;

@@ -571,11 +571,17 @@ impl Verifier {
                     self.stopped.push(ToVerifier::Replica(shard, ToReplica::Feed(feed)));
                 }
             }
+            ToReplica::Ask { id, at, question } if replica.needs_fork(at, &question) => {
+                let mut fork = replica.fork(host(&self.pool));
+                let tables = loop {
+                    match fork.tables_for(&question) {
+                        Some(tables) => break tables,
+                        None => _ = mirror(ledger, *assignment, &mut fork),
+                    }
+                };
+                replica.handle_forked(id, question, tables).into_iter().for_each(send)
+            }
             ToReplica::Ask { id, at, question } => {
-                replica.prepare_for(at, &question);
-                while mirror(ledger, *assignment, replica) {
-                    replica.prepare_for(at, &question);
-                }
                 replica.handle_question(id, at, question).into_iter().for_each(send)
             }
             ToReplica::Forget(id) => replica.handle_forget(id),
@@ -639,6 +645,9 @@ fn build(
     reads::supply(ledger, Need::Tables(assignment), take).ok()?;
     let (mut engine, position) = started?;
     engine.finish_load();
-    let host = Host { pool: pool.clone(), clock: || CLOCK.get(), wake: Arc::new(|| ()) };
-    Some(Replica::new(engine, position, host))
+    Some(Replica::new(engine, position, host(pool)))
+}
+
+fn host(pool: &Pool) -> Host {
+    Host { pool: pool.clone(), clock: || CLOCK.get(), wake: Arc::new(|| ()) }
 }

@@ -37,6 +37,20 @@ impl Engine {
         }
     }
 
+    /// For while many rules are mirrored. To mend the proof after each few of them, on tables that are
+    /// half there, costs far more than to [prove](Self::restore_proof) all at the end.
+    pub fn drop_proof(&mut self) {
+        self.plane.proof = None;
+    }
+
+    /// Does nothing unless the proof was dropped.
+    pub fn restore_proof(&mut self) {
+        if self.plane.proof.is_none() {
+            self.plane.prove();
+            self.walker.core.forget();
+        }
+    }
+
     pub fn mirrored(&self) -> &Targets {
         &self.plane.tables.mirrored
     }

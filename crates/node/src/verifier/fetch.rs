@@ -1,7 +1,8 @@
 //! Builds a replica from a log node's ledger, and brings one that has fallen behind up to date.
 //!
-//! These run on the replica's own thread, which has nothing else to do meanwhile.
+//! These run on the thread of the replica or fork, which has nothing else to do meanwhile.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -24,9 +25,11 @@ use tokio::time::{Instant, sleep, timeout};
 /// A log node that is working says so several times in this long.
 const SILENCE: Duration = Duration::from_secs(2);
 const CUT_OFF: &str = "it is silent, while other log nodes are heard";
+const GONE: &str = "the tables are gone";
 const PAUSE: Duration = Duration::from_millis(20);
 /// A follower may be a moment short of the position that a sweep goes up to.
 const TRIES: usize = 3;
+const END: Position = Position(u64::MAX);
 
 #[derive(PartialEq, Eq)]
 pub enum CaughtUp {
@@ -61,6 +64,11 @@ impl Fetcher {
     /// Returns once the pool has something for the replica.
     pub async fn await_pool(&self) {
         self.bell.notified().await;
+    }
+
+    pub fn host(&self) -> Host {
+        let (pool, bell) = (self.pool.clone(), self.bell.clone());
+        Host { pool, clock: super::metrics::uptime, wake: Arc::new(move || bell.notify_one()) }
     }
 
     pub async fn build(&self, assignment: Assignment) -> Option<Replica> {
@@ -103,7 +111,7 @@ impl Fetcher {
         while replica.lack().is_some() || replica.through() < until {
             let node = sources.next()?;
             let outcome = match replica.lack().cloned() {
-                None => self.catch_up_from(&node, assignment, replica, until).await,
+                None => self.catch_up_from(&node, assignment, replica, until..=END).await,
                 Some(lack) if !lack.from_the_start => {
                     self.mirror_from(&node, assignment, lack, replica).await
                 }
@@ -131,6 +139,29 @@ impl Fetcher {
         Some(had_stopped)
     }
 
+    /// Brings a fork to exactly this position, with nothing lacking. `None` if that is too long ago.
+    pub async fn advance(
+        &self,
+        assignment: Assignment,
+        fork: &mut Replica,
+        to: Position,
+    ) -> Option<()> {
+        let mut sources = self.sources(self.leader_first());
+        while fork.lack().is_some() || fork.through() < to {
+            let node = sources.next()?;
+            let outcome = match fork.lack().cloned() {
+                Some(lack) => self.mirror_from(&node, assignment, lack, fork).await,
+                None => self.catch_up_from(&node, assignment, fork, to..=to).await,
+            };
+            match outcome {
+                Ok(CaughtUp::Yes) => {}
+                Ok(CaughtUp::TooFarBehind) => return None,
+                Err(error) => self.pause_after(&node, error).await?,
+            }
+        }
+        Some(())
+    }
+
     async fn mirror_from(
         &self,
         node: &Node,
@@ -145,30 +176,23 @@ impl Fetcher {
             }
         };
         let mut link = self.ask(node, need).await?;
-        while replica.lack().is_some_and(|it| !it.from_the_start) {
-            match self.next(&mut link).await? {
-                Supply::Rules(rules) => take(replica, &rules),
-                Supply::Done => {
-                    replica.handle_mirrored();
-                    break;
-                }
-                Supply::Gone => return Ok(CaughtUp::TooFarBehind),
-                _ => bail!("steps came in place of tables"),
-            }
+        let caught_up = self.take_rules(&mut link, |rules| take(replica, rules)).await?;
+        if caught_up == CaughtUp::Yes {
+            replica.handle_mirrored();
         }
-        Ok(CaughtUp::Yes)
+        Ok(caught_up)
     }
 
     async fn take_rules(
         &self,
         link: &mut Link,
         mut take: impl FnMut(&Rules),
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<CaughtUp> {
         loop {
             match self.next(link).await? {
                 Supply::Rules(rules) => take(&rules),
-                Supply::Done => return Ok(()),
-                Supply::Gone => bail!("the tables are gone"),
+                Supply::Done => return Ok(CaughtUp::Yes),
+                Supply::Gone => return Ok(CaughtUp::TooFarBehind),
                 _ => bail!("steps came in place of tables"),
             }
         }
@@ -218,13 +242,13 @@ impl Fetcher {
         until: Position,
     ) -> Option<CaughtUp> {
         if let Some(follower) = self.followers_first(assignment).first() {
-            _ = self.catch_up_from(follower, assignment, replica, until).await;
+            _ = self.catch_up_from(follower, assignment, replica, until..=END).await;
         }
         if replica.through() >= until {
             return Some(CaughtUp::Yes);
         }
         for node in self.sources(self.leader_first()) {
-            match self.catch_up_from(&node, assignment, replica, until).await {
+            match self.catch_up_from(&node, assignment, replica, until..=END).await {
                 Ok(caught_up) => return Some(caught_up),
                 Err(error) => self.pause_after(&node, error).await?,
             }
@@ -232,21 +256,23 @@ impl Fetcher {
         None
     }
 
+    /// The replica ends within `until`, if the node has the steps and nothing is lacking.
     async fn catch_up_from(
         &self,
         node: &Node,
         assignment: Assignment,
         replica: &mut Replica,
-        until: Position,
+        until: RangeInclusive<Position>,
     ) -> anyhow::Result<CaughtUp> {
         let before = replica.through();
         let mut link =
             self.ask(node, Need::Steps(assignment, before, replica.mirrored().clone())).await?;
-        while replica.lack().is_none() && replica.through() < until {
+        while replica.lack().is_none() && replica.through() < *until.start() {
             // Verdicts wait for this, and another node can go on from where it stops.
             let next = self.directory.while_heard(node, self.next(&mut link)).await;
             match next.context(CUT_OFF)?? {
-                Supply::Feed(feed) => {
+                Supply::Feed(mut feed) => {
+                    feed.through = feed.through.min(*until.end());
                     replica.handle_feed(&feed);
                     while replica.is_within(&feed) && replica.lack().is_none() {
                         self.await_pool().await;
@@ -282,7 +308,7 @@ impl Fetcher {
             let load = |rules: &Rules| {
                 rules.for_each(|switch, op| engine.load(switch, std::slice::from_ref(op)))
             };
-            self.take_rules(&mut link, load).await?;
+            ensure!(self.take_rules(&mut link, load).await? == CaughtUp::Yes, GONE);
             lacking.extend(engine.unmirrored().iter());
             if lacking.is_empty() {
                 break;
@@ -298,15 +324,13 @@ impl Fetcher {
             link = self.ask(node, Need::Routes(assignment, position, switches)).await?;
             let load =
                 |rules: &Rules| rules.for_each(|switch, op| engine.load_followed(switch, op));
-            self.take_rules(&mut link, load).await?;
+            ensure!(self.take_rules(&mut link, load).await? == CaughtUp::Yes, GONE);
         }
         engine.finish_load();
         if !intents.is_empty() {
             engine.apply(&Step { intents: Some(intents), ..Step::default() });
         }
-        let (pool, bell) = (self.pool.clone(), self.bell.clone());
-        let wake = Arc::new(move || bell.notify_one());
-        Ok(Replica::new(engine, position, Host { pool, clock: super::metrics::uptime, wake }))
+        Ok(Replica::new(engine, position, self.host()))
     }
 
     /// Lets this verifier's replicas hold one copy of a network between them.
