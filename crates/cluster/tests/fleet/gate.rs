@@ -97,6 +97,15 @@ fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
 /// A rewrite ties two shards' destinations together, and the first comes while others are being judged.
 #[test]
 fn gated_changes_have_the_verdicts_of_their_cuts_while_rewrites_come() {
+    play_with_rewrites(1.0);
+}
+
+#[test]
+fn so_they_do_if_rewrites_leave_the_line_while_their_tables_are_fetched() {
+    play_with_rewrites(0.04);
+}
+
+fn play_with_rewrites(fork_chance: f64) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(32, |it| it.parse().unwrap());
     let mut turned_down = 0;
     for seed in 0..seeds {
@@ -107,6 +116,7 @@ fn gated_changes_have_the_verdicts_of_their_cuts_while_rewrites_come() {
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&ring.base);
         world.run_until("all are up", |it| it.leader.status().nodes.iter().all(|it| it.caught_up));
+        world.set_fork_chance(fork_chance);
         let mut pool: Vec<_> = (0..100).map(|_| ring.change_among(4)).collect();
         for index in 0..4 {
             let set = format!(r#"{{"set": {{"dst": "10.0.{}.1"}}}}"#, index % 2);

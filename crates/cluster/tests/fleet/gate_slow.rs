@@ -125,3 +125,26 @@ fn a_narrow_one_makes_way_for_a_wide_one() {
     world.set_pools(usize::MAX);
     assert_eq!(tickets.map(|it| world.fate(it)), [Ok(2), Ok(1)]);
 }
+
+#[test]
+fn a_rewrite_whose_tables_are_slow_to_come_holds_up_only_its_own_submission() {
+    let mut world = ring_world();
+    world.set_fork_chance(0.0);
+    let rewrite = via("10.0.60.0/24", r#"{"set": {"dst": "10.0.0.1"}}"#);
+    let file = [
+        world.submit_under(1, 0, world.change("s2", ANYTHING, &[&rewrite])),
+        world.submit_under(1, 1, world.change("s0", "", &[])),
+    ];
+    for seq in 1..=40 {
+        let began_us = world.leader.now_us();
+        world.report("s1", seq, &[&out_of(&format!("10.0.0.{seq}/32"), "right")]);
+        let other = world.gate("s3", "", &[&out_of(&format!("10.0.60.{seq}/32"), "right")]);
+        assert_eq!(world.fate(other), Ok(2 * seq));
+        assert!(world.leader.now_us() < began_us + 500_000, "{seq}");
+    }
+    world.set_fork_chance(1.0);
+    assert_eq!(file.map(|it| world.fate(it)), [Ok(81), Ok(82)]);
+    world.ticks(100);
+    let stopped: usize = world.verifiers.values().map(|it| it.feeds_stopped).sum();
+    assert_eq!(stopped, 1, "the replica that judged it has the tables already");
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_cluster::message::*;
-use hopcheck_cluster::{Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads};
+use hopcheck_cluster::{Forked, Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
@@ -49,6 +49,11 @@ pub struct Verifier {
     /// How many ticks it takes over a question, in which it goes on reporting.
     pub question_ticks: u64,
     ticks_at_question: u64,
+    /// The chance in each tick that the tables for a fork come.
+    pub fork_chance: f64,
+    forked: Vec<(ShardId, u64, Question, Forked)>,
+    /// How often a feed has had to wait for a rewrite's tables.
+    pub feeds_stopped: usize,
     started_us: u64,
     settings: hopcheck_engine::Settings,
     link: LinkId,
@@ -198,6 +203,9 @@ impl World {
             is_slow: false,
             question_ticks: 0,
             ticks_at_question: 0,
+            fork_chance: 1.0,
+            forked: Vec::new(),
+            feeds_stopped: 0,
             settings: self.engine,
             started_us: self.now_us,
             link: GATEWAY,
@@ -214,6 +222,10 @@ impl World {
     /// Has every pool run so many slices a tick.
     pub fn set_pools(&mut self, slices: usize) {
         self.verifiers.values_mut().for_each(|it| it.slices_a_tick = slices);
+    }
+
+    pub fn set_fork_chance(&mut self, chance: f64) {
+        self.verifiers.values_mut().for_each(|it| it.fork_chance = chance);
     }
 
     pub fn kill_verifier(&mut self, name: &str) {
@@ -455,6 +467,7 @@ impl World {
         let verifier = self.verifiers.get_mut(name).unwrap();
         verifier.link = LinkId(self.links);
         verifier.inbox.clear();
+        verifier.forked.clear();
         verifier.outbox.clear();
         self.leader.handle_verifier_connected(
             verifier.link,
@@ -490,6 +503,13 @@ impl Verifier {
         }
         self.inbox =
             std::mem::take(&mut self.stopped).into_iter().chain(self.inbox.drain(..)).collect();
+        for (shard, id, question, tables) in
+            self.forked.extract_if(.., |_| rng.random_bool(self.fork_chance))
+        {
+            let Some((_, Some(replica))) = self.replicas.get_mut(&shard) else { continue };
+            let response = replica.handle_forked(id, question, tables);
+            self.outbox.extend(response.map(|it| FromVerifier::Replica(shard, it)));
+        }
         self.poll_pool();
         for _ in 0..self.slices_a_tick {
             if !self.pool.run_slice() {
@@ -565,6 +585,7 @@ impl Verifier {
                 self.applied += steps_in(&feed.steps);
                 replica.handle_feed(&feed).into_iter().for_each(&mut send);
                 while mirror(ledger, *assignment, replica) {
+                    self.feeds_stopped += 1;
                     replica.handle_feed(&feed).into_iter().for_each(&mut send);
                 }
                 if replica.is_within(&feed) {
@@ -579,12 +600,15 @@ impl Verifier {
                         None => _ = mirror(ledger, *assignment, &mut fork),
                     }
                 };
-                replica.handle_forked(id, question, tables).into_iter().for_each(send)
+                self.forked.push((shard, id, question, tables));
             }
             ToReplica::Ask { id, at, question } => {
                 replica.handle_question(id, at, question).into_iter().for_each(send)
             }
-            ToReplica::Forget(id) => replica.handle_forget(id),
+            ToReplica::Forget(id) => {
+                self.forked.retain(|it| (it.0, it.1) != (shard, id));
+                replica.handle_forget(id);
+            }
             ToReplica::Behind(_) => {
                 let need = Need::Steps(*assignment, replica.through(), Default::default());
                 let take = |supply| {

@@ -125,7 +125,7 @@ fn paused_nodes_are_passed_over_and_catch_up() {
 }
 
 #[test]
-fn a_leak_into_a_large_vrf_has_its_shard_built_again_and_judged_exactly() {
+fn a_leak_into_a_large_vrf_is_judged_exactly_however_it_is_sent() {
     let host = |it: u32| format!("10.2.{}.{}/32", it / 256, it % 256);
     let (dir, mut base) = (harness::fabric(), String::new());
     for (switch, port) in [("tor1", "up1"), ("spine1", "t2"), ("spine2", "t2"), ("tor2", "h")] {
@@ -153,10 +153,22 @@ fn a_leak_into_a_large_vrf_has_its_shard_built_again_and_judged_exactly() {
     let check = ["check", "--json", "--network", "network.json", "--base", "base.jsonl", "-"];
     let right = Run::new(cluster.dir.path(), &check, &changes).exits(1).verdicts();
     assert!(right[0].contains("loop") && right[3] == "tor1 4 safe", "{right:?}");
+    let dry_run = cluster.run("submit", &["--json", "--dry-run", "-"], &changes);
+    assert_eq!(dry_run.verdicts(), right);
+    let gated = cluster.run("submit", &["--json", "--if-safe", "-"], &change("tor1", 1, &leak));
+    assert_eq!(gated.verdicts(), right[..1]);
+    cluster.run("plan", &["-"], &change("tor1", 1, &leak)).exits(1);
+
+    // The shard of `red` isn't sent this, so a fork that is kept has to get it from the log.
+    cluster.submit(&change("spine1", 1, &[route(&host(0), &["t2"])])).exits(0);
+    cluster.run("submit", &["--dry-run", "-"], &change("tor1", 1, &leak)).exits(0);
+    cluster.run("plan", &["-"], &change("tor1", 1, &leak)).exits(0);
+    cluster.submit(&change("spine1", 2, &[route(&host(0), &["t1"])])).exits(1);
+
     assert_eq!(cluster.submit(&changes).verdicts(), right);
-    eventually("a verifier says that it built the replica again", || {
+    eventually("a verifier says that it fetched for a question", || {
         let logs = std::fs::read_dir(cluster.folder().join("logs")).unwrap();
         let mut texts = logs.filter_map(|it| std::fs::read_to_string(it.ok()?.path()).ok());
-        texts.find(|it| it.contains("building a replica again"))
+        texts.find(|it| it.contains("fetched a proposed rewrite's routes"))
     });
 }
