@@ -100,8 +100,9 @@ impl Shards {
                 continue;
             }
             let tables = (!self.engines[index].lacks_for(step).is_empty()).then(|| self.catch_up());
-            let engine = &mut self.engines[index];
-            let earlier = engine.mirrored().clone();
+            // What only a trial needs is given to a fork.
+            let mut fork = (take_back && tables.is_some()).then(|| self.engines[index].fork());
+            let engine = fork.as_mut().unwrap_or(&mut self.engines[index]);
             if let Some(tables) = tables {
                 // A replica does so if the tables are large.
                 if tables.ops().count() % 2 == 0 {
@@ -114,7 +115,6 @@ impl Shards {
             take(engine);
             if let Some(inverse) = inverse {
                 engine.apply(&inverse);
-                engine.mirror_only(earlier);
             }
         }
         if !take_back {

@@ -5,9 +5,7 @@ mod patience;
 use std::sync::Arc;
 
 use hopcheck_engine::{Diff, Engine, Settings};
-use hopcheck_model::{
-    Edit, End, Judgement, Kind, Network, Reason, Scope, Step, Targets, VrfId, json,
-};
+use hopcheck_model::{Edit, End, Judgement, Kind, Network, Reason, Scope, Step, VrfId, json};
 use hopcheck_oracle::Oracle;
 use serde_json::{Value, json};
 
@@ -247,28 +245,6 @@ fn a_diff_lists_narrow_changes_however_much_a_broad_one_shifts() {
     let mut diff = Diff::default();
     engine.diff(&step(&engine, "a", ops), &Scope::everything(), &mut diff);
     assert_eq!(diff.into_shifts()[0].addresses[..2], ["10.0.78.0/32", "fd00::/8"]);
-}
-
-#[test]
-fn a_trial_leaves_no_filter_of_a_removed_switch_behind() {
-    let network = pair(Scope::everything()).network().clone();
-    let scope = json::parse_scope(&network, [("default", "203.0.113.0/24")]).unwrap();
-    let mut engine = pair(scope);
-    let b = network.switch_id("b").unwrap();
-    let nat = step(&engine, "a", vec![route("203.0.113.1", json!({"set": {"dst": "10.0.0.5"}}))]);
-    let deny = filter("old", 1, json!({"vrf": "default", "dst": "10.0.0.5"}), json!("deny"));
-    let back = step(&engine, "b", vec![route("10.0.0.5", out(&["p"]))]);
-    let edits = |edits: Vec<Edit>| Step { edits, ..Step::default() };
-
-    engine.apply(&edits(vec![Edit::RemoveSwitch(b)]));
-    engine.mirror(&engine.lacks_for(&nat));
-    engine.apply(&step_of(&network, json!({"switch": "b", "ops": [deny]})));
-    engine.mirror_only(Targets::default());
-    engine.apply(&edits(network.inverse(&Edit::RemoveSwitch(b))));
-    // The filter is deleted meanwhile, which a shard that doesn't mirror its address isn't told.
-    engine.mirror(&engine.lacks_for(&nat));
-    engine.apply(&back);
-    assert_eq!(engine.judge(&nat).kinds(), [Kind::Loop]);
 }
 
 /// Each address of the chain is a class, and its packets go through all the rest.

@@ -186,22 +186,6 @@ fn a_shard_doubts_its_pieces_of_a_rule_that_lacks_one_in_any_range() {
     });
 }
 
-#[test]
-fn a_piece_that_a_shard_has_stopped_mirroring_is_not_missing() {
-    let (near, far) = ("10.0.0.0/8", "192.0.2.0/24");
-    let pieces = [("f", near), ("f (2)", far)].map(|it| filter(it.0, it.1, -1, Action::Deny));
-    let base = [vec![premise("lowered", Claim::Lowered)], pieces.map(lowered).concat()].concat();
-    let mut own = engine(&KeyRange::of(VRF, near.parse().unwrap()).into(), &base);
-    let mut targets = Targets::default();
-    targets.insert(Target { vrf: Some(VRF), dst: far.parse().unwrap() });
-    own.mirror(&targets);
-    own.apply(&step(base));
-    own.mirror_only(Targets::default());
-    assert_eq!(own.unmodelled_switches(), 0);
-    own.apply(&step(vec![Op::DeleteFilter { id: "f (2)".into() }]));
-    assert_eq!(own.unmodelled_switches(), 1);
-}
-
 fn any_op_at_a_management_port(below: Below) -> Op {
     let port = |name: &str, role, addresses| {
         let vrf = "default".into();
@@ -269,7 +253,7 @@ fn a_multipath_route_is_in_doubt_just_while_the_far_end_of_its_link_is_down() {
 }
 
 #[test]
-fn a_shard_doubts_a_deleted_filter_for_as_long_as_it_mirrors_its_addresses() {
+fn a_shard_doubts_a_deleted_filter_once_it_mirrors_its_addresses() {
     let (scope, far) = (KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into(), "192.0.2.0/24");
     let mut targets = Targets::default();
     targets.insert(Target { vrf: Some(VRF), dst: far.parse().unwrap() });
@@ -282,8 +266,6 @@ fn a_shard_doubts_a_deleted_filter_for_as_long_as_it_mirrors_its_addresses() {
             own.apply(&step(vec![ops[1].clone()]));
         }
         assert_eq!(own.unmodelled_switches(), usize::from(is_deleted));
-        own.mirror_only(Targets::default());
-        assert_eq!(own.unmodelled_switches(), 0);
     }
 }
 
@@ -300,15 +282,10 @@ fn a_check_of_sources_stays_in_doubt_in_a_shard_that_lacks_the_route() {
 }
 
 #[test]
-fn a_mirror_or_a_rewind_leaves_the_routes_of_a_followed_switch_as_they_were() {
+fn a_rewind_leaves_the_routes_of_a_followed_switch_as_they_were() {
     let (scope, far) = (KeyRange::of(VRF, "10.0.0.0/8".parse().unwrap()).into(), "192.0.2.0/24");
     let check = never(Subject::Sources, Prefix::all(Family::V4), "c", true);
     let mut own = engine(&scope, &[check, via(far, "c")]);
-    let mut targets = Targets::default();
-    targets.insert(Target { vrf: Some(VRF), dst: far.parse().unwrap() });
-    own.mirror(&targets);
-    own.apply(&step(vec![via(far, "c")]));
-    own.mirror_only(Targets::default());
     assert!(own.has(OWN, &via(far, "c")) && own.unmodelled_switches() == 1);
 
     // A step from before the switch was followed has a wrong inverse, and later ones may be missing.

@@ -68,7 +68,7 @@ impl Replica {
         let is_fed = engine.mirrored().iter().all(|it| fed.covers(it));
         // A rewind can reach back past a stamped step, to those that the history lacks.
         if is_fed && at.next() == *position && stamp.is_none() {
-            (self.engine, self.ahead) = (engine, Ahead::default());
+            (self.engine, self.ahead, self.followed_for) = (engine, Ahead::default(), at);
         }
     }
 

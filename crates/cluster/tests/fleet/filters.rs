@@ -1,7 +1,6 @@
 //! A filter goes only to the shards in which it, or the one that it replaces, can match.
 
-use hopcheck_engine::Engine;
-use hopcheck_model::{Action, Change, Filter, KeyRange, Match, Op, Stage, Target, Targets, VrfId};
+use hopcheck_model::{Action, Change, Filter, Match, Op, Stage, VrfId};
 use rand::Rng;
 
 use crate::ring::{Ring, set_route};
@@ -57,25 +56,4 @@ fn filters_that_move_between_shards_get_the_whole_engines_verdicts_from_fewer_sh
         // Nine in ten have a filter, which would otherwise be judged in every shard.
         assert!(judged < world.sent.len() * SHARDS * 2 / 3, "{judged} for {}", world.sent.len());
     }
-}
-
-/// Its shard isn't told when such a filter is deleted, so a later mirror would find it still there.
-#[test]
-fn a_filter_that_was_mirrored_for_a_trial_goes_with_the_mirror() {
-    let mut ring = Ring::new(34);
-    let [own, far] = ["10.0.1.0/24", "10.0.2.0/24"].map(|it| it.parse().unwrap());
-    let mut engine = Engine::new(ring.network.clone(), KeyRange::of(VrfId(0), own).into());
-    engine.finish_load();
-    let mut targets = Targets::default();
-    targets.extend([Target { vrf: Some(VrfId(0)), dst: far }]);
-    engine.mirror(&targets);
-    let deny = |(id, dst): (&str, _)| {
-        let (matching, action) = (Match::route(VrfId(0), dst), Action::Deny);
-        let (id, stage) = (id.into(), Stage::In);
-        Op::SetFilter(Filter { id, stage, priority: 1, ports: None, matching, action }.into())
-    };
-    engine.apply(&ring.number([("own", own), ("far", far)].map(deny).into()).into());
-    assert_eq!(engine.stats().filters, 2);
-    engine.mirror_only(Targets::default());
-    assert_eq!(engine.stats().filters, 1);
 }

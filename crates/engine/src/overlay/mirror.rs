@@ -1,13 +1,9 @@
 //! A shard follows its own packets wherever they are rewritten to, so it *mirrors* the tables for
 //! those targets. It judges no header that starts there, and so never has to ask another shard.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use hopcheck_model::{Change, Op, Scope, Seq, Step, SwitchId, Target, Targets};
+use hopcheck_model::{Step, Target, Targets};
 
 use crate::Engine;
-use crate::store::Side;
 
 impl Engine {
     /// The targets of the rewrites held so far whose tables the engine lacks. While loading, mirror
@@ -53,46 +49,6 @@ impl Engine {
 
     pub fn mirrored(&self) -> &Targets {
         &self.plane.tables.mirrored
-    }
-
-    /// Goes back to mirroring only what it did earlier, once the rewrites that needed more are gone.
-    pub fn mirror_only(&mut self, earlier: Targets) {
-        if earlier == *self.plane.tables.mirrored {
-            return;
-        }
-        let wider = std::mem::replace(&mut self.plane.tables.mirrored, earlier.into());
-        let mut ops = BTreeMap::<SwitchId, Vec<Op>>::new();
-        let tables = &self.plane.tables;
-        for (dest, id) in tables.layers.iter().filter(|it| !tables.holds(it.0.into())) {
-            for rule in self.plane.rules(id) {
-                let op = Op::DeleteRoute { vrf: dest.vrf, dst: dest.prefix };
-                ops.entry(rule.switch).or_default().push(op);
-            }
-        }
-        let mut dropped = Vec::new();
-        // The engine may not be told when a filter outside its scope is replaced, so none may stay,
-        // not even on a removed switch.
-        for switch in tables.switch_ids() {
-            let filters = &tables.switch(switch).filters;
-            let is_kept = |slot| tables.keeps_filter(&filters.matching(slot));
-            for (slot, filter) in filters.iter(Side::After).filter(|it| !is_kept(it.0)) {
-                ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
-                dropped.push((switch, Arc::new(tables.switch(switch).filter(slot))));
-            }
-        }
-        let earlier = std::mem::replace(&mut self.plane.tables.mirrored, wider);
-        let changes = ops.into_iter().map(|(switch, ops)| Change::new(switch, Seq(0), ops));
-        // The switches keep these routes, so nothing changes for their premises.
-        let detour = self.begin_rewind(&Scope::default());
-        self.apply(&Step { changes: changes.collect(), ..Step::default() });
-        self.end_detour(detour);
-        self.plane.tables.mirrored = earlier;
-        for (switch, filter) in dropped {
-            self.plane.outdated.note_foreign(switch, &filter.id, Some(&filter));
-        }
-        if self.plane.disown_outdated() {
-            self.apply(&Step::default());
-        }
     }
 
     /// Where the rewrites that the engine holds send packets.

@@ -74,7 +74,7 @@ impl Outdated {
     }
 
     /// Takes note of the filter that has an id now, if that is one which the shard doesn't keep.
-    pub fn note_foreign(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Filter>>) {
+    fn note_foreign(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Filter>>) {
         let new = new.filter(|it| it.may_be_a_piece());
         if self.foreign_piece(switch, id) != new {
             let own = self.foreign_pieces.entry(switch).or_default();
@@ -152,19 +152,6 @@ impl Plane {
             format!("{}: {} ({})", self.network().switch_name(*switch), rule.id, rule.why)
         };
         self.outdated.came.iter().map(describe).min()
-    }
-
-    /// Has the next step look again at the rules for prefixes that the shard doesn't hold, or no
-    /// longer. Says whether there are any.
-    pub fn disown_outdated(&mut self) -> bool {
-        let places = self.outdated.counts.keys();
-        let foreign = places.filter(|it| match it.1 {
-            Part::Ports => false,
-            Part::Route(dest) => !self.tables.holds(dest.into()),
-            Part::Filter(_) | Part::Pieces(_) => true,
-        });
-        self.outdated.renewed = foreign.map(|it| it.0).collect();
-        !self.outdated.renewed.is_empty()
     }
 
     /// Has the next step look at the lowered filters that the shard should have, now that it mirrors

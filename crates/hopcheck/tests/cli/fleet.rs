@@ -153,10 +153,10 @@ fn a_leak_into_a_large_vrf_is_judged_exactly_however_it_is_sent() {
     let check = ["check", "--json", "--network", "network.json", "--base", "base.jsonl", "-"];
     let right = Run::new(cluster.dir.path(), &check, &changes).exits(1).verdicts();
     assert!(right[0].contains("loop") && right[3] == "tor1 4 safe", "{right:?}");
-    let dry_run = cluster.run("submit", &["--json", "--dry-run", "-"], &changes);
-    assert_eq!(dry_run.verdicts(), right);
-    let gated = cluster.run("submit", &["--json", "--if-safe", "-"], &change("tor1", 1, &leak));
-    assert_eq!(gated.verdicts(), right[..1]);
+    let dry_run = cluster.run("submit", &["--dry-run", "-"], &changes);
+    assert_eq!(dry_run.exits(1).verdicts(), right);
+    let gated = cluster.run("submit", &["--if-safe", "-"], &change("tor1", 1, &leak));
+    assert_eq!(gated.exits(1).verdicts(), right[..1]);
     cluster.run("plan", &["-"], &change("tor1", 1, &leak)).exits(1);
 
     // The shard of `red` isn't sent this, so a fork that is kept has to get it from the log.
