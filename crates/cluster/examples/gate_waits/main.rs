@@ -5,7 +5,8 @@
 //! those of a cluster.
 //!
 //! Arguments: a shape, a scale, a seed, seconds, and any runs. A run is `1/N` to gate one switch in N, or
-//! `1/0` for none, and may go on with `+timed`, `+trace` or an incident such as `+rack`.
+//! `1/0` for none, and may go on with `+timed`, `+trace` or an incident such as `+rack`. With `+freeze`, the
+//! replicas stand still for 10 s, and each second's backlog is printed.
 
 mod base;
 mod rig;
@@ -17,6 +18,9 @@ use hopcheck_workload::{Incident, Scenario, Shape, Spec, Timing, Workload};
 use crate::base::Base;
 use crate::rig::Rig;
 use crate::switches::Switches;
+
+/// The seconds of a run in which `+freeze` stops the replicas.
+const FROZEN: std::ops::Range<u64> = 3..13;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,7 +42,14 @@ fn main() {
         let count = base.workload.network().switch_slots();
         let mut rig = Rig::new(&mut base, words.contains(&"trace"));
         let mut switches = Switches::new(wave, count, words[1].parse().expect("1/N"), rig.now_us());
+        let (freezes, began_us) = (words.contains(&"freeze"), rig.now_us());
         while !switches.have_ended(rig.now_us()) {
+            let run_us = rig.now_us() - began_us;
+            if freezes && run_us.is_multiple_of(1_000_000) {
+                let second = run_us / 1_000_000;
+                rig.is_frozen = FROZEN.contains(&second);
+                println!("{second} s: {} wait, {} holds, {rig}", switches.backlog(), switches.holds);
+            }
             let answers = rig.tick(switches.poll_messages(rig.now_us()));
             switches.handle_answers(answers, rig.now_us());
         }

@@ -62,6 +62,7 @@ pub struct Rig<'a> {
     events: BTreeMap<u64, Vec<Event>>,
     workers: BTreeMap<(LinkId, ShardId), Worker>,
     is_traced: bool,
+    pub is_frozen: bool,
     _folder: tempfile::TempDir,
 }
 
@@ -108,8 +109,8 @@ impl<'a> Rig<'a> {
         leader.begin_load(1).unwrap();
         leader.load_chunk(1, 0, (entry, chunk)).unwrap();
         leader.finish_load(1, 1).unwrap();
-        let (core, events, workers) = Default::default();
-        let mut rig = Self { base, leader, core, machine, events, workers, is_traced, _folder };
+        let (core, events, workers, is_frozen) = Default::default();
+        let mut rig = Self { base, leader, core, machine, events, workers, is_traced, is_frozen, _folder };
         while !rig.leader.status().ready {
             rig.tick(Vec::new());
         }
@@ -128,7 +129,7 @@ impl<'a> Rig<'a> {
         for event in messages.into_iter().map(Event::Gateway).chain(reports) {
             self.events.entry(now_us).or_default().push(event);
         }
-        for (&(link, shard), worker) in &mut self.workers {
+        for (&(link, shard), worker) in self.workers.iter_mut().filter(|_| !self.is_frozen) {
             worker.work(self.is_traced.then_some(shard), |at_us, message| {
                 let event = Event::Verifier(link, FromVerifier::Replica(shard, message));
                 self.events.entry(at_us + HOP_US).or_default().push(event);

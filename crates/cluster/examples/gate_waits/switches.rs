@@ -11,7 +11,7 @@ use hopcheck_workload::Event;
 use crate::rig::TICK_US;
 
 const REPORT_US: u64 = 20_000;
-const PATIENCE_US: u64 = 3_000_000;
+const PATIENCE_US: u64 = 15_000_000;
 
 pub struct Switches {
     wave: Vec<Event>,
@@ -26,6 +26,8 @@ pub struct Switches {
     /// When each change was first answered.
     answered_us: Vec<Option<u64>>,
     unanswered: usize,
+    /// How often any change was said to be held.
+    pub holds: usize,
     unknown: usize,
     contradicted: usize,
 }
@@ -41,6 +43,7 @@ impl Switches {
             reported: vec![Default::default(); count],
             answered_us: vec![None; wave.len()],
             unanswered: wave.len(),
+            holds: 0,
             unknown: 0,
             contradicted: 0,
             wave,
@@ -55,6 +58,11 @@ impl Switches {
 
     fn is_gated(&self, switch: SwitchId) -> bool {
         self.gate_one_in > 0 && switch.0.is_multiple_of(self.gate_one_in)
+    }
+
+    /// How many are sent and unanswered.
+    pub fn backlog(&self) -> usize {
+        self.sent + self.unanswered - self.wave.len()
     }
 
     pub fn have_ended(&self, now_us: u64) -> bool {
@@ -78,7 +86,8 @@ impl Switches {
                 self.reported[change.switch.index()].1.pop_front();
             }
             if self.is_gated(change.switch) {
-                gated.push((line, Attempt { submission: line.1, ..Attempt::default() }, change));
+                let submission = u64::from(change.switch.0) << 32;
+                gated.push((line, Attempt { submission, line: line.1, has_key: false }, change));
             } else {
                 self.reported[change.switch.index()].0 = change.seq;
                 reports.push((line, change));
@@ -112,7 +121,10 @@ impl Switches {
                     self.again.extend(insists.then_some(ticket as usize));
                     (verdict.result, verdict.kinds())
                 }
-                _ => continue,
+                other => {
+                    self.holds += usize::from(matches!(other, Answer::Held(_)));
+                    continue;
+                }
             };
             if self.answered_us[ticket as usize].is_none() {
                 self.answered_us[ticket as usize] = Some(now_us);
