@@ -112,6 +112,7 @@ impl<T: Clone> Gate<T> {
                     return None;
                 }
                 choice.ahead.push(&candidate);
+                self.queue.unpark_behind(&candidate);
                 choice.attempts.extend(candidate.turn.as_ref().map(|_| candidate.attempt));
                 choice.chosen.push(candidate);
             }

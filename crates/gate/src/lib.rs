@@ -50,6 +50,7 @@ mod owed;
 mod owners;
 mod pending;
 mod queue;
+mod ready;
 mod refused;
 mod releases;
 mod reservation;
