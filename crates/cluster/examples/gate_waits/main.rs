@@ -48,7 +48,11 @@ fn main() {
             if freezes && run_us.is_multiple_of(1_000_000) {
                 let second = run_us / 1_000_000;
                 rig.is_frozen = FROZEN.contains(&second);
-                println!("{second} s: {} wait, {} holds, {rig}", switches.backlog(), switches.holds);
+                println!(
+                    "{second} s: {} wait, {} holds, {rig}",
+                    switches.backlog(),
+                    switches.holds
+                );
             }
             let answers = rig.tick(switches.poll_messages(rig.now_us()));
             switches.handle_answers(answers, rig.now_us());

@@ -110,7 +110,8 @@ impl<'a> Rig<'a> {
         leader.load_chunk(1, 0, (entry, chunk)).unwrap();
         leader.finish_load(1, 1).unwrap();
         let (core, events, workers, is_frozen) = Default::default();
-        let mut rig = Self { base, leader, core, machine, events, workers, is_traced, is_frozen, _folder };
+        let mut rig =
+            Self { base, leader, core, machine, events, workers, is_traced, is_frozen, _folder };
         while !rig.leader.status().ready {
             rig.tick(Vec::new());
         }

@@ -5,6 +5,7 @@ mod backlogs;
 mod early_intents;
 mod filters;
 mod gate;
+mod gate_backlogs;
 mod gate_changes;
 mod gate_edits;
 mod gate_queue;
