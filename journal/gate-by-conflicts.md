@@ -68,3 +68,30 @@ The gate's five random tests then passed 500 seeds each, and 300 after the mends
 With one switch in ten gated, `larkspur` 8821 has a p99 of 13.5 s for gated changes, and 0.8 s for the others. The median of all fell from 282 ms on 963d1b16 to 54.
 A silent rack still holds up gated changes that don't depend on it, since the [walks](gate-and-stalls.md) that would show so are rationed.
 [Without the ration](../experiments/unrationed-walks) it was [far worse](off-the-line.md#the-gate-two-wrong-guesses). They have to get cheap first, which wasn't tried.
+
+## A backlog that didn't drain
+
+After the verifiers were frozen for 10 s, a wholly gated wave of full-size `larkspur` (seed 18263) [never recovered](measuring-0.7.0.md). 15,940 changes had no answer 15 s after its end.
+`gate_waits larkspur 0.1 18263 25 1/1+freeze` shows the like in one process: the backlog falls quickly for four seconds, and then hardly at all.
+
+| cause | mend |
+|---|---|
+| A change that is turned down and sent again joined the back of the queue, while its switch's later changes were held. So a switch lost the backlog's whole length for each unsafe change, and the busiest fell ever further behind. In the end the line had only a few switches, and their costly steps, with nothing to overtake them | A change that earlier ones wait for goes first. It overtakes no line of its submission that could precede it, and only one attempt for a `seq` does so |
+| When a gap was filled, the next 768 held changes that waited for its switch were looked at. In a chain of `after`s across switches, most were held again, so it moved one link a round | A held change that joins the line takes along just those that wait for it |
+| Each look along a full line cost work for every entry, though most had no answer yet | Those are only asked whether they are stuck |
+| Each change of a group ended a run of placements, and each run logs a page and a batch | A run ends only at the next change of that switch |
+
+These are single runs of that command, on a machine with a load of 45 to 110. It counts CPU time, which such a load inflates, and the later runs had the higher load.
+
+| | the longest wait | p99 | times that a change was held | CPU s of the leader | of the pools |
+|---|---|---|---|---|---|
+| Before | 25.0 s | 13.8 s | 167,545 | 18.4 | 38.7 |
+| With the first two mends | 10.0 s | 9.9 s | 1,977 | 16.3 | 14.2 |
+| With all four | 10.0 s | 9.8 s | 1,977 | 13.3 | 14.0 |
+
+So nothing waits longer than the freeze, and the backlog falls in every second. **T12 is still missed:** the gate answered about 33,000 changes a second, and to be back in 5 s takes 60,000.
+The leader's one thread needs about 25 µs for each. A seventh of that is the table of pending installs, and the rest is spread thinly. Most of what the last two mends saved was during the freeze.
+
+**A wrong guess** was that every change costs more as the backlog grows, since the full-size run averaged only 16,000 a second. The gate was quickest when the backlog was longest.
+
+A controller that sends every switch's changes in one session still waits for its own backlog after each refusal, since a submission keeps its order.
