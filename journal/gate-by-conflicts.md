@@ -92,6 +92,15 @@ These are single runs of that command, on a machine with a load of 45 to 110. It
 So nothing waits longer than the freeze, and the backlog falls in every second. **T12 is still missed:** the gate answered about 33,000 changes a second, and to be back in 5 s takes 60,000.
 The leader's one thread needs about 25 µs for each. A seventh of that is the table of pending installs, and the rest is spread thinly. Most of what the last two mends saved was during the freeze.
 
+At full size, three 35 s waves on fresh seeds were run with each build, in turn. No answer contradicted its label.
+
+| | waits were back after | the longest wait |
+|---|---|---|
+| Before | Never, in all three | Endless, 35.5 s, 34.5 s |
+| After | Over 22 s, when the wave ended; 19.5 s; 19.75 s | 10.2, 10.1, 10.4 s |
+
 **A wrong guess** was that every change costs more as the backlog grows, since the full-size run averaged only 16,000 a second. The gate was quickest when the backlog was longest.
 
 A controller that sends every switch's changes in one session still waits for its own backlog after each refusal, since a submission keeps its order.
+
+A backlog of *reports* that are each `after` another has another cause, which isn't mended. They never reach the gate, and the top of the leader's profile is still the [search for cycles](held-changes.md) among those that are held.
