@@ -107,6 +107,42 @@ It would still write routes one by one, but it would also serve the gate and dry
 What is left: the build takes 8 s here, all verdicts wait for it, and it grows with the VRF. Broad changes beside the leak are then searched prefix by prefix, for
 seconds each. Full size wasn't measured. To have no pause, the shards of the target would have to judge the leaked packets, each for its own range.
 
+### Through the gate, a dry run or a plan
+
+By reading, all three stalled the cluster, since the replica fetched the VRF on its own thread. Only the gate did, when we ran it. A dry run pinned one
+replica and was never answered, but its partner took over the feed. The gate reserves every destination for such a round, and for twice as long after each lapse, so even acknowledgements stopped.
+
+Scale 0.1, 1,000 narrow changes a second for 30 s, eight shards, the whole cluster on three cores of a busy machine. The leak is sent 4 s in. One run a figure:
+
+| the leak | version | its answer | the wave's p99 | its worst second's p99 | unanswered of 30,198 |
+|---|---|---|---|---|---|
+| Gated | before | none in 40 s | endless | endless | 22,349 |
+| Gated | after | 8.2 s; 16.8 s | 410; 444 ms | 665; 740 ms | 0 |
+| Dry run | before | none in 40 s | 18 ms | 25 ms | 0 |
+| Dry run | after | 10.6 s | 20 ms | 35 ms | 0 |
+| Plan | after | 14.1 s | 27 ms | 42 ms | 0 |
+
+`bench` counts one wrong answer in each gated run, for the change of the wave whose `seq` the leak took. In the slower run, both replicas fetched in turn.
+Four changes made this, and they weren't timed apart:
+
+1. **A question's tables go to a fork** of the replica, on another thread. The replica never has to drop a mirror, so that code is gone. The fork is kept, and follows the log, because a plan asks many times and the gate at least twice.
+2. **The proof is dropped while many rules come**, and made once at the end. That replaces the rebuild by count, and lets a fork stay at its position. Only rules that are new to the replica count now: every fetch also brings all filters again.
+3. **A gated rewrite leaves the line** once its round is 100 ms overdue, and comes back when that round is answered. A rehearsal before every new target lost unbuilt, since 256 tunnels that share one round would each have had a fetch.
+4. **The replica takes over the fork's tables** when the step is recorded, so its partner loads while it serves. It can't for a stamped step, whose rewinds need a history of the mirrored tables. A fork could keep one, from its last fetch on. That wasn't built.
+
+To give the leader the target early, and let the replicas themselves mirror it, lost too. A leak that is turned down would go on costing as much, and after a failover nobody would feed those mirrors.
+
+**The wrong guess** was that the second change would shorten the stall for a leak that comes as a report. The rebuild had proved once already.
+With `--incident leak` at 3,000 changes a second, the leak's verdict took 14.3 s before and 12.7 s after, which is within this machine's noise. 2,048 and 586 of 42,548 changes were unanswered 40 s after the wave.
+The shard's profile is flat: about a third writes tables, and a third proves.
+
+What is left:
+
+- That stall, for reports and in timed clusters.
+- Reports wait while the gate judges the leak: 0.7 s here, and it grows with the VRF.
+- The pools take 40% of all processor time in the incident. A sweep gives up at any layer that has a rewrite, which is probably why one safe edit of a group takes 1.7 s even at scale 0.01.
+  Sweeps that follow a `lookup` would come next. Without them, full size isn't likely to keep up, however the leak is sent.
+
 ## Reference
 
 The details that the manual leaves out, as of 413c3f24.
