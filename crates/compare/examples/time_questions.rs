@@ -100,7 +100,7 @@ fn time_excuses(engine: &mut Engine, audit: &Audit) {
         Some((&fault.cause, header.vrf, Prefix::host(header.family, header.dst)))
     }));
     let own = hosts.iter().map(|&(cause, vrf, dst)| (cause.clone(), vec![Match::route(vrf, dst)]));
-    let excuses = Excuses { own: own.collect(), common: Vec::new() };
+    let excuses = Excuses { own: own.collect(), ..Excuses::default() };
     show(&timed("beyond", || engine.audit_beyond(&excuses)));
     let part = hosts.iter().map(|&(_, vrf, dst)| KeyRange::of(vrf, dst)).collect();
     show(&timed("within", || engine.audit_within(&part)));

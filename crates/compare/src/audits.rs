@@ -40,7 +40,7 @@ impl AuditQuestion {
             let matches = some(rng, 2).into_iter().map(|(vrf, dst)| Match::route(vrf, dst));
             (fault.cause.clone(), matches.collect())
         });
-        let excuses = Excuses { own: own.collect(), common: Vec::new() };
+        let excuses = Excuses { own: own.collect(), ..Excuses::default() };
         Self { part, excuses: (!faults.is_empty()).then_some(excuses) }
     }
 

@@ -85,7 +85,13 @@ pub trait Exits {
 
 /// Tells which headers don't count for a cause. Nor then do a link's own addresses for a black hole.
 pub trait Excusing {
-    fn of(&self, cause: &Cause) -> Rc<[Cube]>;
+    fn of(&self, cause: &Cause) -> Rc<[Excuse]>;
+}
+
+/// The headers of a cube, less those of some others.
+pub struct Excuse {
+    pub cube: Cube,
+    pub except: Vec<Cube>,
 }
 
 /// What all the inquiries of an audit share.

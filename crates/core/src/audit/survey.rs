@@ -10,7 +10,7 @@ use hopcheck_tables::{Cube, Dest, Does, Side::After};
 use smallvec::SmallVec;
 
 use super::cause::{Cause, Denier};
-use super::{Causes, Ground, Inquiry, Place, Seeks};
+use super::{Causes, Excuse, Ground, Inquiry, Place, Seeks};
 use crate::argument::{Argument, Claim, Endings, Role};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
@@ -181,8 +181,8 @@ impl Surveyor<'_, '_> {
         visits
     }
 
-    /// Whether no header of the cube can add to what is known of a cause.
-    fn is_settled(&self, cause: &Cause) -> bool {
+    /// Whether no header of the cube can add to what is known of a cause, but for the survey's `cubes`.
+    fn is_settled(&mut self, cause: &Cause) -> bool {
         let (tables, packet) = (self.reach.graph.tables, self.reach.graph.packet(PLAIN));
         let is_known = |dest| self.known.has(tables, cause, dest);
         let is_listed = match self.sought {
@@ -199,11 +199,18 @@ impl Surveyor<'_, '_> {
                     && (inner == 0 || tables.layers.inside(packet.dest).all(|it| is_known(it.0)))
             }
         };
-        is_listed
-            || self
-                .ground
-                .excuses
-                .is_some_and(|excuses| excuses.of(cause).iter().any(|it| it.covers(&packet.inner)))
+        is_listed || self.is_excused(cause)
+    }
+
+    /// The excuse's exceptions are left to be searched by themselves.
+    fn is_excused(&mut self, cause: &Cause) -> bool {
+        let Some(all) = self.ground.excuses.map(|it| it.of(cause)) else { return false };
+        let cube = self.reach.graph.packet(PLAIN).inner;
+        let holds =
+            |it: &&Excuse| it.cube.covers(&cube) && !it.except.iter().any(|it| it.covers(&cube));
+        let Some(excuse) = all.iter().find(holds) else { return false };
+        self.survey.cubes.extend(excuse.except.iter().filter_map(|it| it.and(&cube)));
+        true
     }
 
     fn is_sought(&mut self, cause: &Cause) -> bool {
@@ -445,7 +452,7 @@ impl Surveyor<'_, '_> {
 
     /// Claims that the region gets no larger, and that its nodes have no other causes.
     fn claim(&mut self, region: &[Visit]) {
-        let Inquiry { kind, place, .. } = self.inquiry;
+        let Inquiry { kind, place, length, .. } = self.inquiry;
         let is_local = matches!(place, Place::At(_));
         for &Visit { node: id, .. } in region {
             let node = self.reach.graph.node(id);
@@ -463,20 +470,19 @@ impl Surveyor<'_, '_> {
                     }
                 }
             }
-            let is_new = |cause| !self.is_settled(&cause);
-            let loss = |end| is_new(Cause::Loss(node.switch, end, None));
-            let deny = |denier| is_new(Cause::Deny(node.switch, denier));
             let mut sought = Endings::empty();
             match kind {
                 Kind::Loop => continue,
                 Kind::BlackHole => {
+                    let mut loss = |end| !self.is_settled(&Cause::Loss(node.switch, end, None));
                     // Each null route is a cause of its own.
-                    let has_routes = !is_local || self.inquiry.length.is_none();
+                    let has_routes = !is_local || length.is_none();
                     sought.set(Endings::DISCARD, has_routes || loss(End::Discard));
                     sought.set(Endings::NO_LIVE_PORT, loss(End::NoLivePort));
                     sought.set(Endings::UNLINKED, loss(End::UnlinkedPort));
                 }
                 _ => {
+                    let mut deny = |denier| !self.is_settled(&Cause::Deny(node.switch, denier));
                     sought.set(Endings::IN_DENY, node.crossed && deny(Denier::InFilter));
                     sought.set(Endings::ROUTE_DENY, !is_local && deny(Denier::Route));
                     sought.set(Endings::OUT_DENY, deny(Denier::OutFilter));

@@ -4,15 +4,16 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use hopcheck_core::{Cause, Excusing};
-use hopcheck_model::{Expect, Fault, Kind, Local, Match, Name, Scope, Step, Violation};
+use hopcheck_core::{Cause, Excuse, Excusing};
+use hopcheck_model::{Expect, Fault, Header, Kind, Local, Match, Name, Scope, Step, Violation};
 use hopcheck_tables::Cube;
 use serde::{Deserialize, Serialize};
 
 use super::{Audit, Auditor, Standing};
 use crate::Engine;
-use crate::sets::Set;
+use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::Plane;
+use crate::walk::Class;
 
 /// Each new witness may have excuses of its own, up to this many times.
 const MOST_AUDITS: usize = 4;
@@ -25,20 +26,43 @@ pub struct Excuses {
     pub own: BTreeMap<String, Vec<Match>>,
     /// For each of those causes that is of their kind.
     pub common: Vec<Expect>,
+    /// More for the causes of `own`. Only sweeps have these, and send them nowhere.
+    #[serde(skip)]
+    pub with_exceptions: BTreeMap<String, Vec<MatchExcept>>,
 }
 
 impl Excuses {
+    /// Asks about a cause.
+    pub fn insert(&mut self, cause: &str, excused: impl Iterator<Item = MatchExcept>) {
+        let (plain, others): (Vec<_>, _) = excused.partition(|it| it.except.is_empty());
+        self.own.insert(cause.into(), plain.into_iter().map(|it| it.matching).collect());
+        self.with_exceptions.insert(cause.into(), others);
+    }
+
+    /// Whether one of a cause's own holds the header.
+    pub fn hold(&self, cause: &str, header: &Header) -> bool {
+        self.own.get(cause).into_iter().flatten().any(|it| it.holds(header))
+            || self.with_exceptions.get(cause).into_iter().flatten().any(|it| it.holds(header))
+    }
+
     /// `None` if the cause isn't asked about.
-    pub(crate) fn of(&self, cause: &str, kind: Kind, intent: Option<&Name>) -> Option<Vec<Match>> {
+    pub(crate) fn of(
+        &self,
+        cause: &str,
+        kind: Kind,
+        intent: Option<&Name>,
+    ) -> Option<Vec<MatchExcept>> {
         let is_about =
             |it: &&Expect| it.kind == kind && (it.intent.is_none() || it.intent.as_ref() == intent);
         let common = self.common.iter().filter(is_about).map(|it| it.matching);
-        Some(self.own.get(cause)?.iter().copied().chain(common).collect())
+        let plain = self.own.get(cause)?.iter().copied().chain(common).map(MatchExcept::from);
+        Some(plain.chain(self.with_exceptions.get(cause).into_iter().flatten().cloned()).collect())
     }
 
     /// No header counts for a cause that isn't asked about.
-    fn for_cause(&self, plane: &Plane, cause: &Cause) -> Vec<Match> {
-        self.of(&cause.describe(plane.network()), cause.kind(), None).unwrap_or(vec![Match::ANY])
+    fn for_cause(&self, plane: &Plane, cause: &Cause) -> Vec<MatchExcept> {
+        self.of(&cause.describe(plane.network()), cause.kind(), None)
+            .unwrap_or(vec![Match::ANY.into()])
     }
 }
 
@@ -90,6 +114,17 @@ impl Engine {
     }
 }
 
+impl Class<'_> {
+    pub fn excused_by(&self, bdd: &mut Bdd, excuses: &[MatchExcept]) -> Set {
+        let own = excuses.iter().filter(|it| self.restrict(&it.matching).is_some());
+        let sets = Vec::from_iter(own.map(|MatchExcept { matching, except }| {
+            let (own, except) = (self.set_of(bdd, [matching]), self.set_of(bdd, &**except));
+            bdd.minus(own, except)
+        }));
+        bdd.union(&sets)
+    }
+}
+
 impl Auditor<'_> {
     /// The part of a set of the class's headers that counts for the cause.
     pub(super) fn unexcused(&mut self, standing: &Standing, cause: &Cause, set: Set) -> Set {
@@ -97,7 +132,7 @@ impl Auditor<'_> {
             return set;
         };
         let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
-        let mut excused = class.set_of(bdd, &matches);
+        let mut excused = class.excused_by(bdd, &matches);
         if cause.kind() == Kind::BlackHole {
             let local = self.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
             let links = Vec::from_iter(local.filter(|it| it.is_link).map(Local::matching));
@@ -113,7 +148,7 @@ impl Auditor<'_> {
 pub(super) struct Excuser<'a> {
     plane: &'a Plane,
     excuses: &'a Excuses,
-    known: RefCell<BTreeMap<Cause, Rc<[Cube]>>>,
+    known: RefCell<BTreeMap<Cause, Rc<[Excuse]>>>,
 }
 
 impl<'a> Excuser<'a> {
@@ -123,9 +158,15 @@ impl<'a> Excuser<'a> {
 }
 
 impl Excusing for Excuser<'_> {
-    fn of(&self, cause: &Cause) -> Rc<[Cube]> {
+    fn of(&self, cause: &Cause) -> Rc<[Excuse]> {
+        let in_cubes = |MatchExcept { matching, except }| {
+            Some(Excuse {
+                cube: Cube::of(&matching)?,
+                except: except.iter().filter_map(Cube::of).collect(),
+            })
+        };
         let cubes =
-            || self.excuses.for_cause(self.plane, cause).iter().filter_map(Cube::of).collect();
+            || self.excuses.for_cause(self.plane, cause).into_iter().filter_map(in_cubes).collect();
         self.known.borrow_mut().entry(cause.clone()).or_insert_with(cubes).clone()
     }
 }

@@ -8,19 +8,19 @@ use std::iter::zip;
 use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, Listing};
-use hopcheck_model::{Fault, Key, KeyRange, Kind, Match, Network, Scope, Step, SwitchId};
+use hopcheck_model::{Fault, Key, KeyRange, Kind, Match, Network, Prefix, Scope, Step, SwitchId};
 
 use super::{Standing, search};
 use crate::Engine;
 use crate::area::{Area, clip};
 use crate::budget::Job;
 use crate::intents::Breaches;
-use crate::sets::Set;
+use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, State, Walker};
 
 /// A set of headers: for each match of the other fields, the destinations that go with it.
-pub type Extent = BTreeMap<Match, Scope>;
+pub type Extent = BTreeMap<MatchExcept, Scope>;
 
 /// A class whose part of an extent takes more matches than this is too complex.
 const MOST_MATCHES: usize = 4096;
@@ -116,7 +116,7 @@ pub(super) fn extent(
     fallback: Set,
     mut set_of: impl FnMut(&mut Walker, &Class) -> Option<Set>,
 ) -> Extent {
-    let mut all = BTreeMap::<Match, Vec<KeyRange>>::new();
+    let mut all = BTreeMap::<MatchExcept, Vec<KeyRange>>::new();
     for matching in matches {
         for class in Area::of(plane, &matching).flat_map(|area| area.classes(plane)) {
             let own = own_ranges(plane, class.dest).into_iter();
@@ -124,11 +124,11 @@ pub(super) fn extent(
             if own.ranges().is_empty() {
                 continue;
             }
-            let whole = (class.focus.unwrap_or_default(), class.dest.range());
+            let whole = (class.focus.unwrap_or_default().into(), class.dest.range());
             let parts = parts(walker, &class, &mut set_of);
             let parts = parts.unwrap_or(Vec::from_iter((fallback == Set::ALL).then_some(whole)));
             for (fields, range) in parts {
-                own.within(range).for_each(|it| all.entry(fields).or_default().push(it));
+                own.within(range).for_each(|it| all.entry(fields.clone()).or_default().push(it));
             }
         }
     }
@@ -140,7 +140,7 @@ fn parts(
     walker: &mut Walker,
     class: &Class,
     set_of: &mut impl FnMut(&mut Walker, &Class) -> Option<Set>,
-) -> Option<Vec<(Match, KeyRange)>> {
+) -> Option<Vec<(MatchExcept, KeyRange)>> {
     let (plane, omissions) = (class.plane, walker.nesting.omissions);
     (!plane.budget.is_spent()).then_some(())?;
     plane.forget_many_stacks();
@@ -150,10 +150,29 @@ fn parts(
     let set = class.focused(&mut walker.bdd, set);
     (!walker.bdd.exhausted() && walker.nesting.omissions == omissions).then_some(())?;
     let key = |dst| Key { dst, ..class.dest.first() };
-    let parts = walker.bdd.matches(set, class.dest.prefix, MOST_MATCHES)?.into_iter();
+    let parts = matches_of(&mut walker.bdd, set, class.dest.prefix)?.into_iter();
     let keys =
         |dsts: RangeInclusive<u128>| KeyRange { first: key(*dsts.start()), last: key(*dsts.end()) };
     Some(parts.map(|(dsts, fields)| (fields, keys(dsts))).collect())
+}
+
+/// Disjoint ones are preferred, since a sweep follows a header of each.
+fn matches_of(
+    bdd: &mut Bdd,
+    set: Set,
+    prefix: Prefix,
+) -> Option<Vec<(RangeInclusive<u128>, MatchExcept)>> {
+    if let Some(disjoint) = bdd.matches(set, prefix, MOST_MATCHES) {
+        return Some(disjoint.into_iter().map(|(dsts, fields)| (dsts, fields.into())).collect());
+    }
+    let (mut all, mut room) = (Vec::new(), MOST_MATCHES);
+    for (dsts, rest) in bdd.by_dst(set, prefix, MOST_MATCHES)? {
+        for fields in bdd.overlapping_matches(rest, prefix.family(), room)? {
+            room = room.checked_sub(1 + fields.except.len())?;
+            all.push((dsts.clone(), fields));
+        }
+    }
+    Some(all)
 }
 
 /// A prefix, less the classes inside it.

@@ -10,7 +10,7 @@ use super::watched::Watched;
 use crate::area::{Area, clip};
 use crate::audit::unfinished;
 use crate::budget::Job;
-use crate::sets::Set;
+use crate::sets::{MatchExcept, Set};
 use crate::store::{Ingress, Plane, Side};
 use crate::walk::{Class, Vertex, Walker};
 use crate::{Audit, Excuses};
@@ -38,7 +38,7 @@ pub(crate) fn audit(
 fn broken(
     plane: &Plane,
     walker: &mut Walker,
-    excused: impl Fn(&Name) -> Option<Vec<Match>>,
+    excused: impl Fn(&Name) -> Option<Vec<MatchExcept>>,
     too_complex: &mut Vec<String>,
 ) -> BTreeMap<Name, Violation> {
     let mut witnesses = BTreeMap::new();
@@ -86,7 +86,7 @@ fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Ar
 fn in_part(
     plane: &Plane,
     walker: &mut Walker,
-    (watched, excused): (&Watched, &[Match]),
+    (watched, excused): (&Watched, &[MatchExcept]),
     part: Area,
     too_complex: &mut Vec<String>,
 ) -> Option<Violation> {
@@ -163,11 +163,11 @@ fn begin(walker: &mut Walker, class: &Class, watched: &Watched, steps: u64) -> S
 fn unexcused(
     walker: &mut Walker,
     class: &Class,
-    (watched, excused): (&Watched, &[Match]),
+    (watched, excused): (&Watched, &[MatchExcept]),
     steps: u64,
 ) -> Set {
     let all = begin(walker, class, watched, steps);
-    let excused = class.set_of(&mut walker.bdd, excused);
+    let excused = class.excused_by(&mut walker.bdd, excused);
     walker.bdd.minus(all, excused)
 }
 
@@ -177,7 +177,7 @@ fn standing(
     walker: &mut Walker,
     class: &Class,
     watched: &Watched,
-    excused: &[Match],
+    excused: &[MatchExcept],
 ) -> Result<Option<Violation>, TooComplex> {
     let (mut witness, omissions) = (None, walker.nesting.omissions);
     let cuts = class.in_pieces(1, |class, steps| {

@@ -21,6 +21,9 @@ const PROTO: Field = SRC.then(8);
 const DPORT: Field = PROTO.then(16);
 const SPORT: Field = DPORT.then(16);
 const DSCP: Field = SPORT.then(6);
+/// The last four, in a match.
+pub(super) const NUMBERS: [fn(&mut Match) -> &mut Interval; 4] =
+    [|it| &mut it.proto, |it| &mut it.dport, |it| &mut it.sport, |it| &mut it.dscp];
 
 impl Field {
     const fn then(self, width: u32) -> Field {
@@ -145,6 +148,19 @@ impl Bdd {
         }
     }
 
+    /// The ranges of a prefix, each with the set's other fields for it. `None` if they are more than `most`.
+    pub fn by_dst(
+        &self,
+        set: Set,
+        prefix: Prefix,
+        most: usize,
+    ) -> Option<Vec<(RangeInclusive<u128>, Set)>> {
+        let (length, mut runs) = (prefix.length().into(), Vec::new());
+        let inside = self.follow(set, DST, prefix.bits(), length).0;
+        self.runs(inside, (DST, length), prefix.bits(), most, &mut runs)?;
+        Some(runs)
+    }
+
     /// Disjoint matches of the other fields, each with its destinations in the prefix, that make up
     /// the set. `None` if that takes more than `most`.
     pub fn matches(
@@ -153,10 +169,8 @@ impl Bdd {
         prefix: Prefix,
         most: usize,
     ) -> Option<Vec<(RangeInclusive<u128>, Match)>> {
-        let (length, mut runs, mut parts) = (prefix.length().into(), Vec::new(), Vec::new());
-        let inside = self.follow(set, DST, prefix.bits(), length).0;
-        self.runs(inside, (DST, length), prefix.bits(), most, &mut runs)?;
-        for (dsts, rest) in runs {
+        let mut parts = Vec::new();
+        for (dsts, rest) in self.by_dst(set, prefix, most)? {
             let mut open = vec![(Masked::new(prefix.family(), 0, 0), rest)];
             while let Some((src, rest)) = open.pop() {
                 let level = self.level(rest);
@@ -171,9 +185,7 @@ impl Bdd {
                 }
             }
         }
-        let numbers: [fn(&mut Match) -> &mut Interval; 4] =
-            [|it| &mut it.proto, |it| &mut it.dport, |it| &mut it.sport, |it| &mut it.dscp];
-        for (field, number) in [PROTO, DPORT, SPORT, DSCP].into_iter().zip(numbers) {
+        for (field, number) in [PROTO, DPORT, SPORT, DSCP].into_iter().zip(NUMBERS) {
             for (dsts, mut matching, set) in std::mem::take(&mut parts) {
                 let mut runs = Vec::new();
                 self.runs(set, (field, field.top), 0, most.checked_sub(parts.len())?, &mut runs)?;

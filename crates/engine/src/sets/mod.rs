@@ -1,6 +1,8 @@
 //! Sets of headers of one VRF and family.
 
 mod bdd;
+mod except;
 mod headers;
 
 pub(crate) use bdd::{Bdd, Set};
+pub use except::MatchExcept;

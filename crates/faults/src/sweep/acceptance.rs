@@ -22,7 +22,7 @@ use hopcheck_oracle::Oracle;
 
 use super::audits::{lacks_a_route, reach_of};
 use super::classes::{Class, Classes};
-use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, tidy};
+use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, other_fields, tidy};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
@@ -38,6 +38,8 @@ const LEAST_CLASSES: usize = 16;
 const FEW_EXPECTATIONS: usize = 64;
 /// A cause is accepted for about this many sets of other fields at most.
 const MOST_PARTS: usize = 256;
+/// So many headers of a set are tried for one that is no exception. Without one, its class may page.
+const MOST_TRIES: usize = 8192;
 
 /// How many headers a sweep can afford to follow.
 pub(super) fn most_headers(network: &Network) -> usize {
@@ -367,7 +369,7 @@ impl<'a> Acceptances<'a> {
                 // It is too complex to follow, so it keeps what it had.
                 self.current.extend(meant.into_iter().map(|(cause, Meant { all, .. })| {
                     let within = class.unwrap_or(host_of(&header)).into();
-                    Accepted { cause, headers: Headers { matching: all.matching, within } }
+                    Accepted { cause, headers: all.to(within) }
                 }));
                 continue;
             };
@@ -379,7 +381,7 @@ impl<'a> Acceptances<'a> {
                 };
                 if has(faults, &cause) && !meant.contains_key(&cause) {
                     let may_resume = suspended.iter().any(|it| it.0.cause.as_ref() == Some(&cause));
-                    let refusal = Accepted { cause, headers: Headers { matching, within } };
+                    let refusal = Accepted { cause, headers: Headers::new(matching, within) };
                     spoiled.extend((!may_resume).then(|| refusal.clone()));
                     self.refused.push(refusal);
                 }
@@ -388,7 +390,7 @@ impl<'a> Acceptances<'a> {
                 !lacks_a_route(it) || has(listed, &it.cause) || self.wanted.holds(Key::of(&header))
             };
             let candidate = |Meant { all, onsets, .. }: &Meant, within| {
-                let parts = vec![Headers { matching: all.matching, within }];
+                let parts = vec![all.to(within)];
                 Candidate { header, onsets: onsets.clone(), parts }
             };
             let suspend =
@@ -445,7 +447,7 @@ impl<'a> Acceptances<'a> {
             let own = Vec::from_iter(self.current.extract_if(.., |it| it.cause == *cause));
             // Each filter may multiply the parts, so past a limit its destinations go as a whole.
             let matching = if own.len() > MOST_PARTS { Match::ANY } else { headers.matching };
-            let hole = Headers { matching, within: headers.within.clone() };
+            let hole = Headers::new(matching, headers.within.clone());
             let left = own.into_iter().flat_map(|it| it.headers.without(&hole));
             self.current.extend(left.map(|headers| Accepted { cause: cause.clone(), headers }));
         }
@@ -551,7 +553,7 @@ impl Expectation {
         let matching = self.expect.matching;
         let within = intersection(&destinations(&matching, network), rewritten);
         if self.is_broad && !within.ranges().is_empty() {
-            self.moved.push(Arc::new(Headers { matching, within }));
+            self.moved.push(Arc::new(Headers::new(matching, within)));
         }
     }
 
@@ -638,19 +640,25 @@ impl Replay {
     }
 }
 
-/// The least header of a set whose destination is in a range, unless its mask has gaps there.
+/// A header of a set with the first destination of a range, unless its mask has gaps there.
 fn header_in(set: &Headers, range: KeyRange) -> Option<Header> {
-    let Match { src, proto, sport, dport, dscp, .. } = set.matching;
-    let (vrf, first) = prefixes(range).next()?;
-    let header = Header {
-        src: src.map_or(0, |it| it.bits),
-        proto: proto.first as u8,
-        sport: sport.first,
-        dport: dport.first,
-        dscp: dscp.first as u8,
-        ..Header::to(vrf, first.family(), first.bits())
-    };
-    set.hold(&header).then_some(header)
+    let ((vrf, first), mut parts) = (prefixes(range).next()?, vec![set.matching]);
+    for _ in 0..MOST_TRIES {
+        let part @ Match { src, proto, sport, dport, dscp, .. } = parts.pop()?;
+        let header = Header {
+            src: src.map_or(0, |it| it.bits),
+            proto: proto.first as u8,
+            sport: sport.first,
+            dport: dport.first,
+            dscp: dscp.first as u8,
+            ..Header::to(vrf, first.family(), first.bits())
+        };
+        match set.except.iter().find(|it| it.holds(&header)) {
+            Some(hole) if part.holds(&header) => parts.extend(other_fields(part, hole)),
+            _ => return set.hold(&header).then_some(header),
+        }
+    }
+    None
 }
 
 /// The destinations that the engine says fare like the header's.

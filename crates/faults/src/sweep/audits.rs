@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_engine::{Engine, Excuses};
+use hopcheck_engine::{Engine, Excuses, MatchExcept};
 use hopcheck_model::{
     End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope, Violation,
 };
@@ -105,7 +105,7 @@ impl Auditor<'_> {
         let mut causes = self.list(&rest).unexcused;
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
-        let fragile = Headers { matching: Match::ANY, within: claims.fragile.clone() };
+        let fragile = Headers::new(Match::ANY, claims.fragile.clone());
         let wanted = deliveries.values().flatten().flat_map(|&it| matches_of(&owed[it]));
         let wanted = wanted.chain(fragile.matches_in(scope)).chain(claims.fragile_matches.clone());
         let wanted = Vec::from_iter(wanted);
@@ -139,15 +139,17 @@ impl Auditor<'_> {
         }
         let audit = self.engine.audit_within(&part);
         let (all, mut too_complex) = (audit.faults, audit.too_complex);
-        let accepted = |fault: &Fault| {
-            let all = self.by_cause.get(fault.cause.as_str()).into_iter().flatten();
-            Vec::from_iter(all.flat_map(|it| it.matches_in(&part)).chain(self.unwanted_at(fault)))
-        };
-        let own = BTreeMap::from_iter(all.iter().map(|it| (it.cause.clone(), accepted(it))));
-        let excuses = Excuses { own, common: self.agenda.waivers.to_vec() };
+        let mut excuses = Excuses { common: self.agenda.waivers.to_vec(), ..Excuses::default() };
+        for fault in &all {
+            let accepted = self.by_cause.get(fault.cause.as_str()).into_iter().flatten();
+            let accepted = accepted.flat_map(|it| it.matches_in(&part));
+            let unwanted = self.unwanted_at(fault).map(MatchExcept::from);
+            excuses.insert(&fault.cause, accepted.chain(unwanted));
+        }
         let may_be_excused = |fault: &Fault| {
             let header = self.header_of(fault);
             !excuses.own[&fault.cause].is_empty()
+                || !excuses.with_exceptions[&fault.cause].is_empty()
                 || excuses.common.iter().any(|it| it.kind == fault.witness.kind)
                 || self.agenda.claims.local.holding(&header).any(|it| it.is_link)
         };
@@ -160,8 +162,7 @@ impl Auditor<'_> {
         let is_waived = |fault: &&Fault| {
             let header = self.header_of(fault);
             let holds = |it: &Expect| it.matching.holds(&header);
-            self.agenda.waivers.iter().any(holds)
-                && !excuses.own[&fault.cause].iter().any(|it| it.holds(&header))
+            self.agenda.waivers.iter().any(holds) && !excuses.hold(&fault.cause, &header)
         };
         let waived = Vec::from_iter(all.iter().filter(is_waived).cloned());
         self.findings.waived.extend(waived);
@@ -233,7 +234,8 @@ impl Auditor<'_> {
     /// What only the stand-in shows may never have worked, or a verdict would have reported it.
     fn list_fragile(&mut self, rest: &Scope, plain: &mut [Fault]) {
         let Claims { fragile, fragile_matches, .. } = self.agenda.claims;
-        let relayed = fragile_matches.iter().map(|it| destinations(it, self.engine.network()));
+        let relayed =
+            fragile_matches.iter().map(|it| destinations(&it.matching, self.engine.network()));
         let part = intersection(&union(Vec::from_iter(relayed).iter().chain([fragile])), rest);
         let mut hidden = self.list(&part).unexcused;
         add_names(plain, &hidden);
@@ -327,9 +329,12 @@ pub(super) fn last_switch(fault: &Fault) -> Option<&Name> {
 }
 
 /// What the stand-in has to deliver for a debt.
-fn matches_of(owed: &Owed) -> impl Iterator<Item = Match> {
+fn matches_of(owed: &Owed) -> impl Iterator<Item = MatchExcept> {
     let fields = if let Demand::Delivery(fields) = owed.demand { fields } else { Match::ANY };
-    owed.parts.iter().filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
+    owed.parts
+        .iter()
+        .filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
+        .map(MatchExcept::from)
 }
 
 /// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is

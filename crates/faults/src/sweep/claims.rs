@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_engine::RuleReader;
+use hopcheck_engine::{MatchExcept, RuleReader};
 use hopcheck_model::{
     Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
     PortSet, Prefix, Scope, Stage, SwitchId, Tables, Unmodelled, VrfId,
@@ -135,7 +135,7 @@ pub(super) struct Claims {
     /// a plain audit takes for unused address space. Local prefixes are left out.
     pub fragile: Scope,
     /// The same for filters that relay.
-    pub fragile_matches: Vec<Match>,
+    pub fragile_matches: Vec<MatchExcept>,
     /// What each switch gives to an unmodelled route, and so may only seem to deliver.
     pub unmodelled: BTreeMap<SwitchId, Scope>,
     /// The destinations of all rules that rewrite.
@@ -213,7 +213,7 @@ impl ClaimsReader {
             let filters = tables.filters.values();
             claims.diverting.extend(filters.clone().map(|it| it.matching));
             let relaying = filters.clone().filter(|it| view.filter(it) == Some(Handling::Relays));
-            claims.fragile_matches.extend(relaying.map(|it| it.matching));
+            claims.fragile_matches.extend(relaying.map(|it| it.matching.into()));
             // The switch's own packets meet no filter that is limited to ports.
             let diverted = filters.filter(|it| it.ports.is_none());
             let diverted = diverted.map(|it| destinations(&it.matching, &network));

@@ -2,8 +2,10 @@
 //! which faults were expected. It is stored in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hopcheck_cluster::message::Restore;
+use hopcheck_engine::MatchExcept;
 use hopcheck_ledger::{Entry, Ledger};
 use hopcheck_model::{
     Edit, Fault, Header, Interval, Key, KeyRange, Kind, Masked, Match, Moment, Name, Network,
@@ -140,6 +142,9 @@ pub(super) struct Headers {
     pub matching: Match,
     #[serde(with = "as_prefixes")]
     pub within: Scope,
+    /// Their other fields meet none of these.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub except: Arc<[Match]>,
 }
 
 impl Names {
@@ -191,27 +196,51 @@ impl Overlap {
 }
 
 impl Headers {
-    pub fn hold(&self, header: &Header) -> bool {
-        self.matching.holds(header) && self.within.holds(Key::of(header))
+    pub fn new(fields: impl Into<MatchExcept>, within: Scope) -> Self {
+        let MatchExcept { matching, except } = fields.into();
+        Self { matching, within, except }
     }
 
-    /// The same headers less some. It may leave out more, if a mask of `other` has gaps.
+    /// The same fields for other destinations.
+    pub fn to(&self, within: Scope) -> Self {
+        Self { matching: self.matching, within, except: self.except.clone() }
+    }
+
+    /// Those of them that are in a part of an extent.
+    pub fn and(&self, (fields, within): (&MatchExcept, &Scope)) -> Option<Self> {
+        let matching = self.matching.and(&fields.matching)?;
+        let all = self.except.iter().chain(&*fields.except).filter(|it| it.overlaps(&matching));
+        let except = BTreeSet::from_iter(all).into_iter().copied().collect();
+        Some(Self { matching, within: intersection(&self.within, within), except })
+    }
+
+    pub fn hold(&self, header: &Header) -> bool {
+        self.matching.holds(header)
+            && self.within.holds(Key::of(header))
+            && !self.except.iter().any(|it| it.holds(header))
+    }
+
+    /// The same headers less some. It may leave out more, if `other` has exceptions or a mask with gaps.
     pub fn without(self, other: &Headers) -> Vec<Headers> {
         let shared = intersection(&self.within, &other.within);
         let fields = fields_of(&other.matching);
         if shared.ranges().is_empty() || !self.matching.overlaps(&fields) {
             return vec![self];
         }
-        let rest = Headers { within: difference(&self.within, &shared), ..self };
+        let rest = self.to(difference(&self.within, &shared));
         let parts = other_fields(self.matching, &fields).into_iter();
-        parts.map(|matching| Headers { matching, within: shared.clone() }).chain([rest]).collect()
+        parts
+            .map(|matching| Headers { matching, ..self.to(shared.clone()) })
+            .chain([rest])
+            .collect()
     }
 
     /// Those of them whose destinations lie in `part`.
-    pub fn matches_in(&self, part: &Scope) -> Vec<Match> {
+    pub fn matches_in(&self, part: &Scope) -> Vec<MatchExcept> {
         let within = intersection(&self.within, part);
         let routes = within.ranges().iter().copied().flat_map(prefixes);
-        routes.filter_map(|(vrf, dst)| self.matching.and(&Match::route(vrf, dst))).collect()
+        let own = routes.filter_map(|(vrf, dst)| self.matching.and(&Match::route(vrf, dst)));
+        own.map(|matching| MatchExcept { matching, except: self.except.clone() }).collect()
     }
 }
 
@@ -297,7 +326,7 @@ impl Debts {
 
     /// Likewise, for a fault that is known to have been expected.
     pub fn accept(&mut self, cause: String, matching: Match, network: &Network) {
-        let headers = Headers { matching, within: destinations(&matching, network) };
+        let headers = Headers::new(matching, destinations(&matching, network));
         self.accepted.push(Accepted { cause, headers });
     }
 
@@ -342,9 +371,10 @@ impl Debts {
             let routes = scope.ranges().iter().copied().flat_map(prefixes);
             routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst))).collect()
         };
-        let own_headers = |Headers { matching, within }| Headers {
+        let own_headers = |Headers { matching, within, except }| Headers {
             matching: Match { vrf: None, ..matching },
             within: own_scope(within),
+            except,
         };
         if lost.swept_ms == self.adopted_ms {
             let accepted = lost.accepted.into_iter();
@@ -461,14 +491,17 @@ pub(super) fn step_of(moment: &Moment) -> (Position, u64) {
 /// Leaves one acceptance for each cause and each set of other fields, and none that is empty.
 pub(super) fn tidy(accepted: impl IntoIterator<Item = Accepted>) -> Vec<Accepted> {
     let mut alike = BTreeMap::<_, Vec<Scope>>::new();
-    for Accepted { cause, headers: Headers { matching, within } } in accepted {
+    for Accepted { cause, headers: Headers { matching, within, except } } in accepted {
         // The scope says it all, unless the mask has gaps.
         let dst = matching.dst.filter(|it| it.as_prefix().is_none());
-        alike.entry((cause, Match { vrf: None, dst, ..matching })).or_default().push(within);
+        alike
+            .entry((cause, Match { vrf: None, dst, ..matching }, except))
+            .or_default()
+            .push(within);
     }
-    let joined = alike.into_iter().map(|((cause, matching), scopes)| Accepted {
+    let joined = alike.into_iter().map(|((cause, matching, except), scopes)| Accepted {
         cause,
-        headers: Headers { matching, within: union(&scopes) },
+        headers: Headers { matching, within: union(&scopes), except },
     });
     joined.filter(|it| !it.headers.within.ranges().is_empty()).collect()
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_engine::Deliveries;
+use hopcheck_engine::{Deliveries, MatchExcept};
 use hopcheck_model::{
     Action, Fault, Footprint, KeyRange, Kind, Match, Moment, Network, Position, Scope, SwitchId,
 };
@@ -57,9 +57,9 @@ impl Denials {
     }
 
     pub fn note_moves(&mut self, position: Position, moves: &Moves, network: &Network) {
-        let mut note = |switch, matching, scope: Scope, has_left| {
+        let mut note = |switch, matching: Match, scope: Scope, has_left| {
             let lost = scope.ranges().iter().flat_map(|&it| self.losing.within(it));
-            let headers = Headers { matching, within: lost.map(|(range, _)| range).collect() };
+            let headers = Headers::new(matching, lost.map(|(range, _)| range).collect());
             if !headers.within.ranges().is_empty() {
                 self.new.push(Denial { position, switch, headers, has_left });
             }
@@ -90,17 +90,15 @@ impl Denials {
         self.new.retain(|it| !it.headers.within.ranges().is_empty());
         let new = replay(source, (window, last.swept), &self.new).await?;
         let all = new.into_iter().chain(last.denied.iter().cloned());
-        let mut alike = BTreeMap::<Match, Vec<Scope>>::new();
-        for Headers { matching, within } in within(all, claimed) {
-            alike.entry(fields_of(&matching)).or_default().push(within);
+        let mut alike = BTreeMap::<MatchExcept, Vec<Scope>>::new();
+        for Headers { matching, within, except } in within(all, claimed) {
+            let fields = MatchExcept { matching: fields_of(&matching), except };
+            alike.entry(fields).or_default().push(within);
         }
         if alike.len() > MOST_SETS {
-            alike = [(Match::ANY, alike.into_values().flatten().collect())].into();
+            alike = [(Match::ANY.into(), alike.into_values().flatten().collect())].into();
         }
-        Ok(alike
-            .into_iter()
-            .map(|(matching, all)| Headers { matching, within: union(&all) })
-            .collect())
+        Ok(alike.into_iter().map(|(fields, all)| Headers::new(fields, union(&all))).collect())
     }
 }
 
@@ -137,13 +135,14 @@ async fn replay(
         let own;
         (own, denials) =
             denials.split_at(denials.partition_point(|it| it.position <= placed.position));
-        let watched = own
-            .iter()
-            .map(|it| Deliveries { switch: it.switch, matches: it.headers.matches_in(&scope) });
+        let watched = own.iter().map(|it| {
+            let matches = it.headers.matches_in(&scope).into_iter().map(|it| it.matching);
+            Deliveries { switch: it.switch, matches: matches.collect() }
+        });
         stand_in::make_way_for(&mut engine, &placed.step);
         let ended =
             engine.apply_watching(&placed.step, &Vec::from_iter(watched)).into_iter().flatten();
-        let ended = Vec::from_iter(ended.map(|(matching, within)| Headers { matching, within }));
+        let ended = Vec::from_iter(ended.map(|(fields, within)| Headers::new(fields, within)));
         if !ended.is_empty() {
             let part = union(ended.iter().map(|it| &it.within));
             stand_in::want(&mut engine, ended.iter().flat_map(|it| it.matches_in(&part)));

@@ -17,7 +17,7 @@ use hopcheck_model::{
     Tables, Violation,
 };
 
-use super::debts::{Accepted, Headers, Lapsed, Suspended};
+use super::debts::{Accepted, Lapsed, Suspended};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
 use super::{Sweep, stand_in};
@@ -53,16 +53,16 @@ pub(super) async fn review(
             let alone = without_new_findings(&engine, &step, it, difference(&left, &shared));
             within = union([&within, &alone]);
             let spared = engine.snapshot().apply_sparing(&step, &it.cause, &shared, &mut visits);
-            reviewed.excused.extend(spared.into_iter().filter_map(|(fields, within)| {
-                let matching = it.headers.matching.and(&fields)?;
-                let headers = Headers { matching, within: intersection(&within, &shared) };
-                Some(Accepted { cause: it.cause.clone(), headers })
-            }));
+            let shared = it.headers.to(shared);
+            let spared = spared.iter().filter_map(|part| shared.and(part));
+            reviewed
+                .excused
+                .extend(spared.map(|headers| Accepted { cause: it.cause.clone(), headers }));
         }
         it.headers.within = difference(&it.headers.within, &within);
         reviewed
             .accepted
-            .push(Accepted { cause: it.cause.clone(), headers: Headers { within, ..it.headers } });
+            .push(Accepted { cause: it.cause.clone(), headers: it.headers.to(within) });
     }
     lapsed.retain(|it| !it.headers.within.ranges().is_empty());
     Ok(reviewed)
@@ -187,7 +187,7 @@ impl Lapsed {
 
     /// Its part in a shard, if it has one.
     pub fn within(&self, scope: &Scope) -> Option<Self> {
-        let headers = Headers { within: intersection(&self.headers.within, scope), ..self.headers };
+        let headers = self.headers.to(intersection(&self.headers.within, scope));
         (!headers.within.ranges().is_empty()).then(|| Self { headers, ..self.clone() })
     }
 }

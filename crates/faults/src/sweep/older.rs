@@ -9,7 +9,7 @@ use hopcheck_engine::Engine;
 use hopcheck_model::{Fault, Header, Position, Scope};
 
 use super::debts::Headers;
-use super::ranges::{difference, intersection, union};
+use super::ranges::{difference, union};
 use super::stand_in;
 use super::supply::{Source, Supplier, Unsupplied, Window};
 use super::trail::Onset;
@@ -79,14 +79,9 @@ fn take_out(
     let spared = engine.headers_without(fault, &suspect, visits);
     for &index in indices {
         let parts = &mut candidates[index].parts;
-        for Headers { matching, within } in std::mem::take(parts) {
-            parts.push(Headers { matching, within: difference(&within, &suspect) });
-            parts.extend(spared.iter().filter_map(|(fields, own)| {
-                Some(Headers {
-                    matching: matching.and(fields)?,
-                    within: intersection(&within, own),
-                })
-            }));
+        for part in std::mem::take(parts) {
+            parts.push(part.to(difference(&part.within, &suspect)));
+            parts.extend(spared.iter().filter_map(|it| part.and(it)));
         }
         parts.retain(|it| !it.within.ranges().is_empty());
     }

@@ -108,17 +108,14 @@ impl Account {
             is_inherited(it.is_adopted, &it.since)
                 || notes.losing_resyncs.contains(&it.since.position)
         };
-        let inherited = |Headers { matching, within }: &Headers| Headers {
-            matching: *matching,
-            within: intersection(within, &notes.inherited),
-        };
+        let inherited = |it: &Headers| it.to(intersection(&it.within, &notes.inherited));
         for (switch, withdrawals) in &notes.withdrawals {
             for Withdrawal { length, expected } in withdrawals {
                 let retirement = Retirement { switch: switch.clone(), length: *length };
                 self.retire(&inherited(expected), &retirement, is_older);
             }
         }
-        for Headers { matching, within } in notes.given_up.iter().map(inherited) {
+        for Headers { matching, within, .. } in notes.given_up.iter().map(inherited) {
             for &range in within.ranges() {
                 self.alter(range, |demand, debt| {
                     (is_older(debt) && is_within(demand, &matching)).then_some(None)
@@ -126,7 +123,7 @@ impl Account {
             }
         }
         for &matching in &notes.waived {
-            let all = Headers { matching, within: destinations(&matching, network) };
+            let all = Headers::new(matching, destinations(&matching, network));
             self.waive(&inherited(&all), is_older);
         }
         self.since_restore = Some(notes);
@@ -285,7 +282,7 @@ impl Account {
 
     fn note_given_up(&mut self, occasion: &Occasion, matching: Match, range: KeyRange) {
         if let Some(notes) = self.notes(occasion) {
-            notes.given_up.push(Headers { matching, within: range.into() });
+            notes.given_up.push(Headers::new(matching, range.into()));
         }
     }
 
@@ -360,7 +357,7 @@ impl Account {
         let switch = occasion.network.switch_name(moved.switch);
         let retirement = Retirement { switch: switch.clone(), length };
         for (range, &matching) in expected.within(moved.range) {
-            let expected = Headers { matching, within: range.into() };
+            let expected = Headers::new(matching, range.into());
             self.retire(&expected, &retirement, |_| true);
             if let Some(notes) = self.notes(occasion) {
                 let own = notes.withdrawals.entry(switch.clone()).or_default();
@@ -377,7 +374,7 @@ impl Account {
         retirement: &Retirement,
         is_older: impl Fn(&Debt) -> bool,
     ) {
-        let (Headers { matching, within }, switch) = (expected, &retirement.switch);
+        let (Headers { matching, within, .. }, switch) = (expected, &retirement.switch);
         for &range in within.ranges() {
             self.alter(range, |demand, debt| {
                 let is_about_it = debt.switch.as_ref() == Some(switch)
@@ -430,12 +427,16 @@ impl Account {
     /// A waiver for just a lost prefix says that it is meant to be gone.
     pub fn handle_waiver(&mut self, &Expect { kind, matching, .. }: &Expect, network: &Network) {
         if kind == Kind::BlackHole {
-            self.waive(&Headers { matching, within: destinations(&matching, network) }, |_| true);
+            self.waive(&Headers::new(matching, destinations(&matching, network)), |_| true);
             self.since_restore.iter_mut().for_each(|it| it.waived.push(matching));
         }
     }
 
-    fn waive(&mut self, Headers { matching, within }: &Headers, is_older: impl Fn(&Debt) -> bool) {
+    fn waive(
+        &mut self,
+        Headers { matching, within, .. }: &Headers,
+        is_older: impl Fn(&Debt) -> bool,
+    ) {
         let Some(dst) = matching.dst.and_then(|it| it.as_prefix()) else { return };
         for &range in within.ranges() {
             self.alter(range, |demand, debt| {

@@ -259,9 +259,8 @@ impl Past {
         let routed = Scope::from_iter(moves.routes.iter().map(|it| it.range));
         let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
         for expect @ Expect { matching, .. } in expects {
-            let cut = |matching: Match, to: &Scope| Headers {
-                within: intersection(&destinations(&matching, network), to),
-                matching,
+            let cut = |matching: Match, to: &Scope| {
+                Headers::new(matching, intersection(&destinations(&matching, network), to))
             };
             let filtered = filters.clone().filter_map(|(filter, _)| matching.and(&filter.matching));
             let moved =

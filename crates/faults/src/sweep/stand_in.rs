@@ -4,7 +4,7 @@
 //! links that delivers them. No packet from an entry comes to it, so it alters no path, and yet the
 //! headers are wanted.
 
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, MatchExcept};
 use hopcheck_model::{
     Action, Change, Edit, Fault, Filter, Header, Kind, Match, Network, Op, Prefix, Scope, Seq,
     Stage, Step, SwitchId,
@@ -17,10 +17,34 @@ use super::ranges::{prefixes, union};
 /// No network can have a switch of this name.
 const NAME: &str = "";
 
-/// From now on the stand-in delivers just these.
-pub(super) fn want(engine: &mut Engine, matches: impl IntoIterator<Item = Match>) {
-    let rules = matches.into_iter().enumerate();
-    install(engine, true, rules.map(|(number, it)| delivery(number, it)));
+/// From now on the stand-in delivers just these, and perhaps more where those with exceptions overlap.
+pub(super) fn want(engine: &mut Engine, matches: impl IntoIterator<Item = MatchExcept>) {
+    let (plain, others): (Vec<_>, Vec<_>) =
+        matches.into_iter().partition(|it| it.except.is_empty());
+    let rules = plain.into_iter().enumerate().map(|(number, it)| delivery(number, it.matching));
+    install(engine, true, rules.chain(deliveries_with_exceptions(&others)));
+}
+
+/// They come after the plain ones. An exception hands its headers on to the routes, so it is left out if
+/// a later match may want some of them.
+fn deliveries_with_exceptions(all: &[MatchExcept]) -> impl Iterator<Item = Op> {
+    let mut rules = Vec::new();
+    for (index, MatchExcept { matching, except }) in all.iter().enumerate() {
+        let later =
+            Vec::from_iter(all[index + 1..].iter().filter(|it| it.matching.overlaps(matching)));
+        let is_unwanted = |hole: &Match| {
+            later.iter().all(|it| {
+                !it.matching.overlaps(hole) || it.except.iter().any(|own| own.covers(hole))
+            })
+        };
+        let holes = except.iter().filter_map(|it| it.and(matching)).filter(is_unwanted);
+        rules.extend(holes.map(|hole| (hole, Action::Permit)));
+        rules.push((*matching, Action::Deliver));
+    }
+    let by_priority = (1..).map(|it: i64| -it).zip(rules);
+    by_priority.map(|(priority, (matching, action))| {
+        filter(&priority.to_string(), priority, matching, action)
+    })
 }
 
 /// The same for whole destinations.
@@ -111,7 +135,7 @@ pub fn faults_if_wanted(engine: &mut Engine, header: &Header) -> Option<Vec<Faul
     if !engine.network().has_vrf(header.vrf) {
         return Some(Vec::new());
     }
-    want(engine, [Match::route(header.vrf, Prefix::host(header.family, header.dst))]);
+    want(engine, [Match::route(header.vrf, Prefix::host(header.family, header.dst)).into()]);
     let faults = engine.faults_of(header);
     want(engine, []);
     faults

@@ -1,5 +1,5 @@
-//! Needless pages that are still open. Past a sweep's bounds, a whole class stands in for some of
-//! its headers. Each scene is run on both sides of its bound.
+//! Headers that take too many disjoint matches are kept as one with exceptions. Each scene is run on
+//! both sides of that bound.
 
 use serde_json::{Value, json};
 
@@ -25,8 +25,15 @@ fn expect_beside_a_grid(count: u16) {
     let moved = vec![route(dst, json!({"ports": ["up1"]}))];
     scene.world.submit_expecting("tor1", moved, json!({"dst": dst}));
     assert_ne!(scene.settle(), 0, "the older ones weren't expected");
-    scene.world.submit("tor1", grid(dst, count, json!({"ports": ["up2"]})));
+    let mut mended = grid(dst, count, json!({"ports": ["up2"]}));
+    let last = mended.split_off(mended.len() - 1);
+    scene.world.submit("tor1", mended);
+    scene.leader.fail_over();
+    assert_ne!(scene.settle(), 0, "one of them is left");
+    scene.world.submit("tor1", last);
     assert_eq!(scene.settle(), 0, "a needless page");
+    scene.world.submit("tor1", vec![unfilter("sport-7")]);
+    assert_ne!(scene.settle(), 0, "one of them is back");
 }
 
 #[test]
@@ -35,8 +42,7 @@ fn an_expected_fault_of_hundreds_of_matches_is_silent() {
 }
 
 #[test]
-#[should_panic(expected = "a needless page")]
-fn so_is_one_of_more_matches_than_a_sweep_keeps() {
+fn so_is_one_that_needs_exceptions() {
     expect_beside_a_grid(65);
 }
 
@@ -51,6 +57,7 @@ fn deny_beside_a_grid(count: u16) {
     scene.world.submit("tor2", vec![filter("all", json!({"dst": ALL}), "deny".into())]);
     assert_ne!(scene.settle(), 0, "port 80 is lost");
     scene.world.submit("tor1", vec![unfilter("dead")]);
+    scene.leader.fail_over();
     assert_eq!(scene.settle(), 0, "a needless page");
 }
 
@@ -60,7 +67,6 @@ fn what_was_never_delivered_is_silent_under_a_new_deny_of_hundreds_of_matches() 
 }
 
 #[test]
-#[should_panic(expected = "a needless page")]
-fn so_it_is_under_one_of_more_matches_than_a_sweep_keeps() {
+fn so_it_is_under_one_that_needs_exceptions() {
     deny_beside_a_grid(65);
 }
