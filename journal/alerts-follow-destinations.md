@@ -52,3 +52,20 @@ Holding the backup's alerts had been turned down, since one dead switch would si
 And a switch that doesn't resync pages as a blind spot. An alert that a surviving disk or an Alertmanager shows still firing doesn't wait at all.
 
 **Wrong guess:** that the position at the outbox's first update marks the backup's end. A prompt resync comes before that, and its new outage was held. The test of a take-over found it. The restore's own record now gives the position.
+
+## Two later seeds
+
+**7335 of `paging::alerts` was a missed page.** Both the outages and the outbox give out the label `position`. The outbox does so for a critical alert behind a warning, and knew it again by finding an entry with that label.
+But the entry could be another outage's, with the same first root cause and step. The two then shared one alert: the newer paged nobody, and the older one's destinations were no longer named.
+The outbox now labels all due alerts together, and skips the labels that they have.
+
+**Wrong guess:** that the outage had lost its destination in `pages/following.rs`. Both outages were right throughout.
+
+**5067 of `paging::networks` was the judge's fault.** That test now shrinks its failures. This one came to three changes of one route, on a switch with no U-turns:
+
+1. It moves to another edge port, and so loses that port's packets. Nobody expected that.
+2. It is deleted with a blanket `expect`, which loses every port's packets.
+3. It comes back with no ports, which is `safe`.
+
+The first finding stands throughout, but its rule is gone, and step 2 would have lost the same packets on purpose. Step 3 inherits that. The judge lacked both rules, though the model of the other random tests has them.
+It now asks no page if every loss of the entry's switch is deliberate in that sense. Seeds 5,000 to 5,799 pass.

@@ -34,11 +34,11 @@ Each of these errs towards a page.
 
 - The history no longer reaches back to the mistake, although sweeps hold it while there is room, or a restore came between.
 - The same prefixes have another newer fault of the same kind. [Two faults of one class](two-faults-of-one-class.md) later tested this and the last, and mended part of it.
-- A class is too complex to tell apart: past 4,096 matches, or after about 700 walks in one sweep at full size. That matters only if an older fault had just some of its headers.
+- A class is too complex to tell apart: past 4,096 matches even with exceptions (see below), or after about 700 walks in one sweep at full size. That matters only if an older fault had just some of its headers.
 
 ## Too many matches, reproduced
 
-`paging::bounds` has an expected fault and a deny during an outage, each beside filters by source port and by destination port. Both are silent with 120 filters and page with 130. They are still open, and the bound on walks still has no test.
+`paging::bounds` has an expected fault and a deny during an outage, each beside filters by source port and by destination port. Both were silent with 120 filters and paged with 130.
 
 **Wrong guess:** that 4,096 matches take thousands of filters. They are disjoint, so two fields multiply.
 
@@ -48,3 +48,11 @@ Each of these errs towards a page.
 | Walk every class | On paper: a minute for each 700 at full size, while pages that no verdict shows wait for the sweep |
 | Let a walked class speak for the others, or accept a whole class | On paper: it silences an older fault that nobody expected |
 | Store acceptances and denials as diagrams, and spread the walks over sweeps | Not built. It looks right, but needs a new stored format, and audits that take a diagram as an excuse |
+| Excuse such a class in the search, and walk it in each audit | On paper: an audit walks 17 classes at full size. The rest would be `too_complex`, so their older faults wouldn't page |
+| Let matches overlap, and keep the set or its complement, whichever takes fewer | Chosen (`engine/src/sets/except.rs`). The first scene needs one match with 130 exceptions in place of 4,356 |
+
+**Wrong guess:** that the core would need diagrams. It already argues for a cube less some exceptions, and searches those by themselves. An excuse's exceptions just join that list. The stand-in takes them as permits above its delivery.
+
+Up to 4,096, matches stay disjoint, since a sweep follows a header of each. A set with exceptions has one header in each class, as a plain match does. The stored sets gained the optional field `except`.
+
+Audits with such excuses agreed with the walk for seeds 0 to 9,999 of `compare/tests/excuses.rs`. No cost was measured at size. The bound on walks is still open, and has no test.

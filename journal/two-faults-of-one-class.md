@@ -20,11 +20,14 @@ Each class with both is walked on both sides, in every sweep. Pages wait for swe
 
 The random histories have too few classes for an acceptance to lapse. So the walk has its own random test, against the oracle. Seeds 0 to 2,999 pass. It covers losses, not denies.
 
+Loops were added later, with a scene that failed first and a random test of their own. A loop's findings are its steps, and the entries that lead to its knot.
+
 ## What is left
 
 Each errs towards a page.
 
-- Classes past that bound, and a newer loop or breach of the same intent. Doing it in bulk needs the core to compare the paths to one cause.
+- Classes past that bound, and a newer breach of the same intent, which has the same root cause. Doing it in bulk needs the core to compare the paths to one cause.
+  Adding just the expected steps' rules to the old tables would do both in bulk. On paper it misses a page, if the newer fault drops one ECMP path of an entry and the mistake another.
 - The history no longer reaches back: the disk's limit was hit while the mistake stood, or a restore came between. The first has a `#[should_panic]` test.
   The present tables can't say which entries were meant to be lost, so accepting again would silence a half-mended mistake.
 

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use hopcheck_core::{Cause, Denier};
 use hopcheck_model::{End, Header, Kind, Port, Row, SwitchId, Violation};
@@ -111,39 +112,8 @@ impl<'a> Standing<'a> {
     /// Just the causes that are cycles.
     pub fn cycles(&self, bdd: &mut Bdd) -> BTreeMap<Cause, Set> {
         let mut causes = BTreeMap::new();
-        let graph = &self.analysis.graph;
-        let knots = graph.knots(bdd);
-        let starts = self
-            .start_vertices
-            .iter()
-            .filter(|_| !knots.is_empty())
-            .map(|&start| (start, Set::ALL));
-        let reach = graph.forward(bdd, starts, |_| true);
-        for knot in knots {
-            // A header is on a cycle of the knot if that has one of its ECMP sets and one of its switches.
-            let (mut by_switch, mut at_ecmp_sets) = (BTreeMap::<SwitchId, Set>::new(), Set::NONE);
-            for (&vertex, &set) in &knot {
-                let set = bdd.and(set, reach[vertex]);
-                let total = graph
-                    .vertex(vertex)
-                    .switch()
-                    .filter(|_| !graph.vertex(vertex).ends_a_hop())
-                    .map_or(&mut at_ecmp_sets, |switch| by_switch.entry(switch).or_default());
-                bdd.grow_by(total, set);
-            }
-            let mut parts = vec![(Vec::new(), at_ecmp_sets)];
-            for (switch, through) in by_switch {
-                let split = parts.into_iter().flat_map(|(switches, set): (Vec<SwitchId>, Set)| {
-                    [
-                        ([&switches[..], &[switch]].concat(), bdd.and(set, through)),
-                        (switches, bdd.minus(set, through)),
-                    ]
-                });
-                parts = split.filter(|(_, set)| !set.is_empty()).collect();
-            }
-            for (switches, set) in parts.into_iter().filter(|(switches, _)| !switches.is_empty()) {
-                bdd.grow_by(causes.entry(Cause::Cycle(switches)).or_default(), set);
-            }
+        for Cycle { switches, headers, .. } in self.analysis.cycles(bdd, &self.start_vertices) {
+            bdd.grow_by(causes.entry(Cause::Cycle(switches)).or_default(), headers);
         }
         causes
     }
@@ -203,7 +173,55 @@ impl<'a> Standing<'a> {
     }
 }
 
+/// Headers that go round just these switches of a knot.
+pub(super) struct Cycle {
+    pub switches: Vec<SwitchId>,
+    pub headers: Set,
+    /// The knot's vertices, each with all the headers that go round it.
+    pub knot: Rc<[(VertexId, Set)]>,
+}
+
 impl Analysis<'_> {
+    /// Those that the starts lead to.
+    pub(super) fn cycles(&self, bdd: &mut Bdd, starts: &[VertexId]) -> Vec<Cycle> {
+        let mut cycles = Vec::new();
+        let graph = &self.graph;
+        let knots = graph.knots(bdd);
+        let starts = starts.iter().filter(|_| !knots.is_empty()).map(|&start| (start, Set::ALL));
+        let reach = graph.forward(bdd, starts, |_| true);
+        for knot in knots {
+            // A header is on a cycle of the knot if that has one of its ECMP sets and one of its switches.
+            let (mut by_switch, mut at_ecmp_sets) = (BTreeMap::<SwitchId, Set>::new(), Set::NONE);
+            for (&vertex, &set) in &knot {
+                let set = bdd.and(set, reach[vertex]);
+                let total = graph
+                    .vertex(vertex)
+                    .switch()
+                    .filter(|_| !graph.vertex(vertex).ends_a_hop())
+                    .map_or(&mut at_ecmp_sets, |switch| by_switch.entry(switch).or_default());
+                bdd.grow_by(total, set);
+            }
+            let mut parts = vec![(Vec::new(), at_ecmp_sets)];
+            for (switch, through) in by_switch {
+                let split = parts.into_iter().flat_map(|(switches, set): (Vec<SwitchId>, Set)| {
+                    [
+                        ([&switches[..], &[switch]].concat(), bdd.and(set, through)),
+                        (switches, bdd.minus(set, through)),
+                    ]
+                });
+                parts = split.filter(|(_, set)| !set.is_empty()).collect();
+            }
+            let knot = Rc::from_iter(knot);
+            parts.retain(|(switches, _)| !switches.is_empty());
+            cycles.extend(parts.into_iter().map(|(switches, headers)| Cycle {
+                switches,
+                headers,
+                knot: knot.clone(),
+            }));
+        }
+        cycles
+    }
+
     /// Of an ending that loses or denies.
     pub(super) fn cause_of(&self, ending: &Ending) -> Cause {
         let (stack, spot) = self.graph.vertex(ending.vertex).parts();

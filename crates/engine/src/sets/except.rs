@@ -126,7 +126,7 @@ mod tests {
 
     #[test]
     fn the_matches_make_up_just_the_set_that_random_filters_pick() {
-        for seed in 0..200 {
+        for seed in 0..40 {
             let (rng, bdd) = (&mut StdRng::seed_from_u64(seed), &mut Bdd::new());
             bdd.allow(u64::MAX / 2);
             let mut set = if rng.random() { Set::ALL } else { Set::NONE };

@@ -52,7 +52,8 @@ pub(super) async fn review(
             // The other fault's prefixes may have been too many to set aside one by one.
             let alone = without_new_findings(&engine, &step, it, difference(&left, &shared));
             within = union([&within, &alone]);
-            let spared = engine.snapshot().apply_sparing(&step, &it.cause, &shared, &mut visits);
+            let spared =
+                engine.snapshot().apply_sparing(&step, (it.kind, &it.cause), &shared, &mut visits);
             let shared = it.headers.to(shared);
             let spared = spared.iter().filter_map(|part| shared.and(part));
             reviewed
@@ -135,7 +136,7 @@ fn digest(switch: SwitchId, op: &Op) -> u128 {
 
 /// The classes of a part that have both the lapsed cause and another of its kind, after the step.
 fn with_another_cause(engine: &Engine, step: &Step, lapsed: &Lapsed, part: &Scope) -> Scope {
-    if part.ranges().is_empty() || !matches!(lapsed.kind, Kind::BlackHole | Kind::Inconsistent) {
+    if part.ranges().is_empty() || lapsed.kind == Kind::Intent {
         return Scope::default();
     }
     let mut now = engine.snapshot();

@@ -140,3 +140,26 @@ pub fn faults_if_wanted(engine: &mut Engine, header: &Header) -> Option<Vec<Faul
     want(engine, []);
     faults
 }
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::{Family, Interval, VrfId};
+
+    use super::*;
+
+    #[test]
+    fn one_matchs_exception_hides_nothing_that_another_wants() {
+        let port = |it| Match { dport: Interval::only(it), ..Match::ANY };
+        let all = [[1, 2], [2, 3]]
+            .map(|it| MatchExcept { matching: Match::ANY, except: it.map(port).into() });
+        let is_delivered = |dport| {
+            let header = Header { dport, ..Header::to(VrfId(0), Family::V4, 0) };
+            let met = deliveries_with_exceptions(&all).filter_map(|op| match op {
+                Op::SetFilter(it) if it.matching.holds(&header) => Some(it),
+                _ => None,
+            });
+            met.max_by_key(|it| it.priority).unwrap().action == Action::Deliver
+        };
+        assert_eq!([0, 1, 2, 3].map(is_delivered), [true, true, false, true]);
+    }
+}

@@ -1,8 +1,9 @@
 //! An overlap ends for more prefixes than a sweep replays, and all isn't as it was before.
 
 use hopcheck_cluster::reads;
+use hopcheck_engine::Engine;
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Header, Key, Kind, Scope};
+use hopcheck_model::{Expect, Fault, Header, Key, Kind, Match, Scope, Step, VrfId};
 use hopcheck_oracle::{Finding, Site};
 use serde_json::{Value, json};
 
@@ -56,6 +57,48 @@ fn a_mistake_that_a_newer_fault_only_hid_pages_again_when_that_ends() {
     assert_ne!(scene.settle(), 0);
 }
 
+/// Sends packets that come by these ports out of the last of them.
+fn turn(id: &str, dst: &str, ports: &[&str]) -> Value {
+    let mut own = filter(id, json!({"dst": dst}), json!({"ports": [ports.last()]}));
+    own["ports"] = json!(ports);
+    own
+}
+
+fn loop_on_purpose(scene: &mut Scene, switch: &str, rule: Value) {
+    let matching = Match::route(VrfId(0), ALL.parse().unwrap());
+    let expect = Expect { kind: Kind::Loop, matching, intent: None };
+    let judgement = scene.world.submit_with(switch, vec![rule], Some(expect));
+    assert!(judgement.is_expected());
+}
+
+/// What comes to tor1 by `h` goes round it and spine1, as expected. The filters `all` and `few` send
+/// what comes by `h2` there too.
+fn overlapped_loop() -> Scene {
+    let mut scene = with_subnets(&subnets(2600));
+    scene.world.submit("spine1", ["t1", "t2"].map(|it| turn(it, ALL, &[it])).into());
+    loop_on_purpose(&mut scene, "tor1", turn("meant", ALL, &["h", "up1"]));
+    assert_eq!(scene.settle(), 0);
+    for (id, dst) in [("all", ALL), ("few", FEW)] {
+        scene.world.submit("tor1", vec![turn(id, dst, &["h2", "up1"])]);
+    }
+    assert_ne!(scene.settle(), 0);
+    scene
+}
+
+#[test]
+fn an_expected_loop_is_silent_after_an_overlap_although_its_prefixes_have_a_newer_one() {
+    let mut scene = overlapped_loop();
+    loop_on_purpose(&mut scene, "tor2", turn("newer", FEW, &["h2", "up1"]));
+    scene.world.submit("tor1", vec![unfilter("all")]);
+    assert_ne!(scene.settle(), 0, "some of the mistake is left");
+    scene.world.submit("tor1", vec![unfilter("few")]);
+    assert_eq!(scene.settle(), 0, "both were expected");
+    let mut joining = turn("t2", ALL, &["t2"]);
+    joining["action"] = json!({"ports": ["t1"]});
+    assert!(scene.world.submit("spine1", vec![joining]).is_safe());
+    assert_ne!(scene.settle(), 0, "another entry comes to the older loop");
+}
+
 #[test]
 #[should_panic = "it was expected"]
 fn an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history() {
@@ -85,7 +128,7 @@ fn losses_at(world: &World, header: &Header, switch: &str) -> Vec<Finding> {
 }
 
 #[test]
-fn no_cause_is_spared_by_a_random_step_that_leads_an_entry_into_it() {
+fn no_loss_is_spared_by_a_random_step_that_leads_an_entry_into_it() {
     let (mut worsened, mut spared_beside_harm, all) = (0, 0, Scope::everything());
     for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(60, |it| it.parse().unwrap()) {
         let mut world = World::new(seed);
@@ -103,9 +146,7 @@ fn no_cause_is_spared_by_a_random_step_that_leads_an_entry_into_it() {
                     it.witness.kind == Kind::BlackHole && it.cause.starts_with(switch)
                 });
                 let [fault] = &faults[..] else { continue };
-                let spared = before.snapshot().apply_sparing(&step, &fault.cause, &all, &mut 1000);
-                let is_spared =
-                    spared.iter().any(|it| it.0.holds(&header) && it.1.holds(Key::of(&header)));
+                let is_spared = spares(&before, &step, fault, &header);
                 let is_worse =
                     losses_at(&world, &header, switch).iter().any(|it| !old.contains(it));
                 assert!(!(is_spared && is_worse), "seed {seed}: {} for {header:?}", fault.cause);
@@ -115,4 +156,44 @@ fn no_cause_is_spared_by_a_random_step_that_leads_an_entry_into_it() {
         }
     }
     assert!(worsened > 200 && spared_beside_harm > 200, "{worsened}, {spared_beside_harm}");
+}
+
+/// By the oracle, the findings of a header's loops.
+fn loops_of(world: &World, header: &Header) -> Vec<Finding> {
+    let mut all = world.oracle.all_findings_of(header);
+    all.retain(|it| it.kind == Kind::Loop);
+    all
+}
+
+#[test]
+fn nor_is_a_loop_that_it_gives_a_new_finding() {
+    let (mut worsened, mut spared_count, all) = (0, 0, Scope::everything());
+    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(60, |it| it.parse().unwrap()) {
+        let mut world = World::new(seed);
+        for _ in 0..20 {
+            let (ledger, head) = (world.ledger(), world.ledger().head());
+            let before =
+                reads::engine_at(&ledger, head.stored, &all, &head.targets, |_| true).unwrap();
+            let old = Vec::from_iter(headers().map(|it| (it, loops_of(&world, &it))));
+            let ((step, _), mut after) = (world.step(), before.snapshot());
+            after.apply(&step);
+            for (header, old) in old {
+                let mut faults = after.faults_of(&header).unwrap();
+                faults.retain(|it| it.witness.kind == Kind::Loop);
+                let [fault] = &faults[..] else { continue };
+                let is_spared = spares(&before, &step, fault, &header);
+                let is_worse = loops_of(&world, &header).iter().any(|it| !old.contains(it));
+                assert!(!(is_spared && is_worse), "seed {seed}: {} for {header:?}", fault.cause);
+                worsened += usize::from(is_worse);
+                spared_count += usize::from(is_spared);
+            }
+        }
+    }
+    assert!(worsened > 100 && spared_count > 100, "{worsened}, {spared_count}");
+}
+
+fn spares(before: &Engine, step: &Step, fault: &Fault, header: &Header) -> bool {
+    let (cause, all) = ((fault.witness.kind, &*fault.cause), Scope::everything());
+    let spared = before.snapshot().apply_sparing(step, cause, &all, &mut 1000);
+    spared.iter().any(|(fields, within)| fields.holds(header) && within.holds(Key::of(header)))
 }
