@@ -55,4 +55,6 @@ Each of these errs towards a page.
 
 Up to 4,096, matches stay disjoint, since a sweep follows a header of each. A set with exceptions has one header in each class, as a plain match does. The stored sets gained the optional field `except`.
 
+Forcing this form on all the scenes showed that a class's work ran out at 400 filters, since each try at widening a match built a difference. A test that stops at the first header outside the set does 2,000 within that limit.
+
 Audits with such excuses agreed with the walk for seeds 0 to 9,999 of `compare/tests/excuses.rs`. No cost was measured at size. The bound on walks is still open, and has no test.

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use hopcheck_model::{Family, Header, Interval, Masked, Match, Prefix, VrfId};
 
 use super::bdd::{Bdd, Set};
@@ -72,10 +73,9 @@ impl Bdd {
         let mut widen = |how: &dyn Fn(&mut Match)| {
             let mut wider = widest;
             how(&mut wider);
-            if wider != widest {
-                let own = self.matching(&wider);
-                widest = if self.minus(own, set).is_empty() { wider } else { widest };
-            }
+            let is_wider = wider != widest && self.holds_all(set, &wider);
+            widest = if is_wider { wider } else { widest };
+            is_wider
         };
         let whole = NUMBERS.map(|number| (number, *number(&mut { Match::ANY })));
         widen(&|it| it.src = None);
@@ -87,12 +87,36 @@ impl Bdd {
             widen(&|it| it.src = it.src.map(open));
         }
         for (number, all) in whole {
-            for stride in (0..16).rev().map(|it| 1u16 << it) {
-                widen(&|it| number(it).first = number(it).first.saturating_sub(stride));
-                widen(&|it| number(it).last = number(it).last.saturating_add(stride).min(all.last));
+            for (down, up) in [(1u16, 0u16), (0, 1)] {
+                let mut stretch = |power: u32| {
+                    widen(&|it| {
+                        let Interval { first, last } = number(it);
+                        *first = first.saturating_sub(down << power);
+                        *last = last.saturating_add(up << power).min(all.last);
+                    })
+                };
+                if stretch(0) {
+                    (0..16).rev().for_each(|power| _ = stretch(power));
+                }
             }
         }
         widest
+    }
+
+    fn holds_all(&mut self, set: Set, matching: &Match) -> bool {
+        let (mut open, mut seen) = (vec![(self.matching(matching), set)], HashSet::default());
+        while let Some((part, whole)) = open.pop() {
+            if part.is_empty() || whole == Set::ALL || !seen.insert((part, whole)) {
+                continue;
+            } else if part == Set::ALL || whole.is_empty() {
+                return false;
+            }
+            self.spend(1);
+            let level = self.level(part).min(self.level(whole));
+            let (part, whole) = (self.branches(part, level), self.branches(whole, level));
+            open.extend([(part.1, whole.1), (part.0, whole.0)]);
+        }
+        true
     }
 }
 
@@ -122,6 +146,17 @@ mod tests {
     fn union_of(bdd: &mut Bdd, matches: &[Match]) -> Set {
         let sets = Vec::from_iter(matches.iter().map(|it| bdd.matching(it)));
         bdd.union(&sets)
+    }
+
+    #[test]
+    fn a_grid_of_filters_takes_an_exception_for_each_within_the_work_of_one_class() {
+        let (bdd, ports) = (&mut Bdd::new(), (1..=1000).map(|it| Interval::only(2 * it)));
+        let both =
+            |port| [Match { sport: port, ..Match::ANY }, Match { dport: port, ..Match::ANY }];
+        bdd.allow(crate::Settings::default().work_limit);
+        let picked = union_of(bdd, &Vec::from_iter(ports.flat_map(both)));
+        let rest = bdd.overlapping_matches(!picked, Family::V4, 4096).unwrap();
+        assert_eq!(Vec::from_iter(rest.iter().map(|it| it.except.len())), [2000]);
     }
 
     #[test]
