@@ -160,8 +160,15 @@ pub(super) struct ClaimsReader {
 struct Reading {
     tables: Tables,
     longest: LongestMatch<(Prefix, Handling)>,
-    /// Each with its route.
-    own: Vec<(KeyRange, Prefix, Handling)>,
+    parts: Parts,
+}
+
+/// A switch's destinations by what its longest routes do. The first two are each with that route.
+#[derive(Default)]
+struct Parts {
+    claimed: Vec<(KeyRange, Prefix)>,
+    relayed: Vec<(KeyRange, Prefix)>,
+    unmodelled: Vec<KeyRange>,
 }
 
 impl RuleReader for ClaimsReader {
@@ -182,7 +189,7 @@ impl ClaimsReader {
     }
 
     pub fn push(&mut self, id: SwitchId, op: &Op) {
-        let Reading { tables, longest, own } = self.switches.entry(id).or_default();
+        let Reading { tables, longest, parts } = self.switches.entry(id).or_default();
         match op {
             _ if op.rewrite().is_none() => {}
             Op::SetFilter(it) => {
@@ -194,7 +201,7 @@ impl ClaimsReader {
             Op::SetRoute { vrf, dst, action } => {
                 let view = View { network: &self.network, id, tables };
                 let route = (*dst, view.route((*vrf, *dst), action));
-                longest.push(KeyRange::of(*vrf, *dst), route, |part, it| keep(own, part, it));
+                longest.push(KeyRange::of(*vrf, *dst), route, |part, it| parts.add(part, it));
             }
             Op::SetFilter(filter) if !diverts(filter) => {}
             Op::SetLocal(_) | Op::SetInterfaces(_) => self.local.apply(id, op),
@@ -205,10 +212,10 @@ impl ClaimsReader {
     pub fn finish(self) -> Claims {
         let ClaimsReader { network, scope, local, rewritten, switches } = self;
         let (mut claims, mut fragile) = (Claims::default(), Vec::new());
-        for (id, Reading { tables, longest, mut own }) in switches {
-            longest.finish(|part, it| keep(&mut own, part, it));
-            let unmodelled = own.extract_if(.., |it| it.2 == Handling::Unmodelled);
-            claims.unmodelled.insert(id, unmodelled.map(|it| it.0).collect());
+        for (id, Reading { tables, longest, mut parts }) in switches {
+            longest.finish(|part, it| parts.add(part, it));
+            let Parts { claimed, relayed, unmodelled } = parts;
+            claims.unmodelled.insert(id, unmodelled.into_iter().collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
             claims.diverting.extend(filters.clone().map(|it| it.matching));
@@ -218,15 +225,13 @@ impl ClaimsReader {
             let diverted = filters.filter(|it| it.ports.is_none());
             let diverted = diverted.map(|it| destinations(&it.matching, &network));
             let diverted = Scope::from_iter(diverted.flat_map(|it| it.ranges().to_vec()));
-            for &(range, route, handling) in &own {
-                let parts = match handling {
-                    Handling::Claims => Vec::from_iter(diverted.within(range)),
-                    _ => vec![range],
-                };
-                let undeclared = |part| undeclared((&local, &network), (id, route), part, |_| true);
-                fragile.extend(parts.into_iter().flat_map(undeclared));
+            let diverted = claimed
+                .iter()
+                .flat_map(|&(range, route)| diverted.within(range).map(move |it| (it, route)));
+            for (part, route) in diverted.chain(relayed) {
+                fragile.extend(undeclared((&local, &network), (id, route), part, |_| true));
             }
-            let claimed = own.iter().filter(|it| it.2 == Handling::Claims).map(|it| it.0).collect();
+            let claimed = claimed.iter().map(|&(part, _)| part).collect();
             claims.by_switch.insert(id, intersection(&claimed, &scope));
         }
         claims.fragile_matches.sort_unstable();
@@ -240,9 +245,13 @@ impl ClaimsReader {
     }
 }
 
-fn keep(own: &mut Vec<(KeyRange, Prefix, Handling)>, part: KeyRange, route: &(Prefix, Handling)) {
-    let &(prefix, handling) = route;
-    if matches!(handling, Handling::Claims | Handling::Relays | Handling::Unmodelled) {
-        own.push((part, prefix, handling));
+impl Parts {
+    fn add(&mut self, part: KeyRange, &(route, handling): &(Prefix, Handling)) {
+        match handling {
+            Handling::Claims => self.claimed.push((part, route)),
+            Handling::Relays => self.relayed.push((part, route)),
+            Handling::Unmodelled => self.unmodelled.push(part),
+            _ => {}
+        }
     }
 }
