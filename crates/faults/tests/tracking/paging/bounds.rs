@@ -17,9 +17,8 @@ fn grid(dst: &str, count: u16, action: Value) -> Vec<Value> {
     (0..count).flat_map(|it| [picked("sport", it), picked("dport", it)]).collect()
 }
 
-fn expect_beside_a_grid(count: u16) {
-    let subnets = subnets(1);
-    let (mut scene, dst) = (with_subnets(&subnets), &subnets[0]);
+fn expect_beside_a_grid(count: u16, dst: &str) {
+    let mut scene = with_subnets(&subnets(40));
     scene.world.submit("tor1", grid(dst, count, json!({"ports": ["up1"]})));
     assert_eq!(scene.settle(), 1);
     let moved = vec![route(dst, json!({"ports": ["up1"]}))];
@@ -34,16 +33,18 @@ fn expect_beside_a_grid(count: u16) {
     assert_eq!(scene.settle(), 0, "a needless page");
     scene.world.submit("tor1", vec![unfilter("sport-7")]);
     assert_ne!(scene.settle(), 0, "one of them is back");
+    assert!(!scene.leader.is_unchecked);
 }
 
 #[test]
 fn an_expected_fault_of_hundreds_of_matches_is_silent() {
-    expect_beside_a_grid(30);
+    expect_beside_a_grid(30, &subnets(1)[0]);
 }
 
 #[test]
 fn so_is_one_that_needs_exceptions() {
-    expect_beside_a_grid(65);
+    expect_beside_a_grid(65, &subnets(1)[0]);
+    expect_beside_a_grid(65, ALL);
 }
 
 fn deny_beside_a_grid(count: u16) {
