@@ -68,4 +68,4 @@ The outbox now labels all due alerts together, and skips the labels that they ha
 3. It comes back with no ports, which is `safe`.
 
 The first finding stands throughout, but its rule is gone, and step 2 would have lost the same packets on purpose. Step 3 inherits that. The judge lacked both rules, though the model of the other random tests has them.
-It now asks no page if every loss of the entry's switch is deliberate in that sense. Seeds 5,000 to 5,799 pass.
+It now asks no page if every loss of the entry's switch is deliberate in that sense. Seeds 0 to 199 ask for 228 pages with and without that rule, and 5,000 to 5,799 pass.
