@@ -122,15 +122,22 @@ fn switches_that_wait_for_a_late_one_are_slowed_and_then_all_recorded() {
     let lines = chain(0..count);
     let (late, early): (Vec<_>, Vec<_>) =
         lines.lines().partition(|it| it.contains(r#""switch":"tor1""#));
-    fs::write(&trace, early.join("\n")).unwrap();
+    // Once its trace is over, a replay gives up held lines at a short pause. So this one never is.
+    let tomorrow =
+        |it| json!({"switch": it, "seq": count / 4 + 1, "ops": [], "at_us": 86_400_000_000u64});
+    let ending = String::from_iter(SWITCHES[1..].iter().map(|it| format!("\n{}", tomorrow(it))));
+    fs::write(&trace, early.join("\n") + &ending).unwrap();
     let mut replay = hopcheck();
     replay.args(["replay", "--json", "--server", &cluster.server]).arg(trace);
     let mut replay = Background::start(replay.stdout(File::create(&answers).unwrap()));
     let held = || cluster.status()["held_count"].as_u64().unwrap_or(0);
     eventually("the cluster is crowded", || (held() > HELD_CHANGES).then_some(()));
     assert_all_safe(&cluster.submit(&late.join("\n")).exits(0).json(), late.len());
-    assert!(replay.wait().unwrap().success());
-    let answers = fs::read_to_string(answers).unwrap();
+    let answers = eventually("the replay has its answers", || {
+        assert_eq!(replay.try_wait().unwrap(), None);
+        let answers = fs::read_to_string(&answers).unwrap();
+        (answers.matches('\n').count() >= early.len()).then_some(answers)
+    });
     let answers: Vec<_> = answers.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert_all_safe(&answers, early.len());
     assert_eq!((cluster.status()["position"].as_u64(), held()), (Some(count), 0));
