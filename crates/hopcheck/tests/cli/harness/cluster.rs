@@ -28,6 +28,20 @@ pub fn free_ports() -> (u16, TcpListener) {
     })
 }
 
+/// After `SIGSTOP`, it waits for every thread. The others go on working until the one that takes
+/// the signal gets a core.
+fn send_signal(pid: Pid, signal: Signal) {
+    kill(pid, signal).unwrap();
+    let is_paused = || {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let mut states = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
+        states.all(|it| it.contains(") T "))
+    };
+    if signal == Signal::SIGSTOP {
+        eventually("the process has paused", || is_paused().then_some(()));
+    }
+}
+
 /// Dropping it stops every process, and prints the nodes' logs if the test has failed.
 pub struct Cluster {
     pub server: String,
@@ -138,7 +152,6 @@ impl Cluster {
         self.nodes().into_iter().find(|node| node["name"] == name).expect(name)
     }
 
-    /// The node must be running or paused.
     /// A node's whole answer to `/readyz`.
     pub fn readiness(&self, name: &str) -> String {
         let node = self.node(name);
@@ -149,8 +162,9 @@ impl Cluster {
         std::io::read_to_string(stream).unwrap()
     }
 
+    /// The node must be running or paused.
     pub fn signal(&self, name: &str, signal: Signal) {
-        kill(self.pid(name), signal).unwrap();
+        send_signal(self.pid(name), signal);
     }
 
     /// Kills a node, and waits until it is gone.
