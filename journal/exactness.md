@@ -238,3 +238,16 @@ The check of a class reads only the ends that no member hides from it. At one sw
 | Any | Becomes an end, or ceases to be one | The member, as any end does |
 
 `--nested` adds such steps to any generator's cases. With the bug put back, `--around kept --verdicts-only --nested` loses a mark 8 times in 523,000 steps, where the soak had needed 77 million for one.
+
+### Fifty million steps with no find
+
+| commit | steps | failures |
+|---|---|---|
+| b8f31e09, with the dear mend | 5.0 million | None |
+| The new mend, before it landed | 9.7 million | None |
+| 71fc3c57, the new mend | 50.7 million | None |
+
+That meets the aim, in an hour on ten shared cores. Of the 50.7 million, 94% were variations with no audits and one set-up each, and 35% had `--nested`. Only 0.7 million ran without `--verdicts-only`.
+Mirrors and audits changed after 71fc3c57.
+
+It is weak evidence: the last find took 77 million steps, and a generator that was aimed at it needed 65,000. So a new shape of step is worth more than a longer soak.
