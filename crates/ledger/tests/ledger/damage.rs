@@ -57,6 +57,7 @@ fn damage_in_a_snapshot_is_reported_and_never_served() {
             assert!(matches!(error, Error::Damaged { .. }), "seed {seed}: {error}");
             assert!(node.ledger().progress().borrow().damaged);
             (0..30).for_each(|_| node.apply(&random.entry()));
+            assert!(node.ledger().progress().borrow().damaged, "the node may look only now");
             let again = compare::all(&node.ledger(), &node.plain, &mut random);
             assert!(matches!(again, Ok(_) | Err(Error::Damaged { .. })), "seed {seed}");
             let refusal = node.machine.snapshot().err().unwrap();
