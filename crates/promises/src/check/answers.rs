@@ -2,14 +2,43 @@
 
 use super::history::{History, UNNUMBERED};
 use super::keys::undoer;
+use super::order::acknowledged_before;
 use super::{Findings, Promise, show};
 use crate::record::{Event, Id, Mode, Way};
-use hopcheck_model::{Change, Kind, Outcome, Position, Reason, Verdict};
+use hopcheck_model::{Change, Kind, Outcome, Position, Reason, Tables, UnknownPorts, Verdict};
 use std::collections::BTreeMap;
 
 /// What must be the same each time that a verdict is given.
 pub fn gist(verdict: &Verdict) -> (Option<Position>, Outcome, Vec<Kind>, bool, Option<Reason>) {
     (verdict.position, verdict.result, verdict.kinds(), verdict.expected, verdict.unknown_reason())
+}
+
+/// Whether a proposal names a port that neither the network nor its switch's tables had, on some cut
+/// between its sending and the event. That happens while a link is removed.
+pub fn names_a_missing_port(history: &History, id: Id, index: usize, event: usize) -> bool {
+    let request = history.record.request(id);
+    let lines = match request.way {
+        Way::Changes { mode: Mode::Plain, .. } => return false,
+        Way::Changes { atomic: true, .. } => 0..request.lines.len(),
+        _ => index..index + 1,
+    };
+    let first = history.count_through(acknowledged_before(history)[id]);
+    let meanwhile = history.entries[first..].iter().take_while(|it| it.request < event).count();
+    let is_missing = |change: &Change, count| {
+        let (cut, _) = history.after(count);
+        let mut unknown = UnknownPorts::of([change], cut.network());
+        if !unknown.is_empty() {
+            let (base, mut tables) = (Vec::from_iter(history.base_lines()), Tables::default());
+            let recorded = history.entries[..count].iter().flat_map(|it| &it.step.changes);
+            let own = base.iter().chain(recorded).filter(|it| it.switch == change.switch);
+            own.flat_map(|it| &it.ops).for_each(|op| tables.apply(op));
+            tables.to_ops().iter().for_each(|op| unknown.learn(change.switch, op));
+        }
+        unknown.check(change, cut.network()).is_err()
+    };
+    lines
+        .filter_map(|line| history.change(id, line))
+        .any(|change| (first..=first + meanwhile).any(|count| is_missing(&change, count)))
 }
 
 pub fn check(history: &History, findings: &Findings) {
@@ -145,8 +174,8 @@ impl Check<'_> {
         }
     }
 
-    /// The reason must be one that the history shows: other operations have the `seq`, or a resync
-    /// has skipped it. Load is never one.
+    /// The reason must be one that the history shows: other operations have the `seq`, a resync
+    /// has skipped it, or a port is missing. Load is never one.
     fn refusal(&self, verdict: &Verdict) {
         let history = self.history;
         if let Some(&entry) = history.requests.get(&self.id) {
@@ -175,7 +204,7 @@ impl Check<'_> {
                 }
             },
         };
-        if !is_due {
+        if !is_due && !names_a_missing_port(history, self.id, self.index, self.event) {
             self.fail(Promise::Refusal, format!("{} has no ground", show(verdict)));
         }
     }

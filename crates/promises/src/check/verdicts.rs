@@ -1,5 +1,6 @@
 //! Decides every verdict again from scratch, and walks every witness.
 
+use super::answers::names_a_missing_port;
 use super::history::{History, Seqs};
 use super::waivers::BriefWaivers;
 use super::{Findings, Promise, show};
@@ -18,9 +19,10 @@ pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) ->
     for (event, what) in history.record.iter().skip(history.record.loaded().0) {
         match what {
             // It has no cut. The check of answers demands its ground.
-            Event::Answered(id, _, verdict)
+            Event::Answered(id, line, verdict)
                 if verdict.result == Outcome::Refused
-                    && history.record.request(*id).way.mode() == Some(Mode::Gated) => {}
+                    && (history.record.request(*id).way.mode() == Some(Mode::Gated)
+                        || names_a_missing_port(history, *id, *line, event)) => {}
             Event::Answered(id, line, verdict) if verdict.recorded == Some(false) => {
                 trials.entry(*id).or_default().push((*line, event, verdict));
             }
@@ -88,6 +90,10 @@ fn check_trial(
     for (index, step) in steps.iter().enumerate() {
         let own = answers.iter().filter(|(line, ..)| is_one_step || *line == index);
         let said: Said = own.map(|&(_, event, verdict)| (event, verdict)).collect();
+        // A line that was refused isn't part of the dry run.
+        if said.is_empty() {
+            continue;
+        }
         // A waiver that was granted at this very position may have come before the trial or after.
         // The first step to which that makes a difference decides for all.
         let is_expected = said.iter().any(|(_, it)| it.expected);
