@@ -136,6 +136,17 @@ One run each of full-size `larkspur`, by its name in `scripts/measure.sh`. Every
 | `cut-logs` | 23794 | 11192 | 11737 | 11622 | In 2 s |
 | `freeze-gated` | 18263 | endless | endless | endless | It never recovered. The p50 was 5.8 s, and 15,940 had no answer 15 s after the last change |
 
+## What the last mends cost
+
+Full-size waves of 8 s, on fresh seeds, in turn. Answers were checked against their labels only, and none differed. The host was busier during d9c68f5d's runs, so this shows no loss, but no gain either.
+
+| p99, ms | d9c68f5d | a89c360b |
+|---|---|---|
+| `wave` | 10.8, 11.9, 19.2 | 9.6, 10.5, 9.2 |
+| `mesh` | 9.5, 10.0, 9.5 | 8.4, 9.5, 9.4 |
+| `gate` | 54, 127, 63 | 33, 101, 35 |
+| `timed` | 64, 64, 62 | 61, 61, 76 |
+
 ## What failed, and what was left out
 
 - We meant to lower the priority of the pool's threads in two runs, to see whether they cause the slower acknowledgements. The script changed no thread, and that part hadn't been tried beforehand. So those are two more plain runs, and the question is open.

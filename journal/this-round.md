@@ -167,3 +167,28 @@ Interruptions took most of the session. It also mended three missed pages, part 
 ## A sixth session (2027-01-09)
 
 The fifth was cut off, so nothing had landed since session 1. This one began with the list above, and with the two faults that stop verdicts: the leak, and the gate's backlog.
+
+| work | journal |
+|---|---|
+| The false `safe`. Its first mend was right, but made a default route's withdrawal check every class | [exactness](exactness.md) |
+| The missed late finding. The mend costs one case of fast clocks, which was `unchecked` and can now be wrong | [sign-offs-in-an-outage](sign-offs-in-an-outage.md) |
+| Five missed pages, and some needless ones. One mend brought a new needless page | [claims-under-unmodelled-routes](claims-under-unmodelled-routes.md), [two-faults-of-one-class](two-faults-of-one-class.md) |
+| The slow sweep, which wasn't starved after all | [starved-sweeps](starved-sweeps.md) |
+| A gated backlog now drains. A gated leak no longer stops the cluster, but a reported one does | [gate-by-conflicts](gate-by-conflicts.md), [shard-map](shard-map.md) |
+| Races in the process tests | [flaky-tests](flaky-tests.md) |
+
+Narrower wrong answers are left, so again no speed work began, and the round ends slower than 0.6.0 on `larkspur` and `mesh`.
+
+**CI at a load of 600** failed nine tests. One was a race in the test. In the fault test the leader changed every few seconds, and no verdict came for six minutes. That isn't mended.
+In `a_gateways_wrong_clock_causes_no_phantom`, two changes a second apart were judged in the other order. The two replays may really have sent them so, but we didn't check. Six others didn't fail again.
+
+| stored format | commit |
+|---|---|
+| `Sends::MeasuredProgress` and `NothingSinceMeasured` | 758a127b |
+| The optional `unused` and `except` in the record of pages | 6644ea6a, 2a22dbef |
+
+**Next,** before items 3 to 6 of session 4's list:
+
+1. The wrong answers and needless pages in [the known issues](../docs/known-issues.md), and the clocks test above.
+2. Leaders that keep changing on starved cores. A guess is that each loses office before the verifiers have caught up with it.
+3. The chained backlog, where the leader's time goes to the search for cycles in `order/src/holds/cycles.rs`.
