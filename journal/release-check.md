@@ -3,7 +3,9 @@
 A model that wrote none of the cluster did this. [docs/promises.md](../docs/promises.md) lists the promises. All builds are of the dev profile, with its assertions.
 Runs on loopback had four cores of a machine whose load was mostly 30 to 100.
 
-**On the last commit that was checked, nothing was lost and no verdict was wrong, but one brief loop in 4,038 on real machines got no alarm.** [The last runs](#the-last-runs-074e304a) have that, and what wasn't covered.
+[The sixth session](#the-sixth-session) has the latest check. What comes before it is the fourth's.
+
+**On the last commit that it checked, nothing was lost and no verdict was wrong, but one brief loop in 4,038 on real machines got no alarm.** [The last runs](#the-last-runs-074e304a) have that, and what wasn't covered.
 The tester also wrote the mends below, and only the sweep's had a second reader.
 
 ## From the manual alone
@@ -140,3 +142,78 @@ All 77 `unchecked` lines of the run came at that moment. The sign-off of every s
 - Torn writes on real disks, a real device, and a real next release.
 
 The machines cost 9.0 core-hours in all. 1.8 of those were wasted on a first cluster, to which the build hadn't been copied.
+
+## The sixth session
+
+Another model did this, and changed no product code. Clusters were dev builds on four cores, with the machine's load between 30 and 750.
+
+**No run lost a change or gave a wrong verdict. `OnlyTime` still fails at ten times the usual load.**
+
+### What the record can check
+
+| promise | checked by |
+|---|---|
+| An acknowledged change is durable, and counts | `Durable`, `Counts`, `NothingElse`, `Repeat` |
+| A verdict names a cut, and equals the from-scratch checker's | `Exact`, `Cut`, `Tables` |
+| A switch's order holds, and verdicts never move back | `SwitchOrder`, `After`, `ClientOrder`, `Turn` |
+| Every violation has a witness | `Witness` |
+| `unknown` or a delay, but never an unchecked `safe` | `Unknown`, `Exact` |
+| The contract's refusals, gate, blind spots, time and queries | The other names in the manual's list |
+| Failures cost only time | All of those, and `OnlyTime`, which allows two minutes |
+| Installs through the proxy make no fault | The deploy check |
+
+It can't check these:
+
+- That an acknowledgement follows a sync. A killed process keeps its writes, and no machine lost power in this session.
+- That a node with an old or empty disk catches up before it votes. Clients see no votes, only a loss that would follow.
+- Any target for speed, memory or recovery, a late finding's second, or any network of over 23 switches.
+- Pages, retention, damaged or full disks, `log recover`, changes of members, wrong clocks, sources that measure their offset, agents, imports and credentials.
+
+### The runs
+
+The deck's outages last about a second. So `long` runs point `remote` at a cluster whose log nodes, verifiers or gateways are killed or paused together, for 3 to 15 s.
+Their last outage, of all log nodes or all nodes, spans the sources' sign-offs. That script isn't kept. An unmarked run has `full` and three log nodes.
+
+| commit | seed | result |
+|---|---|---|
+| b8f31e09, the start | 60101 | **`OnlyTime`**: `faults` answered 150 s after the load |
+| | 60110 `long`, five | **`NoneMissed`**, 14 times |
+| | 60102 to 60109, and 60111: each mix, five log nodes, haste, deploys, an upgrade, two `long` | Held |
+| 6c84056c, sign-offs mended | 60110 again, and 60112 to 60119, all `long` | Held |
+| af2c9c39, the sweep mended | 60101 and 60104 again, 60120 `plain`, and 60121 to 60123 `long` | Held |
+| 9290a1e9, the freeze | 60201, and the upgrade 60205 | **`Exact`** and **`Refusal`**, by the checker's mistake |
+| | 60207 `plain`, five, `--haste 10` | **`OnlyTime`** |
+| | 60202 to 60204, 60206 and 60208: `gated`, deploys, three `long` | Held |
+
+Six more runs never started, since their port was taken.
+
+**The slow `faults` wasn't starved,** as the last session had guessed. On seed 60104, one shard's sweep had 94% of a core for over 90 s, and spent 87% of that looking at headers while it replayed the backlog.
+After the lead's mend, 60101's last `faults` came 23 s after its last failure, for 157 s. On 60104 it was 73 s, for 126.
+
+**The 14 missed violations** were suspected as `stale`, and ended together as `expired`. Unlike the miss on real machines, no verdict of theirs was `unchecked`.
+None of the later `long` runs had a miss. But only one of three did before, and its cause wasn't traced to the lines that were mended.
+
+**The checker didn't know one ground for a refusal.** A proposal bound a filter to a port whose link another client had just removed, and which no rule named. The contract has that refused.
+The checker now accepts it if some cut between the sending and the answer lacks the port. Both records then hold, and the refusal is still caught if it is altered to a port that existed. The lead was the second reader.
+It showed in two of the first five runs on that commit, and in none of the 26 before, which we can't explain. The dry run's other lines were judged on a later cut, which had the link again.
+
+**Under overload, no verdict was stored for over three minutes.** On 60207, 41 leaders in turn took over with verdicts stored up to position 22,010, while the log grew to 68,852. Many took over with no failure dealt.
+One gated change waited 208 s. Everything was answered in the end, and rightly. The tester's own checks shared the cores. This is open.
+
+### Second readings
+
+| changed test | ruling |
+|---|---|
+| The ledger's damage in a snapshot | Accepted. The old one demanded the failure that cost the quorum. It now also checks that the damage still shows after more entries, since the node polls for it |
+| The judge of `paging::networks` | Accepted, by reading. It wanted a page for a loss that a later step had expected |
+| A null route in place of an unmodelled one | Accepted. One silence became a page, and a true summary must still be silent |
+| The roster in `hand_over`, and sign-offs in a silence | Accepted, once it asserted that all sources are inherited, and a test kept the old roster |
+| Switches that wait for a late one | Accepted. `replay` may give up held lines 2 s after its trace, and the test assumed that it wouldn't |
+| Tests that went with `mirror_only` | Accepted. Their hazard, a stale filter, moved to forks. 217 dry runs and gated leaks agreed with `check` while a filter came and went |
+| The new test of nodes that come back fast | It weakens no older test, but the case that it leaves out is a step back in the product, from `unchecked` to a possible phantom or miss. The known issues list it |
+
+### The shared scripts
+
+211 of 219 pass on a release build of b8f31e09, as many as before. They weren't run after this session's mends.
+Seven misses have earlier rulings: `vouch-late-copy`, `deadline-is-multiplied`, `revoked-admin-log-status`, `atomic-torn`, `atomic-recorded-twice`, `fpm-never-settles` and `drill-folder-takes-over`.
+`chained-backlog-never-drains` shows its bug, on four shared cores.
