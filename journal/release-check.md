@@ -178,11 +178,11 @@ Their last outage, of all log nodes or all nodes, spans the sources' sign-offs. 
 |---|---|---|
 | b8f31e09, the start | 60101 | **`OnlyTime`**: `faults` answered 150 s after the load |
 | | 60110 `long`, five | **`NoneMissed`**, 14 times |
-| | 60102 to 60109, and 60111: each mix, five log nodes, haste, deploys, an upgrade, two `long` | Held |
+| | 60102 to 60109, 60111 and 60207: each mix, five log nodes, haste, deploys, an upgrade, two `long` | Held |
 | 6c84056c, sign-offs mended | 60110 again, and 60112 to 60119, all `long` | Held |
 | af2c9c39, the sweep mended | 60101 and 60104 again, 60120 `plain`, and 60121 to 60123 `long` | Held |
 | 9290a1e9, the freeze | 60201, and the upgrade 60205 | **`Exact`** and **`Refusal`**, by the checker's mistake |
-| | 60207 `plain`, five, `--haste 10` | **`OnlyTime`** |
+| | 60207 `plain`, five, `--haste 10`, twice | **`OnlyTime`**, both times |
 | | 60202 to 60204, 60206 and 60208: `gated`, deploys, three `long` | Held |
 
 Six more runs never started, since their port was taken.
@@ -194,11 +194,13 @@ After the lead's mend, 60101's last `faults` came 23 s after its last failure, f
 None of the later `long` runs had a miss. But only one of three did before, and its cause wasn't traced to the lines that were mended.
 
 **The checker didn't know one ground for a refusal.** A proposal bound a filter to a port whose link another client had just removed, and which no rule named. The contract has that refused.
-The checker now accepts it if some cut between the sending and the answer lacks the port. Both records then hold, and the refusal is still caught if it is altered to a port that existed. The lead was the second reader.
+The checker now accepts it if some cut between the sending and the answer lacks the port. Both records then hold, and the refusal is still caught if it is altered to a port that existed. `tamper` catches all its 81 lies, and the lead was the second reader.
 It showed in two of the first five runs on that commit, and in none of the 26 before, which we can't explain. The dry run's other lines were judged on a later cut, which had the link again.
 
 **Under overload, no verdict was stored for over three minutes.** On 60207, 41 leaders in turn took over with verdicts stored up to position 22,010, while the log grew to 68,852. Many took over with no failure dealt.
-One gated change waited 208 s. Everything was answered in the end, and rightly. The tester's own checks shared the cores. This is open.
+One gated change waited 208 s. Everything was answered in the end, and rightly.
+The first guess was that the tester's own checks had starved it. But a repeat with those at the lowest priority stood for over 170 s, and failed too.
+On b8f31e09 the same seed stood for about 110 s, and passed. So the stall is older than this session, which may still have made it worse. These are single runs on busy cores, and the cause is open.
 
 ### Second readings
 
