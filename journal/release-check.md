@@ -183,7 +183,7 @@ Their last outage, of all log nodes or all nodes, spans the sources' sign-offs. 
 | af2c9c39, the sweep mended | 60101 and 60104 again, 60120 `plain`, and 60121 to 60123 `long` | Held |
 | 9290a1e9, the freeze | 60201, and the upgrade 60205 | **`Exact`** and **`Refusal`**, by the checker's mistake |
 | | 60207 `plain`, five, `--haste 10`, twice | **`OnlyTime`**, both times |
-| | 60202 to 60204, 60206 and 60208: `gated`, deploys, three `long` | Held |
+| | 60202 to 60204, 60206, and 60208 to 60215: each mix, deploys, an upgrade, five `long` | Held |
 
 Six more runs never started, since their port was taken.
 
