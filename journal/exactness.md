@@ -251,3 +251,14 @@ That meets the aim, in an hour on ten shared cores. Of the 50.7 million, 94% wer
 Mirrors and audits changed after 71fc3c57.
 
 It is weak evidence: the last find took 77 million steps, and a generator that was aimed at it needed 65,000. So a new shape of step is worth more than a longer soak.
+
+### And then another lost mark
+
+The frozen engine, 0c7cfc47, ran 44.4 million steps with no wrong verdict. In its last minute the recheck failed, at seed 8405972200038 of `--rollouts --verdicts-only --longer 6`.
+b8f31e09 has that fault too, so the 50 million steps had missed it.
+
+A layer with over 256 uneven forks gives up its colours, and has one mark for all of them. Any filter that is checked meanwhile passes as even. When the layer was proved afresh
+and kept its colours, that mark went, but only the filters beside its labels were checked again. Now all that overlap it are. The case is `colours-come-back`.
+
+It could hide an inconsistency, though we made no wrong verdict of it in three tries by hand. Variations of such cases lost the mark 105 times in 55,000 steps before the mend,
+and never in 428,000 after it. The mended engine has had no long soak.
