@@ -180,7 +180,7 @@ The fifth was cut off, so nothing had landed since session 1. This one began wit
 Narrower wrong answers are left, so again no speed work began, and the round ends slower than 0.6.0 on `larkspur` and `mesh`.
 
 **CI at a load of 600** failed nine tests. One was a race in the test. In the fault test the leader changed every few seconds, and no verdict came for six minutes. That isn't mended.
-In `a_gateways_wrong_clock_causes_no_phantom`, two changes a second apart were judged in the other order. The two replays may really have sent them so, but we didn't check. Six others didn't fail again.
+In `a_gateways_wrong_clock_causes_no_phantom`, two changes a second apart were judged in the other order. The two replays may really have sent them so, but we didn't check. Five others didn't fail again. `verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained` did, beside the soak and the fault check: its sweeps timed out on every log node, and the history wasn't dropped in time.
 
 | stored format | commit |
 |---|---|
@@ -190,5 +190,5 @@ In `a_gateways_wrong_clock_causes_no_phantom`, two changes a second apart were j
 **Next,** before items 3 to 6 of session 4's list:
 
 1. The wrong answers and needless pages in [the known issues](../docs/known-issues.md), and the clocks test above.
-2. Leaders that keep changing on starved cores. A guess is that each loses office before the verifiers have caught up with it.
+2. Leaders that keep changing on starved cores, as with seed 60207 of [the fault check](release-check.md). A guess is that each loses office before the verifiers have caught up with it.
 3. The chained backlog, where the leader's time goes to the search for cycles in `order/src/holds/cycles.rs`.
