@@ -10,17 +10,9 @@ use hopcheck_net::Format;
 use super::requests::{Serving, Stop};
 use super::{LogNode, status};
 
-const BLOB: &str = "format";
-const BLOB_VERSION: u8 = 1;
-
-/// `None` for a new log, and for one of 0.6.0 or before.
-fn logged(node: &LogNode) -> Option<Format> {
-    node.ledger.head().value(BLOB, BLOB_VERSION)
-}
-
 /// Takes up the log's format, and fails if this build doesn't know it.
 pub fn follow(node: &LogNode) -> anyhow::Result<()> {
-    let format = logged(node).unwrap_or(Format::OLDEST);
+    let format = node.ledger.head().format();
     ensure_known(format)?;
     node.transport.releases().set_format(format);
     Ok(())
@@ -29,7 +21,7 @@ pub fn follow(node: &LogNode) -> anyhow::Result<()> {
 /// Fails if this build is too old to go on from the snapshot. It doesn't look for damage.
 pub fn check_format_of(snapshot: &Path) -> anyhow::Result<()> {
     match head_of_snapshot(snapshot) {
-        Ok(head) => head.value(BLOB, BLOB_VERSION).map_or(Ok(()), ensure_known),
+        Ok(head) => ensure_known(head.format()),
         Err(newer @ Error::NewerFormat { .. }) => Err(newer.into()),
         Err(_) => Ok(()),
     }
@@ -59,7 +51,7 @@ pub async fn raise(serving: &Serving<'_>, format: Format) -> Result<(), Stop> {
     if let Some(newer) = nodes.iter().find(|it| it.newest_format > Some(format.0)) {
         return Err(format!("{} knows a later one; run this with its release", newer.name).into());
     }
-    if logged(node) >= Some(format) {
+    if node.ledger.head().logged_format() >= Some(format) {
         return Ok(());
     }
     for other in nodes {
@@ -81,13 +73,14 @@ pub async fn raise(serving: &Serving<'_>, format: Format) -> Result<(), Stop> {
 /// Says whether the log now has at least this format.
 async fn reach(node: &LogNode, term: Term, format: Format) -> bool {
     let _alone = node.raising_format.lock().await;
-    let entry = Entry::value(BLOB, BLOB_VERSION, &format);
-    logged(node) >= Some(format) || node.log.propose(term, entry.encode()).await.is_ok()
+    let entry = Entry::format(format);
+    node.ledger.head().logged_format() >= Some(format)
+        || node.log.propose(term, entry.encode()).await.is_ok()
 }
 
 pub fn describe(node: &LogNode, status: &mut Status) {
     let releases = node.transport.releases();
-    status.format = logged(node).unwrap_or(Format::OLDEST).0;
+    status.format = node.ledger.head().format().0;
     for other in &mut status.nodes {
         let is_self = other.name == node.name;
         let release = if is_self { Some(releases.own().into()) } else { releases.of(&other.name) };
