@@ -8,6 +8,7 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use hopcheck_net::sync_file;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,8 +23,7 @@ const ADDED_SINCE_FORMAT_1: [u8; 4] = [0; 4];
 /// The root's four numbers, the version, the magic, and a checksum of those six.
 const TRAILER_BYTES: usize = 7 * 8;
 
-/// Durability is the log's job. These syncs only keep a large file from reaching the disk in one
-/// burst, behind which the log's own syncs would wait.
+/// Keeps a large file from reaching the disk in one burst, behind which the log's syncs would wait.
 const SYNC_BYTES: u64 = 4 << 20;
 
 /// Where a block is, and how to know that it is intact.
@@ -70,10 +70,15 @@ impl FileWriter {
         };
         self.offset += block.stored_bytes;
         if self.offset - self.synced >= SYNC_BYTES {
-            self.file.get_ref().sync_data()?;
-            self.synced = self.offset;
+            self.sync()?;
         }
         Ok(block)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.flush()?;
+        self.synced = self.offset;
+        sync_file(self.path.as_ref().expect("not yet finished"), self.file.get_ref())
     }
 
     pub fn write(&mut self, value: &(impl Serialize + ?Sized)) -> io::Result<Block> {
@@ -87,7 +92,8 @@ impl FileWriter {
         let trailer = words.map(u64::to_le_bytes);
         self.file.write_all(trailer.as_flattened())?;
         self.file.write_all(&xxh3_64(trailer.as_flattened()).to_le_bytes())?;
-        self.file.flush()?;
+        // Only here can a file whose sync fails be written again.
+        self.sync()?;
         std::fs::rename(self.path.as_ref().expect("not yet finished"), path)?;
         self.path = None;
         Ok(self.offset + TRAILER_BYTES as u64)

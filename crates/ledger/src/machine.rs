@@ -4,11 +4,9 @@
 //! A segment holds either steps, or the network and a base: the tables at a position inside a
 //! segment are rebuilt from its steps alone.
 
-use std::fs::{self, DirBuilder};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use bytes::Bytes;
 use hopcheck_log::{Index, Machine, SnapshotWriter};
@@ -48,9 +46,7 @@ impl LedgerMachine {
     /// What outlasts a restart is the log's snapshot, which shares its files with this folder if
     /// they are on one file system.
     pub fn open(dir: &Path, settings: Settings) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        // An earlier release, or a copy, may have left it readable by all.
-        fs::set_permissions(dir, fs::Permissions::from_mode(0o700))?;
+        hopcheck_net::create_private_folder(dir)?;
         // A simulation has one thread.
         let (ledger, is_inline) = (Ledger::new(settings), hopcheck_net::simulation::is_active());
         Ok(Self { ledger, dir: dir.to_owned(), restores: 0, is_inline, session: None })

@@ -83,7 +83,8 @@ pub(crate) fn link(from: &Path, to: &Path) -> Result<(), Error> {
     use std::io::ErrorKind::{CrossesDevices, NotFound, PermissionDenied, Unsupported};
     match std::fs::hard_link(from, to) {
         Err(error) if matches!(error.kind(), CrossesDevices | PermissionDenied | Unsupported) => {
-            Ok(std::fs::copy(from, to).map(drop)?)
+            std::fs::copy(from, to)?;
+            Ok(hopcheck_net::sync_file(to, &std::fs::File::open(to)?)?)
         }
         Err(error) if error.kind() == NotFound && !from.exists() => {
             Err(Error::damaged(from, "it is missing"))

@@ -6,11 +6,10 @@ use std::time::Duration;
 use std::{fs, io};
 
 use futures::future::join_all;
-use hopcheck_net::{Config, Link, Node, Role, Transport};
+use hopcheck_net::{Config, Link, Node, Role, Transport, create_folder, create_private_folder};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::folder::create_private;
 use crate::host::{RealHost, SharedHost};
 use crate::peer::{CallError, call};
 use crate::raft::Members;
@@ -104,7 +103,7 @@ impl Admin {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Index, LogError> {
         let prepare = || {
-            fs::create_dir_all(folder)?;
+            create_folder(folder, 0o777)?;
             match fs::read_dir(folder)?.next() {
                 Some(_) => Err(io::Error::other("a backup needs a new or empty folder")),
                 None => Ok(()),
@@ -114,7 +113,7 @@ impl Admin {
         let mut tries = 1;
         loop {
             let (manifest, mut link) = self.ask_leader::<Manifest>(&Request::Backup).await?;
-            create_private(&folder.join("files")).map_err(LogError::disk(folder))?;
+            create_private_folder(&folder.join("files")).map_err(LogError::disk(folder))?;
             backup::note_cluster(folder, &self.config).map_err(LogError::disk(folder))?;
             let (mut received, total) = (0, manifest.total_bytes());
             let count = |bytes| {

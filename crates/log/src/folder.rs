@@ -1,27 +1,37 @@
 //! The layout of a log node's folder, who it belongs to, and opening it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use hopcheck_net::{Config, Role};
+use hopcheck_net::{Config, Role, create_private_folder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::LogError;
+use crate::chosen::read_given_up;
 use crate::error::{damaged, is_damage};
 use crate::host::SharedHost;
+use crate::raft::NodeId;
 use crate::snapshot::Snapshots;
-use crate::store::{Condition, Contents, Record, Segments};
+use crate::store::{Contents, Segments};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// In the order of their removal: without snapshots the segments count as damaged, so a crash between is safe.
 const PARTS: [&str; 2] = ["snapshots", "segments"];
 const ASIDE: &str = "set-aside";
 const DISCARDED: &str = "discarded";
+
+/// An empty file that tells the next start what an interrupted one had found, or was doing.
+#[derive(Clone, Copy)]
+pub(crate) enum Mark {
+    /// Made before the evidence of damage is removed.
+    Damaged,
+    SettingAside,
+}
 
 /// The node that a folder was written by. Any other node is refused it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +61,8 @@ pub(crate) struct Opened {
     pub segments: Segments,
     pub contents: Contents,
     pub snapshots: Snapshots,
-}
-
-/// The log has every switch's rules and the alerts' webhook, which other users may not read.
-pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    // An earlier release, or a copy, may have left it readable by all.
-    fs::set_permissions(folder, fs::Permissions::from_mode(0o700))
+    /// See [`crate::chosen`].
+    pub given_up: BTreeSet<NodeId>,
 }
 
 impl Folder {
@@ -66,13 +71,8 @@ impl Folder {
         let data_dir = node.data_dir.as_ref().filter(|_| node.role == Role::Log);
         let data_dir = data_dir.ok_or_else(|| LogError::NotALogNode(name.into()))?;
         let root = std::path::absolute(data_dir.join("log")).map_err(LogError::disk(data_dir))?;
-        let create = || {
-            let existing = root.ancestors().position(Path::exists).unwrap_or(0);
-            create_private(&root)?;
-            root.ancestors().take(existing + 1).try_for_each(|path| host.sync_path(path))?;
-            File::open(&root)
-        };
-        let lock = create().map_err(LogError::disk(&root))?;
+        let lock = create_private_folder(&root).and_then(|()| File::open(&root));
+        let lock = lock.map_err(LogError::disk(&root))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => LogError::Locked(root.clone()),
             TryLockError::Error(error) => LogError::disk(&root)(error),
@@ -124,18 +124,22 @@ impl Folder {
         mut restore: impl FnMut(Option<&Path>) -> io::Result<()>,
     ) -> io::Result<Opened> {
         self.delete_discarded()?;
-        match self.read(None, &mut restore) {
+        if self.has(Mark::SettingAside)? {
+            self.finish_setting_aside()?;
+        }
+        match self.read(&mut restore) {
             Err(error) if is_damage(&error) => {
                 tracing::error!(%error, "the snapshot is damaged; the log will come from peers");
+                self.mark(Mark::Damaged)?;
                 self.set_aside()?;
-                self.read(Some(Condition::Damaged), &mut restore)
+                self.read(&mut restore)
             }
             // The backup's members are those of the cluster that it was taken of.
             Ok(opened) if opened.contents.is_restore_unfinished() => {
                 tracing::warn!("a restore into this folder was cut short, and is undone");
                 drop(opened);
                 self.set_aside()?;
-                self.read(None, &mut restore)
+                self.read(&mut restore)
             }
             opened => opened,
         }
@@ -143,7 +147,6 @@ impl Folder {
 
     fn read(
         &self,
-        condition: Option<Condition>,
         restore: &mut impl FnMut(Option<&Path>) -> io::Result<()>,
     ) -> io::Result<Opened> {
         let (mut segments, mut contents) = Segments::open(self, self.segment_bytes)?;
@@ -154,20 +157,50 @@ impl Folder {
             return Err(damaged("the snapshot that the log starts from is missing"));
         }
         restore(current.as_ref().map(|snapshot| snapshot.files()).as_deref())?;
-        let mut records = contents.fit_to(covered);
-        records.extend(condition.map(Record::Condition));
+        let records = contents.fit_to(covered);
         segments.append_when_there_is_room(&records)?;
         records.iter().for_each(|record| drop(contents.apply(record)));
-        Ok(Opened { segments, contents, snapshots })
+        let given_up = read_given_up(self, contents.history());
+        Ok(Opened { segments, contents, snapshots, given_up })
     }
 
     /// Empties the folder. What it held is kept, in case an operator finds that no better copy is
     /// left.
     pub fn set_aside(&self) -> io::Result<()> {
         self.begin_epoch();
-        let aside = self.fresh_aside()?;
+        self.fresh_aside()?;
+        self.mark(Mark::SettingAside)?;
+        self.finish_setting_aside()
+    }
+
+    fn finish_setting_aside(&self) -> io::Result<()> {
+        let aside = self.root.join(ASIDE);
+        fs::create_dir_all(&aside)?;
         self.move_parts(|part| aside.join(part))?;
-        self.host.sync_path(&aside)
+        self.unmark(Mark::SettingAside)
+    }
+
+    fn path_of(&self, mark: Mark) -> PathBuf {
+        self.root.join(match mark {
+            Mark::Damaged => "damaged",
+            Mark::SettingAside => "setting-aside",
+        })
+    }
+
+    pub fn has(&self, mark: Mark) -> io::Result<bool> {
+        self.path_of(mark).try_exists()
+    }
+
+    pub fn mark(&self, mark: Mark) -> io::Result<()> {
+        File::create(self.path_of(mark))?;
+        self.host.sync_path(&self.root)
+    }
+
+    pub fn unmark(&self, mark: Mark) -> io::Result<()> {
+        if self.has(mark)? {
+            fs::remove_file(self.path_of(mark))?;
+        }
+        self.host.sync_path(&self.root)
     }
 
     /// Empties the folder, and frees its room. If that is cut short, the next opening frees it.
@@ -180,7 +213,13 @@ impl Folder {
 
     fn move_parts(&self, to: impl Fn(&str) -> PathBuf) -> io::Result<()> {
         for part in PARTS.into_iter().filter(|it| self.root.join(it).exists()) {
-            fs::rename(self.root.join(part), to(part))?;
+            let target = to(part);
+            // A power cut may leave it under both names.
+            if target.exists() {
+                fs::remove_dir_all(&target)?;
+            }
+            fs::rename(self.root.join(part), &target)?;
+            self.host.sync_path(&target.join(".."))?;
             self.host.sync_path(&self.root)?;
         }
         Ok(())
@@ -195,16 +234,17 @@ impl Folder {
         parts.filter(|it| it.exists()).try_for_each(fs::remove_dir_all)
     }
 
-    /// Sets aside copies of files that are about to be cut or deleted, and makes them durable.
-    pub fn keep_copies<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
+    /// Sets aside, durably, files that are about to be `deleted`, and one that is about to be `cut`.
+    pub fn keep_copies(&self, deleted: &[PathBuf], cut: Option<&Path>) -> io::Result<()> {
         let aside = self.fresh_aside()?;
-        for path in paths {
-            let copy = aside.join(path.file_name().unwrap_or_default());
-            fs::copy(path, &copy)?;
-            self.host.sync_path(&copy)?;
+        let kept = |path: &Path| aside.join(path.file_name().unwrap_or_default());
+        // A link takes no room, and can be made of a file that can't be read.
+        deleted.iter().try_for_each(|path| fs::hard_link(path, kept(path)))?;
+        if let Some(path) = cut {
+            fs::copy(path, kept(path))?;
+            self.host.sync_path(&kept(path))?;
         }
-        self.host.sync_path(&aside)?;
-        self.host.sync_path(&self.root)
+        self.host.sync_path(&aside)
     }
 
     fn fresh_aside(&self) -> io::Result<PathBuf> {
@@ -214,6 +254,7 @@ impl Folder {
             fs::rename(&aside, older.find(|it| !it.exists()).expect("a free name"))?;
         }
         fs::create_dir(&aside)?;
+        self.host.sync_path(&self.root)?;
         Ok(aside)
     }
 }

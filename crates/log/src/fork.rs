@@ -24,7 +24,7 @@ const MOST_LEADERS: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outline {
     history: Option<History>,
-    committed: Option<LogId>,
+    pub committed: Option<LogId>,
     /// The latest, oldest first.
     tenures: Vec<Tenure>,
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use hopcheck_net::HistoryId;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::NodeId;
+use crate::raft::{GENERATION_SHIFT, NodeId};
 
 /// All the entries that descend from one founding, restore or recovery. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +37,11 @@ impl History {
     /// That of a disk from a release which stored none. It matches only others of its kind.
     pub(crate) fn unnamed(generation: u64) -> Self {
         Self { generation, began_us: generation * 1_000_000, is_recovery: false, author: 0 }
+    }
+
+    /// The term of the entries that began it. No leader is elected in it.
+    pub(crate) fn first_term(self) -> u64 {
+        self.generation << GENERATION_SHIFT
     }
 
     /// What a cluster file calls it.

@@ -4,7 +4,7 @@
 //!
 //! - the disk: `store` (votes and entries), `snapshot`, `backup`, `scrub`, `relief` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
-//! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` (disks of another log),
+//! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` and `chosen` (disks of another log),
 //!   `fork` (disks that were rolled back), `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
@@ -15,6 +15,7 @@ mod addresses;
 mod admin;
 mod applier;
 mod backup;
+mod chosen;
 mod damage;
 mod error;
 mod folder;

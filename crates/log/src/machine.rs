@@ -12,7 +12,8 @@ pub type Index = u64;
 ///
 /// It runs on a background thread while later entries are applied. A file that never changes
 /// again should be hard-linked rather than copied. The log checksums and syncs the files, and
-/// sends them to nodes that are far behind. It fails with `Interrupted` if the state has been
+/// sends them to nodes that are far behind. But whoever writes a file that outlasts the snapshot must
+/// sync it, and write it again if that fails: a second sync would succeed, and do nothing. It fails with `Interrupted` if the state has been
 /// replaced meanwhile, which stops nothing, and with `InvalidData` if a file is damaged, which
 /// counts as a call of [`crate::Log::note_damage`].
 pub type SnapshotWriter = Box<dyn FnOnce(&Path) -> io::Result<()> + Send>;

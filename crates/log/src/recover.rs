@@ -13,6 +13,7 @@ use bytes::Bytes;
 use hopcheck_net::{Config, Transport};
 use openraft::LogIdOptionExt;
 
+use crate::chosen::{has_begun, store_given_up};
 use crate::error::damaged;
 use crate::folder::{Folder, Opened};
 use crate::host::{LastJobs, RealHost};
@@ -56,10 +57,37 @@ impl StoppedNode {
         Ok(Self { config: config.clone(), folder, opened, _last_jobs: None })
     }
 
-    /// Nothing, if the disk has no entry beyond the one that founded the cluster.
+    /// Nothing, if the disk has no entry beyond the one that founded the cluster. A restore or a
+    /// recovery adds nothing until its log has begun, so that it can be run again.
     pub fn holdings(&self) -> Option<Holdings> {
-        let last = self.opened.contents.last_id().filter(|last| last.index > 0)?;
+        let contents = &self.opened.contents;
+        let last = match self.unbegun() {
+            None => contents.last_id(),
+            Some(History { is_recovery: false, .. }) => None,
+            Some(_) => {
+                let is_of_a_leader = |id: &LogId| id.leader_id.term % (1 << GENERATION_SHIFT) > 0;
+                let mut ids = contents.entries.values().rev().map(|entry| entry.id);
+                ids.find(is_of_a_leader).or(contents.head.purged)
+            }
+        };
+        let last = last.filter(|last| last.index > 0)?;
         Some(Holdings { last_term: last.leader_id.term, last_index: last.index })
+    }
+
+    /// The history that this disk was chosen as the source of, if that has had no leader.
+    fn unbegun(&self) -> Option<History> {
+        let (contents, history) = (&self.opened.contents, self.history()?);
+        // A recovery's write may have been torn before its mark.
+        let is_chosen = contents.head.condition == Condition::Chosen
+            || history.is_recovery && history.generation != generation(contents.head.vote);
+        Some(history).filter(|it| is_chosen && !has_begun(contents.last_id(), *it))
+    }
+
+    /// Whether [`Self::holdings`] can be compared with those of a disk of this history.
+    pub fn can_compare_with(&self, other: History) -> bool {
+        let is_source = |it: Holdings| it.last_term >> GENERATION_SHIFT == other.generation;
+        self.history().is_none_or(|own| own == other)
+            || self.unbegun().is_some() && self.holdings().is_none_or(is_source)
     }
 
     /// Which log the disk is of, if that is known.
@@ -75,19 +103,25 @@ impl StoppedNode {
         members.map(|it| it.names(|id| it.voter_ids().any(|voter| voter == id))).unwrap_or_default()
     }
 
-    /// Makes this node's log the cluster's. Whatever only other nodes had is given up.
-    pub fn recover(&mut self) -> Result<Holdings, LogError> {
+    /// Makes this node's log the cluster's. Whatever only other nodes had is given up. The new log may
+    /// begin without the nodes that are `gone`, if they are a minority.
+    pub fn recover(&mut self, gone: &[String]) -> Result<Holdings, LogError> {
         let Some(holdings) = self.holdings() else {
             let name = &self.folder.owner.name;
             return Err(LogError::Refused(format!("`{name}` has no data to recover from")));
         };
-        self.choose(self.next_history(self.opened.contents.last_id(), true), None)
+        self.choose(self.next_history(self.opened.contents.last_id(), true), None, gone)
             .map(|()| holdings)
     }
 
     /// Makes a backup, followed by the entry `first`, the cluster's log. The node must have no data.
-    /// Returns the backup's last index.
-    pub fn restore(&mut self, backup: &Path, first: Option<Bytes>) -> Result<Index, LogError> {
+    /// Returns the backup's last index. `gone` is as for [`Self::recover`].
+    pub fn restore(
+        &mut self,
+        backup: &Path,
+        first: Option<Bytes>,
+        gone: &[String],
+    ) -> Result<Index, LogError> {
         if self.holdings().is_some() {
             return Err(LogError::Refused(format!(
                 "{} holds a log already; move it away to restore a backup in its place",
@@ -96,6 +130,10 @@ impl StoppedNode {
         }
         let (last, manifest) = backup::open(backup, Manifest::read_and_check)?;
         let history = self.next_history(Some(last), false);
+        if self.unbegun().is_some() {
+            let emptied = self.folder.set_aside().and_then(|()| self.folder.open(|_| Ok(())));
+            self.opened = emptied.map_err(LogError::disk(self.folder.root()))?;
+        }
         // If this is cut short, the backup must not pass for part of what the folder was in before.
         self.write(&[Record::Condition(Condition::Blank), Record::History(history)])?;
         self.opened
@@ -103,7 +141,7 @@ impl StoppedNode {
             .adopt(backup, manifest)
             .map_err(LogError::disk(self.folder.root()))?;
         self.write(&[Record::Truncate(0), Record::Purge(last)])?;
-        self.choose(history, first).map(|()| last.index)
+        self.choose(history, first, gone).map(|()| last.index)
     }
 
     /// Gives `machine` the snapshot and every entry since, as they will be committed if this node
@@ -118,7 +156,8 @@ impl StoppedNode {
     fn next_history(&self, last: Option<LogId>, is_recovery: bool) -> History {
         const SECOND_US: u64 = 1_000_000;
         let of_last = last.map_or(0, |last| last.leader_id.term >> GENERATION_SHIFT);
-        let known = generation(self.opened.contents.head.vote).max(of_last);
+        let of_disk = self.history().map_or(0, |it| it.generation);
+        let known = generation(self.opened.contents.head.vote).max(of_last).max(of_disk);
         let now_us = self.folder.host.unix_us();
         // Even a clock that is behind tells two restores apart, by its fraction of a second.
         let replaced = self.config.log_id.get().max(self.history().map(History::id));
@@ -129,8 +168,16 @@ impl StoppedNode {
         History { generation, began_us, is_recovery, author: node_id(&self.folder.owner.name) }
     }
 
-    fn choose(&mut self, history: History, first: Option<Bytes>) -> Result<(), LogError> {
-        let vote = Vote::new(history.generation << GENERATION_SHIFT, history.author);
+    fn choose(
+        &mut self,
+        history: History,
+        first: Option<Bytes>,
+        gone: &[String],
+    ) -> Result<(), LogError> {
+        let gone = gone.iter().map(|name| node_id(name)).filter(|id| *id != history.author);
+        store_given_up(&self.folder, history, &gone.collect())
+            .map_err(LogError::disk(self.folder.root()))?;
+        let vote = Vote::new(history.first_term(), history.author);
         let members = Payload::Members(Members::listed_in(&self.config));
         let payloads = [members].into_iter().chain(first.map(Payload::Data));
         let ids = (self.opened.contents.last_id().next_index()..)

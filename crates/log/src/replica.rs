@@ -1,6 +1,6 @@
 //! What the tasks of one running log node share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -21,7 +21,7 @@ use crate::raft::{LogId, Member, Members, NodeId, Types};
 use crate::rejoin::{Heard, latest_members};
 use crate::snapshot::Snapshots;
 use crate::spares::Spares;
-use crate::store::{Contents, Store};
+use crate::store::{Contents, Record, Store};
 use crate::wire::{LeastTerm, Report};
 use crate::{Condition, History};
 
@@ -36,6 +36,8 @@ pub(crate) struct Replica {
     pub host: SharedHost,
     pub store: Store,
     pub snapshots: Snapshots,
+    /// See [`crate::chosen`].
+    pub given_up: BTreeSet<NodeId>,
     pub shared: Arc<Shared>,
     pub spares: Spares,
     /// The latest report of each peer, and when it came. All were made after this node started.
@@ -165,6 +167,16 @@ impl Replica {
         theirs.contradicts(&self.store.contents())
     }
 
+    /// A power cut may have come before its note of the last commit. Its peers' reports make up for
+    /// that, but only until it has taken on a later vote.
+    pub fn note_committed(&self, heard: &mut Heard) {
+        let noted = self.store.contents().lineage.committed;
+        if let Some(id) = heard.committed().filter(|id| Some(*id) > noted) {
+            drop(self.store.write(vec![Record::Committed(id)]));
+        }
+        heard.reports.values_mut().for_each(|it| it.is_forked |= self.contradicts(&it.outline));
+    }
+
     /// Goes by this outline, and by what the peer made of this node's when it last reported.
     pub fn may_have_forked_from(&self, id: NodeId, theirs: &Outline) -> bool {
         let is_unchecked = theirs.is_too_short_for(&self.store.contents());
@@ -235,6 +247,7 @@ impl Replica {
             me: self.id,
             reports: recent.map(|(id, (_, report))| (*id, report.clone())).chain([own]).collect(),
             listed: Members::listed_in(&self.config),
+            given_up: self.given_up.clone(),
             raised: *self.least_term.lock(),
         }
     }

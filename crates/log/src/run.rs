@@ -94,6 +94,7 @@ impl Launch {
             host: self.folder.host.clone(),
             store,
             snapshots: opened.snapshots,
+            given_up: opened.given_up,
             shared: self.shared.clone(),
             spares: Default::default(),
             reports: Default::default(),
@@ -138,8 +139,9 @@ impl Launch {
         };
         let ending = tokio::select! {
             biased;
-            ending = self.take_part(&replica, &started, orders) => ending,
+            // This comes first, since the others then fail without knowing why.
             Some(Ok(Err(error))) = writer.join_next() => Err(LogError::disk(&replica.root)(error)),
+            ending = self.take_part(&replica, &started, orders) => ending,
             () = replica.needs_room.notified() => Ok(Ending::MakeRoom),
             () = stopping => Ok(Ending::Stopped),
             () = serving => Ok(Ending::Stopped),
@@ -204,7 +206,9 @@ async fn rejoin(replica: &Arc<Replica>) -> Option<(Vec<Record>, MutexGuard<'_, (
         let starting = replica.starting.lock().await;
         // Until then, a peer that is silent may just not have been asked yet.
         let has_asked_all = began_at.elapsed() >= replica.election_timeout();
-        match replica.heard().next_step() {
+        let mut heard = replica.heard();
+        replica.note_committed(&mut heard);
+        match heard.next_step() {
             Step::Join(history, promises) => {
                 let mut records = adopt(replica, history, promises);
                 records.extend(tail::copy(replica, history, promises.floor).await);

@@ -14,7 +14,7 @@ use crate::error::damaged;
 use crate::host::Lane;
 use crate::replica::Replica;
 use crate::snapshot::{FileSum, Manifest, as_damage, file_path};
-use crate::store::{has_damage, numbered, numbers};
+use crate::store::{Extent, is_intact, numbered};
 
 /// Slow enough to leave the disk to the log. The default `max_mib` takes nine minutes.
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -84,24 +84,19 @@ async fn sum_slowly(replica: &Replica, path: &Path) -> io::Result<FileSum> {
 
 async fn check_segments(replica: &Replica) -> io::Result<()> {
     let folder = replica.root.join("segments");
-    let listed = folder.clone();
-    let all = replica.host.offload(Lane::Background, move || numbers(&listed)).await?;
-    for (later, number) in all.into_iter().rev().enumerate() {
-        // One of the last two is being appended to, and a write that is half read looks like damage.
-        let (path, may_be_live) = (numbered(&folder, number), later < 2);
+    for (Extent { number, length, .. }, is_sealed) in replica.store.extents().await? {
+        let (path, name) = (numbered(&folder, number), format!("segment {number}"));
         let check = move || match open_cold(&path).and_then(|_| fs::read(&path)) {
-            // It has been purged since.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            Err(error) => Err(as_damage("a segment", error)),
-            Ok(bytes) if has_damage(&bytes)? => {
-                Err(damaged(format!("segment {number} is damaged")))
-            }
-            Ok(_) => Ok(()),
+            Err(error) => Err(as_damage(&name, error)),
+            Ok(bytes) if is_intact(&bytes, length, is_sealed)? => Ok(()),
+            Ok(_) => Err(damaged(format!("{name} is damaged"))),
         };
-        replica
-            .host
-            .offload(if may_be_live { Lane::Write } else { Lane::Background }, check)
-            .await?;
+        let checked = replica.host.offload(Lane::Background, check).await;
+        // It may have been purged since.
+        if checked.is_err() && replica.store.extents().await?.iter().any(|it| it.0.number == number)
+        {
+            return checked;
+        }
         sleep(8 * CHUNK_REST).await;
     }
     Ok(())

@@ -1,8 +1,7 @@
 //! A cluster's own certificate authority, which issues every credential.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +14,9 @@ use x509_parser::pem::Pem;
 use x509_parser::revocation_list::RevokedCertificate;
 
 use crate::config::check_name;
-use crate::{Access, Node, Role, SERVER_NAME, TlsError, replace_durably};
+use crate::{
+    Access, Node, Role, SERVER_NAME, TlsError, create_durably, create_folder, replace_durably,
+};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A certificate is valid from this long before it was issued, for a machine whose clock is behind.
@@ -38,25 +39,27 @@ impl Authority {
     pub fn open(folder: &Path, cluster: &str) -> Result<Self, TlsError> {
         let (key_path, certificate_path) =
             (folder.join("authority.key"), folder.join("authority.crt"));
-        let created = DirBuilder::new().recursive(true).mode(0o700).create(folder);
-        let listed = created.and_then(|()| fs::read_dir(folder));
+        let listed = create_folder(folder, 0o700).and_then(|()| fs::read_dir(folder));
         let mut files = listed.map_err(|e| TlsError::file(folder, e))?.flatten().map(|f| f.path());
         let is_ours = |path: PathBuf| path.extension().is_some_and(|e| e == "pem" || e == "crt");
+        let is_new = !files.any(is_ours);
         if !key_path.exists() {
-            if files.any(is_ours) {
+            if !is_new {
                 let problem = "it is missing, and a new authority's credentials would not work with \
                                those in this folder; run this where the key is kept";
                 return Err(TlsError::file(&key_path, problem));
             }
-            let key = KeyPair::generate()?;
-            let mut params = params(cluster, "hopcheck authority", Vec::new(), AUTHORITY_LIFE)?;
-            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-            params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-            write_new(&key_path, &key.serialize_pem(), 0o600)?;
-            write_new(&certificate_path, &params.self_signed(&key)?.pem(), 0o644)?;
+            write_new(&key_path, &KeyPair::generate()?.serialize_pem(), 0o600)?;
         }
         let read = |path: &Path| fs::read_to_string(path).map_err(|e| TlsError::file(path, e));
         let key = KeyPair::from_pem(&read(&key_path)?).map_err(|e| TlsError::file(&key_path, e))?;
+        // A run that was cut short may have made the key alone.
+        if is_new {
+            let mut params = params(cluster, "hopcheck authority", Vec::new(), AUTHORITY_LIFE)?;
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+            write_new(&certificate_path, &params.self_signed(&key)?.pem(), 0o644)?;
+        }
         let certificate = read(&certificate_path)?;
         let issuer = Issuer::from_ca_cert_pem(&certificate, key);
         let issuer = issuer.map_err(|e| TlsError::file(&certificate_path, e))?;
@@ -202,6 +205,5 @@ fn revoked(serial_number: SerialNumber, at: SystemTime) -> RevokedCertParams {
 }
 
 fn write_new(path: &Path, text: &str, mode: u32) -> Result<(), TlsError> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(|e| TlsError::file(path, e))
+    create_durably(path, text.as_bytes(), mode).map_err(|error| TlsError::file(path, error))
 }

@@ -7,11 +7,11 @@
 mod authority;
 mod caller;
 mod config;
+mod durable;
 mod identity;
 mod link;
 mod named_log;
 mod release;
-mod replace;
 mod revocations;
 pub mod simulation;
 mod socket;
@@ -24,11 +24,14 @@ pub use caller::{Caller, Lapse, unix_s};
 pub use config::{
     Config, ConfigError, LogSettings, Node, Retention, Role, TimeSettings, check_name,
 };
+pub use durable::{
+    create_durably, create_folder, create_private_folder, edit_durably, remove_drafts,
+    replace_durably, replace_privately, sync_file,
+};
 pub use identity::{Access, Identity};
 pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES, sent_bytes};
 pub use named_log::{HistoryId, NamedLog};
 pub use release::{Format, Release, Releases};
-pub use replace::{replace_durably, replace_privately};
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};
 pub use standing::{FIRST_BYTE_OF_TLS, STANDING_SERVICE, StandingCheck};
 pub use tls::{Credential, SERVER_NAME, TlsError};

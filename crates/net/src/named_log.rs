@@ -3,18 +3,16 @@
 //! A restore or a recovery begins a new log, and writes its id into the file as `log_id`. Only that
 //! makes a node give up one log for another.
 
-use std::fs::{self, File};
 use std::num::NonZeroU64;
-use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use std::{fmt, io, thread};
+use std::{fmt, fs, io, thread};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Config, replace_durably};
+use crate::{Config, edit_durably};
 
 const KEY: &str = "log_id";
 const REREAD: Duration = Duration::from_millis(100);
@@ -99,16 +97,8 @@ impl Config {
 
     /// Sets `log_id` in a cluster file. Its other lines, its owner and its mode stay as they are.
     pub fn write_log_id(path: &Path, id: HistoryId) -> io::Result<()> {
-        let path = path.canonicalize()?;
-        // A rename would get past the file's own mode.
-        let original = File::options().append(true).open(&path)?.metadata()?;
-        let text = with_log_id(&fs::read_to_string(&path)?, id)
-            .ok_or_else(|| io::Error::other("its layout is unusual"))?;
-        replace_durably(&path, |draft| {
-            fs::write(draft, text)?;
-            fs::set_permissions(draft, original.permissions())?;
-            fchown(File::open(draft)?, Some(original.uid()), Some(original.gid()))
-        })
+        let unusual = || io::Error::other("its layout is unusual");
+        edit_durably(path, |text| with_log_id(text, id).ok_or_else(unusual))
     }
 }
 

@@ -1,9 +1,12 @@
 //! Lets a simulation run a whole node, unchanged, on one thread with no sockets.
 //!
 //! The simulation takes over a thread. Code that would reach the operating system, for a socket, a
-//! thread or the date, asks [`current`] first. Outside a simulation, that is always `None`.
+//! thread, a sync or the date, asks [`current`] first. Outside a simulation, that is always `None`.
 
 use std::cell::RefCell;
+use std::fs::File;
+use std::io;
+use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -13,11 +16,14 @@ use crate::{Link, LinkError};
 
 pub type Connecting = Pin<Box<dyn Future<Output = Result<Link, LinkError>> + Send>>;
 
-/// Stands in for the network and the calendar. Nodes are reached by name.
+/// Stands in for the network, the disks and the calendar. Nodes are reached by name.
 pub trait Simulation: Send + Sync {
     fn connect(&self, from: &str, to: &str, service: &str) -> Connecting;
 
     fn listen(&self, name: &str) -> mpsc::Receiver<Link>;
+
+    /// Makes `file`, which is open at `path`, durable.
+    fn sync(&self, path: &Path, file: &File) -> io::Result<()>;
 
     fn unix_us(&self) -> u64;
 }

@@ -39,6 +39,10 @@ pub enum Scenario {
     Members,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
     Histories,
+    /// A sole log node, with a crash or a failed sync at each call of its start, on whole and damaged files
+    Disks,
+    /// Restores and recoveries with a crash at each call, and chosen disks that come back out of date
+    Restores,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
     Cluster,
     /// The same, with floods of changes that wait for each other, and room to hold only a few
@@ -107,6 +111,8 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
         Scenario::Members => log::stage::play(log::members::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
+        Scenario::Disks => histories::play(histories::disks::STORIES, seed),
+        Scenario::Restores => histories::play(histories::restores::STORIES, seed),
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),
     };

@@ -11,6 +11,7 @@ use hopcheck_net::{Config, NamedLog, Node, Role};
 use parking_lot::Mutex;
 
 use crate::faults::{Faults, Targets};
+use crate::world::disk::FAILED_SYNC;
 use crate::world::host::SimulatedHost;
 use crate::world::{Environment, Program, World};
 use crate::{Bug, Failures};
@@ -109,7 +110,7 @@ impl Logs {
         Targets { logs, others, leader, handles }
     }
 
-    /// Runs a log node. It may fail only when the power does.
+    /// Runs a log node. It may fail only when the power or a sync does.
     pub async fn keep_running(
         &self,
         environment: &Environment,
@@ -125,7 +126,7 @@ impl Logs {
         while let Err(error) = node(&opener).await {
             let is_displaced =
                 self.may_be_displaced && error.to_string().contains("start this one again");
-            if !(is_displaced || disk.is_blown()) {
+            if !(is_displaced || disk.is_blown() || format!("{error:#}").contains(FAILED_SYNC)) {
                 self.failures.report(format!("{name} stopped: {error:#}"));
             }
             dice.sleep_ms(500, 1000).await;

@@ -65,6 +65,19 @@ fn logs_of_different_histories_neither_mix_nor_erase_each_other() {
 }
 
 #[test]
+fn no_crash_or_failed_sync_loses_an_entry_or_hides_damage() {
+    let outcome = pass(Scenario::Disks, 0..16);
+    assert_reached(&outcome, "failed_syncs failed_ledger_syncs interrupted_starts damaged_starts");
+}
+
+#[test]
+fn a_restore_can_be_cut_short_anywhere_and_its_disk_outvotes_no_later_entry() {
+    let outcome = pass(Scenario::Restores, 0..24);
+    assert_reached(&outcome, "interrupted_restores interrupted_recoveries interrupted_set_asides");
+    assert_reached(&outcome, "stale_chosen_disks old_chosen_copies unnoted_commits");
+}
+
+#[test]
 fn the_cluster_keeps_its_promises() {
     assert_reached(
         &pass(Scenario::Cluster, 0..8),

@@ -34,6 +34,7 @@ use hopcheck_net::HistoryId;
 pub(crate) use obstacle::Obstacle;
 
 use crate::addresses::Dispute;
+use crate::chosen::has_begun;
 use crate::history::Branch;
 use crate::raft::{LogId, Members, NodeId, Vote};
 use crate::wire::{LeastTerm, Report};
@@ -78,6 +79,8 @@ pub(crate) struct Heard {
     pub reports: BTreeMap<NodeId, Report>,
     /// The members in its cluster file.
     pub listed: Members,
+    /// Those that the operator gave up when its disk was [chosen](crate::chosen).
+    pub given_up: BTreeSet<NodeId>,
     /// That of an earlier [`Step::RaiseTerm`].
     pub raised: Option<LeastTerm>,
 }
@@ -98,6 +101,31 @@ impl Heard {
             (Step::Wait(_), Some((_, dispute))) => Step::Wait(Obstacle::Disputed(dispute)),
             (step, _) => step,
         }
+    }
+
+    /// The last of this node's entries that the reports show its own leader to have committed.
+    ///
+    /// A node that stores an entry beside a vote for its leader has voted for no later one without
+    /// it. So if a quorum does, every later leader has it, whether or not that one heard so.
+    pub fn committed(&self) -> Option<LogId> {
+        let (own, disputes) = (&self.reports[&self.me], self.disputes());
+        let (last, members) = (own.last?, own.members.as_ref()?);
+        let ours = |id| {
+            let report = self.reports.get(&id).filter(|_| !disputes.contains_key(&id));
+            report.filter(|it| it.branch() == own.branch() && !it.is_forked)
+        };
+        let stored = |id| {
+            // A leader also reports entries that it has yet to sync.
+            let report = ours(id).filter(|it| it.members == own.members && !it.leads(id))?;
+            let has_voted = report.vote?.leader_id == last.leader_id
+                && report.stored_term == last.leader_id.term;
+            report.promised.filter(|it| has_voted && it.leader_id == last.leader_id)
+        };
+        let is_on_quorum = |entry: &LogId| members.is_quorum(|id| stored(id) >= Some(*entry));
+        let counted = members.voter_ids().filter_map(stored).filter(is_on_quorum);
+        let noted = members.voter_ids().filter_map(|id| ours(id)?.outline.committed);
+        let latest = counted.chain(noted).filter(|it| it.leader_id == last.leader_id).max()?;
+        Some(latest.min(last))
     }
 
     /// Whether a peer holds a later history, and has a cluster file that names it. What the older
@@ -226,12 +254,25 @@ impl Heard {
             return Step::Wait(Obstacle::MayHaveGrown(unheard));
         }
 
-        // A chosen disk stands for those that are empty. It stands for those that are silent only
-        // until its history has begun, since it may be an old copy like any other.
-        let any_is = |condition| all_ours().any(|report| report.condition == condition);
-        let is_chosen = any_is(Condition::Chosen) && !is_contested;
-        if is_chosen && !any_is(Condition::Whole) && members.any_majority(|id| !is_silent(id)) {
-            return join;
+        // A chosen disk stands for those that are empty, and at first for those that are given up.
+        // Only it knows which those are, so its peers go by whether it has joined.
+        let chosen = on_branch.iter().find(|(_, it)| it.condition == Condition::Chosen);
+        let is_chosen = chosen.is_some() && !is_contested;
+        let is_new =
+            all_ours().all(|it| it.condition != Condition::Whole && !has_begun(it.last, history));
+        if let Some((id, report)) = chosen.filter(|_| is_chosen && is_new) {
+            let is_kept = |id| !self.given_up.contains(&id);
+            let has_heard_enough = match *id == self.me {
+                true => {
+                    members.is_quorum(is_kept)
+                        && members.voter_ids().all(|id| !(is_kept(id) && is_silent(id)))
+                }
+                false => report.caught_up && members.is_quorum(|id| !is_silent(id)),
+            };
+            return match has_silent && !has_heard_enough {
+                true => Step::Wait(Obstacle::NotBegun(members.names(is_silent))),
+                false => join,
+            };
         }
         let is_whole = |it: &Report| !matches!(it.condition, Condition::Blank | Condition::Damaged);
         let is_unknown = |id| !ours(id).is_some_and(is_whole);

@@ -12,6 +12,8 @@ use crate::addresses::Dispute;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
     Silent(Vec<String>),
+    /// These are silent, and a restored or recovered log can't begin without them all.
+    NotBegun(Vec<String>),
     /// The disk has this node as the only voter, and these others of the cluster file are silent.
     MayHaveGrown(Vec<String>),
     /// These are a quorum, so they may have acknowledged entries that no disk has any more.
@@ -51,6 +53,13 @@ impl fmt::Display for Obstacle {
                 f,
                 "no answer yet from {}, which may hold entries that this disk lacks; if a node is \
                  gone for good, see `hopcheck log recover --help`",
+                names.join(" and ")
+            ),
+            Obstacle::NotBegun(names) => write!(
+                f,
+                "no answer yet from {}. A restored or recovered log begins once all its nodes are \
+                 up, apart from a minority that was given up. If one is gone for good, stop the \
+                 chosen node, and run that command again with only those that are gone in --give-up",
                 names.join(" and ")
             ),
             Obstacle::MayHaveGrown(names) => write!(

@@ -50,7 +50,8 @@ fn told(report: Report) -> Report {
 
 fn step(me: NodeId, reports: &[(NodeId, Report)]) -> Step {
     let reports = reports.iter().cloned().collect();
-    Heard { me, reports, listed: members(&[1, 2, 3]), raised: None }.next_step()
+    Heard { me, reports, listed: members(&[1, 2, 3]), given_up: BTreeSet::new(), raised: None }
+        .next_step()
 }
 
 /// The step of node 1 of five. The reports are of the first few.
@@ -60,7 +61,7 @@ fn step_of_five(reports: &[Report], raised: Option<u64>) -> Step {
         |it: &Report| Report { members: it.members.as_ref().map(|_| listed.clone()), ..it.clone() };
     let reports = (1..).zip(reports.iter().map(of_five)).collect();
     let raised = raised.map(|term| LeastTerm { history: REAL, term });
-    Heard { me: 1, reports, listed, raised }.next_step()
+    Heard { me: 1, reports, listed, given_up: BTreeSet::new(), raised }.next_step()
 }
 
 fn join_in(history: History, term: u64, index: u64) -> Step {
@@ -193,19 +194,38 @@ fn a_disk_of_another_founding_counts_as_lost_and_is_never_given_up() {
 }
 
 #[test]
-fn the_log_that_the_file_names_overrides_longer_logs_and_silence() {
+fn the_log_that_the_file_names_overrides_longer_logs() {
     let (joins, old) = (join_in(RESTORED, RESTORED_TERM, 5), || told(whole(3, 50)));
     assert_eq!(step(2, &[(1, told(chosen())), (2, old())]), Step::StartOver);
     for me in [1, 2] {
         let mut reports = vec![(1, told(chosen())), (2, told(empty()))];
-        assert_eq!(step(me, &reports), joins);
+        assert_eq!(step(me, &reports), Step::Wait(Obstacle::NotBegun(names("n3"))));
         // Any other log is as good as an empty disk.
         for third in [old(), whole(3, 50), of_second_founding()] {
             reports.push((3, third));
             assert_eq!(step(me, &reports), joins);
         }
     }
-    assert_eq!(step(1, &[(1, told(chosen()))]), silent("n2 n3"));
+}
+
+#[test]
+fn a_chosen_disk_stands_only_for_a_minority_that_is_given_up_and_only_until_its_log_begins() {
+    let step_without = |given_up: &[NodeId], me, first| {
+        let reports = [(1, told(first)), (2, told(empty()))].into();
+        let given_up = given_up.iter().copied().collect();
+        Heard { me, reports, listed: members(&[1, 2, 3]), given_up, raised: None }.next_step()
+    };
+    let (joins, waits) =
+        (join_in(RESTORED, RESTORED_TERM, 5), Step::Wait(Obstacle::NotBegun(names("n3"))));
+    assert_eq!(step_without(&[3], 1, chosen()), joins);
+    assert_eq!(step_without(&[2], 1, chosen()), waits);
+    assert_eq!(step_without(&[2, 3], 1, chosen()), waits);
+    let joined = Report { caught_up: true, ..chosen() };
+    assert_eq!(step_without(&[], 2, joined.clone()), joins);
+    for me in [1, 2] {
+        let begun = Report { last: id(RESTORED_TERM + 1, 6), ..joined.clone() };
+        assert_eq!(step_without(&[3], me, begun), silent("n3"));
+    }
 }
 
 #[test]
@@ -305,7 +325,8 @@ fn a_sole_voter_first_hears_the_other_nodes_of_its_cluster_file() {
     assert_eq!(step(1, &[(1, alone(whole(1, 5))), (2, whole(2, 9)), (3, whole(2, 9))]), join(2, 9));
     assert!(is_divided(step(1, &[(1, alone(chosen())), (2, whole(2, 9)), (3, whole(2, 9))])));
     let reports = [(1, alone(whole(1, 5)))].into();
-    let heard = Heard { me: 1, reports, listed: members(&[1]), raised: None };
+    let heard =
+        Heard { me: 1, reports, listed: members(&[1]), given_up: BTreeSet::new(), raised: None };
     assert_eq!(heard.next_step(), join(1, 5));
 }
 
@@ -337,4 +358,20 @@ fn no_other_disk_joins_a_majority_of_rolled_back_ones() {
         let step = step(1, &[(1, own), (2, rolled_back()), (3, rolled_back())]);
         assert_eq!(step, Step::Wait(Obstacle::RolledBack(vec!["n2".into(), "n3".into()])));
     }
+}
+
+#[test]
+fn an_entry_is_committed_if_a_quorum_stores_it_beside_a_vote_for_its_leader() {
+    let committed = |second| {
+        let reports = [(1, whole(2, 9)), (2, second), (3, whole(3, 8))].into();
+        let (listed, given_up) = (members(&[1, 2, 3]), BTreeSet::new());
+        Heard { me: 1, reports, listed, given_up, raised: None }.committed()
+    };
+    assert_eq!(committed(whole(2, 8)), id(2, 8));
+    assert_eq!(committed(whole(2, 12)), id(2, 9));
+    // It may have had the entry from a later leader, or not have synced it.
+    assert_eq!(committed(Report { vote: Some(Vote::new(4, 1)), ..whole(2, 9) }), None);
+    assert_eq!(committed(Report { promised: id(2, 7), ..whole(2, 9) }), id(2, 7));
+    assert_eq!(committed(Report { stored_term: 0, ..whole(2, 9) }), None);
+    assert_eq!(committed(Report { is_forked: true, ..whole(2, 9) }), None);
 }

@@ -6,6 +6,7 @@
 //! frame of a later write behind it is damage, and otherwise it may be a write torn by a crash.
 
 use std::io;
+use std::ops::Range;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,11 +56,12 @@ fn header_at(file: &[u8], offset: usize) -> Option<Header> {
 pub(crate) struct Frames<'a> {
     file: &'a [u8],
     offset: usize,
+    write_offset: usize,
 }
 
 impl<'a> Frames<'a> {
     pub fn new(file: &'a [u8]) -> Self {
-        Self { file, offset: 0 }
+        Self { file, offset: 0, write_offset: 0 }
     }
 
     /// The next frame. One that passes its checksums and can't be read is of a later release.
@@ -75,13 +77,18 @@ impl<'a> Frames<'a> {
         let value = postcard::from_bytes(payload).ok().filter(|_| known).ok_or_else(|| {
             io::Error::new(io::ErrorKind::Unsupported, "written by a later release of hopcheck")
         })?;
-        self.offset = start + header.length;
+        (self.offset, self.write_offset) = (start + header.length, header.write_offset);
         Ok(Some(value))
     }
 
     /// The length of what has been read.
     pub fn offset(&self) -> u64 {
         self.offset as u64
+    }
+
+    /// The part of the file that has been read of the latest write.
+    pub fn last_write(&self) -> Range<usize> {
+        self.write_offset..self.offset
     }
 
     /// Whether the frame at which reading stopped is known to have been synced.

@@ -3,6 +3,7 @@
 mod contents;
 pub(crate) mod frame;
 mod lineage;
+mod scan;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,8 @@ use openraft::alias::EntryOf;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
-pub(crate) use segments::{Scan, Segments, has_damage, numbered, numbers};
+pub(crate) use scan::{Scan, is_intact};
+pub(crate) use segments::{Extent, Segments, numbered, numbers};
 use tokio::sync::{mpsc, oneshot};
 use writer::{Health, Submission, Writer};
 
@@ -40,6 +42,8 @@ pub(crate) struct Store {
     queue: mpsc::UnboundedSender<Submission>,
     health: Arc<Health>,
     synced: Arc<Mutex<Synced>>,
+    /// Locked only on the writing thread, or between its jobs.
+    segments: Arc<Mutex<Segments>>,
 }
 
 /// What a restart would find.
@@ -64,10 +68,19 @@ impl Store {
     ) -> (Self, impl Future<Output = io::Result<()>> + use<>) {
         let (queue, queued) = mpsc::unbounded_channel();
         let health = Arc::<Health>::default();
-        let writing = Writer::new(folder.clone(), segments, health.clone()).run(queued);
-        let synced = Arc::new(Mutex::new(Synced::of(&contents)));
+        let mut synced = Synced::of(&contents);
+        // On a full disk, the last vote that was read may not be stored until the next write.
+        synced.head.vote = synced.head.vote.filter(|_| segments.is_settled());
+        let (synced, segments) = (Arc::new(Mutex::new(synced)), Arc::new(Mutex::new(segments)));
+        let writing = Writer::new(folder.clone(), segments.clone(), health.clone()).run(queued);
         let contents = Arc::new(Mutex::new(contents));
-        (Self { host: folder.host.clone(), contents, queue, health, synced }, writing)
+        (Self { host: folder.host.clone(), contents, queue, health, synced, segments }, writing)
+    }
+
+    /// See [`Segments::extents`].
+    pub async fn extents(&self) -> io::Result<Vec<(Extent, bool)>> {
+        let segments = self.segments.clone();
+        self.host.offload(Lane::Write, move || Ok(segments.lock().extents())).await
     }
 
     /// Includes what is not durable yet.

@@ -1,7 +1,13 @@
-//! The numbered files that records are appended to, and reading them back after a stop or a crash.
+//! The numbered files that records are appended to.
 //!
-//! Nothing is ever overwritten: a truncation is a record too. Each start of the node seals the
-//! last segment at its last good frame and begins a new one.
+//! No record is ever changed: a truncation is a record too. Each start of the node ends the last
+//! segment at its last good frame, and begins a new one. These steps are synced one by one:
+//!
+//! 1. At a start, the old segment's last write is made again. If its sync had failed, it can still
+//!    be read, but no later sync would write it.
+//! 2. The old segment is sealed. So one that has a successor and no seal has lost its tail.
+//! 3. The new one gets its opening.
+//! 4. The old one is sealed again. So one with two seals and no successor shows that one is lost.
 
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
@@ -14,18 +20,19 @@ use serde::{Deserialize, Serialize};
 use super::contents::{Condition, Contents, Head, Record};
 use super::frame::{self, FORMAT, Frames};
 use super::lineage::Lineage;
+use super::scan::Scan;
 use crate::History;
-use crate::folder::{Folder, Owner};
+use crate::folder::{Folder, Mark, Owner};
 use crate::host::{Lane, is_disk_full};
 
 const ZEROING_BYTES: usize = 512 << 10;
 
 /// The first frame of a segment.
 #[derive(Serialize, Deserialize)]
-struct Opening {
+pub(super) struct Opening {
     format: u32,
-    owner: Owner,
-    head: Head,
+    pub owner: Owner,
+    pub head: Head,
 }
 
 impl Opening {
@@ -36,7 +43,7 @@ impl Opening {
         }
     }
 
-    fn read(frames: &mut Frames) -> io::Result<Option<Self>> {
+    pub fn read(frames: &mut Frames) -> io::Result<Option<Self>> {
         let Ok(Some((mut opening, history))) = frames.read::<(Self, History)>() else {
             return frames.read();
         };
@@ -45,14 +52,32 @@ impl Opening {
     }
 }
 
+/// The records that a segment has synced.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    pub number: u64,
+    /// Its seals don't count.
+    pub length: u64,
+    /// One past the highest index of any entry in it.
+    pub(super) end_index: u64,
+}
+
+impl Extent {
+    pub(super) fn note(&mut self, record: &Record) {
+        if let Record::Entry(entry) = record {
+            self.end_index = self.end_index.max(entry.id.index + 1);
+        }
+    }
+}
+
 /// One segment that is, or will be, written to.
 pub(crate) struct Segment {
-    number: u64,
+    extent: Extent,
     path: PathBuf,
     file: File,
-    length: u64,
-    /// One past the highest index of any entry in it.
-    end_index: u64,
+    /// Where the next write goes.
+    offset: u64,
+    seals: u32,
 }
 
 impl Segment {
@@ -67,21 +92,27 @@ impl Segment {
             folder.host.sync(&path, &file)?;
         }
         folder.host.sync_path(&folder.segments())?;
-        Ok(Self { number, path, file, length: 0, end_index: 0 })
+        let extent = Extent { number, length: 0, end_index: 0 };
+        Ok(Self { extent, path, file, offset: 0, seals: 0 })
     }
 
     /// Writes and syncs. After a failure the same call can be made again.
     fn append(&mut self, folder: &Folder, write: &[u8]) -> io::Result<()> {
-        folder.host.write(&self.path, &self.file, self.length, write)?;
+        folder.host.write(&self.path, &self.file, self.offset, write)?;
         folder.host.sync(&self.path, &self.file)?;
-        self.length += write.len() as u64;
+        self.offset += write.len() as u64;
         Ok(())
     }
 
-    fn seal(&mut self, folder: &Folder) -> io::Result<()> {
-        let mut write = Vec::new();
-        frame::push(&mut write, self.length, &Record::Seal);
-        self.append(folder, &write)
+    /// Makes sure that it has this many seals.
+    fn seal(&mut self, folder: &Folder, seals: u32) -> io::Result<()> {
+        while self.seals < seals {
+            let mut write = Vec::new();
+            frame::push(&mut write, self.offset, &Record::Seal);
+            self.append(folder, &write)?;
+            self.seals += 1;
+        }
+        Ok(())
     }
 }
 
@@ -97,10 +128,14 @@ pub(crate) fn numbered(folder: &Path, number: u64) -> PathBuf {
 /// The writing end of the segments. Its calls block.
 pub(crate) struct Segments {
     folder: Folder,
-    /// The number and end index of each sealed segment, oldest first.
-    sealed: VecDeque<(u64, u64)>,
-    /// The last run's live segment, until it is sealed. That takes room, as does the next one.
-    torn: Option<Segment>,
+    /// Those that are no longer written to, oldest first.
+    sealed: VecDeque<Extent>,
+    /// The one before the live one, until it has both its seals.
+    ending: Option<Segment>,
+    /// The last run's last write, until it has been made again.
+    doubtful: Vec<u8>,
+    /// Whether the folder has [`Mark::Damaged`], which it keeps until an opening says the same.
+    is_marked: bool,
     live: Option<Segment>,
     live_number: u64,
     /// What found no room at the start. It goes ahead of the next write.
@@ -112,83 +147,42 @@ pub(crate) struct Segments {
     epoch: u64,
 }
 
-/// What a folder's segments hold, up to a torn write or damage.
-#[derive(Default)]
-pub(crate) struct Scan {
-    pub contents: Contents,
-    pub is_damaged: bool,
-    /// The number and end index of each segment that was read.
-    read: VecDeque<(u64, u64)>,
-    /// Where the good frames of the last of those end, if it isn't sealed.
-    torn_at: Option<u64>,
-    /// The segments after that one.
-    leftovers: Vec<PathBuf>,
-}
-
-impl Scan {
-    /// Changes nothing in the folder.
-    pub fn of(segments: &Path, check: impl Fn(&Owner) -> io::Result<()>) -> io::Result<Self> {
-        let (mut scan, mut ended) = (Self::default(), false);
-        for number in numbers(segments)? {
-            let path = numbered(segments, number);
-            let bytes = fs::read(&path)?;
-            let mut frames = Frames::new(&bytes);
-            let opening = Opening::read(&mut frames)?;
-            opening.as_ref().map(|opening| check(&opening.owner)).transpose()?;
-            ended |= scan.read.back().is_some_and(|(last, _)| last + 1 != number);
-            let Some(opening) = opening.as_ref().filter(|_| !ended) else {
-                scan.is_damaged |= opening.is_some() || frames.stopped_at_damage();
-                ended = true;
-                scan.leftovers.push(path);
-                continue;
-            };
-            if let Some(purged) = opening.head.purged {
-                scan.contents.lineage.apply(&Record::Purge(purged), &scan.contents.head);
-            }
-            scan.contents.head = opening.head;
-            let (end_index, is_sealed) = replay(&mut frames, &mut scan.contents)?;
-            scan.read.push_back((number, end_index));
-            if !is_sealed {
-                scan.is_damaged |= frames.stopped_at_damage();
-                (ended, scan.torn_at) = (true, Some(frames.offset()));
-            }
-        }
-        Ok(scan)
-    }
-}
-
 impl Segments {
     /// Reads the log back, cutting it at a torn write or at damage, and begins a new segment.
     pub fn open(folder: &Folder, zeroed_bytes: u64) -> io::Result<(Self, Contents)> {
         let epoch = folder.begin_epoch();
         fs::create_dir_all(folder.segments())?;
         folder.host.sync_path(folder.root())?;
-        let Scan { mut contents, is_damaged, read: sealed, torn_at, leftovers } =
+        let Scan { mut contents, is_damaged, read: mut sealed, last_write, is_sealed, leftovers } =
             Scan::of(&folder.segments(), |owner| folder.check_owner(owner))?;
-        let mut torn = None;
-        if let Some((length, &(number, end_index))) = torn_at.zip(sealed.back()) {
-            let path = segment_path(folder, number);
+        let mut ending = None;
+        if let Some(extent) = sealed.pop_back() {
+            let path = segment_path(folder, extent.number);
             let file = OpenOptions::new().write(true).open(&path)?;
-            torn = Some(Segment { number, path, file, length, end_index });
+            let offset = extent.length - last_write.len() as u64;
+            ending = Some(Segment { extent, path, file, offset, seals: 0 });
         }
 
         if is_damaged {
             tracing::error!("a segment of the log is damaged; what follows will come from peers");
-            folder.keep_copies(leftovers.iter().chain(torn.iter().map(|torn| &torn.path)))?;
+            folder.mark(Mark::Damaged)?;
+            let cut = ending.as_ref().filter(|_| !is_sealed);
+            folder.keep_copies(&leftovers, cut.map(|it| &*it.path))?;
+        }
+        let is_marked = folder.has(Mark::Damaged)?;
+        if is_marked {
             contents.head.condition = Condition::Damaged;
         }
         leftovers.iter().rev().try_for_each(fs::remove_file)?;
         folder.host.sync_path(&folder.segments())?;
-        if let Some(torn) = &torn {
-            torn.file.set_len(torn.length)?;
-            // What was read may only be in the page cache, and must be synced before the seal is.
-            folder.host.sync(&torn.path, &torn.file)?;
-        }
+        ending.iter().try_for_each(|it| it.file.set_len(it.extent.length))?;
         let mut segments = Self {
             folder: folder.clone(),
-            live_number: sealed.back().map_or(0, |(last, _)| last + 1),
+            live_number: ending.as_ref().map_or(0, |last| last.extent.number + 1),
             sealed,
-            torn,
+            ending,
+            doubtful: last_write,
+            is_marked,
             live: None,
             owed: Vec::new(),
             head: contents.head,
@@ -201,14 +195,41 @@ impl Segments {
         Ok((segments, contents))
     }
 
-    /// Makes sure that there is a live segment.
+    /// Makes sure that there is a live segment. After a failure it goes on where it was.
     fn begin(&mut self, zeroed_bytes: u64) -> io::Result<()> {
-        self.torn.iter_mut().try_for_each(|torn| torn.seal(&self.folder))?;
-        self.torn = None;
-        if self.live.is_none() {
-            self.live = Some(Segment::create(&self.folder, self.live_number, zeroed_bytes)?);
+        let folder = &self.folder;
+        if let Some(ending) = &mut self.ending {
+            if !self.doubtful.is_empty() {
+                ending.append(folder, &self.doubtful)?;
+                self.doubtful = Vec::new();
+            }
+            ending.seal(folder, 1)?;
+        }
+        let live = match &mut self.live {
+            Some(live) => live,
+            none => none.insert(Segment::create(folder, self.live_number, zeroed_bytes)?),
+        };
+        if live.offset == 0 {
+            let (owner, mut write) = (folder.owner.clone(), Vec::new());
+            Opening { format: FORMAT, owner, head: self.head }.push(&mut write);
+            if self.lineage != Lineage::default() {
+                frame::push(&mut write, 0, &Record::Lineage(self.lineage.clone().into()));
+            }
+            live.append(folder, &write)?;
+            live.extent.length = live.offset;
+        }
+        self.ending.iter_mut().try_for_each(|ending| ending.seal(folder, 2))?;
+        self.sealed.extend(self.ending.take().map(|ended| ended.extent));
+        if self.is_marked {
+            folder.unmark(Mark::Damaged)?;
+            self.is_marked = false;
         }
         Ok(())
+    }
+
+    /// Whether all that was read at the start is known to be on the disk.
+    pub fn is_settled(&self) -> bool {
+        self.doubtful.is_empty()
     }
 
     /// For what the next start would work out again. Peers need a node's report, so it must start
@@ -223,35 +244,35 @@ impl Segments {
         self.begin(0)?;
         let live = self.live.as_mut().expect("one has just been begun");
         self.write.clear();
-        if live.length == 0 {
-            let owner = self.folder.owner.clone();
-            Opening { format: FORMAT, owner, head: self.head }.push(&mut self.write);
-            if self.lineage != Lineage::default() {
-                frame::push(&mut self.write, 0, &Record::Lineage(self.lineage.clone().into()));
-            }
-        }
         for record in self.owed.iter().chain(records) {
-            frame::push(&mut self.write, live.length, record);
+            frame::push(&mut self.write, live.offset, record);
         }
         live.append(&self.folder, &self.write)?;
+        live.extent.length = live.offset;
         for record in std::mem::take(&mut self.owed).iter().chain(records) {
             self.lineage.apply(record, &self.head);
             self.head.apply(record);
-            live.end_index = live.end_index.max(end_index(record));
+            live.extent.note(record);
         }
         self.delete_purged();
         Ok(())
     }
 
     pub fn live_bytes(&self) -> u64 {
-        self.live.as_ref().map_or(0, |live| live.length)
+        self.live.as_ref().map_or(0, |live| live.offset)
+    }
+
+    /// What a start must find of each segment, and whether that includes a seal.
+    pub fn extents(&self) -> Vec<(Extent, bool)> {
+        let open = self.ending.iter().chain(&self.live).map(|it| (it.extent, it.seals > 0));
+        self.sealed.iter().map(|it| (*it, true)).chain(open).collect()
     }
 
     pub fn next_number(&self) -> u64 {
         self.live_number + 1
     }
 
-    /// Seals the live segment and goes on in `spare`, or in a new one that is not zeroed.
+    /// Seals the live segment, to go on in `spare`, or in a new one that is not zeroed.
     pub fn roll(&mut self, spare: Option<Segment>) -> io::Result<()> {
         if !self.folder.host.has_room(self.folder.root()) {
             return Err(io::ErrorKind::StorageFull.into());
@@ -259,10 +280,9 @@ impl Segments {
         let next =
             spare.map_or_else(|| Segment::create(&self.folder, self.next_number(), 0), Ok)?;
         let live = self.live.as_mut().expect("only one that has been written to is rolled");
-        live.seal(&self.folder)?;
-        self.live_number = next.number;
-        let old = std::mem::replace(live, next);
-        self.sealed.push_back((old.number, old.end_index));
+        live.seal(&self.folder, 1)?;
+        self.live_number = next.extent.number;
+        self.ending = self.live.replace(next);
         Ok(())
     }
 
@@ -270,13 +290,13 @@ impl Segments {
     /// have a gap, one job at a time deletes them, oldest first, and syncs after each.
     fn delete_purged(&mut self) {
         let purged_end = self.head.purged.next_index();
-        let count = self.sealed.iter().take_while(|(_, end)| *end <= purged_end).count();
-        let Some((last, _)) = self.sealed.drain(..count).next_back() else { return };
+        let count = self.sealed.iter().take_while(|it| it.end_index <= purged_end).count();
+        let Some(last) = self.sealed.drain(..count).next_back() else { return };
         let folder = self.folder.clone();
         let queued_in = self.epoch;
         drop(self.folder.host.offload(Lane::Background, move || {
             let epoch = folder.epoch.lock();
-            let is_due = |number: &u64| *number <= last && *epoch == queued_in;
+            let is_due = |number: &u64| *number <= last.number && *epoch == queued_in;
             for number in numbers(&folder.segments())?.into_iter().take_while(is_due) {
                 fs::remove_file(segment_path(&folder, number))?;
                 folder.host.sync_path(&folder.segments())?;
@@ -286,37 +306,8 @@ impl Segments {
     }
 }
 
-/// Whether a write to this segment that is known to have been synced fails its checksum.
-pub(crate) fn has_damage(segment: &[u8]) -> io::Result<bool> {
-    let mut frames = Frames::new(segment);
-    if Opening::read(&mut frames)?.is_some() {
-        while frames.read::<Record>()?.is_some() {}
-    }
-    Ok(frames.stopped_at_damage())
-}
-
 fn unless_full(error: io::Error) -> io::Result<()> {
     if is_disk_full(&error) { Ok(()) } else { Err(error) }
-}
-
-/// Applies a segment's records. Returns its end index, and whether it was sealed.
-fn replay(frames: &mut Frames, contents: &mut Contents) -> io::Result<(u64, bool)> {
-    let mut end = 0;
-    while let Some(record) = frames.read()? {
-        if record == Record::Seal {
-            return Ok((end, true));
-        }
-        end = end.max(end_index(&record));
-        contents.apply(&record);
-    }
-    Ok((end, false))
-}
-
-fn end_index(record: &Record) -> u64 {
-    match record {
-        Record::Entry(entry) => entry.id.index + 1,
-        _ => 0,
-    }
 }
 
 /// The numbers that name the files or folders in `folder`, in order.

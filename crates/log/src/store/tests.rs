@@ -95,6 +95,8 @@ fn in_new_folder(test: impl FnOnce(&Folder, Vec<PathBuf>)) {
 
 /// The size of an entry's frame, with the numbers that these tests use.
 const ENTRY_BYTES: usize = 62;
+/// A second seal is a segment's last write, which a crash may tear.
+const SEAL_BYTES: usize = 17;
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
@@ -114,7 +116,7 @@ proptest! {
     fn a_flipped_bit_in_a_synced_write_is_damage(number in 0..3usize, at: usize, bit in 0..8) {
         in_new_folder(|folder, segments| {
             let mut bytes = fs::read(&segments[number]).unwrap();
-            let synced = bytes.len() - if number == 2 { 2 * ENTRY_BYTES } else { 0 };
+            let synced = bytes.len() - if number == 2 { 2 * ENTRY_BYTES } else { SEAL_BYTES };
             bytes[at % synced] ^= 1u8 << bit;
             fs::write(&segments[number], bytes).unwrap();
             let (count, condition) = read_back(folder);
@@ -134,7 +136,7 @@ proptest! {
 
 #[test]
 fn a_missing_segment_is_damage() {
-    for (number, kept) in [(0, 0), (1, 4)] {
+    for (number, kept) in [(0, 0), (1, 4), (2, 8)] {
         in_new_folder(|folder, segments| {
             fs::remove_file(&segments[number]).unwrap();
             let contents = folder.open(|_| Ok(())).unwrap().contents;
@@ -287,7 +289,8 @@ fn copies_of_damaged_segments_are_durable_before_the_originals_go() {
         Segments::open(&watched, 0).unwrap();
 
         let (root, aside) = (folder.root().to_owned(), folder.root().join("set-aside"));
-        let wanted = [aside.join("000000000002"), aside.join("000000000001"), aside, root];
+        assert!(aside.join("000000000002").exists());
+        let wanted = [root, aside.join("000000000001"), aside];
         assert!(synced.lock().ends_with(&wanted), "{:?}", synced.lock());
     });
 }

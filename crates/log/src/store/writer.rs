@@ -56,8 +56,7 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(folder: Folder, segments: Segments, health: Arc<Health>) -> Self {
-        let segments = Arc::new(Mutex::new(segments));
+    pub fn new(folder: Folder, segments: Arc<Mutex<Segments>>, health: Arc<Health>) -> Self {
         Self { folder, segments, health, spare: None, rolled_at: Instant::now() }
     }
 

@@ -103,7 +103,7 @@ impl Operator<'_> {
                 0..=2 => file.set(self.current_file()),
                 3..=4 => file.set(dice.pick(&self.files)),
                 5 => self.stage.world.kill(&machine),
-                _ => self.restart(&machine),
+                _ => self.stage.restart(&machine),
             }
             self.stage.wait(NOTICING_MS, 3 * NOTICING_MS)?;
             for name in self.stage.logs.listed() {
@@ -118,11 +118,6 @@ impl Operator<'_> {
             }
         }
         Ok(())
-    }
-
-    fn restart(&mut self, name: &str) {
-        self.stage.world.kill(name);
-        self.stage.world.start(name);
     }
 
     /// The log must go on beside a drill's folder, which is emptied only after that.

@@ -4,9 +4,11 @@
 //! [incidents](incidents). After each, all nodes must hold one log, which has every acknowledged entry
 //! that the operator didn't give up.
 
+pub mod disks;
 mod gateway;
 mod incidents;
 mod node;
+pub mod restores;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -21,47 +23,45 @@ use parking_lot::Mutex;
 
 use crate::faults::Faults;
 use crate::logs::{Logs, log_nodes};
-use crate::world::World;
+use crate::world::disk::Disk;
 use crate::world::host::SimulatedHost;
+use crate::world::{Environment, World};
 use crate::{Failures, Outcome, RECOVERY_MS};
 use node::{Entry, Record};
 
 const OPERATOR: &str = "operator";
 
-struct HistoriesRun {
+pub struct HistoriesRun {
     world: World,
     logs: Logs,
     failures: Failures,
     record: Arc<Mutex<Record>>,
     /// Entries that must be kept, besides those in the record.
     kept: Vec<Entry>,
+    /// The nodes that the operator names in `--give-up`.
+    gone: Vec<String>,
     /// The longest that the log has taken to come back, from the operator's last act.
     recovery_ms: u64,
 }
 
+/// Its name, its number of log nodes, and its faults and checks.
+pub type Story = (&'static str, usize, fn(&mut HistoriesRun) -> Result<(), String>);
+
+pub fn play(stories: &[Story], seed: u64) -> Result<Outcome, String> {
+    let (name, count, story) = stories[seed as usize % stories.len()];
+    let mut stage = HistoriesRun::start(seed, count);
+    stage.age()?;
+    story(&mut stage).map_err(|why| format!("{name}: {why}"))?;
+    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), stage.world.now_ms, [(name, 1)]))
+}
+
 pub fn run(seed: u64) -> Result<Outcome, String> {
-    let (mut world, failures) = (World::new(seed), Failures::default());
-    let mut logs = Logs::new(&world, None, &failures, log_nodes(seed));
-    logs.may_be_displaced = true;
-    let record = Arc::<Mutex<Record>>::default();
-    for name in logs.listed() {
-        let shared = (logs.clone(), record.clone());
-        let program = move |environment| {
-            let (logs, record) = shared.clone();
-            async move {
-                logs.keep_running(&environment, |it| node::run(it, record.clone()).boxed()).await
-            }
-            .boxed()
-        };
-        world.add(&name, Rc::new(program));
-    }
-    let mut stage =
-        HistoriesRun { world, logs, failures, record, kept: Vec::new(), recovery_ms: 0 };
+    let mut stage = HistoriesRun::start(seed, log_nodes(seed));
     stage.age()?;
     let story = match seed % 4 {
         0 => stage.found_again().map(|()| "second_foundings"),
         1 => stage.bring_in_a_drill().map(|()| "drills"),
-        _ => stage.restore(),
+        _ => stage.restore(seed % 16 == 2),
     }?;
     stage.time_recovery(HistoriesRun::settle)?;
     stage.check()?;
@@ -72,6 +72,26 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
 }
 
 impl HistoriesRun {
+    fn start(seed: u64, count: usize) -> Self {
+        let (mut world, failures) = (World::new(seed), Failures::default());
+        let mut logs = Logs::new(&world, None, &failures, count);
+        logs.may_be_displaced = true;
+        let record = Arc::<Mutex<Record>>::default();
+        for name in logs.listed() {
+            let shared = (logs.clone(), record.clone());
+            let program = move |environment| {
+                let (logs, record) = shared.clone();
+                async move {
+                    logs.keep_running(&environment, |it| node::run(it, record.clone()).boxed())
+                        .await
+                }
+                .boxed()
+            };
+            world.add(&name, Rc::new(program));
+        }
+        Self { world, logs, failures, record, kept: Vec::new(), gone: Vec::new(), recovery_ms: 0 }
+    }
+
     /// All start with no disk mounted, and then get their disks back one at a time.
     fn found_again(&mut self) -> Result<(), String> {
         self.stop_all();
@@ -124,9 +144,9 @@ impl HistoriesRun {
     }
 
     /// Different backups are restored on one node or more, and the nodes start in any order.
-    fn restore(&mut self) -> Result<&'static str, String> {
+    fn restore(&mut self, is_by_majority: bool) -> Result<&'static str, String> {
         let mut order = self.shuffled();
-        let count = self.world.dice.pick(&[1, 1, 2, order.len()]);
+        let count = if is_by_majority { 1 } else { self.world.dice.pick(&[1, 1, 2, order.len()]) };
         let mut backups = Vec::new();
         for _ in 0..count {
             backups.push(self.back_up()?);
@@ -134,14 +154,18 @@ impl HistoriesRun {
         }
         self.stop_all();
         self.take_acknowledged();
+        let is_in_order = is_by_majority || self.world.dice.percent(40);
+        if is_by_majority {
+            self.gone = order[order.len() / 2 + 1..].to_vec();
+        }
         for (name, backup) in order.iter().zip(backups) {
             self.world.disk(name).replace(false);
             let id = self.choose(self.logs.file_of(name), name, Some(backup))?;
             order.iter().for_each(|name| self.logs.file_of(name).log_id.set(Some(id)));
         }
         order[..count].reverse();
-        if self.world.dice.percent(40) {
-            if count == 1 && self.world.dice.percent(50) {
+        if is_in_order {
+            if !std::mem::take(&mut self.gone).is_empty() {
                 return self.start_a_majority_first(order).map(|()| "restores_by_a_majority");
             }
             self.start_all(order)?;
@@ -195,7 +219,7 @@ impl HistoriesRun {
     fn back_up(&mut self) -> Result<PathBuf, String> {
         let folder = self.world.data_dir(&format!("backup{}", self.world.now_ms));
         let (config, target) = (self.logs.config.lock().clone(), folder.clone());
-        self.operate(move |host| {
+        self.operate(None, move |host| {
             let (admin, target) = (Admin::on(host, &config), target.clone());
             async move { admin.backup(&target, |_, _| {}).await }
         })?;
@@ -210,23 +234,25 @@ impl HistoriesRun {
         name: &str,
         backup: Option<PathBuf>,
     ) -> Result<HistoryId, String> {
-        let name = name.to_owned();
+        let (disk, gone, name) =
+            (self.world.disk(name).clone(), self.gone.clone(), name.to_owned());
         let choose = move |host| {
             let mut node = StoppedNode::open_on(host, &config, &name)?;
             match &backup {
-                Some(backup) => _ = node.restore(backup, None)?,
-                None => _ = node.recover()?,
+                Some(backup) => _ = node.restore(backup, None, &gone)?,
+                None => _ = node.recover(&gone)?,
             }
             let id = node.history().expect("it has begun one").id();
             config.log_id.set(Some(id));
             Ok(id)
         };
-        self.operate(move |host| std::future::ready(choose(host)))
+        self.operate(Some(disk), move |host| std::future::ready(choose(host)))
     }
 
-    /// Runs an operator's command to its end, as a process of its own.
+    /// Runs an operator's command to its end, as a process of its own, which may be on a node's disk.
     fn operate<T: Send + 'static, F>(
         &mut self,
+        disk: Option<Disk>,
         command: impl Fn(Arc<dyn Host>) -> F + Send + Sync + 'static,
     ) -> Result<T, String>
     where
@@ -234,7 +260,8 @@ impl HistoriesRun {
     {
         let (command, outcome) = (Arc::new(command), Arc::new(Mutex::new(None)));
         let told = outcome.clone();
-        let program = move |environment| {
+        let program = move |mut environment: Environment| {
+            environment.disk = disk.clone().unwrap_or(environment.disk);
             let (command, told) = (command.clone(), told.clone());
             async move {
                 let ended = command(SimulatedHost::start(&environment, None)).await;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
+use hopcheck_ledger::{LedgerMachine, Settings};
 use hopcheck_log::{Index, LeaderState, Log, Machine, SERVICE, SnapshotWriter, Term};
 use hopcheck_net::HistoryId;
 use parking_lot::Mutex;
@@ -42,6 +43,26 @@ impl Machine for Entries {
     }
 }
 
+/// Keeps a real ledger too, whose files go into one snapshot after another.
+struct WithLedger(Entries, LedgerMachine);
+
+impl Machine for WithLedger {
+    fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
+        self.0.restore(snapshot)?;
+        self.1.restore(snapshot.filter(|it| it.join("manifest").exists()))
+    }
+
+    fn apply(&mut self, index: Index, entry: Bytes) -> io::Result<()> {
+        self.0.apply(index, entry)?;
+        self.1.apply(index, hopcheck_ledger::Entry::Notices(Vec::new()).encode())
+    }
+
+    fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
+        let writers = [self.0.snapshot()?, self.1.snapshot()?];
+        Ok(Box::new(|folder| writers.into_iter().try_for_each(|write| write(folder))))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Acknowledged {
     pub entry: Entry,
@@ -55,7 +76,11 @@ pub struct Record {
     pub acknowledged: Vec<Acknowledged>,
     /// For each gateway, the log that it last had an acknowledgement from.
     pub followed: BTreeMap<String, HistoryId>,
-    proposed: u64,
+    /// Whether nodes that start from now on keep a ledger.
+    pub has_ledger: bool,
+    /// Leaders propose nothing once they have proposed this many.
+    pub most_proposed: Option<u64>,
+    pub proposed: u64,
 }
 
 /// Proposes a new entry, and says which log has acknowledged it.
@@ -73,12 +98,22 @@ pub async fn run(opener: &Opener, record: Arc<Mutex<Record>>) -> anyhow::Result<
     let (environment, machine) = (&opener.environment, Entries::default());
     let mut links = environment.network.listen(&environment.name);
     record.lock().machines.insert(environment.name.clone(), machine.clone());
-    let log = opener.open(machine).await?;
+    let has_ledger = record.lock().has_ledger;
+    let log = if has_ledger {
+        let ledger =
+            LedgerMachine::open(&environment.disk.folder().join("ledger"), Settings::default())?;
+        opener.open(WithLedger(machine, ledger)).await?
+    } else {
+        opener.open(machine).await?
+    };
     let proposing = async {
         loop {
             environment.dice.sleep_ms(1, 20).await;
             let LeaderState::Leading(term) = log.leadership().borrow().clone() else { continue };
-            propose(&log, term, &record).await;
+            let Record { proposed, most_proposed, .. } = *record.lock();
+            if most_proposed.is_none_or(|most| proposed < most) {
+                propose(&log, term, &record).await;
+            }
         }
     };
     let serving = async {

@@ -1,11 +1,11 @@
 //! A folder of real files that remembers which writes were synced, and can lose the others.
 //!
+//! A sync can fail as Linux's does: what it covered can still be read, and no later sync writes it.
 //! Creating, renaming and deleting a file count as durable at once.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,8 +14,61 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::Dice;
 
+pub const FAILED_SYNC: &str = "a sync has failed";
 /// Smaller than a real sector, so that even one small write can be torn.
-const SECTOR_BYTES: u64 = 64;
+const SECTOR_BYTES: usize = 64;
+
+/// A write that isn't on the disk, with the bytes that are there in its place.
+struct Unstored {
+    inode: u64,
+    file: Arc<File>,
+    offset: u64,
+    old: Vec<u8>,
+}
+
+impl Unstored {
+    fn of_zeros(file: &File, offset: u64, length: usize) -> io::Result<Self> {
+        let (inode, old) = (file.metadata()?.ino(), vec![0; length]);
+        Ok(Self { inode, file: file.try_clone()?.into(), offset, old })
+    }
+
+    /// The parts of it that `stored` hasn't written over.
+    fn without(self, stored: &Self) -> Vec<Self> {
+        if self.inode != stored.inode {
+            return vec![self];
+        }
+        let at = |offset: u64| (offset.saturating_sub(self.offset) as usize).min(self.old.len());
+        let after = at(stored.offset + stored.old.len() as u64);
+        let parts = [0..at(stored.offset), after..self.old.len()].into_iter();
+        let parts = parts.filter(|part| !part.is_empty()).map(|part| Self {
+            inode: self.inode,
+            file: self.file.clone(),
+            offset: self.offset + part.start as u64,
+            old: self.old[part].to_vec(),
+        });
+        parts.collect()
+    }
+
+    fn lose(&self, is_lost: impl Fn() -> bool) {
+        let length = self.file.metadata().expect("an open file").len().saturating_sub(self.offset);
+        let sectors = self.old[..self.old.len().min(length as usize)].chunks(SECTOR_BYTES);
+        for (old, offset) in sectors.zip((self.offset..).step_by(SECTOR_BYTES)) {
+            if is_lost() {
+                self.file.write_all_at(old, offset).expect("a writable file");
+            }
+        }
+    }
+}
+
+/// One sync that is to fail.
+#[derive(Clone, Copy)]
+pub struct FailingSync {
+    /// How many of its kind succeed first.
+    pub after: u64,
+    /// It is that of a file whose path has this.
+    pub within: &'static str,
+    pub error: io::ErrorKind,
+}
 
 #[derive(Default)]
 pub struct DiskState {
@@ -28,9 +81,14 @@ pub struct DiskState {
     pub most_sync_ms: u64,
     /// The power fails after this many more writes and syncs.
     pub fuse: Option<u64>,
+    /// The process is killed then, and the power stays on.
+    pub fuse_kills_only: bool,
+    pub failing_sync: Option<FailingSync>,
     /// How many jobs the writing thread has finished while the disk had room.
     pub writes_done: u64,
-    unsynced: Vec<(u64, File, Range<u64>)>,
+    unsynced: Vec<Unstored>,
+    /// What failed syncs have covered.
+    dropped: Vec<Unstored>,
     /// The inodes that have ever been synced. The state machine's writes bypass this disk.
     synced: BTreeSet<u64>,
     has_copy: bool,
@@ -81,26 +139,42 @@ impl Disk {
         self.burn_fuse()?;
         let is_full = !self.has_room_for(path, bytes.len());
         let bytes = if is_full { &bytes[..bytes.len() / 2] } else { bytes };
+        let mut written = Unstored::of_zeros(file, offset, bytes.len())?;
+        // `file` may be open for writing alone.
+        _ = File::open(path).and_then(|file| file.read_at(&mut written.old, offset));
         file.write_all_at(bytes, offset)?;
-        let written =
-            (file.metadata()?.ino(), file.try_clone()?, offset..offset + bytes.len() as u64);
         self.state().unsynced.push(written);
         if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
-    pub fn sync(&self, file: &File) -> io::Result<()> {
+    pub fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
         self.burn_fuse()?;
-        let (inode, mut state) = (file.metadata()?.ino(), self.state());
-        state.unsynced.retain(|(written, ..)| *written != inode);
-        state.synced.insert(inode);
+        let (metadata, state) = (file.metadata()?, &mut *self.state());
+        let mut covered =
+            Vec::from_iter(state.unsynced.extract_if(.., |it| it.inode == metadata.ino()));
+        let is_first = state.synced.insert(metadata.ino());
+        let is_due = |it: &mut FailingSync| {
+            let counts = metadata.is_file() && path.to_string_lossy().contains(it.within);
+            counts && it.after.checked_sub(1).map(|left| it.after = left).is_none()
+        };
+        if let Some(failing) = state.failing_sync.take_if(is_due) {
+            if is_first {
+                covered = vec![Unstored::of_zeros(file, 0, metadata.len() as usize)?];
+            }
+            state.dropped.extend(covered);
+            return Err(io::Error::new(failing.error, FAILED_SYNC));
+        }
+        for stored in covered {
+            state.dropped = state.dropped.drain(..).flat_map(|it| it.without(&stored)).collect();
+        }
         Ok(())
     }
 
     /// For planting a bug: a write of entries is made durable only by the next sync.
-    pub fn sync_all_but_the_last_write(&self, file: &File) -> io::Result<()> {
-        const SEAL_BYTES: u64 = 17;
-        let last = self.state().unsynced.pop_if(|(.., at)| at.end - at.start > SEAL_BYTES);
-        let synced = self.sync(file);
+    pub fn sync_all_but_the_last_write(&self, path: &Path, file: &File) -> io::Result<()> {
+        const SEAL_BYTES: usize = 17;
+        let last = self.state().unsynced.pop_if(|it| it.old.len() > SEAL_BYTES);
+        let synced = self.sync(path, file);
         self.state().unsynced.extend(last);
         synced
     }
@@ -109,17 +183,11 @@ impl Disk {
     pub(super) fn lose_unsynced(&self) {
         let mut state = self.state();
         state.fuse = None;
-        for (_, file, range) in std::mem::take(&mut state.unsynced) {
+        for write in state.unsynced.drain(..).rev() {
             let loss_percent = self.dice.pick(&[0, 20, 100, 100]);
-            let end = range.end.min(file.metadata().expect("an open file").len());
-            for start in (range.start..end).step_by(SECTOR_BYTES as usize) {
-                if self.dice.percent(loss_percent) {
-                    let zeros =
-                        &[0; SECTOR_BYTES as usize][..SECTOR_BYTES.min(end - start) as usize];
-                    file.write_all_at(zeros, start).expect("a writable file");
-                }
-            }
+            write.lose(|| self.dice.percent(loss_percent));
         }
+        state.dropped.drain(..).rev().for_each(|write| write.lose(|| true));
         for path in files_under(&self.folder.join("log/snapshots")) {
             if !state.synced.contains(&inode(&path)) {
                 fs::write(path, []).expect("a writable file");
@@ -141,6 +209,7 @@ impl Disk {
             copy(&self.folder.with_extension("copy"), &self.folder.join("log"));
         }
         state.unsynced.clear();
+        state.dropped.clear();
         state.synced = files_under(&self.folder).iter().map(|path| inode(path)).collect();
     }
 
@@ -169,7 +238,7 @@ fn inode(path: &Path) -> u64 {
     fs::metadata(path).expect("a listed file").ino()
 }
 
-fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut files: Vec<_> = paths
         .flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] })

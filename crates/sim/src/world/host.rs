@@ -1,4 +1,5 @@
-//! The log's [`Host`] on the simulated network and disk. Its threads are tasks that take a while.
+//! The log's [`Host`], and the rest of a node's [`Simulation`], on the simulated network and disks.
+//! The log's threads are tasks that take a while.
 
 use std::fs::File;
 use std::io;
@@ -8,11 +9,44 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hopcheck_log::{Host, Job, Lane, SERVICE};
+use hopcheck_net::simulation::{Connecting, Simulation};
 use hopcheck_net::{Link, LinkError, Node};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::Environment;
+use super::disk::Disk;
+use super::network::Network;
 use crate::Bug;
+
+pub(super) struct Surroundings {
+    pub network: Network,
+    pub disks: Mutex<Vec<Disk>>,
+}
+
+impl Simulation for Surroundings {
+    fn connect(&self, from: &str, to: &str, service: &str) -> Connecting {
+        let (network, [from, to, service]) =
+            (self.network.clone(), [from, to, service].map(String::from));
+        Box::pin(async move { network.connect(&from, &to, &service).await })
+    }
+
+    fn listen(&self, name: &str) -> mpsc::Receiver<Link> {
+        self.network.listen(name)
+    }
+
+    fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
+        let disks = self.disks.lock();
+        disks
+            .iter()
+            .rfind(|it| path.starts_with(it.folder()))
+            .map_or(Ok(()), |it| it.sync(path, file))
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.network.unix_us()
+    }
+}
 
 pub struct SimulatedHost {
     environment: Environment,
@@ -85,10 +119,10 @@ impl Host for SimulatedHost {
         let folder = path.parent().and_then(Path::file_name);
         match (self.bug, folder.and_then(|name| name.to_str())) {
             (Some(Bug::AcknowledgeBeforeSync), Some("segments")) => {
-                self.environment.disk.sync_all_but_the_last_write(file)
+                self.environment.disk.sync_all_but_the_last_write(path, file)
             }
             (Some(Bug::UnsyncedSnapshot), Some("files")) => Ok(()),
-            _ => self.environment.disk.sync(file),
+            _ => self.environment.disk.sync(path, file),
         }
     }
 

@@ -22,6 +22,7 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use disk::Disk;
+use host::Surroundings;
 use network::Network;
 
 /// The run's one source of chance. Clones draw from the same sequence.
@@ -75,6 +76,7 @@ pub struct World {
     pub dice: Dice,
     pub network: Network,
     processes: BTreeMap<String, Process>,
+    surroundings: Arc<Surroundings>,
     folder: TempDir,
 }
 
@@ -82,11 +84,13 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let dice = Dice::new(seed);
         let network = Network::new(dice.clone());
-        simulation::set(Some(Arc::new(network.clone())));
+        let surroundings =
+            Arc::new(Surroundings { network: network.clone(), disks: Mutex::default() });
+        simulation::set(Some(surroundings.clone()));
         // Memory-backed if there is such a place: the simulated disks never sync for real.
         let folder = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new());
         let folder = folder.expect("a temporary folder");
-        Self { now_ms: 0, dice, network, processes: BTreeMap::new(), folder }
+        Self { now_ms: 0, dice, network, processes: BTreeMap::new(), surroundings, folder }
     }
 
     pub fn data_dir(&self, name: &str) -> PathBuf {
@@ -96,6 +100,7 @@ impl World {
     /// Adds a process and starts it.
     pub fn add(&mut self, name: &str, program: Program) {
         let disk = Disk::new(self.data_dir(name), self.dice.clone());
+        self.surroundings.disks.lock().push(disk.clone());
         let process = Process { program, disk, runtime: None, paused_at_ms: None };
         self.processes.insert(name.into(), process);
         self.start(name);
@@ -164,8 +169,19 @@ impl World {
                 blown.extend(process.disk.is_blown().then(|| name.clone()));
             }
         }
-        blown.iter().for_each(|name| self.cut_power(name));
+        blown.iter().for_each(|name| self.crash(name));
         blown
+    }
+
+    /// Ends a process whose disk's fuse has blown.
+    pub fn crash(&mut self, name: &str) {
+        let kills_only = self.disk(name).state().fuse_kills_only;
+        if kills_only {
+            self.kill(name)
+        } else {
+            self.cut_power(name)
+        }
+        self.disk(name).state().fuse = None;
     }
 }
 

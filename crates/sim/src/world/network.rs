@@ -11,7 +11,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use hopcheck_net::simulation::{Connecting, Simulation};
 use hopcheck_net::{Link, LinkError};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -197,21 +196,6 @@ impl Network {
         state.fingerprint = xxh3_64_with_seed(event.as_flattened(), state.fingerprint);
         let stall_ms = if self.dice.percent(state.loss_percent) { RETRANSMIT_MS } else { 0 };
         state.now_ms + self.dice.within(0, state.most_delay_ms) + stall_ms
-    }
-}
-
-impl Simulation for Network {
-    fn connect(&self, from: &str, to: &str, service: &str) -> Connecting {
-        let (network, [from, to, service]) = (self.clone(), [from, to, service].map(String::from));
-        Box::pin(async move { network.connect(&from, &to, &service).await })
-    }
-
-    fn listen(&self, name: &str) -> mpsc::Receiver<Link> {
-        self.listen(name)
-    }
-
-    fn unix_us(&self) -> u64 {
-        self.unix_us()
     }
 }
 

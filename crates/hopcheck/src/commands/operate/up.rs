@@ -84,7 +84,8 @@ impl Args {
 
 /// Makes the folder, and keeps any other `up` out of it while the returned file is open.
 fn claim(dir: &Path) -> anyhow::Result<(PathBuf, File)> {
-    let opened = fs::create_dir_all(dir).and_then(|()| Ok((dir.canonicalize()?, File::open(dir)?)));
+    let opened = hopcheck_net::create_folder(dir, 0o777)
+        .and_then(|()| Ok((dir.canonicalize()?, File::open(dir)?)));
     let (dir, lock) = opened.with_context(|| format!("can't use {}", dir.display()))?;
     match lock.try_lock() {
         Ok(()) => Ok((dir, lock)),

@@ -1,13 +1,12 @@
 //! `hopcheck certs`: the cluster's authority, and credentials for its nodes and clients.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use hopcheck_client::{Client, Target};
 use hopcheck_model::{Network, fits_pattern};
-use hopcheck_net::{Access, Authority, Config, Role};
+use hopcheck_net::{Access, Authority, Config, Role, edit_durably};
 use serde_json::json;
 
 use crate::commands::block_on;
@@ -143,6 +142,7 @@ async fn running_network(config: &Config, folder: &Path) -> anyhow::Result<Netwo
 
 /// The line goes first, where it is outside every table, and the rest stays as it was written.
 fn turn_on_tls(config: &Path) -> std::io::Result<()> {
-    let text = fs::read_to_string(config)?;
-    fs::write(config, format!("tls = \"tls\"\n{}", text.trim_start_matches('\u{feff}')))
+    edit_durably(config, |text| {
+        Ok(format!("tls = \"tls\"\n{}", text.trim_start_matches('\u{feff}')))
+    })
 }

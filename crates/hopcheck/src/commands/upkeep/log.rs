@@ -106,13 +106,15 @@ struct Source {
     #[arg(long)]
     name: String,
     /// Go on although these log nodes have, or may have, changes that would be lost
+    ///
+    /// The new log begins once all its nodes are up. It does without these, if they are a minority.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     give_up: Vec<String>,
 }
 
 const LOSS: &str = "changes, edits of the network, intents, waivers, where alerts go, and the gate's \
                     keys. Later positions will be given out again.";
-const AFTERWARDS: &str = "Start it and the other log nodes, and have each switch send its tables again \
+const AFTERWARDS: &str = "Start it and all the other log nodes, and have each switch send its tables again \
                           with `resync`. If a gateway or a verifier has kept running, `hopcheck \
                           status` will then say how many positions were lost. `hopcheck log lost` \
                           lists them from a copy of the old log.";
@@ -255,21 +257,25 @@ impl Source {
                  replaces that one"
             );
         }
-        let mut node = self.open_unless_outdone(false).await?;
+        let (mut node, gone) = self.open_unless_outdone(false).await?;
         let spinner = progress::spinner("checking and copying the backup");
-        let index = node.restore(&backup, mark)?;
+        let index = node.restore(&backup, mark, &gone)?;
         spinner.finish_and_clear();
         self.report(&node, index, "Everything acknowledged since the backup is lost", printer)
     }
 
     async fn recover(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let mut node = self.open_unless_outdone(true).await?;
-        let index = node.recover()?.last_index;
+        let (mut node, gone) = self.open_unless_outdone(true).await?;
+        let index = node.recover(&gone)?.last_index;
         self.report(&node, index, "Anything later that only other nodes had is lost", printer)
     }
 
     /// Refuses while another node has more, or with `needs_all` can't be asked, unless given up.
-    async fn open_unless_outdone(&self, needs_all: bool) -> anyhow::Result<StoppedNode> {
+    /// Also returns the nodes that the new log needn't wait for.
+    async fn open_unless_outdone(
+        &self,
+        needs_all: bool,
+    ) -> anyhow::Result<(StoppedNode, Vec<String>)> {
         let config = Config::load(&self.config)?;
         let node = StoppedNode::open(&config, &self.name)?;
         let admin = Admin::new(&config, &self.name)?;
@@ -282,11 +288,16 @@ impl Source {
             );
         }
         let is_kept = |name: &String| *name != self.name && !self.give_up.contains(name);
+        // It can do without a minority only, and those that answer can be waited for.
+        let given_up = Vec::from_iter(statuses.iter().filter(|(it, _)| !is_kept(&it.name)));
+        let are_few = 2 * given_up.len() < statuses.len();
+        let gone = given_up.into_iter().filter(|(_, status)| are_few || status.is_err());
+        let gone = gone.map(|(it, _)| it.name.clone()).collect();
         let (mut objections, mut voters) = (String::new(), BTreeSet::from_iter(node.voters()));
         for (Node { name, .. }, status) in statuses {
             let objection = match status {
                 Ok(LogStatus { history, last_term, last_index, members, .. }) if last_index > 0 => {
-                    match history.filter(|it| node.history().is_some_and(|own| own != *it)) {
+                    match history.filter(|it| !node.can_compare_with(*it)) {
                         Some(other) => Some(format!("holds another log, {other}")),
                         None => {
                             // That peer may not have heard that a new one's vote is committed.
@@ -317,7 +328,7 @@ impl Source {
             "nothing was changed, because{objections}\nStart those nodes and recover from the one \
              with the most, or name them in --give-up."
         );
-        Ok(node)
+        Ok((node, gone))
     }
 
     fn report(

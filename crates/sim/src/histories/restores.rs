@@ -1,0 +1,176 @@
+//! Restores and recoveries that are cut short, and disks that come back from an earlier time.
+
+use std::fs;
+use std::path::PathBuf;
+
+use hopcheck_log::{StoppedNode, replay_folder};
+
+use super::node::Entries;
+use super::{HistoriesRun, Story};
+use crate::world::disk::Disk;
+
+pub const STORIES: &[Story] = &[
+    ("interrupted_restores", 3, |stage| stage.interrupt_each_command(true)),
+    ("interrupted_recoveries", 3, |stage| stage.interrupt_each_command(false)),
+    ("interrupted_set_asides", 3, HistoriesRun::interrupt_each_setting_aside),
+    ("stale_chosen_disks", 3, HistoriesRun::lose_the_chosen_node_at_once),
+    ("old_chosen_copies", 3, HistoriesRun::revert_the_chosen_disk),
+    ("unnoted_commits", 3, HistoriesRun::run_copies_from_before_the_last_entry),
+];
+
+impl HistoriesRun {
+    /// Each command is cut short one call later than the last, and run again.
+    fn interrupt_each_command(&mut self, is_restore: bool) -> Result<(), String> {
+        for call in 1.. {
+            self.check()?;
+            let backup = is_restore.then(|| self.back_up()).transpose()?;
+            self.stop_all();
+            // These came after the backup.
+            self.take_acknowledged();
+            let name = self.most_complete()?;
+            if is_restore {
+                self.world.disk(&name).replace(false);
+            }
+            self.arm(&name, call);
+            let has_ended = self.choose(self.logs.file_of(&name), &name, backup.clone()).is_ok();
+            self.world.crash(&name);
+            self.choose_for_all(&name, backup)?;
+            self.start_all(self.shuffled())?;
+            self.settle()?;
+            if has_ended {
+                break;
+            }
+        }
+        self.check()
+    }
+
+    /// What a peer sets aside must be one whole copy of its old log.
+    fn interrupt_each_setting_aside(&mut self) -> Result<(), String> {
+        (10..30).try_for_each(|call| {
+            self.check()?;
+            let before = self.kept.clone();
+            self.restore_on("log1")?;
+            ["log1", "log3"].into_iter().for_each(|name| self.world.start(name));
+            self.interrupt_a_start("log2", call)?;
+            self.settle()?;
+            let (aside, mut old) = (self.world.data_dir("log2/log/set-aside"), Entries::default());
+            replay_folder(&aside, &mut old).map_err(|error| format!("call {call}: {error}"))?;
+            fs::remove_dir_all(aside).expect("a folder");
+            let is_whole = before.iter().all(|entry| old.0.lock().contains(entry));
+            is_whole.then_some(()).ok_or(format!("call {call}: what is set aside lacks entries"))
+        })
+    }
+
+    /// Its disk stays marked as chosen, while the others go on. Then one of theirs is lost.
+    fn lose_the_chosen_node_at_once(&mut self) -> Result<(), String> {
+        self.gone = vec!["log3".into()];
+        self.restore_on("log1")?;
+        self.logs.listed().iter().for_each(|name| self.world.start(name));
+        self.wait_until(|it| it.logs.have_applied(0))?;
+        self.world.cut_power("log1");
+        self.await_entries()?;
+        self.stop_all();
+        self.world.disk("log2").replace(false);
+        self.start_late("log3")
+    }
+
+    /// The chosen disk goes back to before its first start, beside a peer that missed the restore.
+    fn revert_the_chosen_disk(&mut self) -> Result<(), String> {
+        let gone = self.world.dice.pick(&[&[][..], &["log3"], &["log2", "log3"]]);
+        self.gone = gone.iter().map(|it| it.to_string()).collect();
+        let old_file = self.logs.file_of("log3").log_id.get();
+        self.restore_on("log1")?;
+        self.world.disk("log1").take_copy();
+        // With its old file it answers, and stores nothing.
+        self.logs.file_of("log3").log_id.set(old_file);
+        self.start_all(self.shuffled())?;
+        self.await_entries()?;
+        self.stop_all();
+        self.world.disk("log1").replace(true);
+        self.logs.file_of("log3").log_id.set(self.logs.file_of("log1").log_id.get());
+        self.start_late("log2")
+    }
+
+    /// The power goes before the last commit is noted. Copies of all disks from just before it then
+    /// elect a leader, and one of them stays.
+    fn run_copies_from_before_the_last_entry(&mut self) -> Result<(), String> {
+        let (names, proposed) = (self.shuffled(), self.record.lock().proposed);
+        self.record.lock().most_proposed = Some(proposed);
+        self.wait(500, 500)?;
+        self.check()?;
+        names.iter().for_each(|name| self.world.disk(name).take_copy());
+        // Each disk stalls as soon as it has written the entry.
+        let disks = Vec::from_iter(names.iter().map(|name| self.world.disk(name).clone()));
+        disks.iter().for_each(|disk| disk.state().writes_done = 0);
+        self.record.lock().most_proposed = Some(proposed + 1);
+        self.wait_until(|it| {
+            let stalled = disks.iter().filter(|disk| {
+                let mut state = disk.state();
+                state.is_stalled = state.writes_done > 0;
+                state.is_stalled
+            });
+            stalled.count() == disks.len() && !it.record.lock().acknowledged.is_empty()
+        })?;
+        self.check()?;
+        self.stop_all();
+        let current = |disk: &Disk| disk.folder().with_extension("current");
+        for disk in &disks {
+            fs::rename(disk.folder(), current(disk)).expect("a data folder");
+            disk.replace(true);
+            disk.state().is_stalled = false;
+        }
+        self.start_all(names.clone())?;
+        self.wait_until(|it| it.logs.leader().is_some())?;
+        self.wait(100, 200)?;
+        self.stop_all();
+        for disk in &disks[1..] {
+            disk.replace(false);
+            fs::rename(current(disk), disk.folder()).expect("a data folder");
+        }
+        self.record.lock().most_proposed = None;
+        self.start_all(self.shuffled())?;
+        self.await_entries()?;
+        self.check()
+    }
+
+    fn most_complete(&mut self) -> Result<String, String> {
+        let (config, names) = (self.logs.config.lock().clone(), self.logs.listed());
+        self.operate(None, move |host| {
+            let holdings =
+                |name: &&String| StoppedNode::open_on(host.clone(), &config, name).ok()?.holdings();
+            std::future::ready(Ok(names.iter().max_by_key(holdings).expect("a node").clone()))
+        })
+    }
+
+    /// Stops all, and restores a new backup.
+    fn restore_on(&mut self, name: &str) -> Result<(), String> {
+        let backup = self.back_up()?;
+        self.stop_all();
+        self.take_acknowledged();
+        self.world.disk(name).replace(false);
+        self.choose_for_all(name, Some(backup))
+    }
+
+    fn choose_for_all(&mut self, name: &str, backup: Option<PathBuf>) -> Result<(), String> {
+        let id = self.choose(self.logs.file_of(name), name, backup)?;
+        self.logs.listed().iter().for_each(|name| self.logs.file_of(name).log_id.set(Some(id)));
+        Ok(())
+    }
+
+    fn await_entries(&mut self) -> Result<(), String> {
+        let goal = self.record.lock().acknowledged.len() + 20;
+        self.wait_until(|it| it.record.lock().acknowledged.len() > goal)
+    }
+
+    /// The others must wait for this node, which alone has the last entries.
+    fn start_late(&mut self, late: &str) -> Result<(), String> {
+        self.start_all(self.shuffled().into_iter().filter(|it| it != late).collect())?;
+        self.wait(2000, 3000)?;
+        if self.logs.leader().is_some() {
+            return Err(format!("the log has gone on without the entries of {late}"));
+        }
+        self.world.start(late);
+        self.settle()?;
+        self.check()
+    }
+}
