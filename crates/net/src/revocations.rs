@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use hopcheck_model::Name;
+use serde::Serializer;
 use tokio::sync::watch;
 
 use crate::{Caller, Identity, Link, LinkError, TlsError, replace_privately};
@@ -21,6 +22,8 @@ use crate::{Caller, Identity, Link, LinkError, TlsError, replace_privately};
 /// and the leader answers with a `Result<(), String>` once that is logged. Other nodes hang up.
 pub const REVOKE_SERVICE: &str = "revoke";
 const FILE_NAME: &str = "revoked.json";
+/// The file's last key. Release 0.7.0 takes it for a name, which no credential can have, and sorts it first.
+const CHECKSUM: &str = "#checksum";
 
 /// For each name, the Unix time in seconds up to which the credentials issued to it are void.
 pub type Revoked = BTreeMap<Name, u64>;
@@ -36,7 +39,8 @@ pub struct Revocations {
 }
 
 impl Revocations {
-    pub fn extend(&self, more: Revoked) {
+    pub fn extend(&self, mut more: Revoked) {
+        more.remove(CHECKSUM);
         self.known.send_if_modified(|known| {
             let more: Vec<_> =
                 more.into_iter().filter(|it| known.get(&it.0) < Some(&it.1)).collect();
@@ -88,7 +92,7 @@ impl Revocations {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             read => {
                 let bytes = read.map_err(|error| TlsError::file(&path, error))?;
-                self.extend(serde_json::from_slice(&bytes).map_err(|e| TlsError::file(&path, e))?);
+                self.extend(decode(&bytes).map_err(|e| TlsError::file(&path, e))?);
             }
         }
         Ok(())
@@ -105,15 +109,14 @@ impl Revocations {
             all.extend(self.known());
             // A file that can't be read has nothing to keep.
             _ = all.load(folder);
-            replace_privately(&path, &serde_json::to_vec_pretty(&all.known())?)
+            replace_privately(&path, &encode(&all.known())?)
         };
         write().map_err(|error: io::Error| TlsError::file(&path, error))
     }
 
     /// Nearly always both ends know the same, and this is all that is sent.
     pub(crate) fn digest(&self) -> u64 {
-        let bytes = postcard::to_stdvec(&*self.known.borrow()).expect("it is plain data");
-        xxhash_rust::xxh3::xxh3_64(&bytes)
+        digest(&self.known.borrow())
     }
 
     /// For the end that has opened a link, and has sent its digest.
@@ -143,5 +146,59 @@ impl Revocations {
             }
         }
         Ok(())
+    }
+}
+
+fn digest(revoked: &Revoked) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(revoked).expect("it is plain data"))
+}
+
+/// Short enough for any reader of JSON to keep it whole.
+fn checksum(revoked: &Revoked) -> u64 {
+    digest(revoked) >> 16
+}
+
+fn encode(revoked: &Revoked) -> io::Result<Vec<u8>> {
+    let entries = revoked.iter().map(|(name, through_s)| (&**name, *through_s));
+    let mut json = serde_json::Serializer::pretty(Vec::new());
+    json.collect_map(entries.chain([(CHECKSUM, checksum(revoked))]))?;
+    Ok(json.into_inner())
+}
+
+/// A file that an earlier release wrote last doesn't end with a checksum.
+fn decode(json: &[u8]) -> io::Result<Revoked> {
+    let mut revoked: Revoked = serde_json::from_slice(json)?;
+    let last_key = json.rsplit(|byte| *byte == b'"').nth(1);
+    match revoked.remove(CHECKSUM).filter(|_| last_key == Some(CHECKSUM.as_bytes())) {
+        Some(stored) if stored != checksum(&revoked) => Err(io::Error::other(
+            "it fails its checksum; replace it by another machine's copy, or delete it",
+        )),
+        _ => Ok(revoked),
+    }
+}
+
+#[test]
+fn no_flipped_bit_alters_a_revocation() {
+    let revoked = Revoked::from([("pod7".into(), 1_800_000_000)]);
+    let json = encode(&revoked).unwrap();
+    assert_eq!(decode(&json).unwrap(), revoked);
+    for bit in 0..8 * json.len() {
+        let mut flipped = json.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        if let Ok(mut read) = decode(&flipped) {
+            read.retain(|name, _| name.len() != CHECKSUM.len());
+            assert_eq!(read, revoked);
+        }
+    }
+}
+
+#[test]
+fn a_file_that_an_earlier_release_wrote_or_added_to_is_read() {
+    let mut revoked = Revoked::from([("pod7".into(), 7)]);
+    let mut as_read_then: Revoked = serde_json::from_slice(&encode(&revoked).unwrap()).unwrap();
+    as_read_then.insert("pod8".into(), 8);
+    revoked.insert("pod8".into(), 8);
+    for written in [&revoked, &as_read_then] {
+        assert_eq!(decode(&serde_json::to_vec_pretty(written).unwrap()).unwrap(), revoked);
     }
 }

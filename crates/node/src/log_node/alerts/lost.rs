@@ -18,6 +18,7 @@ use hopcheck_log::LeaderState;
 use hopcheck_net::{Link, Transport, replace_privately};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::OUTBOX_BLOB;
 use crate::log_node::{LogNode, pages};
@@ -27,6 +28,8 @@ use crate::process::blocking;
 pub const SERVICE: &str = "lost-alerts";
 /// Each is kept in a file called `NAME-GENERATION`. The debts go first, so that no alert ends for lack of them.
 const BLOBS: [&str; 2] = [pages::BLOB, OUTBOX_BLOB];
+/// Comes between a blob and its checksum. Files of release 0.7.0 and earlier end before it.
+const TRAILER: &[u8] = b"checksum";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -92,7 +95,7 @@ async fn hand_over(
 ) -> anyhow::Result<()> {
     for (name, path) in blocking(move || others(&folder, generation)).await?? {
         let own = path.clone();
-        let bytes = Bytes::from(blocking(move || fs::read(own)).await??);
+        let bytes = Bytes::from(blocking(move || read(&own)).await??);
         let leadership = node.log.leadership().borrow().clone();
         if let LeaderState::Following(leader) = leadership {
             let mut link = transport.connect(&leader, SERVICE).await?;
@@ -138,20 +141,42 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     // The last copy at a stop may overlap a routine one.
     static DRAFT: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let _turn = DRAFT.lock();
-    replace_privately(path, bytes)
+    replace_privately(path, &[bytes, TRAILER, &xxh3_64(bytes).to_le_bytes()].concat())
+}
+
+/// A damaged copy reads as an empty one, which the leader passes over.
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let file = fs::read(path)?;
+    let parts =
+        file.split_last_chunk().and_then(|(rest, sum)| Some((rest.strip_suffix(TRAILER)?, sum)));
+    Ok(match parts {
+        Some((bytes, sum)) if xxh3_64(bytes).to_le_bytes() == *sum => bytes.to_vec(),
+        Some(_) => Vec::new(),
+        None => file,
+    })
+}
+
+/// The blob and the generation that a file of this name is a copy of.
+fn copy_named(file: &str) -> Option<(&'static str, u64)> {
+    let (name, generation) = file.rsplit_once('-')?;
+    Some((BLOBS.into_iter().find(|it| *it == name)?, generation.parse().ok()?))
+}
+
+pub fn is_copy(file: &str) -> bool {
+    copy_named(file).is_some()
 }
 
 /// The files of other generations, each with its blob's name.
 fn others(folder: &Path, own: u64) -> io::Result<Vec<(&'static str, PathBuf)>> {
     let paths: Vec<PathBuf> =
         fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
-    let is_of = |name: &str, path: &Path| {
-        let number =
-            path.file_name().and_then(|it| it.to_str()?.strip_prefix(name)?.strip_prefix('-'));
-        number.and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it != own)
+    let other = |path: PathBuf| {
+        let (name, generation) = copy_named(path.file_name()?.to_str()?)?;
+        (generation != own).then_some((name, path))
     };
-    let all = BLOBS.into_iter().flat_map(|name| paths.iter().map(move |path| (name, path.clone())));
-    Ok(all.filter(|(name, path)| is_of(name, path)).collect())
+    let mut others = Vec::from_iter(paths.into_iter().filter_map(other));
+    others.sort_by_key(|(name, _)| BLOBS.iter().position(|it| it == name));
+    Ok(others)
 }
 
 #[test]
@@ -163,6 +188,19 @@ fn two_copies_at_once_leave_one_of_them_whole() {
             scope.spawn(move || (0..100).for_each(|_| write(path, &copy).unwrap()));
         }
     });
-    let bytes = fs::read(path).unwrap();
+    let bytes = read(path).unwrap();
     assert!(bytes == [1; 1 << 16] || bytes == [2; 1 << 8]);
+}
+
+#[test]
+fn a_damaged_copy_is_passed_over_and_one_without_a_checksum_is_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = &folder.path().join("copy");
+    write(path, b"alerts").unwrap();
+    let mut bytes = fs::read(path).unwrap();
+    bytes[2] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(read(path).unwrap(), b"");
+    fs::write(path, "alerts of an earlier release").unwrap();
+    assert_eq!(read(path).unwrap(), b"alerts of an earlier release");
 }
