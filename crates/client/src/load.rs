@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 pub use hopcheck_api::BadLine;
-use hopcheck_api::LoadRequest;
+use hopcheck_api::{LOAD_HEADER, LoadRequest};
 use hopcheck_model::input::{Input, ReadError};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -67,10 +67,12 @@ impl Load {
         report: &mut impl FnMut(BadLine),
     ) -> Result<(), Failure> {
         let (call, requests) = mpsc::unbounded_channel();
+        let mut request = tonic::Request::new(UnboundedReceiverStream::new(requests));
+        request.metadata_mut().insert(LOAD_HEADER, self.id.into());
+        // No block goes out before the leader has heard of the load, or it could begin after a later one.
+        let mut responses = route.stub.clone().load(request).await?.into_inner();
         // A send fails only if the call has, and the responses say why.
         self.unconfirmed.iter().for_each(|request| drop(call.send(request.clone())));
-        let requests = UnboundedReceiverStream::new(requests);
-        let mut responses = route.stub.clone().load(requests).await?.into_inner();
         while !(self.has_sent_end && self.unconfirmed.is_empty()) {
             if self.is_read && !self.has_sent_end && self.unconfirmed.is_empty() {
                 self.has_sent_end = true;

@@ -252,9 +252,11 @@ impl Hopcheck for Service {
     async fn load(&self, request: Request<Streaming<LoadRequest>>) -> Answer<LoadResponse> {
         let peer = peer(&request);
         peer.must_be_admin("load the base")?;
-        Ok(Response::new(
-            self.0.questions.of(&peer).load(peer.upload.by_message(request.into_inner())),
-        ))
+        let announced = request.metadata().get(hopcheck_api::LOAD_HEADER);
+        let announced = announced.and_then(|id| id.to_str().ok()?.parse().ok());
+        let questions = self.0.questions.of(&peer);
+        let requests = peer.upload.by_message(request.into_inner());
+        Ok(Response::new(questions.load(announced, requests).await))
     }
 
     async fn watch(&self, request: Request<WatchRequest>) -> Answer<WatchResponse> {

@@ -11,6 +11,7 @@ use hopcheck_model::Network;
 use hopcheck_model::json::parse_base_line;
 use hopcheck_model::rules::Rules;
 use tokio::sync::mpsc::Sender;
+use tokio::sync::oneshot;
 use tonic::Status;
 
 use crate::questions::{Broken, Questions};
@@ -19,28 +20,37 @@ const LISTED_BAD_LINES: usize = 100;
 const MOST_THREADS: usize = 16;
 
 impl Questions {
-    pub fn load(
+    /// With an `announced` id, this returns once the leader has noted which base the load may replace.
+    pub async fn load(
         &self,
+        announced: Option<u64>,
         requests: impl Stream<Item = Result<LoadRequest, Status>> + Send + Unpin + 'static,
     ) -> BoxStream<'static, Result<LoadResponse, Status>> {
-        let questions = self.clone();
-        self.stream(async move |out| {
-            questions.relay_load(requests, &out).await.map_err(|broken| match broken {
+        let (questions, (opening, opened)) = (self.clone(), oneshot::channel());
+        let announced = announced.map(|id| (id, opening));
+        let responses = self.stream(async move |out| {
+            questions.relay_load(announced, requests, &out).await.map_err(|broken| match broken {
                 Broken::Link(error) => Status::unavailable(format!("lost the leader: {error}")),
                 Broken::Final(status) => status,
             })
-        })
+        });
+        _ = opened.await;
+        responses
     }
 
     async fn relay_load(
         &self,
+        announced: Option<(u64, oneshot::Sender<()>)>,
         mut requests: impl Stream<Item = Result<LoadRequest, Status>> + Send + Unpin,
         out: &Sender<Result<LoadResponse, Status>>,
     ) -> Result<(), Broken> {
-        let Some(first) = requests.try_next().await? else { return Ok(()) };
-        let mut replies = self.open(&Request::Load { id: first.load_id }).await;
+        let (id, opening) = announced.unzip();
+        let first = if id.is_some() { None } else { requests.try_next().await? };
+        let Some(id) = id.or(first.as_ref().map(|it| it.load_id)) else { return Ok(()) };
+        let mut replies = self.open(&Request::Load { id }).await;
         // The leader's network comes ahead of its first reply.
         replies.next().await?;
+        drop(opening);
         let mut durable = 0;
         let network = replies.network.clone();
         let parse_aside = move |request| {
@@ -49,7 +59,7 @@ impl Questions {
             async { parsing.await.map_err(|_| Status::unavailable("stopping")) }
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
-        let requests = stream::iter([Ok(first)]).chain(requests);
+        let requests = stream::iter(first.map(Ok)).chain(requests);
         let mut parsed = requests.map_ok(parse_aside).try_buffered(threads);
         let (mut unconfirmed, mut has_more) = (VecDeque::<(LoadResponse, bool)>::new(), true);
         while has_more || !unconfirmed.is_empty() {

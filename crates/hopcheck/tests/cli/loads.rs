@@ -96,3 +96,19 @@ async fn each_of_many_loads_at_once_ends() {
         assert!(one.1.is_none() || other.1.is_none(), "{one:?} {other:?}");
     }
 }
+
+#[tokio::test]
+async fn a_first_block_that_comes_late_leaves_a_base_that_was_loaded_meanwhile() {
+    let cluster = Cluster::fabric(&[]);
+    let address = cluster.server.split(',').next().unwrap();
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let mut client = Stub::new(endpoint.connect().await.unwrap());
+    let (late, blocks) = futures::channel::mpsc::unbounded();
+    let mut request = tonic::Request::new(blocks);
+    request.metadata_mut().insert(hopcheck_api::LOAD_HEADER, 1.into());
+    let mut responses = client.load(request).await.unwrap().into_inner();
+    cluster.run("load", &["-"], &base_for("10.2.0.0/24")).exits(0);
+    _ = late.unbounded_send(block(1, 0, &base_for("10.1.0.0/24")));
+    responses.message().await.unwrap_err();
+    has_only(&cluster, "10.2.0.0/24");
+}

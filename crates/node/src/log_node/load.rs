@@ -19,6 +19,7 @@ pub async fn serve(
     let leadership = serving.leadership;
     // Only chunks that have come on this link are confirmed, since an id may have been used for others.
     let (mut taken, mut told) = (0, 0);
+    let seen = leadership.call(|leader| leader.base_to_replace()).await?;
     serving.send(Reply::Loaded { chunks: told }).await?;
     loop {
         let news = move |it: &mut hopcheck_cluster::Leader| {
@@ -38,7 +39,7 @@ pub async fn serve(
         | Load::Finish { chunks: 0 }
         | Load::Abort { chunks: 0 } = message
         {
-            leadership.call(move |leader| leader.begin_load(id)).await??;
+            leadership.call(move |leader| leader.begin_load_over(id, seen)).await??;
         }
         match message {
             Load::Chunk { index, rules, is_whole } => {

@@ -37,6 +37,11 @@ pub fn load_of(base: Base) -> Option<u64> {
     }
 }
 
+/// Another id, so that a late `finish_load` fails rather than seems to succeed.
+fn aborted(load: u64) -> u64 {
+    !load
+}
+
 /// The state of the base. Each call that alters it returns the entry that is to be logged.
 pub struct BaseState {
     proposed: Base,
@@ -134,6 +139,26 @@ impl BaseState {
 }
 
 impl Leader {
+    /// What a load whose link opens now may replace.
+    pub fn base_to_replace(&self) -> Base {
+        self.base.proposed
+    }
+
+    /// Like [`Self::begin_load`], but fails if another load has begun or finished since `seen`. This
+    /// one's first chunk may have been on its way for any time, and its sender have given up.
+    pub fn begin_load_over(&mut self, id: u64, seen: Base) -> Result<(), String> {
+        let is_as_seen = match (seen, self.base.proposed) {
+            (Base::Loading { load: before, .. }, Base::Loading { load, .. }) => {
+                load == before || load == aborted(before)
+            }
+            (seen, now) => seen == now,
+        };
+        if !is_as_seen && self.base.load() != Some(id) {
+            return Err(REPLACED.into());
+        }
+        self.begin_load(id)
+    }
+
     /// Empties the base for a new load. Does nothing for one that has ever begun.
     pub fn begin_load(&mut self, id: u64) -> Result<(), String> {
         if self.base.load() == Some(id) || self.base.is_spent(id) {
@@ -172,8 +197,7 @@ impl Leader {
     /// so that no change is judged on empty tables.
     pub fn abort_load(&mut self, id: u64) {
         if let Ok(Some(_)) = self.base.chunks_proposed(id) {
-            // Under another id, so that a late `finish_load` fails rather than seems to succeed.
-            self.restart_load(!id);
+            self.restart_load(aborted(id));
         }
     }
 
