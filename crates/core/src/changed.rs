@@ -1,7 +1,7 @@
 //! The nodes that the step changed.
 
-use hopcheck_model::SwitchId;
-use hopcheck_tables::{Cube, Does, PortId, PortMask, Side, Sided};
+use hopcheck_model::{Header, Key, SwitchId};
+use hopcheck_tables::{Cube, Dest, Does, PortId, PortMask, Side, Sided, Tables};
 use smallvec::SmallVec;
 
 use crate::Suspect;
@@ -152,4 +152,18 @@ fn rewriters(graph: &Graph, suspect: &Suspect) -> Vec<SwitchId> {
     switches.sort_unstable();
     switches.dedup();
     switches
+}
+
+/// The part of a cube for which a rule that [`rewriters`] leaves out would count, and that holds a header.
+pub(crate) fn rewritten_part(
+    tables: &Tables,
+    suspect: &Suspect,
+    cube: &Cube,
+    header: &Header,
+) -> Option<Cube> {
+    let layers = &tables.layers;
+    let chain = layers.chain(layers.over(Dest::host(Key::of(header))));
+    let routes = chain.iter().rev().map(|&id| &layers[id]).filter(|it| it.notes.has_rewrites);
+    let mut rules = routes.map(|it| it.dest.into()).chain(suspect.rewriters.iter().map(|it| it.0));
+    rules.find(|it: &Cube| it.holds(header) && !it.covers(cube))?.and(cube)
 }

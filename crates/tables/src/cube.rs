@@ -218,6 +218,11 @@ impl Cube {
         Self { vrf: ANY_VRF, dst: 0, dst_mask: 0, ..*self }
     }
 
+    /// All headers that have one of its VRFs and destinations.
+    pub fn by_dst_alone(&self) -> Self {
+        Self { src: 0, src_mask: 0, ranges: Self::ALL.ranges, ..*self }
+    }
+
     /// The least cube that holds both.
     pub fn hull(&self, other: &Self) -> Self {
         let families = self.families | other.families;

@@ -1,6 +1,6 @@
 //! Where a tunnel ends.
 
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Rewrite, SwitchId};
 use hopcheck_tables::{Cube, Dest, Does, Side, Tables};
 use smallvec::SmallVec;
 
@@ -19,6 +19,8 @@ pub(crate) struct Landing {
     pub delivers: bool,
     /// Whether one rewrites it otherwise, or is a filter that takes the header off.
     pub is_unknown: bool,
+    /// Whether one of those leaves the header on, so that another class's routes may choose its end.
+    pub is_relayed: bool,
 }
 
 impl Landing {
@@ -27,8 +29,9 @@ impl Landing {
         flows.ends.overlapping(&end.into(), |(id, slot), _, &delivers| {
             let switch = tables.switch(id);
             let action = switch.filters.entry(slot).action;
-            let rewrites = switch.actions.get(action).does == Does::Rewrite;
-            landing.is_unknown |= rewrites;
+            if switch.actions.get(action).does == Does::Rewrite {
+                landing.note_unknown(switch.actions.rewrite(action));
+            }
             landing.delivers |= delivers;
         });
         let view = View::new(tables, &routes.steers, Some(over));
@@ -39,7 +42,7 @@ impl Landing {
                     Does::Rewrite if switch.actions.rewrite(action).only_decaps() => {
                         landing.switches.push(id);
                     }
-                    Does::Rewrite => landing.is_unknown = true,
+                    Does::Rewrite => landing.note_unknown(switch.actions.rewrite(action)),
                     _ => landing.delivers |= is_exit(switch, action),
                 }
             }
@@ -47,6 +50,11 @@ impl Landing {
         landing.switches.sort_unstable();
         landing.switches.dedup();
         landing
+    }
+
+    fn note_unknown(&mut self, exit: &Rewrite) {
+        self.is_unknown = true;
+        self.is_relayed |= !exit.decap;
     }
 
     /// Whether it is all one which exit a packet comes to.

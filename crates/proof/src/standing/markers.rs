@@ -64,8 +64,8 @@ impl Audit<'_> {
     /// filter takes all of a prefix from it.
     pub(super) fn unproved(&self, id: SwitchId, cube: &Cube) -> Vec<Cube> {
         let (tables, filters) = (self.tables, &self.tables.switch(id).filters);
-        let over = tables.layers.over(cube.dest().expect("it has one VRF and one family"));
-        if tables.longest(Side::After, &tables.layers.chain(over), id).is_none() {
+        let dest = cube.dest().expect("it has one VRF and one family");
+        if !tables.routes_all_of(Side::After, dest, id) {
             return vec![*cube];
         }
         let (mut parts, probe) = (Vec::new(), Probe::from(*cube));

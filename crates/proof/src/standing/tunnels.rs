@@ -9,6 +9,7 @@ use hopcheck_core::{Inquiry, KINDS, Kinds, Seeks};
 use hopcheck_model::{Header, Kind, SwitchId};
 use hopcheck_tables::{ActionId, Cube, Dest, Shelf, Side};
 
+use super::entries::no_route;
 use super::rewriting::marks_of;
 use super::{Audit, about, at};
 use crate::marks::{Flaws, Mark};
@@ -45,12 +46,24 @@ impl Audit<'_> {
                     .entry(end_of(outer))
                     .or_insert_with_key(|&it| self.kinds_on_the_way(it, &filtering));
                 for (_, mark) in marks_of(self.tables, group, batch) {
+                    if !self.tables.routes_all_of(Side::After, end_of(outer), mark.switch) {
+                        self.of_unrouted_tunnel(&source, &mark);
+                        continue;
+                    }
                     let is_proved = self.unproved(mark.switch, &outer.into()).is_empty();
                     for kind in KINDS.into_iter().filter(|&it| !is_proved || kinds.has(it)) {
                         self.of_mark(&source, &mark, kind);
                     }
                 }
             }
+        }
+    }
+
+    /// Its packets are lost at once. All of an overlay's may be, so that is sought only as far as it is listed.
+    fn of_unrouted_tunnel(&mut self, source: &Cube, mark: &Mark) {
+        let dest = source.dest().expect("it has one VRF and one family");
+        if !self.inquirer.known().passes_over(&no_route(mark.switch), dest) {
+            self.of_mark(source, mark, Kind::BlackHole);
         }
     }
 

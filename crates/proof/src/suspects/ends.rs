@@ -130,15 +130,25 @@ impl Sifter<'_> {
             && delta.rewired.is_empty()
     }
 
+    /// Whether a step that edits no filter may leave a packet no port but its arrival, or give it another.
+    /// The proof marks that only where a route leads there.
+    pub(super) fn may_turn_back(&self) -> bool {
+        let mut changed = self.tables.delta.switches.iter();
+        *self.turns_back.get_or_init(|| changed.any(|&it| self.may_strand_unmarked(it)))
+    }
+
     /// A state that no packet comes to has no mark if it lacks a route, or any port but its arrival.
     fn may_lose_unmarked(&self, id: SwitchId, cube: &Cube) -> bool {
+        let dest = || cube.dest().expect("it has one VRF and one family");
+        !self.tables.delta.filters_of(id).is_empty()
+            && !self.tables.routes_all_of(Side::After, dest(), id)
+            || self.may_strand_unmarked(id)
+    }
+
+    fn may_strand_unmarked(&self, id: SwitchId) -> bool {
         let (tables, switch) = (self.tables, self.tables.switch(id));
         let (layers, is_refiltered) = (&tables.layers, !tables.delta.filters_of(id).is_empty());
         let is_routed = |side, layer| tables.longest(side, &layers.chain(layer), id).map(|it| it.1);
-        let over = || layers.over(cube.dest().expect("it has one VRF and one family"));
-        if is_refiltered && is_routed(Side::After, over()).is_none() {
-            return true;
-        }
         if switch.wiring(Side::After).u_turns {
             return false;
         }
