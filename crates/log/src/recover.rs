@@ -65,7 +65,8 @@ impl StoppedNode {
             None => contents.last_id(),
             Some(History { is_recovery: false, .. }) => None,
             Some(_) => {
-                let is_of_a_leader = |id: &LogId| id.leader_id.term % (1 << GENERATION_SHIFT) > 0;
+                let is_of_a_leader =
+                    |id: &LogId| !id.leader_id.term.is_multiple_of(1 << GENERATION_SHIFT);
                 let mut ids = contents.entries.values().rev().map(|entry| entry.id);
                 ids.find(is_of_a_leader).or(contents.head.purged)
             }

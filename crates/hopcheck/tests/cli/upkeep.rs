@@ -235,7 +235,7 @@ fn a_log_node_that_has_not_heard_of_a_restore_builds_no_replica() {
     fs::write(path, config).unwrap();
     relay_supply(port, address("log3"));
     moved[..2].iter().for_each(|name| wipe(&cluster, name));
-    upkeep(&cluster, "log restore saved --name log1 --take-over").exits(0);
+    upkeep(&cluster, "log restore saved --name log1 --take-over --give-up log3").exits(0);
     moved.iter().for_each(|name| cluster.restart(name));
 
     let again = [

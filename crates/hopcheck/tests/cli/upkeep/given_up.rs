@@ -40,12 +40,16 @@ impl Recovered {
         logs.extend(kept.iter().map(|name| (*name, None)));
         logs.extend(new.iter().copied().zip((port..).map(Some)));
         write_file(&cluster, "next.toml", &logs);
+        let mut nodes = Vec::from_iter(new.iter().map(|name| start(&cluster, name, "next.toml")));
+        eventually("the new nodes answer", || {
+            let lines = run(&cluster, "log status --json", "next.toml").json();
+            (lines.iter().filter(|it| it["status"].is_object()).count() == new.len()).then_some(())
+        });
         let gone = Vec::from_iter(BTreeSet::from_iter(GIVEN_UP.iter().chain(new).copied()));
         let recover = format!("log recover --name log1 --give-up {}", gone.join(","));
         run(&cluster, &recover, "next.toml").exits(0);
         copy_log_id(&cluster, "next.toml", CONFIG);
-        let running = ["log1"].iter().chain(new);
-        let nodes = running.map(|name| start(&cluster, name, "next.toml")).collect();
+        nodes.insert(0, start(&cluster, "log1", "next.toml"));
         for gateway in cluster.server.split(',') {
             eventually("the gateway follows the new log", || {
                 let status =

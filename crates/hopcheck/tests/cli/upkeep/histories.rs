@@ -84,6 +84,10 @@ fn a_majority_goes_on_after_a_restore_and_the_third_node_joins_later() {
     wipe(&cluster, "log1");
     upkeep(&cluster, "log restore saved --name log1").exits(0);
     ["log1", "log2"].iter().for_each(|name| cluster.restart(name));
+    await_log_status(&cluster, "no answer yet from log3. A restored or recovered log begins");
+    cluster.kill("log1");
+    upkeep(&cluster, "log restore saved --name log1 --give-up log2,log3").exits(0);
+    cluster.restart("log1");
     await_log_status(&cluster, ": leader;");
     assert_eq!(history(&cluster).len(), 1);
     cluster.restart("log3");
@@ -193,7 +197,7 @@ fn of_restores_on_every_node_the_last_wins_and_the_others_are_kept() {
     LOGS.iter().for_each(|name| cluster.kill(name));
     for name in ["log1", "log3", "log2"] {
         wipe(&cluster, name);
-        upkeep(&cluster, &format!("log restore of-{name} --name {name}")).exits(0);
+        upkeep(&cluster, &format!("log restore of-{name} --name {name} --give-up log3")).exits(0);
     }
     ["log1", "log2"].iter().for_each(|name| cluster.restart(name));
     await_log_status(&cluster, ": leader;");
