@@ -34,6 +34,7 @@ def proxy_of_spine1(
     (cluster.folder / "proxy.toml").write_text(f"""
         listen = "{listen}"
         mode = "enforce"
+        late_write_ms = 0
         {settings}
         [[switches]]
         name = "spine1"
@@ -42,6 +43,10 @@ def proxy_of_spine1(
         {own}
         ports = {{ 1 = "t1", 2 = "t2", Ethernet2 = "t2" }}
     """)
+    # A simulated switch replaces no real one's rules.
+    submit = [HOPCHECK, "submit", "--server", cluster.server, "-"]
+    clear = b'{"switch": "spine1", "seq": 1, "ops": [{"op": "clear"}]}'
+    assert subprocess.run(submit, input=clear, capture_output=True).returncode == 1
     simulate = ["--simulate"] if has_p4runtime else []
     command = [HOPCHECK, "proxy", "--server", cluster.server, *simulate, "proxy.toml"]
     with subprocess.Popen(command, cwd=cluster.folder, stderr=subprocess.PIPE, text=True) as proxy:

@@ -163,15 +163,11 @@ impl Wave {
         let entry = TableEntry {
             table_id: 1,
             matches: vec![FieldMatch { field_id: 1, lpm, ..Default::default() }],
-            action: Some(TableAction {
-                action: Some(Action { action_id: 1, params }),
-                action_set: None,
-            }),
+            action: Some(Some(Action { action_id: 1, params }).into()),
             ..Default::default()
         };
         let kind = if lap == 0 { UpdateKind::Insert } else { UpdateKind::Modify };
-        let update =
-            Update { kind: kind.into(), entity: Some(Entity { table_entry: Some(entry) }) };
+        let update = Update { kind: kind.into(), entity: Some(entry.into()) };
         let (device_id, updates) = (route % self.leaves, vec![encode(&update)]);
         WriteRequest { device_id, election_id: PRIMARY, updates, ..Default::default() }
     }
@@ -190,6 +186,7 @@ async fn take_over(connection: &Connection, device_id: u64) -> anyhow::Result<im
             preamble: named("routes"),
             match_fields: field("dst", 32),
             const_default_action_id: 2,
+            ..Default::default()
         }],
         actions: vec![ActionInfo { preamble: named("forward"), params: field("port", 9) }],
     };

@@ -12,7 +12,7 @@ use hopcheck_client::{Client, ClusterClock, Event, Installer, Mark, Session, Ses
 use hopcheck_model::{Name, Network, Outcome, Position, Seq, Verdict, json};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
@@ -24,8 +24,7 @@ const QUESTIONS_AT_ONCE: usize = 32;
 /// Well within the 50 ms after which a cluster, by default, takes a source to be stale.
 const PROGRESS_EVERY: Duration = Duration::from_millis(20);
 const STATUS_EVERY: Duration = Duration::from_secs(5);
-/// The network may be large, and its VRFs seldom change.
-const STATUSES_A_NETWORK: u64 = 6;
+const EDITS_EVERY: Duration = Duration::from_millis(100);
 
 /// It gets `None` for a report that is held, which only a resync will release.
 type OnAnswer = Box<dyn FnOnce(Option<Verdict>) + Send>;
@@ -35,7 +34,9 @@ pub struct Cluster {
     questions: Semaphore,
     pub installer: Installer,
     pub describe: fn(&Verdict) -> String,
-    network: Mutex<Arc<Network>>,
+    /// Each change then says so, and another simulation may replace it.
+    pub is_simulated: bool,
+    network: watch::Sender<Arc<Network>>,
     reports: Session,
     gate: Session,
     unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
@@ -63,10 +64,11 @@ impl Cluster {
     /// The future ends if the cluster turns the proxy away.
     pub async fn connect(
         client: Client,
+        is_simulated: bool,
         Console { verdicts, describe }: Console,
     ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Result<()>>)> {
         client.working().await?;
-        let network = Mutex::new(read_network(&client).await?);
+        let network = watch::Sender::new(read_network(&client).await?);
         let (unanswered, mut drivers) =
             (Arc::<Mutex<Numbered<OnAnswer>>>::default(), JoinSet::new());
         let [reports, gate] = [false, true].map(|if_safe| {
@@ -96,6 +98,7 @@ impl Cluster {
             questions: Semaphore::new(QUESTIONS_AT_ONCE),
             installer,
             describe,
+            is_simulated,
             network,
             reports,
             gate,
@@ -105,7 +108,11 @@ impl Cluster {
     }
 
     pub fn network(&self) -> Arc<Network> {
-        self.network.lock().clone()
+        self.network.borrow().clone()
+    }
+
+    pub fn edits(&self) -> watch::Receiver<Arc<Network>> {
+        self.network.subscribe()
     }
 
     pub async fn last_seq(&self, switch: &str) -> Result<Seq, hopcheck_client::Error> {
@@ -154,11 +161,10 @@ impl Cluster {
     }
 
     /// Has a switch resync when the cluster has lost its changes, as in a restore, or has others.
-    /// All resync when the VRFs change.
     pub async fn find_outdated(&self, records: &[Arc<Record>]) {
         let records = HashMap::from_iter(records.iter().map(|it| (&it.switch, it)));
         let mut known = HashSet::default();
-        for round in 1.. {
+        loop {
             tokio::time::sleep(STATUS_EVERY).await;
             let status =
                 self.client.status().await.ok().and_then(|it| serde_json::from_str(&it).ok());
@@ -174,15 +180,22 @@ impl Cluster {
                     own.for_each(|(record, seq)| record.compare_seq(seq));
                 }
             }
-            if round % STATUSES_A_NETWORK == 0
-                && let Ok(network) = read_network(&self.client).await
-                && network != self.network()
-            {
-                let last = std::mem::replace(&mut *self.network.lock(), network.clone());
-                if !network.vrfs().eq(last.vrfs()) {
-                    records.values().for_each(|it| it.note_outdated());
+        }
+    }
+
+    /// Keeps the network up to date. All switches resync when its VRFs change.
+    pub async fn follow_edits(&self, records: &[Arc<Record>]) {
+        let mut cursor = String::new();
+        loop {
+            tokio::time::sleep(EDITS_EVERY).await;
+            let Ok((news, _)) = self.client.interfaces(&cursor).await else { continue };
+            if news.whole || news.edited {
+                let Ok(network) = read_network(&self.client).await else { continue };
+                if !self.network.send_replace(network.clone()).vrfs().eq(network.vrfs()) {
+                    records.iter().for_each(|it| it.note_outdated());
                 }
             }
+            cursor = news.next;
         }
     }
 }

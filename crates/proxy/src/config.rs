@@ -19,6 +19,9 @@ pub(crate) type Aliases = Arc<BTreeMap<String, Name>>;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The proxy runs the switches itself, for a trial.
+    #[serde(skip)]
+    pub is_simulated: bool,
     pub(crate) listen: Option<SocketAddr>,
     #[serde(default)]
     pub(crate) mode: Mode,

@@ -21,6 +21,10 @@ use crate::config::{TlsFiles, read_text};
 
 /// A pipeline comes with the device's binary.
 const MESSAGE_BYTES: usize = 256 << 20;
+/// All controllers share one connection to a switch, and what one leaves unread counts against its
+/// window. That is HTTP/2's largest, so only thousands of hung calls could fill it.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// By TCP, since gRPC servers close a connection that is pinged this often.
 const KEEPALIVE: Option<Duration> = Some(Duration::from_secs(5));
@@ -156,6 +160,8 @@ impl Connection {
         let mut endpoint = Channel::from_shared(format!("{scheme}://{address}"))
             .with_context(|| format!("{address:?} is not a switch's address; write host:port"))?
             .connect_timeout(CONNECT_WITHIN)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_max_header_list_size(16 << 20)
             .tcp_keepalive(KEEPALIVE)
             .tcp_keepalive_interval(KEEPALIVE)

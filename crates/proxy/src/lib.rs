@@ -19,10 +19,12 @@ mod names;
 pub mod p4;
 mod pipeline;
 mod ports;
+mod profiles;
 mod record;
 mod relay;
 pub mod simulated;
 mod switch;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,7 +60,11 @@ pub async fn start(
     config: Config,
     console: Console,
 ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
-    let (cluster, sessions) = Cluster::connect(client, console).await?;
+    if config.is_simulated {
+        simulated::serve_for(&config)?;
+        trial::check_records(&client, &config).await?;
+    }
+    let (cluster, sessions) = Cluster::connect(client, config.is_simulated, console).await?;
     let config = Arc::new(config);
     let (mut relays, mut records, mut tasks) =
         (BTreeMap::<_, Relay>::new(), Vec::new(), Vec::new());
@@ -99,6 +105,7 @@ pub async fn start(
             Err(error) = try_join_all(servers) => Err(error),
             ended = cluster.report_progress(&records) => ended,
             () = cluster.find_outdated(&records) => Ok(()),
+            () = cluster.follow_edits(&records) => Ok(()),
         }
     })
 }

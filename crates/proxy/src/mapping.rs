@@ -26,6 +26,9 @@ pub enum TableKind {
     NextHops,
     Filters {
         stage: Stage,
+        /// Actions that are a `deny` here, whatever they are in other tables.
+        #[serde(default)]
+        denies: Vec<String>,
     },
     /// Chooses the VRF of a packet that the filters have let in.
     Vrfs {

@@ -28,6 +28,17 @@ impl Names {
         }
     }
 
+    /// That of a table with no VRFs.
+    pub fn default_vrf(&self) -> Option<VrfId> {
+        self.network.vrf_id(self.vrfs.get("default").map_or("default", |it| it))
+    }
+
+    /// Whether the name of this interface, which isn't listed, is given to one that `exists`.
+    pub fn is_taken(&self, own: &str, exists: impl Fn(&str) -> bool) -> bool {
+        !self.ports.contains_key(own)
+            && self.ports.iter().any(|(other, port)| port == own && exists(other))
+    }
+
     pub fn ports_of(&self, switch: &str) -> &BTreeMap<Name, Port> {
         static NONE: BTreeMap<Name, Port> = BTreeMap::new();
         self.network.switch_id(switch).map_or(&NONE, |it| &self.network.switch(it).ports)

@@ -38,6 +38,36 @@ pub struct Update {
 pub struct Entity {
     #[prost(message, optional, tag = "2")]
     pub table_entry: Option<TableEntry>,
+    #[prost(message, optional, tag = "3")]
+    pub profile_member: Option<ProfileMember>,
+    #[prost(message, optional, tag = "4")]
+    pub profile_group: Option<ProfileGroup>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ProfileMember {
+    #[prost(uint32, tag = "1")]
+    pub profile_id: u32,
+    #[prost(uint32, tag = "2")]
+    pub member_id: u32,
+    #[prost(message, optional, tag = "3")]
+    pub action: Option<Action>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ProfileGroup {
+    #[prost(uint32, tag = "1")]
+    pub profile_id: u32,
+    #[prost(uint32, tag = "2")]
+    pub group_id: u32,
+    #[prost(message, repeated, tag = "3")]
+    pub members: Vec<MemberId>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberId {
+    #[prost(uint32, tag = "1")]
+    pub id: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -69,6 +99,9 @@ pub struct FieldMatch {
     pub range: Option<Range>,
     #[prost(message, optional, tag = "7")]
     pub optional: Option<Exact>,
+    /// A kind that the switch's architecture adds.
+    #[prost(bytes = "vec", tag = "100")]
+    pub other: Vec<u8>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Message)]
@@ -101,11 +134,15 @@ pub struct Range {
     pub high: Vec<u8>,
 }
 
-/// With neither, it names a member or a group of an action profile.
+/// At most one is set.
 #[derive(Clone, PartialEq, Message)]
 pub struct TableAction {
     #[prost(message, optional, tag = "1")]
     pub action: Option<Action>,
+    #[prost(uint32, optional, tag = "2")]
+    pub member_id: Option<u32>,
+    #[prost(uint32, optional, tag = "3")]
+    pub group_id: Option<u32>,
     #[prost(message, optional, tag = "4")]
     pub action_set: Option<ActionSet>,
 }
@@ -257,6 +294,12 @@ pub struct TableInfo {
     pub match_fields: Vec<FieldInfo>,
     #[prost(uint32, tag = "4")]
     pub const_default_action_id: u32,
+    /// Older compilers leave it out.
+    #[prost(message, optional, tag = "5")]
+    pub initial_default_action: Option<Action>,
+    /// Its action profile, or 0.
+    #[prost(uint32, tag = "6")]
+    pub implementation_id: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -338,6 +381,26 @@ pub enum PipelineAction {
     VerifyAndCommit = 3,
     Commit = 4,
     ReconcileAndCommit = 5,
+}
+
+impl From<TableEntry> for Entity {
+    fn from(entry: TableEntry) -> Self {
+        Self { table_entry: Some(entry), ..Self::default() }
+    }
+}
+
+impl From<Option<Action>> for TableAction {
+    fn from(action: Option<Action>) -> Self {
+        Self { action, ..Self::default() }
+    }
+}
+
+impl TableAction {
+    /// Its own, or those of its set.
+    pub fn actions(&self) -> impl Iterator<Item = &Action> {
+        let members = self.action_set.iter().flat_map(|it| &it.members).flat_map(|it| &it.action);
+        self.action.iter().chain(members)
+    }
 }
 
 impl UpdateStatus {

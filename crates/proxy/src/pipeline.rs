@@ -1,13 +1,18 @@
 //! A switch's P4Info joined with the mapping: what each id in a table entry means.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::mapping::{Effect, HeaderField, Mapping, Reference, TableKind};
 use crate::p4::{self, FieldInfo, FieldMatch, Preamble, TableEntry, trimmed};
+use crate::profiles;
+
+const NO_ACTION: &str = "NoAction";
 
 #[derive(Default)]
 pub struct Pipeline {
     pub tables: BTreeMap<u32, Table>,
+    /// The ids of its action profiles.
+    pub profiles: BTreeSet<u32>,
     actions: BTreeMap<u32, ActionType>,
     /// By name and by alias.
     table_ids: BTreeMap<String, u32>,
@@ -20,11 +25,12 @@ pub struct Table {
     pub kind: Option<TableKind>,
     /// In the order of their ids.
     pub fields: Vec<FieldInfo>,
-    has_fixed_default: bool,
+    fixed_default: Option<p4::Action>,
 }
 
 struct ActionType {
     name: String,
+    full_name: String,
     effect: Option<Effect>,
     params: Vec<FieldInfo>,
 }
@@ -53,38 +59,65 @@ impl Pipeline {
             fields.sort_by_key(|it| it.id);
             let (id, kind) = (preamble.id, meaning(&mapping.tables, &preamble));
             pipeline.table_ids.extend([(preamble.name.clone(), id), (preamble.alias.clone(), id)]);
-            let has_fixed_default = table.const_default_action_id != 0;
-            pipeline
-                .tables
-                .insert(id, Table { name: short_name(preamble), kind, fields, has_fixed_default });
+            pipeline.profiles.extend(Some(table.implementation_id).filter(|&it| it != 0));
+            let action_id = table.const_default_action_id;
+            let fixed_default = (action_id != 0).then(|| p4::Action {
+                action_id,
+                ..table.initial_default_action.unwrap_or_default()
+            });
+            let table = Table { name: short_name(preamble), kind, fields, fixed_default };
+            pipeline.tables.insert(id, table);
         }
         for p4::ActionInfo { preamble, params } in info.actions {
             let preamble = preamble.unwrap_or_default();
-            let built_in = (preamble.name == "NoAction").then_some(Effect::Permit);
+            let built_in = (preamble.name == NO_ACTION).then_some(Effect::Permit);
             let (id, effect) = (preamble.id, meaning(&mapping.actions, &preamble).or(built_in));
-            pipeline.actions.insert(id, ActionType { name: short_name(preamble), effect, params });
+            let (full_name, name) = (preamble.name.clone(), short_name(preamble));
+            pipeline.actions.insert(id, ActionType { name, full_name, effect, params });
         }
         pipeline
     }
 
     pub fn kind_of(&self, key: &EntryKey) -> Option<&TableKind> {
-        self.tables.get(&key.table)?.kind.as_ref()
+        match self.tables.get(&key.table) {
+            Some(table) => table.kind.as_ref(),
+            None => self.profiles.contains(&key.table).then_some(&TableKind::NextHops),
+        }
+    }
+
+    /// The default actions that the program fixes, where the mapping doesn't say what a miss does.
+    pub fn fixed_defaults(&self) -> impl Iterator<Item = (EntryKey, p4::Action)> {
+        self.tables.iter().filter(|(_, table)| table.decides_paths()).filter_map(|(&id, table)| {
+            let action = table.fixed_default.clone()?;
+            let acts =
+                self.actions.get(&action.action_id).is_none_or(|it| it.full_name != NO_ACTION);
+            acts.then(|| (EntryKey::default_of(id), action))
+        })
     }
 
     /// The tables whose default action the mapping can't vouch for.
     pub fn with_open_defaults(&self) -> impl Iterator<Item = u32> {
-        let is_open = |table: &Table| match table.kind {
-            Some(TableKind::Routes { .. } | TableKind::Filters { .. } | TableKind::Vrfs { .. }) => {
-                !table.has_fixed_default
-            }
-            Some(_) => false,
-            None => true,
+        let is_open = |table: &Table| {
+            table.kind.is_none() || table.decides_paths() && table.fixed_default.is_none()
         };
         self.tables.iter().filter(move |(_, table)| is_open(table)).map(|(&id, _)| id)
     }
 
     pub fn effect_of(&self, action: &p4::Action) -> Option<&Effect> {
         self.actions.get(&action.action_id)?.effect.as_ref()
+    }
+
+    /// A table of filters may list actions that are a `deny` there.
+    pub fn effect_in(&self, table: u32, action: &p4::Action) -> Option<&Effect> {
+        let ActionType { name, full_name, effect, .. } = self.actions.get(&action.action_id)?;
+        match &self.tables.get(&table)?.kind {
+            Some(TableKind::Filters { denies, .. })
+                if denies.contains(name) || denies.contains(full_name) =>
+            {
+                Some(&Effect::Deny)
+            }
+            _ => effect.as_ref(),
+        }
     }
 
     pub fn unknown_action(&self, action: &p4::Action) -> Unknown {
@@ -120,16 +153,33 @@ impl Pipeline {
         Some(EntryKey { table, matches: matches.collect::<Option<_>>()?, ..EntryKey::default() })
     }
 
-    /// Every entry that this action refers to itself.
+    /// Every entry that this action may refer to itself. One that the mapping lacks is taken to refer
+    /// to each that has one of its parameters for a key.
     pub fn referents(&self, action: &p4::TableAction) -> Vec<EntryKey> {
-        let members = action.action_set.iter().flat_map(|it| &it.members).flat_map(|it| &it.action);
         let mut keys = Vec::new();
-        for action in action.action.iter().chain(members) {
-            if let Some(Effect::Via(references)) = self.effect_of(action) {
-                keys.extend(references.iter().filter_map(|it| self.referent(action, it)));
+        for action in action.actions() {
+            match self.effect_of(action) {
+                Some(Effect::Via(references)) => {
+                    keys.extend(references.iter().filter_map(|it| self.referent(action, it)));
+                }
+                Some(_) => {}
+                None => keys.extend(action.params.iter().flat_map(|it| self.keyed(&it.value))),
             }
         }
+        keys.extend(profiles::named_by(action).iter().flat_map(|it| self.keyed(it)));
         keys
+    }
+
+    /// The entries with this key, in the tables that act only by way of others' entries.
+    fn keyed(&self, value: &[u8]) -> impl Iterator<Item = EntryKey> {
+        let tables = self.tables.iter().filter_map(|(&id, it)| match (&it.kind, &it.fields[..]) {
+            (Some(TableKind::NextHops | TableKind::Groups | TableKind::Harmless), [field]) => {
+                Some((id, field.id))
+            }
+            _ => None,
+        });
+        (tables.chain(self.profiles.iter().map(|&id| (id, 0))))
+            .map(move |(table, field)| EntryKey::exact(table, field, trimmed(value).into()))
     }
 
     /// For people, and as the id of the entry's rules. No two entries of a table have the same.
@@ -151,7 +201,7 @@ impl Pipeline {
                 FieldMatch { range: Some(it), .. } => {
                     format!("0x{}..0x{}", hex(&it.low), hex(&it.high))
                 }
-                _ => "?".into(),
+                FieldMatch { other, .. } => format!("?{}", hex(other)),
             };
             format!(" {}={value}", info.name)
         };
@@ -173,12 +223,26 @@ pub fn text(value: &[u8], info: &FieldInfo) -> String {
 }
 
 impl Table {
+    fn decides_paths(&self) -> bool {
+        use TableKind::*;
+        matches!(self.kind, Some(Routes { .. } | Filters { .. } | Vrfs { .. }))
+    }
+
     pub fn field(&self, id: u32) -> Option<&FieldInfo> {
         self.fields.iter().find(|it| it.id == id)
     }
 }
 
 impl EntryKey {
+    pub fn default_of(table: u32) -> Self {
+        Self { table, is_default: true, ..Self::default() }
+    }
+
+    pub fn exact(table: u32, field_id: u32, value: Vec<u8>) -> Self {
+        let field = FieldMatch { field_id, exact: Some(p4::Exact { value }), ..Default::default() };
+        Self { table, matches: vec![field], ..Self::default() }
+    }
+
     pub fn of(entry: &TableEntry) -> Self {
         let mut matches = entry.matches.clone();
         matches.sort_by_key(|it| it.field_id);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_model::{Hook, Match, Name, Op, PortSet, Stage, Unmodelled};
-use tokio::time::{sleep, timeout};
+use hopcheck_model::{Hook, Match, Name, Network, Op, PortSet, Stage, Tables, Unmodelled};
+use tokio::sync::watch;
+use tokio::time::sleep;
 use tonic::Status;
 
 use crate::gnmi::{Edit, Notification, Path, SubscribeResponse, Target, without_module};
@@ -16,16 +17,14 @@ use crate::record::Record;
 pub const OPER_STATUS: &str = "interfaces/interface[name=*]/state/oper-status";
 const OPER_STATUS_STEPS: [&str; 4] = ["interfaces", "interface", "state", "oper-status"];
 const RESUBSCRIBE_AFTER: Duration = Duration::from_secs(1);
-/// An edit may have given the switch other ports.
-const RECONSIDER_EVERY: Duration = Duration::from_secs(10);
 
-/// Whether each is up. One whose state isn't known is left out.
+/// Whether each is up, if that is known.
 #[derive(Default)]
-pub struct Interfaces(BTreeMap<String, bool>);
+pub struct Interfaces(BTreeMap<String, Option<bool>>);
 
 /// Call this before the switch is first read.
 pub fn follow(target: Target, record: Arc<Record>, names: Names) -> impl Future<Output = ()> {
-    let switch = record.switch.clone();
+    let (switch, mut edits) = (record.switch.clone(), record.cluster.edits());
     let report = move |interfaces: &Interfaces| {
         let names = Names { network: record.cluster.network(), ..names.clone() };
         record.set_ports(interfaces.rules(&record.switch, &names));
@@ -34,7 +33,7 @@ pub fn follow(target: Target, record: Arc<Record>, names: Names) -> impl Future<
     async move {
         let mut last_problem = None;
         loop {
-            let Err(failure) = subscribe(&target, &report).await;
+            let Err(failure) = subscribe(&target, &mut edits, &report).await;
             if last_problem.replace(failure.code()) != Some(failure.code()) {
                 tracing::warn!(%switch, problem = failure.message(), "no gNMI subscription");
             }
@@ -46,12 +45,17 @@ pub fn follow(target: Target, record: Arc<Record>, names: Names) -> impl Future<
 
 async fn subscribe(
     target: &Target,
+    edits: &mut watch::Receiver<Arc<Network>>,
     report: &impl Fn(&Interfaces),
 ) -> Result<std::convert::Infallible, Status> {
     let mut responses = target.subscribe(&[OPER_STATUS]).await?;
     let (mut interfaces, mut is_synced) = (Interfaces::default(), false);
     loop {
-        if let Ok(response) = timeout(RECONSIDER_EVERY, responses.message()).await {
+        let response = tokio::select! {
+            response = responses.message() => Some(response),
+            Ok(()) = edits.changed() => None,
+        };
+        if let Some(response) = response {
             let response =
                 response?.ok_or_else(|| Status::unavailable("the switch has ended it"))?;
             let SubscribeResponse { update, sync_response } = decode(&response)?;
@@ -64,6 +68,17 @@ async fn subscribe(
             report(&interfaces);
         }
     }
+}
+
+/// The operations that lead from one list of [`Interfaces::rules`] to the next.
+pub fn change(last: &[Op], next: &[Op]) -> Vec<Op> {
+    // An earlier proxy may have left a port down that `last` doesn't list.
+    let opposite = |op: &Op| match op {
+        Op::SetPort { port, up } => Some(Op::SetPort { port: port.clone(), up: !up }),
+        _ => None,
+    };
+    let unlisted = Vec::from_iter(next.iter().filter_map(opposite));
+    Tables::from_iter(unlisted.iter().chain(last)).ops_to_reach(&Tables::from_iter(next))
 }
 
 impl Notification {
@@ -89,22 +104,27 @@ impl Interfaces {
             }
             _ => None,
         };
-        match (path.elems.get(1).and_then(|it| it.key()), is_up) {
+        match (path.elems.get(1).and_then(|it| it.key()), edit) {
             _ if !OPER_STATUS_STEPS.starts_with(&steps) => return false,
-            (Some(name), Some(is_up)) => _ = self.0.insert(name, is_up),
-            (Some(name), None) => _ = self.0.remove(&name),
+            (Some(name), Edit::Set { .. }) => _ = self.0.insert(name, is_up),
+            (Some(name), _) => _ = self.0.remove(&name),
             (None, _) => self.0.clear(),
         }
         true
     }
 
-    /// A port whose state isn't known counts as up, and whatever crosses it is in doubt.
+    /// A port whose state isn't known counts as up, and whatever crosses it is in doubt. An interface
+    /// that is no port gets its state too, which is then right as soon as an edit makes it one.
     pub fn rules(&self, switch: &str, names: &Names) -> Vec<Op> {
-        let states =
-            BTreeMap::from_iter(self.0.iter().map(|(own, &is_up)| (names.port(own), is_up)));
-        let ports = names.ports_of(switch).keys();
-        let unknown: PortSet =
-            ports.clone().filter(|it| !states.contains_key(*it)).cloned().collect();
+        let mut states = BTreeMap::<Name, Option<bool>>::new();
+        for (own, &is_up) in &self.0 {
+            if !names.is_taken(own, |it| self.0.contains_key(it)) {
+                let state = states.entry(names.port(own)).or_insert(is_up);
+                *state = is_up.filter(|_| *state == is_up);
+            }
+        }
+        let is_unknown = |&port: &&Name| states.entry(port.clone()).or_default().is_none();
+        let unknown: PortSet = names.ports_of(switch).keys().filter(is_unknown).cloned().collect();
         let doubt = |(stage, id): (Stage, &str)| {
             let hook = Some(Hook::Filter {
                 stage,
@@ -115,8 +135,8 @@ impl Interfaces {
             Op::SetUnmodelled(Unmodelled { id: id.into(), matching: Match::ANY, hook, why }.into())
         };
         let doubts = [(Stage::In, "ports in"), (Stage::Out, "ports out")].map(doubt);
-        let set =
-            |port: &Name| Op::SetPort { port: port.clone(), up: states.get(port) != Some(&false) };
-        ports.map(set).chain(doubts.into_iter().filter(|_| !unknown.is_empty())).collect()
+        let set = |(port, is_up)| Op::SetPort { port, up: is_up != Some(false) };
+        let doubts = doubts.into_iter().filter(|_| !unknown.is_empty());
+        states.into_iter().map(set).chain(doubts).collect()
     }
 }

@@ -18,13 +18,14 @@ use bytes::Bytes;
 use hopcheck_api::InstallResult;
 use hopcheck_client::Error;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Match, Name, Network, Op, Outcome, Seq, Tables, Unmodelled, Verdict};
+use hopcheck_model::{Match, Name, Network, Op, Outcome, Seq, Unmodelled, Verdict};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use tokio::sync::{Notify, oneshot};
 
 use crate::cluster::Cluster;
+use crate::ports;
 
 /// In a longer outage, one resync takes the place of all further reports.
 const MOST_UNANSWERED: usize = 1000;
@@ -96,7 +97,15 @@ struct Line<'a> {
     ops: Vec<Json<'a, Op>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expect: Option<&'a RawValue>,
-    meta: Note,
+    meta: Meta,
+}
+
+#[derive(Serialize)]
+struct Meta {
+    #[serde(flatten)]
+    note: Note,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    simulated: bool,
 }
 
 #[derive(Serialize)]
@@ -339,7 +348,7 @@ impl Record {
             && !state.is_outdated
             && let Some(ports) = state.unsent_ports.take()
         {
-            let ops = Tables::from_iter(&state.ports).ops_to_reach(&Tables::from_iter(&ports));
+            let ops = ports::change(&state.ports, &ports);
             state.ports = ports;
             if !ops.is_empty() {
                 let network = self.cluster.network();
@@ -401,7 +410,7 @@ impl Record {
         });
     }
 
-    fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], meta: Note) -> Line<'a> {
+    fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], note: Note) -> Line<'a> {
         let ops = ops.iter().map(|op| Json(network, op)).collect();
         Line {
             switch: &self.switch,
@@ -410,7 +419,7 @@ impl Record {
             time_us: None,
             ops,
             expect: None,
-            meta,
+            meta: Meta { note, simulated: self.cluster.is_simulated },
         }
     }
 

@@ -21,6 +21,8 @@ use crate::p4::*;
 use crate::pipeline::EntryKey;
 use crate::{Config, TlsFiles};
 
+const ENTRIES_A_RESPONSE: usize = 100;
+
 /// One server, which has a device for any `device_id`. It takes each batch in a random order, and goes
 /// on with it if the caller leaves.
 pub struct Switches {
@@ -91,7 +93,7 @@ struct Controller {
 }
 
 /// Serves switches at the addresses that the proxy's file gives them, which must be on loopback.
-pub fn serve_for(config: &Config) -> anyhow::Result<()> {
+pub(crate) fn serve_for(config: &Config) -> anyhow::Result<()> {
     anyhow::ensure!(
         config.switch_tls.is_none(),
         "simulated switches have no TLS; leave out `switch_tls`"
@@ -235,7 +237,7 @@ impl Switches {
         })
     }
 
-    async fn read(&self, request: &ReadRequest) -> Bytes {
+    async fn read(&self, request: &ReadRequest) -> Messages {
         Stall::outlast(&self.are_reads_stalled).await;
         let is_wanted = |entry: &TableEntry| {
             request.entities.iter().flat_map(|it| &it.table_entry).any(|it| {
@@ -244,9 +246,9 @@ impl Switches {
             })
         };
         let entries = self.entries(request.device_id).into_iter().filter(is_wanted);
-        encode(&ReadResponse {
-            entities: entries.map(|it| Entity { table_entry: Some(it) }).collect(),
-        })
+        let entities = futures::stream::iter(Vec::from_iter(entries.map(Entity::from)));
+        let parts = entities.chunks(ENTRIES_A_RESPONSE);
+        parts.map(|entities| Ok(encode(&ReadResponse { entities }))).boxed()
     }
 
     fn arbitrate(self: Arc<Self>, Call { first, mut rest, .. }: Call) -> Messages {
@@ -279,7 +281,7 @@ impl Service for Switches {
                 let written = tokio::spawn(self.write(decode(&call.first)?)).await;
                 written.map_err(|it| Status::internal(it.to_string()))??
             }
-            Method::Read => self.read(&decode(&call.first)?).await,
+            Method::Read => return Ok(self.read(&decode(&call.first)?).await),
             Method::SetPipeline => self.set_pipeline(decode(&call.first)?)?,
             Method::GetPipeline => {
                 let AnyRequest { device_id } = decode(&call.first)?;
@@ -302,6 +304,7 @@ impl Device {
             (UpdateKind::Unspecified, _) => return Code::InvalidArgument,
             (UpdateKind::Insert, true) => return Code::AlreadyExists,
             (UpdateKind::Modify | UpdateKind::Delete, false) => return Code::NotFound,
+            (UpdateKind::Modify, true) if entry.action.is_none() && !key.is_default => None,
             (UpdateKind::Delete, true) => self.entries.remove(&key),
             _ => self.entries.insert(key, entry.clone()),
         };

@@ -249,7 +249,8 @@ impl Meaning<'_> {
 
     fn port(&self, interface: &str) -> Option<Name> {
         let spellings = [Some(interface), interface.strip_suffix(".0")].into_iter().flatten();
-        spellings.map(|it| self.names.port(it)).find(|it| self.ports.contains_key(it))
+        let own = spellings.filter(|it| !self.names.is_taken(it, |_| true));
+        own.map(|it| self.names.port(it)).find(|it| self.ports.contains_key(it))
     }
 
     fn understood(&self, key: &Key, known: &[&str]) -> Result<&ListEntry, Gap> {

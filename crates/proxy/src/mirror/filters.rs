@@ -32,7 +32,9 @@ impl Mirror {
         let mut ops = Vec::new();
         for stage in [Stage::In, Stage::Out] {
             let Some(mut rules) = self.joined(stage, &mut ops) else {
-                let why = format!("the ACLs come to over {MOST_FILTERS} filters");
+                let all = self.entries.keys().filter(|it| self.is_filter(it));
+                let what = format!("ACLs that come to over {MOST_FILTERS} filters");
+                let why = self.why(&what, all.map(|it| EntryKey::clone(it)).collect());
                 let all = Unmodelled { id: "ACLs".into(), matching: Match::ANY, hook: None, why };
                 return vec![Op::SetUnmodelled(all.into())];
             };
@@ -52,7 +54,7 @@ impl Mirror {
         let (mut acls, mut vrfs) = (Vec::new(), Vec::new());
         for (&id, table) in &self.pipeline.tables {
             match &table.kind {
-                Some(TableKind::Filters { stage: own }) if *own == stage => {
+                Some(TableKind::Filters { stage: own, .. }) if *own == stage => {
                     acls.push((id, &Effect::Permit))
                 }
                 Some(TableKind::Vrfs { otherwise }) if stage == Stage::In => {
@@ -93,17 +95,16 @@ impl Mirror {
         unmodelled: &mut Vec<Op>,
     ) -> Vec<AclRule> {
         let first = EntryKey { table, priority: i32::MIN, ..EntryKey::default() };
-        let default = EntryKey { table, is_default: true, ..EntryKey::default() };
-        let action = self
-            .filter_action(table, Some(otherwise), &p4::Action::default())
-            .unwrap_or_else(|what| {
-                unmodelled.push(self.unmodelled(&default, Match::ANY, None, what));
-                Action::Permit
-            });
+        let (default, no_action) = (EntryKey::default_of(table), p4::Action::default());
+        let (effect, action) = self.last_filter(table).unwrap_or((otherwise, &no_action));
+        let action = self.filter_action(table, Some(effect), action).unwrap_or_else(|what| {
+            unmodelled.push(self.unmodelled(&default, Match::ANY, None, what));
+            Action::Permit
+        });
         let mut rules =
             vec![AclRule { key: default.clone().into(), packets: Packets::ALL, action }];
         for (key, entry) in self.entries.range(first..default) {
-            let effect = entry.action.as_ref().and_then(|it| self.pipeline.effect_of(it));
+            let effect = entry.action.as_ref().and_then(|it| self.pipeline.effect_in(table, it));
             let packets =
                 self.packets_of(key, Some(stage)).filter(|_| effect != Some(&Effect::Harmless));
             let Some((packets, left_out)) = packets else { continue };
@@ -142,18 +143,31 @@ impl Mirror {
         rules
     }
 
+    /// An ACL's default action, if that is a filter's which doesn't let packets pass as they are.
+    pub(super) fn last_filter(&self, table: u32) -> Option<(&Effect, &p4::Action)> {
+        let key = Some(EntryKey::default_of(table)).filter(|it| self.is_filter(it))?;
+        let action = self.entries.get(&key)?.action.as_ref()?;
+        let effect = self.pipeline.effect_in(table, action)?;
+        matches!(effect, Effect::Deny | Effect::Discard | Effect::Vrf(_))
+            .then_some((effect, action))
+    }
+
     fn filter_action(
         &self,
         table: u32,
         effect: Option<&Effect>,
         action: &p4::Action,
     ) -> Result<Action, Unknown> {
-        let chooses_vrfs =
-            matches!(self.pipeline.tables[&table].kind, Some(TableKind::Vrfs { .. }));
+        let kind = &self.pipeline.tables[&table].kind;
+        let chooses_vrfs = matches!(kind, Some(TableKind::Vrfs { .. }));
+        let is_egress = matches!(kind, Some(TableKind::Filters { stage: Stage::Out, .. }));
         match effect {
             Some(Effect::Permit) => Ok(Action::Permit),
-            Some(Effect::Discard) if chooses_vrfs => Ok(Action::Discard),
-            Some(Effect::Deny | Effect::Discard) => Ok(Action::Deny),
+            Some(Effect::Deny) => Ok(Action::Deny),
+            Some(Effect::Discard) if is_egress => {
+                Err("a discard on the way out, unless the table lists it under `denies`".into())
+            }
+            Some(Effect::Discard) => Ok(Action::Discard),
             Some(Effect::Vrf(param)) if chooses_vrfs => {
                 let own = self.pipeline.text_of(action, param)?;
                 let vrf = self.names.vrf(&own).ok_or_else(|| lacks_vrf(&own))?;

@@ -1,10 +1,12 @@
 //! Routes and groups, followed through their next hops to ports.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use hopcheck_model::{Action, Claim, Family, Hook, Match, Name, Op, Prefix, Premise};
+use hopcheck_model::{Action, Claim, Family, Hook, Match, Name, Op, Prefix, Premise, VrfId};
 
 use super::Mirror;
+use super::filters::lacks_vrf;
 use super::packets::Bits;
 use crate::mapping::{Effect, TableKind};
 use crate::p4::{self, TableAction};
@@ -20,31 +22,50 @@ enum Resolved<'a> {
 }
 
 impl Mirror {
-    pub(super) fn route(
-        &self,
-        key: &EntryKey,
-        action: &TableAction,
-        vrf: Option<&str>,
-        dst: &str,
-    ) -> Op {
-        let Some((own_vrf, dst)) = self.route_key(key, vrf, dst) else {
-            return self.unmodelled(key, Match::ANY, None, "its match".into());
-        };
-        let hook = Some(Hook::Route { length: dst.length() });
-        let Some(vrf) = self.names.vrf(&own_vrf) else {
-            let matching = Match { dst: Some(dst.into()), ..Match::ANY };
-            return self.unmodelled(key, matching, None, super::filters::lacks_vrf(&own_vrf));
-        };
-        match self.resolve(action.action.as_ref(), 0) {
-            Ok(Resolved::Port { name, .. }) => {
-                Op::SetRoute { vrf, dst, action: Action::Ports([name].into_iter().collect()) }
+    pub(super) fn route(&self, key: &EntryKey) -> Op {
+        let (vrf, dst) = match self.route_key(key) {
+            Some((Ok(vrf), dst)) => (vrf, dst),
+            Some((Err(what), dst)) => {
+                let matching = Match { dst: Some(dst.into()), ..Match::ANY };
+                return self.unmodelled(key, matching, None, what);
             }
-            Ok(Resolved::Other(action)) => Op::SetRoute { vrf, dst, action },
+            None => return self.unmodelled(key, Match::ANY, None, "its match".into()),
+        };
+        let action_of = |key: &EntryKey| {
+            self.resolve(self.entries[key].action.as_ref(), 0).map(|it| match it {
+                Resolved::Port { name, .. } => Action::Ports([name].into_iter().collect()),
+                Resolved::Other(action) => action,
+            })
+        };
+        let mut action = action_of(key);
+        if self.entries_for((vrf, dst)).any(|it| **it != *key && action_of(it) != action) {
+            action = Err("which of two entries for one prefix acts".into());
+        }
+        let hook = Some(Hook::Route { length: dst.length() });
+        match action {
+            Ok(action) => Op::SetRoute { vrf, dst, action },
             Err(what) => self.unmodelled(key, Match::route(vrf, dst), hook, what),
         }
     }
 
-    fn route_key(&self, key: &EntryKey, vrf: Option<&str>, dst: &str) -> Option<(String, Prefix)> {
+    /// The route that an entry with this key stands for.
+    pub(super) fn route_of(&self, key: &EntryKey) -> Option<(VrfId, Prefix)> {
+        let (vrf, dst) = self.route_key(key)?;
+        Some((vrf.ok()?, dst))
+    }
+
+    pub(super) fn entries_for(
+        &self,
+        route: (VrfId, Prefix),
+    ) -> impl Iterator<Item = &Arc<EntryKey>> {
+        let from_here = self.routes.range((route, Arc::default())..);
+        from_here.take_while(move |it| it.0 == route).map(|it| &it.1)
+    }
+
+    fn route_key(&self, key: &EntryKey) -> Option<(Result<VrfId, Unknown>, Prefix)> {
+        let kind = self.pipeline.kind_of(key).filter(|_| !key.is_default);
+        let Some(TableKind::Routes { vrf, dst }) = kind else { return None };
+        let vrf = vrf.as_deref();
         let fields = &self.pipeline.tables[&key.table].fields;
         let named = |name: &str| {
             let info = fields.iter().find(|it| it.name == name)?;
@@ -57,15 +78,16 @@ impl Mirror {
             Some(dst) => Bits::of(dst, dst_info)?.address(family)?.as_prefix()?,
             None => Prefix::all(family),
         };
-        let own_vrf = match vrf.map(named) {
+        let vrf_id = match vrf.map(named) {
             Some(Some((info, Some(vrf)))) => {
-                crate::pipeline::text(&vrf.exact.as_ref()?.value, info)
+                let own = crate::pipeline::text(&vrf.exact.as_ref()?.value, info);
+                self.names.vrf(&own).ok_or_else(|| lacks_vrf(&own))
             }
             Some(_) => return None,
-            None => "default".into(),
+            None => self.names.default_vrf().ok_or_else(|| lacks_vrf("default")),
         };
         let read = usize::from(dst.is_some()) + usize::from(vrf.is_some());
-        (key.matches.len() == read && key.priority == 0).then_some((own_vrf, prefix))
+        (key.matches.len() == read && key.priority == 0).then_some((vrf_id, prefix))
     }
 
     /// `None` if a member leads anywhere but to a port. The routes that name the group are then unmodelled.

@@ -6,16 +6,18 @@
 mod filters;
 mod forwarding;
 mod packets;
+mod unmodelled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Hook, Match, Op, Tables, Unmodelled};
+use hopcheck_model::{Match, Op, Prefix, Tables, VrfId};
 
 use crate::mapping::{Effect, TableKind};
 use crate::names::Names;
 use crate::p4::{TableAction, Update, UpdateKind};
-use crate::pipeline::{EntryKey, Pipeline, Unknown};
+use crate::pipeline::{EntryKey, Pipeline};
+use crate::profiles;
 
 pub struct Mirror {
     pub pipeline: Arc<Pipeline>,
@@ -25,6 +27,8 @@ pub struct Mirror {
     rules: BTreeMap<Arc<EntryKey>, Vec<Op>>,
     /// Those that refer to each entry, whether or not it exists.
     users: BTreeMap<EntryKey, BTreeSet<Arc<EntryKey>>>,
+    /// The entries of routes, by the route that each stands for. Several tables may have one.
+    routes: BTreeSet<((VrfId, Prefix), Arc<EntryKey>)>,
     filters: Vec<Op>,
 }
 
@@ -32,8 +36,15 @@ pub struct Mirror {
 #[derive(Clone)]
 pub struct EntryWrite {
     pub key: Arc<EntryKey>,
-    /// `None` deletes the entry.
-    pub action: Option<TableAction>,
+    action: NewAction,
+}
+
+#[derive(Clone)]
+enum NewAction {
+    Set(TableAction),
+    /// A `MODIFY` with no action, as of an entry's counter, leaves the entry's.
+    Same,
+    Deleted,
 }
 
 /// Writes of the same sort, but for the last, mean the same in any order if their keys differ.
@@ -46,21 +57,33 @@ pub enum WriteSort {
 }
 
 impl EntryWrite {
-    /// `None` for a counter, a meter or anything else that is no table entry.
+    /// `None` for a counter, a meter or anything else that is in no table or action profile.
     pub fn of(update: Update) -> Option<Self> {
-        let is_kept = update.kind() != UpdateKind::Delete;
-        let entry = update.entity?.table_entry?;
-        let key = EntryKey::of(&entry).into();
-        Some(Self { key, action: is_kept.then(|| entry.action.unwrap_or_default()) })
+        let (kind, mut entity) = (update.kind(), update.entity?);
+        let (key, action) = match entity.table_entry.take() {
+            Some(entry) => (EntryKey::of(&entry), entry.action),
+            None => profiles::entry_of(entity).map(|(key, action)| (key, Some(action)))?,
+        };
+        let action = match (kind, action) {
+            (UpdateKind::Delete, _) => NewAction::Deleted,
+            (UpdateKind::Modify, None) if !key.is_default => NewAction::Same,
+            (_, action) => NewAction::Set(action.unwrap_or_default()),
+        };
+        Some(Self { key: key.into(), action })
     }
 }
 
 impl Mirror {
     pub fn new(pipeline: Arc<Pipeline>, names: Names, entries: Vec<EntryWrite>) -> Self {
-        let (rules, users, filters) = Default::default();
-        let mut mirror = Self { pipeline, names, entries: BTreeMap::new(), rules, users, filters };
+        let fixed = pipeline.fixed_defaults().map(|(key, action)| EntryWrite {
+            key: key.into(),
+            action: NewAction::Set(Some(action).into()),
+        });
+        let writes = fixed.chain(entries).collect();
+        let (entries, rules, users, routes, filters) = Default::default();
+        let mut mirror = Self { pipeline, names, entries, rules, users, routes, filters };
         mirror.filters = mirror.all_filters();
-        mirror.apply(entries);
+        mirror.apply(writes);
         mirror
     }
 
@@ -73,12 +96,10 @@ impl Mirror {
     }
 
     pub fn sort_of(&self, key: &Arc<EntryKey>) -> WriteSort {
-        let is_next_hop = |it: &Arc<_>| self.pipeline.kind_of(it) == Some(&TableKind::NextHops);
+        let is_unused = || self.with_users(vec![key.clone()]).iter().all(|it| self.is_indirect(it));
         match self.pipeline.kind_of(key) {
-            Some(TableKind::Harmless) => WriteSort::Unused,
-            _ if key.is_default => WriteSort::Other,
-            Some(TableKind::Routes { .. }) => WriteSort::Route,
-            _ if self.with_users(vec![key.clone()]).iter().all(is_next_hop) => WriteSort::Unused,
+            Some(TableKind::Routes { .. }) if !key.is_default => WriteSort::Route,
+            _ if is_unused() => WriteSort::Unused,
             _ => WriteSort::Other,
         }
     }
@@ -87,7 +108,7 @@ impl Mirror {
     pub fn preview(&mut self, writes: Vec<EntryWrite>) -> [Vec<Op>; 2] {
         let as_it_is = |EntryWrite { key, .. }: &EntryWrite| EntryWrite {
             key: key.clone(),
-            action: self.entries.get(key).cloned(),
+            action: self.entries.get(key).cloned().map_or(NewAction::Deleted, NewAction::Set),
         };
         let back = writes.iter().map(as_it_is).collect();
         [writes, back].map(|it| self.apply(it))
@@ -103,19 +124,22 @@ impl Mirror {
         for group in groups {
             let (old, new) = self.work_out(&group);
             // A route only names its group, so it stays as it is while the group has any ports to name.
-            if old.is_empty() != new.is_empty() {
-                others.extend(self.users.get(&*group).into_iter().flatten().cloned());
-            }
+            let may_differ = |user: &&Arc<EntryKey>| {
+                new.is_empty()
+                    || !matches!(
+                        self.rules.get(*user).map(|it| &it[..]),
+                        Some([Op::SetRoute { .. }])
+                    )
+            };
+            let users = self.users.get(&*group).into_iter().flatten().filter(may_differ);
+            others.extend(self.with_users(users.cloned().collect()));
             before.extend(old);
             after.extend(new);
         }
-        let is_filter = |it: &Arc<_>| {
-            matches!(
-                self.pipeline.kind_of(it),
-                Some(TableKind::Filters { .. } | TableKind::Vrfs { .. })
-            )
-        };
-        if others.iter().any(is_filter) {
+        others.retain(|it| self.pipeline.kind_of(it) != Some(&TableKind::Groups));
+        let routes = others.iter().filter_map(|it| self.route_of(it));
+        others.extend(Vec::from_iter(routes.flat_map(|it| self.entries_for(it)).cloned()));
+        if others.iter().any(|it| self.is_filter(it)) {
             let filters = self.all_filters();
             after.extend(filters.iter().cloned());
             before.extend(std::mem::replace(&mut self.filters, filters));
@@ -128,7 +152,27 @@ impl Mirror {
         Tables::from_iter(&before).ops_to_reach(&Tables::from_iter(&after))
     }
 
+    fn is_filter(&self, key: &EntryKey) -> bool {
+        let kind = self.pipeline.kind_of(key);
+        matches!(kind, Some(TableKind::Filters { .. } | TableKind::Vrfs { .. }))
+    }
+
+    /// Whether it has no rules of its own, and matters only to the entries that refer to it.
+    fn is_indirect(&self, key: &EntryKey) -> bool {
+        matches!(self.pipeline.kind_of(key), Some(TableKind::NextHops | TableKind::Harmless))
+    }
+
     fn store(&mut self, EntryWrite { key, action }: EntryWrite) -> Arc<EntryKey> {
+        let action = match action {
+            NewAction::Set(action) => Some(action),
+            NewAction::Same => return key,
+            NewAction::Deleted => None,
+        };
+        match (self.route_of(&key).map(|it| (it, key.clone())), &action) {
+            (Some(route), Some(_)) => _ = self.routes.replace(route),
+            (Some(route), None) => _ = self.routes.remove(&route),
+            (None, _) => {}
+        }
         for referent in self.entries.remove(&key).iter().flat_map(|it| self.pipeline.referents(it))
         {
             if self.users.get_mut(&referent).is_some_and(|all| all.remove(&key) && all.is_empty()) {
@@ -144,13 +188,11 @@ impl Mirror {
         key
     }
 
-    /// Adds whatever refers to these by way of next hops.
+    /// Adds whatever refers to these by way of indirect entries.
     fn with_users(&self, mut keys: Vec<Arc<EntryKey>>) -> BTreeSet<Arc<EntryKey>> {
         let mut found = BTreeSet::new();
         while let Some(key) = keys.pop() {
-            if found.insert(key.clone())
-                && self.pipeline.kind_of(&key) == Some(&TableKind::NextHops)
-            {
+            if found.insert(key.clone()) && self.is_indirect(&key) {
                 keys.extend(self.users.get(&*key).into_iter().flatten().cloned());
             }
         }
@@ -170,7 +212,7 @@ impl Mirror {
 
     fn rules_of(&self, key: &EntryKey, action: &TableAction) -> Vec<Op> {
         let kind = self.pipeline.kind_of(key);
-        let effect = action.action.as_ref().and_then(|it| self.pipeline.effect_of(it));
+        let effect = action.action.as_ref().and_then(|it| self.pipeline.effect_in(key.table, it));
         let is_as_assumed = match (kind, effect) {
             (Some(TableKind::Vrfs { otherwise }), _) => effect == Some(otherwise),
             (Some(TableKind::Routes { .. }), _) => effect == Some(&Effect::Discard),
@@ -180,14 +222,13 @@ impl Mirror {
         };
         match kind {
             Some(TableKind::Harmless | TableKind::NextHops) => Vec::new(),
+            _ if key.is_default && self.last_filter(key.table).is_some() => Vec::new(),
             _ if key.is_default && is_as_assumed => Vec::new(),
             _ if key.is_default => {
                 vec![self.unmodelled(key, Match::ANY, None, "its action".into())]
             }
             Some(TableKind::Filters { .. } | TableKind::Vrfs { .. }) => Vec::new(),
-            Some(TableKind::Routes { vrf, dst }) => {
-                vec![self.route(key, action, vrf.as_deref(), dst)]
-            }
+            Some(TableKind::Routes { .. }) => vec![self.route(key)],
             Some(TableKind::Groups) => self.group(key, action).unwrap_or_default(),
             Some(TableKind::Unmodelled) => {
                 let rule = |it: packets::Packets| {
@@ -197,12 +238,5 @@ impl Mirror {
             }
             None => vec![self.unmodelled(key, Match::ANY, None, "its table".into())],
         }
-    }
-
-    fn unmodelled(&self, key: &EntryKey, matching: Match, hook: Option<Hook>, what: Unknown) -> Op {
-        let why = format!("the proxy can't model {what}");
-        Op::SetUnmodelled(
-            Unmodelled { id: self.pipeline.describe(key).into(), matching, hook, why }.into(),
-        )
     }
 }

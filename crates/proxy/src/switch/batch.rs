@@ -60,6 +60,7 @@ impl Parsed {
     pub fn problem(&self, mirror: &Mirror) -> Option<UpdateStatus> {
         let key = &self.write.as_ref()?.key;
         let (code, problem) = match (self.kind, mirror.has(key) || key.is_default) {
+            _ if mirror.pipeline.profiles.contains(&key.table) => return None,
             _ if !mirror.pipeline.tables.contains_key(&key.table) => {
                 (Code::NotFound, "no such table")
             }
@@ -103,8 +104,7 @@ impl Turn<'_> {
                 match self.round(&mut batch, rest).await {
                     Ok(count) => rest = &rest[count..],
                     Err(stop) => {
-                        rest.iter()
-                            .for_each(|&index| batch.fates[index] = Fate::Stopped(stop.clone()));
+                        rest.iter().for_each(|&index| batch.stop(index, stop.clone()));
                         return self.finish(batch).await;
                     }
                 }
@@ -133,27 +133,40 @@ impl Turn<'_> {
             let [ops, inverse] = self.mirror().preview(Vec::from_iter(update.write.clone()));
             gated.push((Passed { index, seq: None, inverse }, self.gate(batch.caller, &ops)));
         }
-        let waits = FuturesUnordered::new();
+        let (waits, mut interruption) = (FuturesUnordered::new(), None);
         for (mut update, verdict) in gated {
-            match OptionFuture::from(verdict.map(|it| self.decision(it))).await.transpose() {
+            let decision = match verdict {
+                // One deadline is enough. Those that have come meanwhile still count.
+                Some(late) if interruption.is_some() && late.is_empty() => continue,
+                verdict => OptionFuture::from(verdict.map(|it| self.decision(it))).await,
+            };
+            match decision.transpose() {
+                Ok(_) if interruption.is_some() => {}
                 Ok(seq) => {
                     update.seq = seq;
                     let wait = OptionFuture::from(seq.map(|it| self.switch.record.wait(it)));
                     waits.push(async { (update, wait.await.map_or(Ok(()), Stop::unless_clear)) });
                 }
-                Err(stop) if self.known.mirror.is_none() => return Err(stop),
-                Err(stop) => batch.fates[update.index] = Fate::Stopped(stop),
+                Err(stop) => {
+                    if self.known.mirror.is_none() {
+                        interruption.get_or_insert(stop.clone());
+                    }
+                    batch.stop(update.index, stop);
+                }
             }
+        }
+        if let Some(stop) = interruption {
+            return Err(stop);
         }
         let mut waits = waits.ready_chunks(UPDATES_A_ROUND);
         while self.known.mirror.is_some()
-            && let Some(ended) = waits.next().await
+            && let Some(ended) = self.unless_cut_off(waits.next()).await?
         {
             let mut clear = Vec::new();
             for (update, waited) in ended {
                 if let (Err(stop), Some(seq)) = (waited, update.seq) {
                     self.undo(seq, &update.inverse);
-                    batch.fates[update.index] = Fate::Stopped(stop);
+                    batch.stop(update.index, stop);
                 } else {
                     clear.push(update);
                 }
@@ -197,6 +210,15 @@ impl Batch<'_> {
         let is_stopped =
             |&index: &usize| matches!(&self.fates[index], Fate::Stopped(it) if counts(it));
         (0..self.fates.len()).filter(is_stopped).collect()
+    }
+
+    /// The switch's answer is final, and the lack of a firm verdict never replaces one.
+    fn stop(&mut self, index: usize, stop: Stop) {
+        match (&mut self.fates[index], &stop) {
+            (Fate::Stopped(Stop::Unsafe(_) | Stop::Refused(_)), Stop::Undecided(_)) => {}
+            (Fate::Stopped(last), _) => *last = stop,
+            (Fate::Answered(_) | Fate::Failed(_), _) => {}
+        }
     }
 
     fn is_installed(&self, index: usize) -> bool {

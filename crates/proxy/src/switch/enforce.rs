@@ -23,6 +23,7 @@ pub const WRITE_WITHIN: Duration = Duration::from_secs(12);
 /// How often a change is gated, at most.
 pub const TRIES: u32 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Clients may cap a call's trailers at 8 KB.
 const WITNESS_BYTES: usize = 2000;
 
@@ -210,7 +211,8 @@ impl Turn<'_> {
             let [ops, inverse] = change(self.mirror());
             let Some(verdict) = self.gate(caller, &ops) else { return Ok(None) };
             let seq = self.decision(verdict).await?;
-            let Err(stop) = Stop::unless_clear(self.switch.record.wait(seq).await) else {
+            let waited = self.unless_cut_off(self.switch.record.wait(seq)).await?;
+            let Err(stop) = Stop::unless_clear(waited) else {
                 return Ok(Some((seq, inverse)));
             };
             self.undo(seq, &inverse);
@@ -263,9 +265,7 @@ impl Turn<'_> {
         verdict: oneshot::Receiver<Verdict>,
     ) -> Result<Seq, Stop> {
         let Ok(Ok(verdict)) = timeout(self.switch.shared.config.deadline(), verdict).await else {
-            self.known.mirror = None;
-            self.switch.record.abandon_installs();
-            return Err(Stop::no_verdict());
+            return Err(self.give_up());
         };
         if self.switch.record.is_outdated() {
             // It could wait for a change that only the resync after this turn takes back.
@@ -284,6 +284,34 @@ impl Turn<'_> {
             Outcome::Refused => Stop::Refused(why),
             Outcome::Unknown | Outcome::Safe => Stop::Undecided(why),
         })
+    }
+
+    /// Others' installs may take long, so a wait has no deadline for as long as the cluster answers.
+    pub(super) async fn unless_cut_off<T>(
+        &mut self,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, Stop> {
+        let (record, deadline) = (&self.switch.record, self.switch.shared.config.deadline());
+        let silence = async {
+            loop {
+                sleep(PROBE_EVERY).await;
+                if timeout(deadline, record.cluster.last_seq(&record.switch)).await.is_err() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = wait => Ok(ended),
+            () = silence => Err(self.give_up()),
+        }
+    }
+
+    /// A resync takes back whatever the gate has passed, or yet passes.
+    fn give_up(&mut self) -> Stop {
+        self.known.mirror = None;
+        self.switch.record.abandon_installs();
+        Stop::no_verdict()
     }
 
     pub(super) fn undo(&mut self, seq: Seq, inverse: &[Op]) {
@@ -309,11 +337,11 @@ fn commute(mirror: &mut Mirror, updates: &[Parsed]) -> bool {
         return false;
     }
     let [ops, _] = mirror.preview(updates.iter().filter_map(|it| it.write.clone()).collect());
-    let routes: Option<Vec<_>> = ops.iter().map(Op::route).collect();
+    // A packet that comes back to the switch may have another VRF.
+    let prefixes: Option<Vec<_>> = ops.iter().map(|it| Some(it.route()?.1)).collect();
     updates.len() == 1
-        || routes.is_some_and(|mut routes| {
-            routes.sort_unstable();
-            routes
-                .is_sorted_by(|(vrf, dst), (next_vrf, next)| vrf != next_vrf || !dst.covers(*next))
+        || prefixes.is_some_and(|mut prefixes| {
+            prefixes.sort_unstable();
+            prefixes.is_sorted_by(|dst, next| !dst.covers(*next))
         })
 }

@@ -16,6 +16,7 @@ use crate::p4::{
     Update,
 };
 use crate::pipeline::Pipeline;
+use crate::profiles;
 
 /// Finds what was written past the proxy.
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
@@ -88,15 +89,31 @@ impl Switch {
             let default =
                 |table_id| TableEntry { table_id, is_default_action: true, ..Default::default() };
             let wanted = pipeline.with_open_defaults().map(default).chain([TableEntry::default()]);
-            let entities = wanted.map(|it| Entity { table_entry: Some(it) }).collect();
-            let request = encode(&ReadRequest { device_id: self.device_id, entities });
-            let response: ReadResponse =
-                decode(&self.connection.call(Method::Read, Default::default(), request).await?)?;
+            let mut entities = self.read_entities(wanted.map(Entity::from).collect()).await?;
+            if !pipeline.profiles.is_empty() {
+                entities.extend(self.read_profiles(&entities).await?);
+            }
             let write = |it| EntryWrite::of(Update { entity: Some(it), ..Update::default() });
-            entries.extend(response.entities.into_iter().filter_map(write));
+            entries.extend(entities.into_iter().filter_map(write));
         }
         let (network, vrfs) = (self.record.cluster.network(), self.shared.config.vrfs.clone());
         Ok(Mirror::new(pipeline, Names { network, vrfs, ports: self.ports.clone() }, entries))
+    }
+
+    async fn read_entities(&self, entities: Vec<Entity>) -> Result<Vec<Entity>, Status> {
+        let request = encode(&ReadRequest { device_id: self.device_id, entities });
+        let response = self.connection.call(Method::Read, Default::default(), request).await?;
+        Ok(decode::<ReadResponse>(&response)?.entities)
+    }
+
+    /// A switch needn't support members and groups, but it does if one of its `entries` names any.
+    async fn read_profiles(&self, entries: &[Entity]) -> Result<Vec<Entity>, Status> {
+        let members = Entity { profile_member: Some(Default::default()), ..Entity::default() };
+        let groups = Entity { profile_group: Some(Default::default()), ..Entity::default() };
+        let mut actions = entries.iter().flat_map(|it| &it.table_entry).flat_map(|it| &it.action);
+        let are_named = actions.any(|it| profiles::named_by(it).is_some());
+        let read = self.read_entities(vec![members, groups]).await;
+        read.or_else(|failure| if are_named { Err(failure) } else { Ok(Vec::new()) })
     }
 
     /// A switch that has none yet gets one with no tables.

@@ -9,7 +9,6 @@ mod enforce;
 mod follow;
 mod observe;
 
-use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -27,7 +26,7 @@ use self::elections::Elections;
 use crate::config::{Aliases, Config, Mode, SwitchConfig};
 use crate::grpc::{Connection, Method, decode};
 use crate::mirror::Mirror;
-use crate::p4::{Role, SetPipelineRequest, WriteRequest};
+use crate::p4::{Role, SetPipelineRequest, UpdateStatus, WriteRequest};
 use crate::pipeline::Pipeline;
 use crate::record::{Origin, Record};
 
@@ -164,10 +163,12 @@ impl Switch {
     ) -> Result<Bytes, Status> {
         let (connection, method, metadata) =
             (self.connection.clone(), caller.method, caller.metadata.clone());
+        let request = (method == Method::Write).then(|| message.clone());
+        let is_cut_short = move |failure: &Status| may_go_on(request.as_ref(), failure);
         let call = async move { connection.call(method, metadata, message).await }.shared();
         let answer = tokio::time::timeout(within, call.clone()).await;
         let answer = answer.unwrap_or_else(|_| Err(too_slow()));
-        if answer.as_ref().is_err_and(is_cut_short) {
+        if answer.as_ref().is_err_and(&is_cut_short) {
             let (lapse, late_write) = (self.record.lapse(), self.shared.config.late_write());
             tokio::spawn(async move {
                 if call.await.as_ref().is_err_and(is_cut_short) {
@@ -198,9 +199,11 @@ fn too_slow() -> Status {
     Status::deadline_exceeded("the switch hasn't answered")
 }
 
-/// Whether the switch may still be at work on the call. Only the transport's failures have a source.
-fn is_cut_short(failure: &Status) -> bool {
-    failure.source().is_some() || matches!(failure.code(), Code::Cancelled | Code::DeadlineExceeded)
+/// Whether the switch may still be at work on a call that has failed so. Its gRPC library, or a
+/// balancer, can end a call with a status while the handler goes on.
+fn may_go_on(write: Option<&Bytes>, failure: &Status) -> bool {
+    let updates = write.and_then(|it| decode::<WriteRequest>(it).ok()).map(|it| it.updates.len());
+    !is_rejection(failure) && updates.and_then(|it| UpdateStatus::unpack(failure, it)).is_none()
 }
 
 /// Whether a switch that fails a whole call so has done nothing.

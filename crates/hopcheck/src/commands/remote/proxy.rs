@@ -18,7 +18,7 @@ const UNPRINTED_VERDICTS: usize = 10_000;
 pub struct Args {
     #[command(flatten)]
     server: Server,
-    /// For a trial: also run simulated switches, at the addresses that the file gives
+    /// For a trial: also run simulated switches, at the addresses that the file gives. The cluster must have no real rules for them
     #[arg(long)]
     simulate: bool,
     /// A TOML file that lists the switches
@@ -28,11 +28,9 @@ pub struct Args {
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         crate::output::start_logging();
-        let config = Config::read(&self.config)?;
+        let mut config = Config::read(&self.config)?;
+        config.is_simulated = self.simulate;
         let client = self.server.connect()?;
-        if self.simulate {
-            hopcheck_proxy::simulated::serve_for(&config)?;
-        }
         let (tell, mut verdicts) = mpsc::channel(UNPRINTED_VERDICTS);
         let console = Console { verdicts: tell, describe: |it| Plain(it).to_string() };
         let mut running = pin!(hopcheck_proxy::start(client, config, console).await?);

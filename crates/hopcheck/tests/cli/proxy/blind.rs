@@ -7,6 +7,7 @@ use std::thread::scope;
 
 use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::p4::UpdateKind::{Insert, Modify};
+use hopcheck_proxy::simulated::Flaws;
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tonic::Code;
@@ -47,6 +48,17 @@ fn a_write_that_timed_out_may_still_land() {
     assert_eq!(result(&lab), "unknown");
     drop(stall);
     assert_eq!(firm_result(&lab), "unsafe");
+}
+
+#[test]
+fn so_may_one_that_has_ended_in_a_status_which_says_nothing_of_its_updates() {
+    let (lab, controller) = lab_with_one_uplink("late_write_ms = 600_000");
+    lab.switches.set_flaws(Flaws { failures: 1.0, lost_answers: 1.0, ..Flaws::default() });
+    assert_eq!(reroute(&controller, "up2"), Err(Code::Unavailable));
+    lab.switches.set_flaws(Flaws::default());
+    controller.insert(TOR1, [route("10.1.1.0/25", "h")]);
+    lab.agrees();
+    assert_eq!(result(&lab), "unknown");
 }
 
 #[test]
@@ -109,11 +121,7 @@ fn writes_that_an_outage_kept_from_the_record_are_missed() {
 
 #[test]
 fn a_ports_change_waits_for_no_write_and_a_write_under_way_blinds_its_switch() {
-    let mut lab = Lab::new(Box::new(|_, _| {}));
-    lab.has_gnmi = true;
-    ["up1", "up2", "h", "t1", "t2"]
-        .into_iter()
-        .for_each(|it| lab.switches.publish(Notification::of_port(it, true)));
+    let mut lab = Lab::with_gnmi(&["up1", "up2", "h", "t1", "t2"]);
     let controller = lab.program("");
     scope(|scope| {
         let stall = lab.switches.stall_writes();

@@ -5,12 +5,14 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Family, Header, Network, Tables, VrfId, json};
+use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::grpc::{Connection, Method, encode};
 use hopcheck_proxy::p4::{
     Atomicity, Entity, PipelineAction, TableEntry, Uint128, Update, UpdateKind, UpdateStatus,
 };
 use hopcheck_proxy::simulated::{OnChange, Switches};
 use hopcheck_proxy::{TlsFiles, p4};
+use nix::sys::signal::Signal;
 use prost::bytes::Bytes;
 use tokio::runtime::Runtime;
 use tonic::metadata::MetadataMap;
@@ -30,13 +32,17 @@ pub struct Lab {
     pub power: Option<Runtime>,
     pub runtime: Runtime,
     pub has_gnmi: bool,
+    /// Each switch's own, in the proxy's file.
+    pub own_settings: &'static str,
+    pub p4info: p4::P4Info,
     /// The switches', from when they are next powered on.
     pub tls: Option<TlsFiles>,
     ports: (u16, TcpListener),
 }
 
 pub struct Controller {
-    connection: Connection,
+    pub connection: Connection,
+    p4info: Bytes,
     election_id: Option<Uint128>,
     pub metadata: MetadataMap,
     pub atomicity: Atomicity,
@@ -61,6 +67,8 @@ impl Lab {
             power: None,
             runtime: Runtime::new().unwrap(),
             has_gnmi: false,
+            own_settings: "",
+            p4info: sai::p4info(),
             tls: None,
             ports: free_ports(),
         };
@@ -97,6 +105,13 @@ impl Lab {
         controller
     }
 
+    /// With these interfaces up, as gNMI tells.
+    pub fn with_gnmi(up: &[&str]) -> Self {
+        let lab = Self { has_gnmi: true, ..Self::new(Box::new(|_, _| {})) };
+        up.iter().for_each(|it| lab.switches.publish(Notification::of_port(it, true)));
+        lab
+    }
+
     pub fn power_on(&mut self) {
         let listener = eventually("the port is free", || {
             TcpListener::bind(("127.0.0.1", self.ports.0 + 1)).ok()
@@ -115,6 +130,7 @@ impl Lab {
             file += &format!(
                 "[[switches]]\nname = '{name}'\ndevice_id = {device}\naddress = '127.0.0.1:{port}'\n"
             );
+            file += &format!("{}\n", self.own_settings);
             if self.has_gnmi {
                 file += &format!("gnmi = '127.0.0.1:{port}'\n");
             }
@@ -149,11 +165,16 @@ impl Lab {
         Controller {
             _streams: (0..4).map(stream).collect(),
             connection,
+            p4info: encode(&self.p4info),
             election_id,
             metadata: MetadataMap::new(),
             atomicity: Atomicity::ContinueOnError,
             runtime: self.runtime.handle().clone(),
         }
+    }
+
+    pub fn pause_gateways(&self) {
+        ["gateway1", "gateway2"].iter().for_each(|it| self.cluster.signal(it, Signal::SIGSTOP));
     }
 
     pub fn blind_spots(&self) -> Vec<String> {
@@ -216,10 +237,7 @@ impl Controller {
             device_id,
             election_id: self.election_id,
             action: PipelineAction::VerifyAndCommit.into(),
-            config: Some(p4::PipelineConfig {
-                p4info: encode(&sai::p4info()),
-                ..Default::default()
-            }),
+            config: Some(p4::PipelineConfig { p4info: self.p4info.clone(), ..Default::default() }),
             ..Default::default()
         };
         self.runtime.block_on(self.connection.call(
@@ -235,11 +253,17 @@ impl Controller {
         device_id: u64,
         updates: &[(UpdateKind, TableEntry)],
     ) -> Result<Vec<UpdateStatus>, Code> {
-        let update = |(kind, entry): &(UpdateKind, TableEntry)| {
-            encode(&Update {
-                kind: *kind as i32,
-                entity: Some(Entity { table_entry: Some(entry.clone()) }),
-            })
+        let updates = Vec::from_iter(updates.iter().map(|(kind, it)| (*kind, it.clone().into())));
+        self.write_entities(device_id, &updates)
+    }
+
+    pub fn write_entities(
+        &self,
+        device_id: u64,
+        updates: &[(UpdateKind, Entity)],
+    ) -> Result<Vec<UpdateStatus>, Code> {
+        let update = |(kind, entity): &(UpdateKind, Entity)| {
+            encode(&Update { kind: *kind as i32, entity: Some(entity.clone()) })
         };
         let request = p4::WriteRequest {
             device_id,

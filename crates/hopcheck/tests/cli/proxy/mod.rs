@@ -1,10 +1,15 @@
 //! `hopcheck proxy` between P4Runtime controllers and simulated switches.
 
+mod batches;
 mod blind;
+mod entries;
+mod hangs;
 mod lab;
+mod ports;
 mod random;
 mod sai;
 mod telemetry;
+mod trials;
 
 use hopcheck_net::{Authority, Config};
 use hopcheck_proxy::TlsFiles;

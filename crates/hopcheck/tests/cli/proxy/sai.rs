@@ -9,7 +9,7 @@ use hopcheck_proxy::p4::*;
 type Declared = (&'static str, &'static [(&'static str, i32)]);
 
 const ACL: &[(&str, i32)] = &[("l4_dst_port", 16), ("ttl", 8)];
-const TABLES: [Declared; 9] = [
+const TABLES: [Declared; 11] = [
     ("ipv4_table", &[("vrf_id", 0), ("ipv4_dst", 32)]),
     ("wcmp_group_table", &[("wcmp_group_id", 0)]),
     ("nexthop_table", &[("nexthop_id", 0)]),
@@ -19,8 +19,10 @@ const TABLES: [Declared; 9] = [
     ("acl_ingress_table", ACL),
     ("acl_ingress_security_table", ACL),
     ("vendor_table", ACL),
+    ("tunnel_table", &[("tunnel_id", 0)]),
+    ("host_table", &[("ipv4_dst", 32)]),
 ];
-const ACTIONS: [Declared; 9] = [
+const ACTIONS: [Declared; 12] = [
     ("drop", &[]),
     ("set_nexthop_id", &[("nexthop_id", 0)]),
     ("set_wcmp_group_id", &[("wcmp_group_id", 0)]),
@@ -30,12 +32,19 @@ const ACTIONS: [Declared; 9] = [
     ("set_vrf", &[("vrf_id", 0)]),
     ("acl_drop", &[]),
     ("acl_forward", &[]),
+    ("redirect_to_nexthop", &[("nexthop_id", 0)]),
+    ("set_p2p_tunnel_encap_nexthop", &[("tunnel_id", 0)]),
+    ("mark_for_p2p_tunnel_encap", &[("router_interface_id", 0)]),
 ];
 /// The only ones that ACL entries name.
 pub const SERVICES: [u8; 2] = [22, 80];
 
 fn id_of(all: &[Declared], name: &str) -> u32 {
     all.iter().position(|it| it.0 == name).unwrap() as u32 + 1
+}
+
+pub fn table<'a>(program: &'a mut P4Info, name: &str) -> &'a mut TableInfo {
+    &mut program.tables[id_of(&TABLES, name) as usize - 1]
 }
 
 pub fn p4info() -> P4Info {
@@ -49,7 +58,7 @@ pub fn p4info() -> P4Info {
         (Some(preamble), Vec::from_iter(fields.iter().zip(1..).map(field)))
     };
     let table =
-        |(preamble, match_fields)| TableInfo { preamble, match_fields, const_default_action_id: 0 };
+        |(preamble, match_fields)| TableInfo { preamble, match_fields, ..Default::default() };
     let action = |(preamble, params)| ActionInfo { preamble, params };
     P4Info {
         tables: TABLES.iter().zip(1..).map(declare).map(table).collect(),
@@ -57,7 +66,7 @@ pub fn p4info() -> P4Info {
     }
 }
 
-fn action(name: &str, values: &[&str]) -> Option<Action> {
+pub fn action(name: &str, values: &[&str]) -> Option<Action> {
     let param = |(value, param_id): (&&str, _)| Param { param_id, value: value.as_bytes().into() };
     Some(Action {
         action_id: id_of(&ACTIONS, name),
@@ -65,7 +74,7 @@ fn action(name: &str, values: &[&str]) -> Option<Action> {
     })
 }
 
-fn entry(table: &str, key: &[&str], action: Option<Action>) -> TableEntry {
+pub fn entry(table: &str, key: &[&str], action: Option<Action>) -> TableEntry {
     let exact = |(value, field_id): (&&str, _)| FieldMatch {
         field_id,
         exact: Some(Exact { value: value.as_bytes().into() }),
@@ -74,7 +83,7 @@ fn entry(table: &str, key: &[&str], action: Option<Action>) -> TableEntry {
     TableEntry {
         table_id: id_of(&TABLES, table),
         matches: key.iter().zip(1..).map(exact).collect(),
-        action: Some(TableAction { action, action_set: None }),
+        action: Some(action.into()),
         ..Default::default()
     }
 }
@@ -102,7 +111,7 @@ pub fn uplinks(next_hops: &[&str]) -> TableEntry {
         |it: &&str| Member { action: action("set_nexthop_id", &[it]), watch_port: Vec::new() };
     let action_set = Some(ActionSet { members: next_hops.iter().map(member).collect() });
     TableEntry {
-        action: Some(TableAction { action: None, action_set }),
+        action: Some(TableAction { action_set, ..Default::default() }),
         ..entry("wcmp_group_table", &["uplinks"], None)
     }
 }

@@ -1,0 +1,41 @@
+//! Batches whose updates mustn't all share one fate.
+
+use std::thread::scope;
+
+use hopcheck_proxy::p4::UpdateKind::{Insert, Modify};
+use hopcheck_proxy::p4::{Atomicity, Exact};
+use serde_json::json;
+use tonic::Code;
+
+use super::sai::route;
+use super::{ENFORCE, RACK2, SPINE1, TOR1, lab};
+use crate::harness::eventually;
+
+#[test]
+fn an_unsafe_update_is_not_forwarded_with_one_that_gets_no_verdict() {
+    let (lab, controller) = lab(&format!("{ENFORCE}\nunknown = 'forward'"));
+    let updates = [(Modify, route(RACK2, "t1")), (Insert, route("10.1.1.0/25", "t1"))];
+    scope(|scope| {
+        let stall = lab.switches.stall_writes();
+        let codes = scope.spawn(|| controller.codes(SPINE1, &updates));
+        eventually("the safe one has come", || stall.has_caught_one().then_some(()));
+        // The unsafe one is gated again after it, and gets no answer then.
+        lab.pause_gateways();
+        drop(stall);
+        assert_eq!(codes.join().unwrap(), [Code::FailedPrecondition, Code::Ok]);
+    });
+    assert!(lab.switches.entries(SPINE1).contains(&route(RACK2, "t2")));
+}
+
+#[test]
+fn routes_for_one_prefix_in_two_vrfs_do_not_commute() {
+    let (mut lab, _) = lab("");
+    let edit = json!({"edits": [{"op": "add_vrf", "vrf": "blue"}]});
+    lab.cluster.run("edit", &["-"], &edit.to_string()).exits(0);
+    lab.start_proxy(&format!("{ENFORCE}\nlate_write_ms = 0\ndeadline_ms = 60_000"));
+    let mut controller = lab.controller(11);
+    controller.atomicity = Atomicity::RollbackOnError;
+    let [main, mut blue] = [(); 2].map(|()| route("10.1.1.0/25", "h"));
+    blue.matches[0].exact = Some(Exact { value: "blue".into() });
+    assert_eq!(controller.write(TOR1, &[(Insert, main), (Insert, blue)]), Err(Code::Unimplemented));
+}
