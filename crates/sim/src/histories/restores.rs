@@ -134,7 +134,7 @@ impl HistoriesRun {
     }
 
     fn most_complete(&mut self) -> Result<String, String> {
-        let (config, names) = (self.logs.config.lock().clone(), self.logs.listed());
+        let (names, config) = (self.logs.listed(), self.logs.config.lock().clone());
         self.operate(None, move |host| {
             let holdings =
                 |name: &&String| StoppedNode::open_on(host.clone(), &config, name).ok()?.holdings();
