@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_cluster::message::{GateMode, InstallAnswer, ToLeader};
+use hopcheck_cluster::message::{GateMode, InstallAnswer, ToLeader, Undo};
 use hopcheck_model::{Change, Outcome, Position, Reason, Seq, SwitchId};
 use hopcheck_order::Progress;
 use rand::Rng;
@@ -310,6 +310,67 @@ fn an_agent_confirms_what_its_router_installs_and_not_what_it_gives_up() {
         lab.ticks(SECOND);
         assert_eq!(lab.world.installs[ticket].1, Some(answer));
     }
+}
+
+#[test]
+fn an_agent_that_gives_up_a_value_does_not_end_a_change_whose_sender_may_yet_install_it() {
+    for fails_over in [false, true] {
+        let (mut lab, op) = (Lab::new(), out_of("10.0.9.9", "host"));
+        assert!(lab.gates("s1", &op));
+        let own = lab.world.wait("s1", 2);
+        lab.ticks(SECOND);
+        assert_eq!(lab.world.installs[own].1, Some(InstallAnswer::Clear));
+        lab.report_route(3);
+        lab.confirm(3);
+        lab.ticks(SECOND);
+        if fails_over {
+            lab.world.replace_leader();
+            lab.ticks(5 * SECOND);
+        }
+        assert!(lab.gates("s2", &op));
+        let behind = lab.world.wait("s2", 1);
+        lab.ticks(5 * SECOND);
+        assert_eq!(lab.world.installs[behind].1, None);
+        // Once its time is over, the agent's word ends it.
+        lab.ticks(30 * SECOND);
+        assert!(matches!(lab.world.installs[behind].1, Some(InstallAnswer::GateAgain(_))));
+        //STATUS assert_eq!(lab.world.leader.status().overdue, []);
+    }
+}
+
+#[test]
+fn progress_that_names_a_seq_which_the_gate_has_taken_confirms_nothing() {
+    for fails_over in [false, true] {
+        let (mut lab, op) = (Lab::new(), out_of("10.0.9.9", "host"));
+        assert!(lab.gates("s1", &op) && lab.gates("s2", &op) && lab.gates("s1", &forked(B)));
+        let behind = lab.world.wait("s2", 1);
+        if fails_over {
+            lab.world.replace_leader();
+        }
+        // Its report of another value, which it has given seq 3, is yet to be refused.
+        lab.confirm(3);
+        (lab.says.installed, lab.says.is_quiet) = (Some(Seq(2)), false);
+        lab.ticks(5 * SECOND);
+        assert_eq!(lab.world.installs[behind].1, None);
+        assert!(lab.world.leader.status().stale.iter().any(|it| it.switch == "s1"));
+    }
+}
+
+#[test]
+fn an_undo_takes_no_seq_amid_a_burst() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &forked(B)));
+    lab.says = Progress { last_seq: Seq(3), is_quiet: false, ..lab.says };
+    lab.ticks(1);
+    let undo = Undo { switch: "s1".into(), seq: Seq(2), attempt: 1 << 50, sender: None };
+    let undo = lab.world.leader.undo(undo).unwrap();
+    lab.ticks(3 * SECOND);
+    let report = lab.report_route(3);
+    lab.wait_for(report);
+    assert_ne!(lab.world.verdict(report).result, Outcome::Refused);
+    lab.says.is_quiet = true;
+    lab.ticks(SECOND);
+    assert!(matches!(undo.outcome(), Some(hopcheck_cluster::EditOutcome::Placed(_))));
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Senders that wait until their gated changes are clear, and confirm their installs.
 
+mod evidence;
+mod overlaps;
+
 use hopcheck_cluster::message::{InstallAnswer, InstallStage, Undo};
 use hopcheck_cluster::{EditOutcome, PendingEdit};
 use hopcheck_model::{Change, Outcome, Position, Seq, Step, Tables};
@@ -36,6 +39,11 @@ impl World {
     fn still_waits(&mut self, ticket: usize) -> bool {
         self.ticks(5 * SECOND);
         self.installs[ticket].1.is_none()
+    }
+
+    fn take_back(&mut self, switch: &str, seq: u64) {
+        let undo = self.undo(switch, Seq(seq), 1 << 50 | self.leader.now_us());
+        crate::undo::finish(self, undo).unwrap();
     }
 
     fn undo(&mut self, switch: &str, seq: Seq, attempt: u64) -> PendingEdit {

@@ -1,0 +1,155 @@
+//! Once its sender has waited for it, a change counts as installed only on evidence.
+
+use super::*;
+
+const A: &str = "10.0.8.1";
+const LATE: &str = "s0 seq 1, which wasn't confirmed in time";
+
+impl World {
+    fn must_be_clear(&mut self, switch: &str, seq: u64) {
+        let ticket = self.wait(switch, seq);
+        assert_eq!(self.told(ticket), InstallAnswer::Clear);
+    }
+
+    /// A new change of s2 must wait for just this one.
+    fn must_hold_up_others(&mut self, switch: &str, seq: u64) {
+        self.pass("s2", A);
+        let behind = self.wait("s2", 1);
+        assert!(self.still_waits(behind), "{:?}", self.installs[behind]);
+        self.confirm(switch, seq);
+        assert_eq!(self.told(behind), InstallAnswer::Clear);
+    }
+}
+
+#[test]
+fn a_confirmation_is_answered_although_nothing_has_ever_been_gated() {
+    let mut world = ring_world();
+    world.report("s0", 1, &[&out_of(A, "host")]);
+    world.confirm("s0", 1);
+}
+
+#[test]
+fn a_change_that_runs_out_after_a_wait_is_overdue_until_someone_says_what_became_of_it() {
+    let ends: [fn(&mut World); 3] = [
+        |world| world.confirm("s0", 1),
+        |world| {
+            world.take_back("s0", 1);
+            world.confirm("s0", 2);
+        },
+        |world| {
+            let resync = world.change("s0", r#""seq": 2, "resync": true,"#, &[r#"{"op": "clear"}"#]);
+            let ops = resync.ops.iter().cloned().chain(Ring::new(0).base.remove(0).ops).collect();
+            world.submit(Change { ops, ..resync });
+            world.verdict(world.sent.len() - 1);
+        },
+    ];
+    for (end, fails_over) in ends.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = ring_world();
+        let fail_over = |world: &mut World| fails_over.then(|| world.replace_leader_after(0));
+        world.pass("s0", A);
+        world.must_be_clear("s0", 1);
+        fail_over(&mut world);
+        for seq in [1, 3] {
+            world.ticks(40 * SECOND);
+            fail_over(&mut world);
+            world.pass("s1", A);
+            let behind = world.wait("s1", seq);
+            assert!(!world.still_waits(behind));
+            assert_eq!(world.told(behind), gate_again(LATE));
+            world.take_back("s1", seq);
+        }
+        //STATUS assert_eq!(world.leader.status().overdue, [("s0".into(), Seq(1))]);
+        end(&mut world);
+        fail_over(&mut world);
+        world.pass("s1", A);
+        world.must_be_clear("s1", 5);
+        //STATUS assert_eq!(world.leader.status().overdue_count, 0);
+    }
+}
+
+#[test]
+fn a_change_that_nobody_waits_for_counts_as_installed_in_time() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    world.ticks(31 * SECOND);
+    world.pass("s1", A);
+    world.must_be_clear("s1", 1);
+}
+
+/// The end of the change may or may not have reached the log when the leader goes.
+#[test]
+fn the_inverse_of_a_change_that_may_have_been_installed_is_waited_for() {
+    let ends: [fn(&mut World); 3] = [
+        |world| _ = world.ask_about_install("s0", Seq(1), InstallStage::Installed),
+        |world| world.ticks(30 * SECOND),
+        |world| {
+            world.must_be_clear("s0", 1);
+            world.ticks(30 * SECOND);
+        },
+    ];
+    for (end, pause) in ends.into_iter().flat_map(|it| [None, Some(0), Some(30)].map(|p| (it, p))) {
+        let mut world = ring_world();
+        world.pass("s0", A);
+        end(&mut world);
+        world.take_back("s0", 1);
+        if let Some(pause) = pause {
+            world.ticks(pause);
+            world.replace_leader_after(0);
+        }
+        world.must_hold_up_others("s0", 2);
+    }
+}
+
+#[test]
+fn so_is_one_that_its_sender_has_numbered() {
+    let mut world = ring_world();
+    world.report("s0", 1, &[&out_of(A, "host")]);
+    let delete = r#"{"op": "delete_route", "dst": "10.0.8.1"}"#;
+    world.submit(world.change("s0", r#""seq": 2, "meta": {"undoes": 1},"#, &[delete]));
+    world.verdict(1);
+    world.replace_leader_after(0);
+    world.must_hold_up_others("s0", 2);
+}
+
+/// The first undo leaves the route to the second change, so only the second undo takes it away.
+#[test]
+fn so_is_one_that_takes_back_an_earlier_installed_change_too() {
+    let mut world = ring_world();
+    world.pass("s1", A);
+    world.confirm("s1", 1);
+    let second = world.gate("s1", "", &[&crate::lines::forked(A)]);
+    world.fate(second).unwrap();
+    [1, 2].into_iter().for_each(|seq| world.take_back("s1", seq));
+    world.must_hold_up_others("s1", 4);
+}
+
+#[test]
+fn a_sender_that_undoes_its_change_in_time_says_that_it_was_not_installed() {
+    for sender in [None, Some("another".into())] {
+        let (mut world, is_own) = (ring_world(), sender.is_none());
+        world.pass("s0", A);
+        world.must_be_clear("s0", 1);
+        let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender };
+        let undo = world.leader.undo(undo).unwrap();
+        crate::undo::finish(&mut world, undo).unwrap();
+        world.replace_leader_after(0);
+        if is_own {
+            world.pass("s2", A);
+            world.must_be_clear("s2", 1);
+        } else {
+            world.must_hold_up_others("s0", 2);
+        }
+    }
+}
+
+#[test]
+fn a_change_that_is_installed_after_a_report_replaced_it_sets_back_those_judged_without_it() {
+    let mut world = ring_world();
+    world.pass("s1", A);
+    world.must_be_clear("s1", 1);
+    world.report("s1", 2, &[&out_of(A, "right")]);
+    world.pass("s2", A);
+    world.confirm("s1", 1);
+    let behind = world.wait("s2", 1);
+    assert!(matches!(world.told(behind), InstallAnswer::GateAgain(_)));
+}
