@@ -1,12 +1,17 @@
 //! The calls that follow a gated change's verdict: wait until it is clear, and confirm or undo it.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
-use futures::{TryStreamExt, stream};
-use hopcheck_api::{Change, Install, SubmitRequest, UndoRequest};
+use axum::response::Response;
+use futures::{Stream, TryStreamExt, stream};
+use hopcheck_api::{Change, Install, InstallResult, InstallState, SubmitRequest, UndoRequest};
 use serde::Deserialize;
+use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 
 use super::{Answer, Nothing, Problem, Query, Shared, changes, lines, object};
@@ -14,6 +19,11 @@ use crate::call;
 use crate::core::Mode;
 use crate::questions::json;
 use crate::server::Peer;
+
+/// A `clear` that has to wait for other lines is asked for again once it is this old.
+const RENEW_AFTER: Duration = Duration::from_secs(5);
+/// An older one than this is also asked for again before the call answers.
+const FRESH: Duration = Duration::from_millis(100);
 
 /// Other fields are passed over, so that a verdict will do.
 #[derive(Deserialize)]
@@ -29,7 +39,8 @@ pub(super) async fn wait(
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     let named = read(body, &peer).await?;
-    answer(&peer, SubmitRequest { waits: named.clone(), ..Default::default() }, &named).await
+    let wait = |waits| ask(&peer, SubmitRequest { waits, ..Default::default() });
+    Ok(answer(wait_for_all(&named, wait).await?, &named))
 }
 
 pub(super) async fn confirm(
@@ -38,7 +49,8 @@ pub(super) async fn confirm(
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     let named = read(body, &peer).await?;
-    answer(&peer, SubmitRequest { installed: named.clone(), ..Default::default() }, &named).await
+    let request = SubmitRequest { installed: named.clone(), ..Default::default() };
+    Ok(answer(ask(&peer, request).try_concat().await?, &named))
 }
 
 /// Each has its index as its id.
@@ -56,12 +68,49 @@ async fn read(body: Result<Bytes, BytesRejection>, peer: &Peer) -> Result<Vec<In
     changes::read(body, peer).await?.into_iter().zip(0..).map(parse).collect()
 }
 
-async fn answer(peer: &Peer, request: SubmitRequest, named: &[Install]) -> Answer {
+fn ask(
+    peer: &Peer,
+    request: SubmitRequest,
+) -> impl Stream<Item = Result<Vec<InstallResult>, Status>> + use<> {
     let settings = peer.settings(Mode::IfSafe, 0, "", 0, None);
     let responses = call::answer(peer.worker.clone(), settings, stream::iter([Ok(request)]));
-    let mut results = responses.map_ok(|it| it.rest.installs).try_concat().await?;
+    responses.map_ok(|it| it.rest.installs)
+}
+
+/// A change's time runs from the leader's answer, but its sender hears nothing until every line has one.
+/// So those that are clear are waited for again meanwhile, and the latest state counts.
+async fn wait_for_all<S: Stream<Item = Result<Vec<InstallResult>, Status>>>(
+    named: &[Install],
+    wait: impl Fn(Vec<Install>) -> S,
+) -> Result<Vec<InstallResult>, Status> {
+    let mut results = BTreeMap::<u64, InstallResult>::new();
+    let clear_among = |results: &BTreeMap<u64, InstallResult>| {
+        let clear = results.values().filter(|it| it.state() == InstallState::Clear);
+        Vec::from_iter(clear.map(|it| named[it.id as usize].clone()))
+    };
+    let (mut first_states, mut oldest) = (std::pin::pin!(wait(named.to_vec())), None);
+    loop {
+        let states = tokio::select! {
+            states = first_states.try_next() => states?,
+            () = sleep_until(oldest.unwrap_or_else(Instant::now) + RENEW_AFTER) => {
+                oldest = None;
+                Some(wait(clear_among(&results)).try_concat().await?)
+            }
+        };
+        let Some(states) = states else { break };
+        results.extend(states.into_iter().map(|it| (it.id, it)));
+        oldest = oldest.or((!results.is_empty()).then(Instant::now));
+    }
+    if oldest.is_some_and(|it| it.elapsed() > FRESH) {
+        let states = wait(clear_among(&results)).try_concat().await?;
+        results.extend(states.into_iter().map(|it| (it.id, it)));
+    }
+    Ok(results.into_values().collect())
+}
+
+fn answer(mut results: Vec<InstallResult>, named: &[Install]) -> Response {
     results.sort_unstable_by_key(|it| it.id);
-    Ok(lines(results.iter().zip(named).map(|(result, asked)| json(&result.line(asked)))))
+    lines(results.iter().zip(named).map(|(result, asked)| json(&result.line(asked))))
 }
 
 #[derive(Deserialize)]
@@ -81,4 +130,34 @@ pub(super) async fn undo(
     peer.must_change(&switch)?;
     let verdict = gateway.questions.of(&peer).undo(UndoRequest { switch, seq, attempt }).await?;
     Ok(object(verdict.concat()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use futures::StreamExt;
+
+    use super::*;
+
+    /// Line 0 is clear until just before line 1 is, after 42 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_is_clear_is_kept_pending_and_up_to_date_until_the_call_answers() {
+        let (began, asked_at) = (Instant::now(), &RefCell::new(Vec::new()));
+        let state_of = async |Install { id, .. }| {
+            match id {
+                0 => asked_at.borrow_mut().push(began.elapsed().as_secs()),
+                _ => sleep_until(began + Duration::from_secs(42)).await,
+            }
+            let is_set_back = id == 0 && began.elapsed().as_secs() > 41;
+            let state = if is_set_back { InstallState::GateAgain } else { InstallState::Clear };
+            Ok(vec![InstallResult { id, state: state.into(), ..Default::default() }])
+        };
+        let named = [0, 1].map(|id| Install { id, ..Default::default() });
+        let results =
+            wait_for_all(&named, |waits| stream::iter(waits).then(state_of)).await.unwrap();
+        let states = Vec::from_iter(results.iter().map(InstallResult::state));
+        assert_eq!(states, [InstallState::GateAgain, InstallState::Clear]);
+        assert!(asked_at.borrow().is_sorted_by(|a, b| b - a < 15), "{asked_at:?}");
+    }
 }
