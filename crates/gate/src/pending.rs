@@ -25,10 +25,11 @@ use crate::candidate::Candidate;
 use crate::installs::{INSTALL_WITHIN_US, Installs};
 use crate::queue::Awaited;
 use crate::shuts::{End, LinkChange, Shuts};
-use crate::{Gate, View};
+use crate::{Gate, Moment, View};
 
 /// How long a candidate waits for an agent.
 const PATIENCE_US: u64 = 1_000_000;
+const SILENCE_US: u64 = 5_000_000;
 /// With more pending than this, a switch's overdue changes are dropped, as its agent may be gone.
 const MOST_CHANGES: usize = 100_000;
 
@@ -59,6 +60,8 @@ struct Router {
     quiet_at: Option<Seq>,
     /// The highest `seq` that may be one of its reports.
     busy_at: Seq,
+    /// The highest that may be another's.
+    last_foreign: Seq,
     /// In `seq` order.
     changes: VecDeque<PendingChange>,
     /// The last of those that writes each key.
@@ -142,6 +145,7 @@ impl Router {
     }
 
     fn push(&mut self, change: PendingChange) {
+        self.last_foreign = change.seq;
         self.keys.extend(change.keys.iter().map(|key| (key.clone(), change.seq)));
         self.changes.push_back(change);
     }
@@ -206,6 +210,40 @@ impl Pending {
         }
     }
 
+    pub(crate) fn has_had_an_agent(&self, switch: SwitchId) -> bool {
+        self.routers.contains_key(&switch)
+    }
+
+    /// Says whether the progress counts. An agent's doesn't if it may rest on a report whose `seq` another
+    /// change has taken, since it would vouch for a record that lacks that report.
+    pub fn admit<T>(&mut self, report: &Progress, sequencer: &Sequencer<T>) -> bool {
+        // An agent's first makes its switch a source.
+        if report.installed.is_none()
+            || report.is_quiet
+            || !sequencer.reports_progress(report.switch)
+        {
+            return true;
+        }
+        let Some(router) = self.routers.get_mut(&report.switch) else { return true };
+        router.busy_at = router.busy_at.max(report.last_seq);
+        report.last_seq > router.last_foreign
+    }
+
+    /// Whether the switch's agent may have a report on its way that others follow.
+    /// One that has long been silent has none, and resyncs when it is back.
+    pub(crate) fn is_amid_a_burst<T>(&self, switch: SwitchId, view: &View<T>) -> bool {
+        let since_us = view.sequencer.reached_us().saturating_sub(SILENCE_US);
+        self.is_busy(switch, view)
+            && view.sequencer.reporting_after(since_us).any(|it| it == switch)
+    }
+
+    fn is_busy<T>(&self, switch: SwitchId, view: &View<T>) -> bool {
+        let sequencer = view.sequencer;
+        let is_quiet =
+            |it: &Router| it.is_quiet(sequencer.placed_seq(switch), sequencer.received_seq(switch));
+        sequencer.reports_progress(switch) && !self.router(switch, view).is_none_or(is_quiet)
+    }
+
     /// Returns the `seq` up to which the report confirms the switch's changes.
     pub(crate) fn handle_progress<T>(
         &mut self,
@@ -230,8 +268,8 @@ impl Pending {
         Some(installed)
     }
 
-    /// Call this for every step that gets a position. An undo and an untimed report don't wait here,
-    /// but are pending like a gated change.
+    /// Call this for every step that gets a position. An undo and an untimed report are pending like
+    /// a gated change.
     pub fn handle_placed(&mut self, step: &Step, network: &Network, now_us: u64) {
         for change in &step.changes {
             if change.is_an_agents_resync() {
@@ -240,6 +278,7 @@ impl Pending {
                 // An earlier agent may have counted reports that it never sent.
                 (router.agent, router.quiet_at, router.busy_at) =
                     (Agent::Unheard, None, change.seq);
+                router.last_foreign = Seq(change.seq.0 - 1);
             }
             match self.routers.get_mut(&change.switch) {
                 Some(router) if change.seq <= router.last_gated => {}
@@ -297,7 +336,10 @@ impl Pending {
             return None;
         }
         let own = |change: &Change| {
-            Some(Delay { switch: change.switch, cause: self.own_cause(change, view)? })
+            Some(Delay {
+                switch: change.switch,
+                cause: self.own_cause(change, candidate.asked, view)?,
+            })
         };
         let shut = |(switch, port): End| {
             let router = self.router(switch, view)?;
@@ -327,17 +369,20 @@ impl Pending {
             .or_else(|| unshuts.into_iter().find_map(opened))
     }
 
-    fn own_cause<T>(&self, change: &Change, view: &View<T>) -> Option<Cause> {
+    fn own_cause<T>(&self, change: &Change, asked: Moment, view: &View<T>) -> Option<Cause> {
         let (switch, sequencer) = (change.switch, view.sequencer);
         let router = self.router(switch, view)?;
         let keys = || change.ops.iter().filter_map(Key::of);
-        if sequencer.reports_progress(switch) {
-            if router.agent == Agent::Old && keys().any(|it| it == Key::Filters) {
-                return Some(Cause::OldAgent);
-            }
-            if !router.is_quiet(sequencer.placed_seq(switch), sequencer.received_seq(switch)) {
-                return Some(Cause::Busy);
-            }
+        let is_old = router.agent == Agent::Old && sequencer.reports_progress(switch);
+        if is_old && keys().any(|it| it == Key::Filters) {
+            return Some(Cause::OldAgent);
+        }
+        // A report that is held up would get a later `seq`, and with it a later date than its own.
+        let is_held_up = view.now_us < asked.wall_us + PATIENCE_US / 2
+            && sequencer.reports_progress(switch)
+            && sequencer.lags_untimed_steps(switch);
+        if is_held_up || self.is_busy(switch, view) {
+            return Some(Cause::Busy);
         }
         let writer = keys().filter_map(|key| router.writer_of(&key)).max();
         writer.filter(|&it| router.awaits(it, switch, view)).map(Cause::Rewrites)

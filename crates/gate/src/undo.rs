@@ -15,6 +15,9 @@ use crate::names::vrfs_of;
 use crate::trial::Packed;
 use crate::{Action, Asker, EditId, Gate, Lookup, View, stray};
 
+/// How long an undo waits for a pause in an agent's reports, one of which would lose its `seq`.
+const AGENT_PATIENCE_US: u64 = 10_000_000;
+
 pub struct Undos<T>(BTreeMap<EditId, Pending<T>>);
 
 struct Pending<T> {
@@ -91,7 +94,9 @@ impl<T: Clone> Gate<T> {
             let is_imminent = view.sequencer.has_taken(it.switch, next)
                 && view.sequencer.waits_for(it.switch, next).is_none()
                 && view.blind.lack_of(it.switch).is_none();
-            view.can_place && it.inverse.is_some() && !is_imminent
+            let awaits_agent = self.pending.is_amid_a_burst(it.switch, view)
+                && view.now_us < it.candidate.asked.wall_us + AGENT_PATIENCE_US;
+            view.can_place && it.inverse.is_some() && !is_imminent && !awaits_agent
         };
         let Some((id, mut pending)) = self.undos.0.extract_if(.., is_due).next() else {
             return false;
@@ -109,7 +114,10 @@ impl<T: Clone> Gate<T> {
         let (change, _) = inverse_change(inverse, view.placed_seq(switch).next(), view.network);
         let mut step = Step::from(Change { sender, ..change });
         step.expect = view.waived_for(&step);
-        match problem_with(&step, view) {
+        let is_amid_a_burst = self.pending.is_amid_a_burst(switch, view);
+        let name = view.network.switch_name(switch);
+        let busy = || format!("the agent of {name} is busy reporting; undo this again");
+        match problem_with(&step, view).or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
                 candidate.step = Arc::new(step);

@@ -48,6 +48,12 @@ pub struct Status {
     /// How many changes are held. `held` lists the first thousand.
     pub held_count: u64,
     pub held: Vec<HeldStatus>,
+    /// How many changes were waited for, and then neither confirmed nor undone in time. `overdue` lists
+    /// the first thousand, each by its switch and `seq`.
+    #[serde(default)]
+    pub overdue_count: u64,
+    #[serde(default)]
+    pub overdue: Vec<(Name, Seq)>,
     /// How many switches report their progress.
     pub sources: u64,
     /// The sources that are too far behind to be waited for, furthest first.

@@ -15,6 +15,7 @@ use crate::{Change, Footprint, Name, PortSet, Prefix, Seq, Step, SwitchId, VrfId
 const MOST_OPS: u8 = 16;
 
 /// A step that is one change of routes, with at most one `after`, and no rewrite, `resync` or `expect`.
+/// Nor is it an inverse, by its `meta`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Outline {
     pub switch: SwitchId,
@@ -49,7 +50,7 @@ impl Outline {
         // No `resync` or `expect`.
         *rest = rest.strip_prefix(&[0; 2])?;
         if let Some(meta) = take::<Option<&str>>(rest)? {
-            serde_json::from_str::<&RawValue>(meta).ok()?;
+            serde_json::from_str::<&RawValue>(meta).ok().filter(|_| !meta.contains("undoes"))?;
         }
         // No `at_us`, and none of the step's own fields.
         Some((Outline { switch, seq, after, time_us, routes, digest }, rest.strip_prefix(&[0; 5])?))

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_gate::InstallOutput;
-use hopcheck_ledger::Entry;
+use hopcheck_gate::{Gate, InstallOutput};
+use hopcheck_ledger::{Entry, Placed};
+use hopcheck_model::{Footprint, Seq, SwitchId};
 
-use super::gating::{Reply, entry_of};
+use super::batches::Proposed;
+use super::gating::{MOST_LISTED, Reply, entry_of};
 use super::{Leader, LinkId, Output, Tag};
-use crate::message::{InstallAnswer, InstallRequest, Ticket, ToGateway};
+use crate::message::{InstallAnswer, InstallRequest, Status, Ticket, ToGateway};
 
 const ANSWERS_PER_MESSAGE: usize = 16 << 10;
 
@@ -17,6 +19,31 @@ impl Leader {
             let (installs, asker) = (&mut self.gating.gate.installs, Tag { link, ticket });
             installs.handle_request(asker, request, &self.network, &self.sequencer);
         }
+    }
+
+    /// For a step that is being placed, and has yet to join its batch.
+    pub(super) fn note_for_installs(
+        &mut self,
+        placed: &Placed,
+        narrowed: Option<Footprint>,
+        is_gated: bool,
+    ) {
+        let Gate { installs, pending, .. } = &mut self.gating.gate;
+        let step = (placed.position, placed.step.clone());
+        for blob in installs.handle_placed(step, narrowed, is_gated, pending) {
+            self.propose(entry_of(blob).encode(), Proposed::Other);
+        }
+    }
+
+    /// As [`Installs::awaited`](hopcheck_gate::Installs::awaited).
+    pub fn awaited_installs(&self, switch: SwitchId) -> Option<Vec<Seq>> {
+        self.gating.gate.installs.awaited(switch)
+    }
+
+    pub(super) fn fill_install_status(&self, status: &mut Status) {
+        let (count, overdue) = self.gating.gate.installs.overdue();
+        let named = overdue.map(|(switch, seq)| (self.network.switch_name(switch).clone(), seq));
+        (status.overdue_count, status.overdue) = (count as u64, named.take(MOST_LISTED).collect());
     }
 
     pub(super) fn advance_installs(&mut self) {

@@ -86,8 +86,7 @@ impl Leader {
         // An edit has no waiters, and nobody confirms one.
         let is_gated = judged.is_some() && !waiters.is_empty();
         self.route(&placed, narrowed.as_ref(), waiters, judged.as_ref());
-        let installs = &mut self.gating.gate.installs;
-        installs.handle_placed(placed.position, placed.step.clone(), narrowed, is_gated);
+        self.note_for_installs(&placed, narrowed, is_gated);
         if let Some(found) = judged {
             self.verdicts.handle_known(placed.position, found, false);
         }

@@ -23,6 +23,7 @@ struct Lab {
     world: World,
     /// What the agent says at each tick, but for the time.
     says: Progress,
+    stalled_at_us: Option<u64>,
     s2_says: Progress,
 }
 
@@ -34,7 +35,7 @@ impl Lab {
 
     fn saying(says: Progress) -> Self {
         let s2_says = Progress::new(SwitchId(2), 0, Seq(0));
-        let mut lab = Self { world: ring_world(), says, s2_says };
+        let mut lab = Self { world: ring_world(), says, stalled_at_us: None, s2_says };
         let ticket = lab.claim(1, 1);
         lab.wait_for(ticket);
         lab.ticks(5);
@@ -66,6 +67,7 @@ impl Lab {
         for _ in 0..count {
             let time_us = self.world.leader.now_us();
             let others = [0, 3].map(|it| Progress::new(SwitchId(it), time_us, Seq(0)));
+            let time_us = self.stalled_at_us.unwrap_or(time_us);
             let scripted = [self.says, self.s2_says].map(|it| Progress { time_us, ..it });
             let all = [others, scripted].concat();
             self.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
@@ -334,7 +336,7 @@ fn an_agent_that_gives_up_a_value_does_not_end_a_change_whose_sender_may_yet_ins
         // Once its time is over, the agent's word ends it.
         lab.ticks(30 * SECOND);
         assert!(matches!(lab.world.installs[behind].1, Some(InstallAnswer::GateAgain(_))));
-        //STATUS assert_eq!(lab.world.leader.status().overdue, []);
+        assert_eq!(lab.world.leader.status().overdue, []);
     }
 }
 
@@ -354,6 +356,28 @@ fn progress_that_names_a_seq_which_the_gate_has_taken_confirms_nothing() {
         assert_eq!(lab.world.installs[behind].1, None);
         assert!(lab.world.leader.status().stale.iter().any(|it| it.switch == "s1"));
     }
+}
+
+/// A report is never dated before a change with a lower `seq`.
+#[test]
+fn a_gated_change_does_not_push_back_the_date_of_a_report_that_is_held_up() {
+    let mut lab = Lab::new();
+    lab.world.pause_verifiers(true);
+    let gated = lab.world.gate("s1", "", &[&forked(B)]);
+    lab.ticks(3);
+    let time_us = lab.world.leader.now_us();
+    lab.stalled_at_us = Some(time_us - 1);
+    lab.ticks(10);
+    lab.world.pause_verifiers(false);
+    lab.ticks(10);
+    let seq = lab.world.leader.seq_at(SwitchId(1), lab.world.leader.last_placed()).next();
+    let report = lab.world.change("s1", "", &[&out_of(A, "host")]);
+    lab.world.submit(Change { seq, time_us: Some(time_us as i64), ..report });
+    lab.stalled_at_us = None;
+    lab.confirm(seq.0);
+    assert!(lab.passes(gated) && lab.passes(gated + 1));
+    let mut stamps = lab.world.ledger.steps(Position(1)).filter_map(|it| it.unwrap().stamp);
+    assert_eq!(stamps.find(|it| it.is_timed()).unwrap().at_us, time_us);
 }
 
 #[test]

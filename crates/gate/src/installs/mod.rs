@@ -5,10 +5,12 @@
 //! If one of those fails instead, the network will never come to that cut, and the sender must undo
 //! its change, which in turn fails those behind it.
 //!
-//! To lose a confirmation only costs time. So a wait ends as soon as the leader hears of one, and only
-//! the sender who confirms waits for a checkpoint.
+//! A confirmation that a failover loses is sent again. So a wait ends as soon as the leader hears of one,
+//! and only the sender who confirms waits for a checkpoint.
 
+mod change;
 mod overlaps;
+mod steps;
 mod stored;
 mod table;
 #[cfg(test)]
@@ -23,15 +25,18 @@ use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
 use self::overlaps::ChangeId;
+use self::steps::{StepKind, untimed_inverses};
 use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
-use crate::{Blob, Blobs, Lookup, Memory};
+use crate::{Blob, Blobs, Lookup, Memory, Pending};
 
 /// How often a checkpoint is taken while a sender waits for one, and otherwise.
 const AWAITED_CHECKPOINT_US: u64 = 20_000;
 const CHECKPOINT_US: u64 = 200_000;
+/// While a change is overdue, so that a new leader has few steps to read, and all are retained.
+const IDLE_CHECKPOINT_US: u64 = 1_000_000;
 /// A leader is handed the time far more often. After a longer gap it was paused, or its clock has jumped.
 const LONGEST_TICK_US: u64 = 1_000_000;
 
@@ -52,8 +57,20 @@ pub struct Installs<T> {
 }
 
 enum Event<T> {
-    Placed { position: Position, step: Arc<Step>, narrowed: Option<Footprint>, is_gated: bool },
-    Request { asker: T, switch: SwitchId, seq: Seq, stage: InstallStage },
+    Placed {
+        position: Position,
+        step: Arc<Step>,
+        narrowed: Option<Footprint>,
+        is_gated: bool,
+        has_agent: bool,
+    },
+    LoggedAsRollback(Position),
+    Request {
+        asker: T,
+        switch: SwitchId,
+        seq: Seq,
+        stage: InstallStage,
+    },
 }
 
 /// Log the blobs as one entry, after every step placed so far. Give the answers once a later entry is
@@ -83,7 +100,7 @@ impl<T> Installs<T> {
 
     /// Whether [`Self::handle_placed`] needs this switch's reports.
     pub fn concerns(&self, switch: SwitchId) -> bool {
-        self.backlog.is_some() || self.table.has_any_of(switch)
+        self.backlog.is_some() || self.table.of_switch(switch, 0..=u64::MAX).next().is_some()
     }
 
     /// Whether a change up to this position that shuts the port may be pending.
@@ -91,16 +108,46 @@ impl<T> Installs<T> {
         self.backlog.is_some() || self.table.shuts(switch, port, through.next())
     }
 
+    /// The switch's changes whose senders have waited for them and still have time. `None` while a new
+    /// leader is finding out.
+    pub fn awaited(&self, switch: SwitchId) -> Option<Vec<Seq>> {
+        let table = &self.table;
+        let in_time =
+            table.of_switch(switch, 0..=u64::MAX).filter(|&id| table.overdue.get(id).is_none());
+        let awaited = in_time.map(|id| &table.get(id).1).filter(|it| it.facts.is_awaited);
+        self.backlog.is_none().then(|| awaited.map(|it| it.seq).collect())
+    }
+
+    /// How many changes are overdue, and which, from the oldest.
+    pub fn overdue(&self) -> (usize, impl Iterator<Item = (SwitchId, Seq)>) {
+        let ids = self.table.overdue.range(ChangeId::MIN..ChangeId::MAX);
+        let changes = ids.map(|(id, ())| &self.table.get(id).1);
+        (self.table.overdue.len(), changes.map(|it| (it.switch, it.seq)))
+    }
+
     /// Call this for every step that gets a position, once it is known whether it is entangled.
-    /// `narrowed` is a smaller footprint than its own, if the leader knows one.
+    /// `narrowed` is a smaller footprint than its own, if the leader knows one. Returns what to log
+    /// ahead of the step.
+    #[must_use]
     pub fn handle_placed(
         &mut self,
-        position: Position,
-        step: Arc<Step>,
+        (position, step): (Position, Arc<Step>),
         narrowed: Option<Footprint>,
         is_gated: bool,
-    ) {
-        self.handle(Event::Placed { position, step, narrowed, is_gated });
+        agents: &Pending,
+    ) -> Vec<Blob> {
+        let (mut blobs, mut has_agent) = (Vec::new(), false);
+        if !is_gated && untimed_inverses(&step).next().is_some() {
+            has_agent = step.changes.iter().any(|it| agents.has_had_an_agent(it.switch));
+            // While the table is being read, every inverse looks like a rollback.
+            if self.table.kind_of(&step, has_agent) == StepKind::Rollback {
+                blobs.extend(self.first_checkpoint(Position(0)).into_iter().flatten());
+                blobs.push(stored::write_rollback(position));
+                self.handle(Event::LoggedAsRollback(position));
+            }
+        }
+        self.handle(Event::Placed { position, step, narrowed, is_gated, has_agent });
+        blobs
     }
 
     pub fn handle_request(
@@ -148,12 +195,17 @@ impl<T> Installs<T> {
             let answer = match clearance {
                 Clearance::Clear => InstallAnswer::Clear,
                 Clearance::Confirmed => InstallAnswer::Confirmed,
+                Clearance::Overdue => InstallAnswer::NotPending,
                 Clearance::Denied(setback) => InstallAnswer::GateAgain(setback.describe(network)),
             };
             let askers = self.waiting.remove(&id).into_iter().flatten();
             self.answers.extend(askers.map(|it| (it, answer.clone())));
         }
-        let blobs = if self.is_checkpoint_due() { self.take_checkpoint(last) } else { Vec::new() };
+        let blobs = if self.is_checkpoint_due(last) {
+            self.take_checkpoint(last)
+        } else {
+            stored::take_new_facts(&mut self.table)
+        };
         let lookup = self.inherited.take().map(Lookup::Installs);
         InstallOutput { blobs, answers: std::mem::take(&mut self.answers), lookup }
     }
@@ -163,8 +215,13 @@ impl<T> Installs<T> {
             return backlog.push(event);
         }
         match event {
-            Event::Placed { position, step, narrowed, is_gated } => {
-                self.table.handle_step(position, &step, narrowed.as_ref(), is_gated);
+            Event::Placed { position, step, narrowed, is_gated, has_agent } => {
+                let kind =
+                    if is_gated { StepKind::Gated } else { self.table.kind_of(&step, has_agent) };
+                self.table.handle_step(position, &step, narrowed.as_ref(), kind);
+            }
+            Event::LoggedAsRollback(position) => {
+                self.table.unstored.rollbacks.push(position.0);
             }
             Event::Request { asker, switch, seq, stage } => {
                 match (stage, self.table.id_of(switch, seq)) {
@@ -184,13 +241,21 @@ impl<T> Installs<T> {
         }
     }
 
-    fn is_checkpoint_due(&self) -> bool {
-        let Some(last) = self.checkpoint else { return false };
-        let is_altered = !self.table.altered_pages.is_empty()
-            || last.is_incomplete != self.table.is_incomplete();
-        let due_us =
-            self.next_wake_us().or(is_altered.then_some(self.checkpoint_us + CHECKPOINT_US));
-        self.backlog.is_none() && due_us.is_some_and(|it| it <= self.now_us)
+    fn is_checkpoint_due(&self, last: Position) -> bool {
+        let Some(checkpoint) = self.checkpoint else { return !self.confirming.is_empty() };
+        let pause_us = if !self.confirming.is_empty() {
+            AWAITED_CHECKPOINT_US
+        } else if !self.table.unstored.is_empty()
+            || checkpoint.is_incomplete != self.table.is_incomplete()
+        {
+            CHECKPOINT_US
+        } else if !self.table.overdue.is_empty() && checkpoint.through < last {
+            IDLE_CHECKPOINT_US
+        } else {
+            return false;
+        };
+        let is_time = self.table.unstored.is_urgent || self.checkpoint_us + pause_us <= self.now_us;
+        self.backlog.is_none() && is_time
     }
 
     fn take_checkpoint(&mut self, last: Position) -> Vec<Blob> {

@@ -45,6 +45,10 @@ impl<V> OverlapMap<V> {
         self.values.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
     pub fn get(&self, id: ChangeId) -> Option<&(Footprint, V)> {
         self.values.get(&id)
     }
@@ -79,6 +83,31 @@ impl<V> OverlapMap<V> {
             }
         }
         Some((footprint, value))
+    }
+
+    /// Gives it every destination. Says whether it was there, with fewer.
+    pub fn widen(&mut self, id: ChangeId) -> bool {
+        let is_narrow = self.get(id).is_some_and(|it| it.0 != Footprint::Everything);
+        if let Some((_, value)) = is_narrow.then(|| self.remove(id)).flatten() {
+            self.insert(id, Footprint::Everything, value);
+        }
+        is_narrow
+    }
+
+    /// Those in which some change has a prefix.
+    pub fn vrfs(&self) -> impl Iterator<Item = VrfId> {
+        let last = self.by_destination.last().and_then(|it| it.0);
+        last.into_iter().flat_map(|(vrf, _)| (0..=vrf.0).map(VrfId))
+    }
+
+    /// The changes that overlap one of these prefixes, but for those that overlap everything.
+    pub fn all_writing_to(
+        &self,
+        prefixes: impl Iterator<Item = (VrfId, Prefix)>,
+    ) -> BTreeSet<ChangeId> {
+        let met = prefixes.flat_map(|(vrf, prefix)| self.met_by(vrf, prefix));
+        let (met, all) = (met.filter(Option::is_some), ChangeId::MIN..ChangeId::MAX);
+        BTreeSet::from_iter(met).into_iter().flat_map(|it| self.writing_to(it, &all)).collect()
     }
 
     pub fn last_overlapping(&self, with: &Footprint, ids: Range<ChangeId>) -> Option<ChangeId> {

@@ -1,27 +1,37 @@
 //! What the log keeps of the pending changes, and how a new leader gets its table from that.
 //!
 //! The log has the changes themselves, so only their places are stored, in pages by position. The
-//! altered pages and the [`Checkpoint`] are logged as one entry.
+//! altered pages and the [`Checkpoint`] are logged as one entry. A new leader replays the later steps.
+//!
+//! What no step tells can't wait for a checkpoint. That a step is a rollback is logged ahead of it, and
+//! a change's [`Facts`] ahead of any answer, in small pages of their own. Those also hold all that is
+//! needed of an overdue change, which may outlast its step.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use hopcheck_model::{Position, Step};
+use bytes::Bytes;
+use hopcheck_model::{Footprint, Position, Seq, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
+use super::change::{Facts, PendingInstall, Setback};
 use super::overlaps::ChangeId;
-use super::table::{InstallTable, Setback};
+use super::steps::StepKind;
+use super::table::InstallTable;
 use crate::blobs::{self, Blob, Blobs};
 use crate::memory::Memory;
 
 const CHECKPOINT: &str = "gate.installs";
 const PAGES: &str = "gate.installs.";
 const PAGE_POSITIONS: u64 = 4096;
+const FACTS: &str = "gate.install-facts.";
+const FACTS_POSITIONS: u64 = 128;
+const ROLLBACKS: &str = "gate.rollbacks.";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The pages are as of this step.
-    through: Position,
+    pub through: Position,
     pub is_incomplete: bool,
 }
 
@@ -39,8 +49,45 @@ struct StoredInstall {
     setback: Option<Setback>,
 }
 
-pub fn page_of(id: ChangeId) -> u64 {
-    id.position.0 / PAGE_POSITIONS
+#[derive(Debug, Serialize, Deserialize)]
+struct StoredFacts {
+    position: Position,
+    index: u32,
+    facts: Facts,
+    overdue: Option<(SwitchId, Seq, Footprint)>,
+}
+
+/// Where the log differs from the table. The sets hold the numbers of pages.
+#[derive(Debug, Default)]
+pub struct Unstored {
+    places: BTreeSet<u64>,
+    new_facts: BTreeSet<u64>,
+    ended_facts: BTreeSet<u64>,
+    /// The positions of those that the next checkpoint makes needless.
+    pub rollbacks: Vec<u64>,
+    /// A confirmation has set changes back, which no later leader could tell from the facts alone.
+    pub is_urgent: bool,
+}
+
+impl Unstored {
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty() && self.ended_facts.is_empty() && self.rollbacks.is_empty()
+    }
+
+    pub fn note_place(&mut self, id: ChangeId) {
+        self.places.insert(id.position.0 / PAGE_POSITIONS);
+    }
+
+    pub fn note_facts(&mut self, id: ChangeId) {
+        self.new_facts.insert(id.position.0 / FACTS_POSITIONS);
+    }
+
+    pub fn note_end(&mut self, id: ChangeId, facts: Facts) {
+        self.note_place(id);
+        if facts != Facts::default() {
+            self.ended_facts.insert(id.position.0 / FACTS_POSITIONS);
+        }
+    }
 }
 
 impl Checkpoint {
@@ -51,16 +98,36 @@ impl Checkpoint {
     /// Also returns what to log.
     pub fn take(table: &mut InstallTable, through: Position) -> (Self, Vec<Blob>) {
         let checkpoint = Self { through, is_incomplete: table.is_incomplete() };
-        let pages = std::mem::take(&mut table.altered_pages).into_iter();
-        let pages = pages.map(|number| write_page(table, number));
-        (checkpoint, pages.chain([blobs::write(CHECKPOINT, &checkpoint)]).collect())
+        let unstored = std::mem::take(&mut table.unstored);
+        let pages = unstored.places.iter().map(|&number| write_page(table, number));
+        let facts = unstored.new_facts.union(&unstored.ended_facts);
+        let facts = facts.map(|&number| write_facts(table, number));
+        let rollbacks =
+            unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
+        let own = blobs::write(CHECKPOINT, &checkpoint);
+        (checkpoint, pages.chain(facts).chain(rollbacks).chain([own]).collect())
     }
 }
 
+pub fn write_rollback(position: Position) -> Blob {
+    blobs::write(&format!("{ROLLBACKS}{}", position.0), &())
+}
+
+pub fn take_new_facts(table: &mut InstallTable) -> Vec<Blob> {
+    let pages = std::mem::take(&mut table.unstored.new_facts);
+    pages.into_iter().map(|number| write_facts(table, number)).collect()
+}
+
+fn ids_of_page(number: u64, positions: u64) -> Range<ChangeId> {
+    let [first, end] = [number, number + 1].map(|it| ChangeId::first_at(Position(it * positions)));
+    first..end
+}
+
 fn write_page(table: &InstallTable, number: u64) -> Blob {
-    let [first, end] = [number, number + 1].map(|it| Position(it * PAGE_POSITIONS));
+    let ids = ids_of_page(number, PAGE_POSITIONS);
+    let first = ids.start.position;
     let mut last = first;
-    let changes = table.changes.range(ChangeId::first_at(first)..ChangeId::first_at(end));
+    let changes = table.changes.range(ids).filter(|it| table.overdue.get(it.0).is_none());
     let changes = Vec::from_iter(changes.map(|(id, change)| StoredInstall {
         distance: id.position.0 - std::mem::replace(&mut last, id.position).0,
         index: id.index,
@@ -73,13 +140,35 @@ fn write_page(table: &InstallTable, number: u64) -> Blob {
     }
 }
 
+fn write_facts(table: &InstallTable, number: u64) -> Blob {
+    let changes = table.changes.range(ids_of_page(number, FACTS_POSITIONS));
+    let changes = changes.filter(|it| it.1.facts != Facts::default());
+    let all = Vec::from_iter(changes.map(|(id, change)| StoredFacts {
+        position: id.position,
+        index: id.index,
+        facts: change.facts,
+        overdue: table.overdue.get(id).map(|it| (change.switch, change.seq, it.0.clone())),
+    }));
+    let name = format!("{FACTS}{number}");
+    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &all) }
+}
+
+/// Those whose names are this and a number, by that number.
+fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
+    let number_of = |name: &str| name.strip_prefix(prefix)?.parse().ok();
+    blobs.iter().filter_map(|(name, value)| Some((number_of(name)?, value.clone()))).collect()
+}
+
 /// What was pending when the last leader went.
 #[derive(Debug)]
 pub struct InheritedInstalls {
     checkpoint: Checkpoint,
-    pages: Blobs,
+    pages: BTreeMap<u64, Bytes>,
+    facts: BTreeMap<u64, Bytes>,
     /// The steps after the checkpoint that were gated.
     gated_since: BTreeSet<Position>,
+    /// Some may be of steps that were never committed.
+    rollbacks: BTreeSet<Position>,
     last: Position,
 }
 
@@ -89,10 +178,13 @@ impl InheritedInstalls {
         let mut checkpoint = Checkpoint::read(blobs)?;
         let (gated_since, are_all) = memory.gated_after(checkpoint.through);
         checkpoint.is_incomplete |= !are_all;
-        let pages = blobs.iter().filter(|(name, _)| name.starts_with(PAGES));
-        let pages = Blobs::from_iter(pages.map(|(name, page)| (name.clone(), page.clone())));
-        let has_any = checkpoint.is_incomplete || !pages.is_empty() || !gated_since.is_empty();
-        has_any.then_some(Self { checkpoint, pages, gated_since, last })
+        let stored = [PAGES, FACTS, ROLLBACKS].map(|it| numbered(blobs, it));
+        let has_any = checkpoint.is_incomplete
+            || stored.iter().any(|it| !it.is_empty())
+            || !gated_since.is_empty();
+        let [pages, facts, rollbacks] = stored;
+        let rollbacks = rollbacks.into_keys().map(Position).collect();
+        has_any.then_some(Self { checkpoint, pages, facts, gated_since, rollbacks, last })
     }
 
     /// `read` is to show the steps at these positions, and say whether they are all retained.
@@ -101,18 +193,38 @@ impl InheritedInstalls {
         read: impl FnOnce(RangeInclusive<Position>, &mut dyn FnMut(Position, &Step)) -> Result<bool, E>,
     ) -> Result<InstallTable, E> {
         let (mut table, stored) = (InstallTable::default(), self.stored());
-        let first = stored.keys().next().map(|id| id.position);
+        let through = self.checkpoint.through;
+        let mut in_time = BTreeMap::new();
+        let pages = self.facts.values().map(|page| blobs::decode::<Vec<_>>(FACTS, page));
+        for StoredFacts { position, index, facts, overdue } in pages.flatten() {
+            let id = ChangeId { position, index };
+            let Some((switch, seq, footprint)) = overdue else {
+                in_time.insert(id, facts);
+                continue;
+            };
+            table.add_overdue(id, footprint, PendingInstall::named(switch, seq));
+            // With its rules unknown, no report can be seen to spare it.
+            table.note(id, |it| *it = Facts { is_overwritten: facts.was_clear, ..facts });
+        }
+        let firsts = [
+            stored.keys().next().map(|id| id.position),
+            self.gated_since.first().copied(),
+            self.rollbacks.range(through.next()..).next().copied(),
+            (!table.overdue.is_empty()).then(|| through.next()),
+        ];
         let mut replay = |position, step: &Step| {
-            if position <= self.checkpoint.through {
-                let is_stored = |index| stored.contains_key(&ChangeId { position, index });
-                return table.handle_placed(position, step, None, is_stored);
+            if position <= through {
+                table.handle_stored_step(position, step, |id| stored.contains_key(&id));
+            } else {
+                if self.checkpoint.is_incomplete {
+                    table.note_untracked();
+                }
+                table.handle_step(position, step, None, self.kind_at(position));
             }
-            if self.checkpoint.is_incomplete {
-                table.note_untracked();
-            }
-            table.handle_step(position, step, None, self.gated_since.contains(&position));
+            let own = ChangeId::first_at(position)..ChangeId::first_at(position.next());
+            in_time.range(own).for_each(|(&id, &facts)| table.note(id, |it| *it = facts));
         };
-        let is_retained = match first.or(self.gated_since.first().copied()) {
+        let is_retained = match firsts.into_iter().flatten().min().filter(|&it| it <= self.last) {
             Some(first) => read(first..=self.last, &mut replay)?,
             None => true,
         };
@@ -126,13 +238,24 @@ impl InheritedInstalls {
             table.note_untracked();
         }
         // Those that have lost all their changes are to be deleted.
-        let numbers = self.pages.keys().filter_map(|name| name[PAGES.len()..].parse::<u64>().ok());
-        table.altered_pages.extend(numbers);
+        table.unstored.places.extend(self.pages.keys());
+        table.unstored.ended_facts.extend(self.facts.keys());
+        table.unstored.rollbacks.extend(self.rollbacks.iter().map(|it| it.0));
         Ok(table)
     }
 
+    fn kind_at(&self, position: Position) -> StepKind {
+        if self.gated_since.contains(&position) {
+            StepKind::Gated
+        } else if self.rollbacks.contains(&position) {
+            StepKind::Rollback
+        } else {
+            StepKind::Report
+        }
+    }
+
     fn stored(&self) -> BTreeMap<ChangeId, Option<Setback>> {
-        let pages = self.pages.iter().map(|(name, page)| blobs::decode(name, page));
+        let pages = self.pages.values().map(|page| blobs::decode(PAGES, page));
         let changes_of = |StoredPage { first: mut position, changes }| {
             changes.into_iter().map(move |StoredInstall { distance, index, setback }| {
                 position.0 += distance;

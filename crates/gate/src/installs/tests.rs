@@ -1,14 +1,16 @@
 use hopcheck_model::{Change, Family, Op, Position, Prefix, Seq, SwitchId, VrfId};
 
+use super::change::Setback;
 use super::overlaps::ChangeId;
+use super::steps::StepKind;
 use super::stored::Checkpoint;
-use super::table::{Clearance, INSTALL_WITHIN_US, InstallTable, MOST_OPS, Setback};
+use super::table::{Clearance, INSTALL_WITHIN_US, InstallTable, MOST_OPS};
 
 fn gate(table: &mut InstallTable, at: u64, hosts: std::ops::Range<u64>) -> ChangeId {
     let host = |it: u64| Prefix::host(Family::V4, u128::from(it.wrapping_mul(0x9e37_79b9)) << 96);
     let ops = hosts.map(|it| Op::DeleteRoute { vrf: VrfId(0), dst: host(it) }).collect();
     let change = Change::new(SwitchId(at as u32 % 6000), Seq(at), ops);
-    table.handle_step(Position(at), &change.into(), None, true);
+    table.handle_step(Position(at), &change.into(), None, StepKind::Gated);
     ChangeId::first_at(Position(at))
 }
 
@@ -35,6 +37,7 @@ fn nothing_is_clear_while_a_change_that_had_no_room_may_be_pending() {
     gate(&mut table, 2, 0..MOST_OPS as u64);
     let during = gate(&mut table, 3, 1..2);
     [before, during].into_iter().for_each(|it| table.wait_for(it));
+    table.confirm(during);
     table.handle_elapsed(INSTALL_WITHIN_US);
     let after = gate(&mut table, 4, 1..2);
     table.wait_for(after);

@@ -37,7 +37,8 @@ fn a_change_that_runs_out_after_a_wait_is_overdue_until_someone_says_what_became
             world.confirm("s0", 2);
         },
         |world| {
-            let resync = world.change("s0", r#""seq": 2, "resync": true,"#, &[r#"{"op": "clear"}"#]);
+            let resync =
+                world.change("s0", r#""seq": 2, "resync": true,"#, &[r#"{"op": "clear"}"#]);
             let ops = resync.ops.iter().cloned().chain(Ring::new(0).base.remove(0).ops).collect();
             world.submit(Change { ops, ..resync });
             world.verdict(world.sent.len() - 1);
@@ -58,12 +59,12 @@ fn a_change_that_runs_out_after_a_wait_is_overdue_until_someone_says_what_became
             assert_eq!(world.told(behind), gate_again(LATE));
             world.take_back("s1", seq);
         }
-        //STATUS assert_eq!(world.leader.status().overdue, [("s0".into(), Seq(1))]);
+        assert_eq!(world.leader.status().overdue, [("s0".into(), Seq(1))]);
         end(&mut world);
         fail_over(&mut world);
         world.pass("s1", A);
         world.must_be_clear("s1", 5);
-        //STATUS assert_eq!(world.leader.status().overdue_count, 0);
+        assert_eq!(world.leader.status().overdue_count, 0);
     }
 }
 

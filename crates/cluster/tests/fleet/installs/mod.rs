@@ -127,6 +127,7 @@ fn time_runs_only_once_a_sender_has_been_told_and_starts_anew_when_it_asks_again
         assert!(world.still_waits(second));
     }
     assert_eq!(world.told(second), gate_again("s0 seq 1, which wasn't confirmed in time"));
+    world.confirm("s0", 1);
     world.pass("s2", "10.0.8.1");
     let third = world.wait("s2", 1);
     assert!(world.still_waits(third), "the second has yet to be undone");

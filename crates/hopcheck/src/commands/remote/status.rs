@@ -162,6 +162,16 @@ impl Overview<'_> {
             write!(f, "\nTrusted on an administrator's word: {}.", self.0.trusted.len())?;
         }
         list(f, self.0.trusted.iter().map(Plain))?;
+        if let count @ 1.. = self.0.overdue_count {
+            write!(
+                f,
+                "\nOverdue installs, which hold back others until confirmed or undone: {count}."
+            )?;
+        }
+        list(
+            f,
+            self.0.overdue.iter().map(|(switch, seq)| format!("{} seq {seq}", Escaped(switch))),
+        )?;
         if !self.0.agentless.is_empty() {
             write!(f, "\nSwitches that need no agent: {}.", self.0.agentless.len())?;
         }

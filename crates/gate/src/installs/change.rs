@@ -1,0 +1,120 @@
+//! What the table knows of one pending change.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use hopcheck_model::{Change, Name, Network, Op, Seq, SwitchId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+#[derive(Debug)]
+pub struct PendingInstall {
+    pub switch: SwitchId,
+    pub seq: Seq,
+    /// The hash of its sender's name.
+    sender: u64,
+    pub writes: SmallVec<[Write; 1]>,
+    pub deadline_us: u64,
+    pub setback: Option<Box<Setback>>,
+    pub facts: Facts,
+}
+
+/// An operation, as hashes. Two rules that have the same only get a change gated again.
+#[derive(Clone, Copy, Debug)]
+pub struct Write {
+    pub rule: u64,
+    pub value: u64,
+}
+
+/// What has happened to a change since it was recorded. None ever becomes false. This is a stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// Its sender has begun to wait for it.
+    pub is_awaited: bool,
+    pub was_clear: bool,
+    /// A report has written one of its rules since it was clear.
+    pub is_overwritten: bool,
+    /// The undo of an earlier change that may be installed has left it some rules. So its own inverse
+    /// takes that change back too.
+    pub replaces_an_undone: bool,
+}
+
+/// Why a change's verdict can't be relied on. This is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setback {
+    Undone {
+        switch: SwitchId,
+        seq: Seq,
+    },
+    /// By a report, which is how an agent gives up on an install.
+    Overwritten {
+        switch: SwitchId,
+        seq: Seq,
+    },
+    OutOfTime {
+        switch: SwitchId,
+        seq: Seq,
+    },
+    Untracked,
+}
+
+impl PendingInstall {
+    /// One of which nothing else is known.
+    pub fn named(switch: SwitchId, seq: Seq) -> Self {
+        let (sender, writes, deadline_us, setback, facts) = Default::default();
+        Self { switch, seq, sender, writes, deadline_us, setback, facts }
+    }
+
+    pub fn of(change: &Change) -> Self {
+        let shut = change.ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: false } => {
+                Some(Write { rule: shutting(change.switch, port), value: 0 })
+            }
+            _ => None,
+        });
+        let writes = writes_of(change).chain(shut).collect();
+        Self { sender: hash(&change.sender), writes, ..Self::named(change.switch, change.seq) }
+    }
+
+    pub fn has_the_sender_of(&self, change: &Change) -> bool {
+        self.sender == hash(&change.sender)
+    }
+}
+
+impl Facts {
+    /// Whether its sender is known to have had no leave to install it.
+    pub fn was_held_back(self) -> bool {
+        self.is_awaited && !self.was_clear
+    }
+
+    /// Whether its sender has leave to install values that the record no longer has.
+    pub fn may_land_unrecorded(self) -> bool {
+        self.was_clear && self.is_overwritten
+    }
+}
+
+fn hash(value: impl std::hash::Hash) -> u64 {
+    FixedState::default().hash_one(value)
+}
+
+pub fn writes_of(change: &Change) -> impl Iterator<Item = Write> {
+    change.ops.iter().map(|op| Write { rule: hash((change.switch, op.written())), value: hash(op) })
+}
+
+pub fn shutting(switch: SwitchId, port: &Name) -> u64 {
+    hash((switch, "down", port))
+}
+
+impl Setback {
+    pub fn describe(self, network: &Network) -> String {
+        let (switch, seq, what) = match self {
+            Self::Undone { switch, seq } => (switch, seq, "has been undone"),
+            Self::Overwritten { switch, seq } => (switch, seq, "a report has since overwritten"),
+            Self::OutOfTime { switch, seq } => (switch, seq, "wasn't confirmed in time"),
+            Self::Untracked => {
+                return "too many changes were pending to tell which its verdict counts on".into();
+            }
+        };
+        format!("its verdict counts on {} seq {seq}, which {what}", network.switch_name(switch))
+    }
+}

@@ -1,0 +1,206 @@
+//! What a step that gets a position does to the pending changes: it adds to them, widens them, undoes
+//! them or overwrites them.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::{Change, Footprint, Position, Seq, Step, SwitchId, Target, Targets, UndoNote};
+
+use super::change::{PendingInstall, Setback, Write, writes_of};
+use super::overlaps::ChangeId;
+use super::table::{Clearance, InstallTable};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StepKind {
+    Gated,
+    /// It isn't gated, and takes back a change that may have been installed. So it has to be installed too.
+    Rollback,
+    /// It counts as installed.
+    Report,
+}
+
+fn note_of(change: &Change) -> Option<UndoNote> {
+    change.meta.as_ref().and_then(UndoNote::of).filter(|it| it.undoes < change.seq)
+}
+
+/// The step's inverses, but for those that say when the switch installed them.
+pub fn untimed_inverses(step: &Step) -> impl Iterator<Item = (&Change, Seq)> {
+    let untimed = step.changes.iter().filter(|it| it.time_us.is_none());
+    untimed.filter_map(|it| Some((it, note_of(it)?.undoes)))
+}
+
+impl InstallTable {
+    /// For a step that isn't gated.
+    pub(super) fn kind_of(&self, step: &Step, has_agent: bool) -> StepKind {
+        let may_be_installed = |(inverse, seq): (&Change, _)| {
+            let Some(id) = self.id_of(inverse.switch, seq) else { return true };
+            let undone = &self.get(id).1;
+            // A sender confirms what it has installed, unless it leaves that to an agent. So to undo
+            // its change in time, and in place of that, is its word that the install failed.
+            let is_disowned =
+                undone.has_the_sender_of(inverse) && !has_agent && self.overdue.get(id).is_none();
+            undone.facts.replaces_an_undone || !undone.facts.was_held_back() && !is_disowned
+        };
+        match untimed_inverses(step).any(may_be_installed) {
+            true => StepKind::Rollback,
+            false => StepKind::Report,
+        }
+    }
+
+    pub(super) fn handle_step(
+        &mut self,
+        position: Position,
+        step: &Step,
+        narrowed: Option<&Footprint>,
+        kind: StepKind,
+    ) {
+        self.widen_for(step);
+        for (change, index) in step.changes.iter().zip(0..) {
+            let note = note_of(change);
+            let footprint = (kind == StepKind::Gated || note.is_some())
+                .then(|| self.footprint_of(change, step, narrowed));
+            if let Some((note, footprint)) = note.zip(footprint.as_ref()) {
+                self.undo(change.switch, note, footprint, kind != StepKind::Report);
+            }
+            if kind != StepKind::Gated {
+                self.handle_report(change, note);
+            }
+            let is_pending =
+                kind == StepKind::Gated || kind == StepKind::Rollback && !change.ops.is_empty();
+            if let Some(footprint) = footprint.filter(|_| is_pending) {
+                self.add_unless_known(ChangeId { position, index }, footprint, change);
+            }
+        }
+    }
+
+    /// For a step from before the checkpoint, which has all that it did to others but for widening them.
+    pub(super) fn handle_stored_step(
+        &mut self,
+        position: Position,
+        step: &Step,
+        is_pending: impl Fn(ChangeId) -> bool,
+    ) {
+        self.widen_for(step);
+        for (change, index) in step.changes.iter().zip(0..) {
+            let id = ChangeId { position, index };
+            if is_pending(id) {
+                self.add_unless_known(id, self.footprint_of(change, step, None), change);
+            }
+        }
+    }
+
+    /// A new leader has the overdue changes before it comes to their steps.
+    fn add_unless_known(&mut self, id: ChangeId, footprint: Footprint, change: &Change) {
+        if self.overdue.get(id).is_none() {
+            self.add(id, footprint, PendingInstall::of(change));
+        }
+    }
+
+    fn footprint_of(
+        &self,
+        change: &Change,
+        step: &Step,
+        narrowed: Option<&Footprint>,
+    ) -> Footprint {
+        // A filter is narrowed by the one that it replaces in the record, and the switch may have another.
+        let replaces_a_pending_filter = || {
+            let mut writes = change.ops.iter().zip(writes_of(change));
+            writes.any(|(op, it)| op.route().is_none() && self.writers_of(it.rule).next().is_some())
+                || self.unread_of(change.switch).next().is_some()
+        };
+        match narrowed {
+            Some(it) if step.changes.len() == 1 && !replaces_a_pending_filter() => it.clone(),
+            _ if step.entangled => Footprint::Everything,
+            _ => Footprint::of(&change.ops),
+        }
+    }
+
+    /// The switch's overdue changes, whose rules a new leader doesn't know.
+    fn unread_of(&self, switch: SwitchId) -> impl Iterator<Item = ChangeId> {
+        let all = self.of_switch(switch, 0..=u64::MAX).take_while(|_| !self.overdue.is_empty());
+        all.filter(|&id| self.overdue.get(id).is_some())
+    }
+
+    /// A step that brings a target, or has a switch followed, entangles the pending changes that write
+    /// there. Later verdicts for any destination may read those.
+    fn widen_for(&mut self, step: &Step) {
+        let followed = step.ops().filter(|it| it.1.reaches_far()).map(|it| it.0);
+        let followed = BTreeSet::from_iter(followed).into_iter();
+        let mut reached = Vec::from_iter(followed.flat_map(|it| self.of_switch(it, 0..=u64::MAX)));
+        if step.entangled && !self.changes.is_empty() {
+            let mut targets = Targets::default();
+            targets.note(step.ops().map(|it| it.1));
+            let places = targets.iter().flat_map(|Target { vrf, dst }| {
+                let all = vrf.is_none().then(|| self.changes.vrfs()).into_iter().flatten();
+                all.chain(vrf).map(move |vrf| (vrf, dst))
+            });
+            reached.extend(self.changes.all_writing_to(places));
+        }
+        reached.into_iter().for_each(|id| self.widen(id));
+    }
+
+    /// Ends the undone change, and sets back those that counted on it. `inverse` is its inverse's footprint.
+    fn undo(
+        &mut self,
+        switch: SwitchId,
+        note: UndoNote,
+        inverse: &Footprint,
+        may_be_installed: bool,
+    ) {
+        let setback = Setback::Undone { switch, seq: note.undoes };
+        // These may have the rules that the inverse leaves alone.
+        let later = self.of_switch(switch, note.undoes.next().0..=u64::MAX);
+        let heirs = Vec::from_iter(later.take_while(|_| note.overtaken > 0));
+        for &id in heirs.iter().filter(|_| may_be_installed) {
+            self.note(id, |it| it.replaces_an_undone = true);
+        }
+        if let Some(id) = self.id_of(switch, note.undoes) {
+            self.set_back(id, &self.get(id).0.clone(), setback);
+            return self.end(id, Clearance::Denied(setback));
+        }
+        // Its position isn't known, so only its own switch's changes can be told to be earlier.
+        let footprints = heirs.iter().map(|&id| &self.get(id).0);
+        let footprints = footprints.chain([inverse]);
+        let routes: Option<Vec<_>> = (footprints.map(|it| match it {
+            Footprint::Everything => None,
+            Footprint::Routes(routes) => Some(&routes[..]),
+        }))
+        .collect();
+        let footprint =
+            routes.map_or(Footprint::Everything, |it| Footprint::Routes(it.concat().into()));
+        if footprint != Footprint::Routes(Default::default()) {
+            let before = self.of_switch(switch, 0..=note.undoes.0).next_back();
+            let first = before.map_or(ChangeId::MIN, |it| ChangeId::first_at(it.position.next()));
+            self.set_back(first, &footprint, setback);
+        }
+    }
+
+    /// The pending changes whose rules a report writes stay pending, since they may have others. Only a
+    /// resync ends them, and not an agent's, which keeps the pending values.
+    fn handle_report(&mut self, report: &Change, note: Option<UndoNote>) {
+        let earlier = || self.of_switch(report.switch, 0..=report.seq.0);
+        if earlier().next().is_none() {
+            return;
+        }
+        // An inverse that brings back an earlier change's value leaves all up to that one as they were.
+        let overwritten_by = |Write { rule, value }| {
+            let table = &*self;
+            let is_restored = move |&(id, own): &_| {
+                own == value && note.is_some_and(|it| table.get(id).1.seq < it.undoes)
+            };
+            table.writers_of(rule).rev().take_while(move |it| !is_restored(it)).map(|it| it.0)
+        };
+        let overwritten: BTreeSet<_> = match report.ops.iter().any(|op| op.written().is_none()) {
+            true => earlier().collect(),
+            false => writes_of(report).flat_map(overwritten_by).collect(),
+        };
+        for id in overwritten {
+            let (footprint, change) = self.get(id);
+            let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
+            self.set_back(id, &footprint.clone(), setback);
+            self.note(id, |it| it.is_overwritten = it.was_clear);
+            if report.may_skip() && !report.is_an_agents_resync() {
+                self.end(id, Clearance::Denied(setback));
+            }
+        }
+    }
+}
