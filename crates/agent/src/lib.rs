@@ -72,7 +72,8 @@ pub struct Settings {
     /// The management ports. With `None`, they are as `import` found them, or would.
     pub management: Option<Vec<Name>>,
     pub compare_every: Duration,
-    /// How long a change that a controller recorded may take to show up on the switch.
+    /// How long a change that a controller recorded may take to show up on the switch, unless its sender
+    /// gets more time by waiting for it.
     pub install_within: Duration,
     /// On stopping, have the switch's tables taken to be as last reported. Otherwise it goes stale.
     pub signs_off: bool,
@@ -275,7 +276,7 @@ async fn report(
             }
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
-                let Fetched { network: latest, last_seq, changes, is_whole, claim: last_claim, blindness } = fetched;
+                let Fetched { network: latest, last_seq, changes, is_whole, claim: last_claim, awaited, blindness } = fetched;
                 claim.must_stand(&settings.switch, last_claim)?;
                 if let Some(latest) = latest {
                     // Tables hold ids, which an edit of the network may have renumbered.
@@ -287,6 +288,7 @@ async fn report(
                 }
                 let now_us = clock.time_us(std::time::Instant::now());
                 reporter.handle_read(last_seq, &changes, is_whole, now_us);
+                reporter.handle_awaited(&awaited, now_us);
                 blindness.held.into_iter().for_each(|it| reporter.handle_held(it));
                 if blindness.needs_resync {
                     reporter.handle_resync_needed();

@@ -3,17 +3,18 @@
 //! It reads the router once and lowers it twice, as it is and with those dumps, by the path that the
 //! agent's reports take. So the change has what the agent will report, but for the ids of new rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_client::Client;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Change, Family, Hook, Op, Tables, Unmodelled};
+use hopcheck_model::{Change, Claim, Family, Filter, Hook, Name, Op, Premise, Tables, Unmodelled};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::dumps::Dumps;
+use crate::key::Key;
 use crate::neighbours::Neighbours;
 use crate::netlink::{self, Dump};
 use crate::route::KernelRoute;
@@ -30,6 +31,8 @@ const EDITABLE: [&str; 7] = [
     "rule4.json",
     "rule6.json",
 ];
+
+const PLACEHOLDER: Name = Name::new_static("proposed");
 
 /// The change, as a line with the switch's next `seq`.
 pub async fn propose(
@@ -51,6 +54,7 @@ pub async fn propose(
         let addresses = addresses.map(|it| it.ip).collect();
         owner::must_be_the_switch(&settings.switch, &addresses, &interfaces.1)?;
     }
+    let has_agent = interfaces.0.reporting.contains(&settings.switch);
     let management = settings.management.clone();
     let mut neighbours =
         Neighbours::new(network.clone(), switch, management, interfaces, &recorded);
@@ -60,7 +64,7 @@ pub async fn propose(
         anyhow::Ok(router.tables(device, around).0)
     };
     let now = lower(&router)?;
-    let names = dumps.table_names()?;
+    let (names, rules) = (dumps.table_names()?, router.interfaces().listed_rules());
     for (name, text) in edited {
         replace(&mut dumps, (name, text), &names)
             .with_context(|| dir.join(name).display().to_string())?;
@@ -72,11 +76,57 @@ pub async fn propose(
     {
         bail!("{}: {}", dir.display(), rule.why);
     }
+    // With no agent the record may just be old, which a proposal mends.
+    let own = (settings.switch.as_str(), network.clone());
+    let writes_filters = |it: &Change| !it.resync && it.ops.iter().any(is_of_the_filters);
+    if has_agent
+        || record::latest_changes(client, own, last_seq, settings.install_within)
+            .await
+            .iter()
+            .any(writes_filters)
+    {
+        must_be_as_recorded(&now, &recorded)?;
+    }
     if next == now {
         tracing::warn!("these dumps would alter nothing that hopcheck models of this router");
     }
-    let change = Change::new(switch, last_seq.next(), difference(&recorded, &now, next));
-    Ok(to_raw_value(&Json(&network, &change))?)
+    let mut ops = difference(&recorded, &now, next);
+    if has_agent
+        && rules != router.interfaces().listed_rules()
+        && !ops.iter().any(is_of_the_filters)
+    {
+        ops.push(placeholder());
+    }
+    Ok(to_raw_value(&Json(&network, &Change::new(switch, last_seq.next(), ops)))?)
+}
+
+fn is_of_the_filters(op: &Op) -> bool {
+    Key::of(op) >= Some(Key::FIRST_OF_FILTERS) && !op.is_of_a_premise()
+}
+
+/// Stands for new rules that alter no filter, so that they are pending like any others.
+pub(crate) fn placeholder() -> Op {
+    let why = "a proposed change of the rules is yet to be installed".into();
+    Op::SetPremise(Premise { id: PLACEHOLDER, claim: Claim::Lowered, why }.into())
+}
+
+/// A proposal sets all the filters. So beside one that is yet to be installed, it would take that back in
+/// the record, and be judged on rules that the router will never have.
+fn must_be_as_recorded(router: &Tables, recorded: &Tables) -> anyhow::Result<()> {
+    let mut own = router.clone();
+    hopcheck_feeds::claim_filters(&mut own);
+    hopcheck_feeds::keep_used_ids(&mut own, recorded);
+    // The router names a rule its own way.
+    let unnamed = |tables: &Tables| {
+        let all = tables.filters.values();
+        HashSet::<_>::from_iter(all.map(|it| Filter { id: Name::default(), ..Filter::clone(it) }))
+    };
+    ensure!(
+        unnamed(&own) == unnamed(recorded) && !recorded.premises.by_id().contains_key(&PLACEHOLDER),
+        "the recorded filters aren't this router's, so a change of them is pending; install or undo \
+         that, and propose again from fresh dumps"
+    );
+    Ok(())
 }
 
 fn read_edited(dir: &Path) -> anyhow::Result<Vec<(&'static str, String)>> {

@@ -20,6 +20,8 @@ pub struct Fetched {
     pub is_whole: bool,
     /// The last among all that were asked for.
     pub claim: Option<AgentClaim>,
+    /// The switch's changes whose senders have waited for them and still have time, in order.
+    pub awaited: Vec<Seq>,
     pub blindness: Blindness,
 }
 
@@ -105,12 +107,14 @@ pub async fn fetch(
             true => blindness(client, switch).await,
             false => Blindness::default(),
         };
-        Ok(Fetched { network, last_seq, changes, is_whole, claim: recorded.claim, blindness })
+        let (claim, awaited) = (recorded.claim, recorded.awaited.into_iter().map(Seq).collect());
+        Ok(Fetched { network, last_seq, changes, is_whole, claim, awaited, blindness })
     };
     persist("this switch's changes", attempt).await
 }
 
-/// The switch's changes up to `last_seq` that were recorded within this long, as far as they can be had.
+/// The switch's changes up to `last_seq` that were recorded within this long, or since one whose sender
+/// still has time to install it, as far as they can be had.
 pub async fn latest_changes(
     client: &Client,
     (switch, known): (&str, Arc<Network>),
@@ -130,8 +134,14 @@ pub async fn latest_changes(
     let older = persist("this switch's history", search).await;
     let seq_of = |line: &String| line.parse::<Value>().ok()?["seq"].as_u64();
     let after = Seq(older.iter().find_map(seq_of).unwrap_or_default());
-    let reading = DueReading { after, is_retry: false, asks_if_blind: false };
-    let mut latest = fetch(client, (switch, known), reading, false).await.changes;
+    let read = |after| {
+        let reading = DueReading { after, is_retry: false, asks_if_blind: false };
+        fetch(client, (switch, known.clone()), reading, false)
+    };
+    let Fetched { changes: mut latest, awaited, .. } = read(after).await;
+    if let Some(first) = awaited.first().filter(|&&it| it <= after) {
+        latest = read(Seq(first.0 - 1)).await.changes;
+    }
     latest.retain(|it| it.seq <= last_seq);
     latest
 }

@@ -84,12 +84,17 @@ impl Questions {
         let request =
             Request::Changes { switch: request.switch.into(), after: request.after.map(Seq) };
         let response = self.ask(request, |network, replies| {
+            let mut awaited = Vec::new();
             replies.into_iter().find_map(|reply| {
+                if let Reply::Awaited(seqs) = &reply {
+                    awaited.extend(seqs.iter().map(|it| it.0));
+                }
                 let Reply::Changes { last, changes, claim } = reply else { return None };
                 let lines =
                     changes.map(|all| all.iter().map(|it| json(&Json(network, it))).collect());
                 Some(ChangesResponse {
                     last_seq: last.0,
+                    awaited: std::mem::take(&mut awaited),
                     changes: lines
                         .map(|lines| JsonLines { lines, continues: false })
                         .filter(|it| it.encoded_len() <= MOST_REPLY_BYTES),

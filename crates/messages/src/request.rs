@@ -160,6 +160,9 @@ pub enum Reply {
     Lines(Vec<String>),
     /// Comes ahead of the verdict of a gated edit that is sent again, and is that verdict's `detail`.
     Undone(String),
+    /// From format 2, this comes ahead of [`Reply::Changes`]: the switch's pending changes, if any, whose
+    /// senders have waited for them and still have time.
+    Awaited(Vec<Seq>),
 }
 
 /// The final verdict of one change, or of a step that belongs to no switch. The changes of an

@@ -3,7 +3,7 @@
 //! **The record is the router's own tables, plus at most one pending value for each key.** Only the
 //! router names its rules, so nothing here guesses which of them a controller meant.
 //!
-//! A pending value ends when the router writes its key, or at its deadline. The record then gets the
+//! A pending value ends when the router writes its key, or when it runs out. The record then gets the
 //! router's value, which takes no report if the two are equal. The router writes a filter under an id
 //! of its own, so the filters' values all end together, when its rules next change.
 
@@ -34,7 +34,8 @@ pub struct Mirror {
 #[derive(Default)]
 pub struct Reports {
     pub ends_of_doubts: Vec<Op>,
-    pub written: Vec<Op>,
+    /// A change of the rules takes a `seq` even with no operations, so that no earlier proposal passes.
+    pub written: Option<Vec<Op>>,
     /// The router's values in place of those that it never showed.
     pub corrections: Vec<Op>,
 }
@@ -93,6 +94,16 @@ impl Mirror {
                 self.pending.insert(key, op.clone(), change.seq, deadline_us);
             }
         }
+    }
+
+    /// Whether only the cluster's word is lacking for some value to have run out by this time.
+    pub fn is_in_question(&self, time_us: i64) -> bool {
+        self.pending.is_in_question(time_us)
+    }
+
+    /// Takes the changes, in order, whose senders have waited for them and still have time.
+    pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
+        self.pending.handle_awaited(awaited, now_us);
     }
 
     /// Takes what the router has done before its tables have been reported.
@@ -162,6 +173,7 @@ impl Mirror {
             self.follow_used_ids(&mut corrections, time_us);
         }
         let ends = self.ended_doubts.drain(..).map(|id| Op::DeleteUnmodelled { id });
+        let written = (has_new_rules || !written.is_empty()).then_some(written);
         Reports { ends_of_doubts: ends.collect(), written, corrections }
     }
 

@@ -1,12 +1,17 @@
 //! The values that a controller has recorded, and that the router doesn't show yet.
 //!
-//! A key has at most one. Each belongs to the change that recorded it, and ends by that one's deadline.
+//! A key has at most one. Each belongs to the change that recorded it, and ends when that runs out: once
+//! its deadline has come, and the cluster has since said that no sender which waited for it has time left.
 
 use std::collections::BTreeMap;
 
 use hopcheck_model::{Op, Seq, Unmodelled};
 
 use crate::key::Key;
+use crate::propose::placeholder;
+
+/// How soon the cluster is asked again about a change whose sender still has time.
+const ASK_AGAIN_US: i64 = 1_000_000;
 
 #[derive(Default)]
 pub struct PendingValues {
@@ -19,6 +24,7 @@ pub struct PendingValues {
 struct PendingChange {
     values: BTreeMap<Key, Value>,
     deadline_us: i64,
+    has_run_out: bool,
 }
 
 pub struct Value {
@@ -28,9 +34,10 @@ pub struct Value {
 }
 
 impl PendingChange {
-    /// Nobody installs a premise. It stays for as long as a rule that came with it.
+    /// Nobody installs a premise. It stays for as long as a rule that came with it, unless it
+    /// stands for such a rule itself.
     fn has_only_premises(&self) -> bool {
-        self.values.values().all(|it| it.op.is_of_a_premise())
+        self.values.values().all(|it| it.op.is_of_a_premise() && it.op != placeholder())
     }
 }
 
@@ -66,7 +73,7 @@ impl PendingValues {
     pub fn insert(&mut self, key: Key, op: Op, seq: Seq, deadline_us: i64) {
         let earlier = self.writers.insert(key.clone(), seq);
         assert!(earlier.is_none(), "a key has one pending value at most");
-        let new = || PendingChange { values: BTreeMap::new(), deadline_us };
+        let new = || PendingChange { values: BTreeMap::new(), deadline_us, has_run_out: false };
         self.changes.entry(seq).or_insert_with(new).values.insert(key, Value { op, doubt: None });
     }
 
@@ -80,9 +87,24 @@ impl PendingValues {
         value
     }
 
-    /// The keys of the changes whose deadline has come by this time.
+    /// Whether the cluster has to be asked about some change by this time.
+    pub fn is_in_question(&self, time_us: i64) -> bool {
+        self.changes.values().any(|it| !it.has_run_out && it.deadline_us <= time_us)
+    }
+
+    pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
+        for (seq, change) in self.changes.iter_mut().filter(|it| it.1.deadline_us <= now_us) {
+            change.has_run_out = awaited.binary_search(seq).is_err();
+            if !change.has_run_out {
+                change.deadline_us = now_us + ASK_AGAIN_US;
+            }
+        }
+    }
+
+    /// The keys of the changes that have run out by this time.
     pub fn overdue(&self, time_us: i64) -> impl Iterator<Item = &Key> {
-        let changes = self.changes.values().filter(move |it| it.deadline_us <= time_us);
+        let changes =
+            self.changes.values().filter(move |it| it.has_run_out && it.deadline_us <= time_us);
         changes.flat_map(|it| it.values.keys())
     }
 

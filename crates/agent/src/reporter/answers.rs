@@ -39,7 +39,8 @@ impl Reporter {
         while let Some(first) = self.under_way.first_entry()
             && self.acknowledged.remove(first.key())
         {
-            let change = first.remove();
+            let (id, change) = first.remove_entry();
+            self.installed = self.installed_with.remove(&id).unwrap_or(self.installed);
             self.ending_local
                 .retain(|id, _| !change.ops.contains(&Op::DeleteLocal { id: id.clone() }));
             (self.seq, self.refusals) = (change.seq, 0);
@@ -54,16 +55,27 @@ impl Reporter {
             self.turn = SeqTurn::Refused;
             self.unsent.clear();
         } else {
-            self.handle_resync_needed();
+            self.give_up_refused();
         }
         (self.fetch, self.may_be_blind) = (Fetch::Wanted, true);
         self.refusals += 1;
     }
 
+    /// The record lacks states that the router has had since the first report under way.
+    pub(super) fn give_up_refused(&mut self) {
+        self.unseen_us = self.unseen_us.into_iter().chain(self.first_under_way_us()).min();
+        self.handle_resync_needed();
+    }
+
+    fn first_under_way_us(&self) -> Option<i64> {
+        self.under_way.values().next().and_then(|change| change.time_us)
+    }
+
     /// Gives up the reports under way. The next replaces all that is recorded, and skips any that is held.
     pub fn handle_resync_needed(&mut self) {
-        let first_us = self.under_way.values().next().and_then(|change| change.time_us);
-        self.behind_us = first_us.or(self.behind_us).or(self.time_us);
+        self.installed = self.installed();
+        self.installed_with.clear();
+        self.behind_us = self.first_under_way_us().or(self.behind_us).or(self.time_us);
         self.given_up = self.given_up.max(self.last_sent());
         (self.is_synced, self.turn) = (false, SeqTurn::Quiet);
         self.under_way.clear();

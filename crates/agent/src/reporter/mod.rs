@@ -82,6 +82,10 @@ pub struct Reporter {
     /// The record is known up to here.
     seq: Seq,
     under_way: BTreeMap<u64, Change>,
+    /// No change up to here was pending when the record was last as the mirror said.
+    installed: Seq,
+    /// What that comes to once the report with this id is recorded.
+    installed_with: BTreeMap<u64, Seq>,
     acknowledged: BTreeSet<u64>,
     unsent: VecDeque<u64>,
     last_id: u64,
@@ -123,6 +127,8 @@ impl Reporter {
             before_end_us: None,
             seq,
             under_way: BTreeMap::new(),
+            installed: Seq(0),
+            installed_with: BTreeMap::new(),
             acknowledged: BTreeSet::new(),
             unsent: VecDeque::new(),
             last_id: 0,
@@ -168,6 +174,12 @@ impl Reporter {
             return may_catch_up;
         }
         let Some(entry) = self.backlog.front() else { return false };
+        if self.is_synced
+            && self.fetch == Fetch::Idle
+            && self.mirror.is_in_question(entry.observed.time_us)
+        {
+            self.fetch = Fetch::Wanted;
+        }
         let is_due = self.is_synced && self.mirror.is_due(entry.observed.time_us);
         if entry.is_a_change() || is_due {
             if !self.unsent.is_empty() || !self.ask_for_turn(entry.count) {
@@ -217,6 +229,7 @@ impl Reporter {
             self.unseen_us = self.unseen_us.or(merged_since_us);
             return;
         }
+        self.installed = self.installed();
         if let Some(since_us) = merged_since_us {
             self.send_gap(since_us);
             // The record may have a local prefix that the router's tables never had.
@@ -251,11 +264,25 @@ impl Reporter {
         let since_us = self.unseen_us.or(self.behind_us);
         let time_us = since_us.map(|since_us| since_us - 1).or(self.time_us)?;
         let time_us = time_us.min(self.before_end_us.unwrap_or(time_us));
-        Some(SentThrough { time_us, seq: self.last_sent() })
+        // A refusal would give the `seq` of a report behind the lone one to an earlier report.
+        Some(match self.under_way.values().nth(1).filter(|_| self.turn != SeqTurn::Flowing) {
+            Some(second) => SentThrough {
+                time_us: second.time_us.map_or(time_us, |it| time_us.min(it - 1)),
+                seq: Seq(second.seq.0 - 1),
+            },
+            None => SentThrough { time_us, seq: self.last_sent() },
+        })
     }
 
-    /// The record has been read up to this `seq`, and no change up to it is pending.
+    /// Each value of the changes up to this `seq` has been seen on the router, or a recorded report has
+    /// replaced it.
     pub fn installed(&self) -> Seq {
+        let is_level = self.is_synced && self.under_way.is_empty();
+        if is_level { self.installed_on_router() } else { self.installed }
+    }
+
+    /// The same, if all reports so far were recorded.
+    fn installed_on_router(&self) -> Seq {
         self.mirror.first_pending().map_or(self.seq, |first| self.seq.min(Seq(first.0 - 1)))
     }
 

@@ -74,12 +74,19 @@ impl Reporter {
         if self.turn == SeqTurn::Refused && is_followed && self.may_follow(changes) {
             return self.send_again();
         }
-        if self.turn == SeqTurn::Refused || !is_followed {
+        if self.turn == SeqTurn::Refused {
+            self.give_up_refused();
+        } else if !is_followed {
             self.handle_resync_needed();
         }
         if self.turn != SeqTurn::Flowing || !changes.is_empty() {
             self.turn = SeqTurn::Read { count };
         }
+    }
+
+    /// Takes the rest of a reading: the changes, in order, whose senders have waited and still have time.
+    pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
+        self.mirror.handle_awaited(awaited, now_us);
     }
 
     /// Whether the reports under way are as true after these changes, which have taken their `seq`.

@@ -61,13 +61,15 @@ impl Reporter {
         for op in corrections.iter().filter(|it| !it.is_of_a_premise()) {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         }
-        let all = [
-            (ends_of_doubts, ReportKind::Write),
-            (written, ReportKind::Write),
-            (corrections, ReportKind::Correction),
-        ];
-        for (ops, kind) in all.into_iter().filter(|it| !it.0.is_empty()) {
-            self.send(ops, kind);
+        if !ends_of_doubts.is_empty() {
+            self.send(ends_of_doubts, ReportKind::Write);
+        }
+        written.into_iter().for_each(|ops| self.send(ops, ReportKind::Write));
+        if !corrections.is_empty() {
+            self.send(corrections, ReportKind::Correction);
+        }
+        if !self.under_way.is_empty() {
+            self.installed_with.insert(self.last_id, self.installed_on_router());
         }
     }
 

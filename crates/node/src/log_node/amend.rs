@@ -4,6 +4,7 @@ use hopcheck_cluster::message::{EditFile, Reply, Undo};
 use hopcheck_cluster::{EditOutcome, Leader, Order, Taken, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Seq, SwitchId};
+use hopcheck_net::Format;
 
 use super::requests::{Serving, Stop};
 use super::watch;
@@ -68,6 +69,13 @@ pub async fn changes(
         && seq <= last
     {
         claim = serving.read(move |ledger| claim_at(ledger, switch, seq)).await?;
+    }
+    if after.is_some() && serving.node.transport.releases().format() >= Format::SECOND {
+        let awaited =
+            serving.leadership.until(move |leader| leader.awaited_installs(switch)).await?;
+        if !awaited.is_empty() {
+            serving.send(Reply::Awaited(awaited)).await?;
+        }
     }
     serving.send(Reply::Changes { last, changes, claim }).await
 }

@@ -123,8 +123,8 @@ fn a_resync_that_is_refused_after_a_gap_is_sent_again() {
     }
     let (resync, _) = scene.sent().remove(0);
     scene.reporter.handle_refused(resync);
-    scene.settle();
-    assert!(scene.log[2].may_skip());
+    assert_eq!(scene.settle()[..2], unchecked());
+    assert!(scene.log[4].may_skip());
 }
 
 #[test]

@@ -141,11 +141,12 @@ fn filters_that_move_with_the_routes_end_a_proposal_and_spare_a_deny_on_top() {
 
 #[test]
 fn a_proposal_that_is_installed_gives_way_to_the_routers_ids() {
-    for (own_id, reports) in [("nft 2", 0), ("nft 7", 1)] {
+    for own_id in ["nft 2", "nft 7"] {
         let mut scene = Scene::new();
         let seq = scene.gate(&scene.lower(&[deny("nft 2", -1, 1)]));
         scene.write_rules(&[deny(own_id, -1, 1)]);
-        assert_eq!(scene.settle().len(), reports);
+        let [report] = scene.settle().try_into().unwrap();
+        assert_eq!(report.is_empty(), own_id == "nft 2");
         assert!(scene.reporter.installed() >= seq && scene.record() == scene.router);
     }
 }
@@ -229,4 +230,48 @@ fn a_deny_that_was_installed_while_no_agent_ran_is_in_doubt_and_then_not_flagged
     scene.wait();
     assert_eq!(denies(&scene), ["nft 2"]);
     assert!(is_used(&scene, "ban") && scene.record().unmodelled.is_empty() && scene.flagged() == 0);
+}
+
+#[test]
+fn a_new_agent_confirms_nothing_before_its_resync_is_recorded() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(1)]);
+    scene.reporter = reporter(seq, Mirror::new(scene.record(), WITHIN_US), 64);
+    assert!(scene.reporter.installed() < seq);
+    scene.observe(scene.router.to_ops(), true);
+    let [resync] = scene.sent().try_into().unwrap();
+    assert!(scene.reporter.installed() < seq && scene.deliver(resync));
+    assert!(scene.reporter.installed() > seq);
+}
+
+#[test]
+fn a_value_stays_for_as_long_as_the_cluster_gives_its_sender_time() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(1)]);
+    scene.gate(&[added(2)]);
+    scene.settle();
+    scene.awaited = vec![seq];
+    assert_eq!(scene.wait(), [[deleted(2)]]);
+    assert!(scene.wait().is_empty() && scene.reporter.installed() < seq);
+    scene.awaited.clear();
+    assert_eq!(scene.wait(), [[deleted(1)]]);
+}
+
+#[test]
+fn every_change_of_the_rules_takes_a_seq_and_so_outdates_proposals() {
+    let mut scene = Scene::new();
+    scene.write_rules(&[]);
+    assert_eq!(scene.settle(), [[]]);
+}
+
+#[test]
+fn a_proposal_that_alters_no_filter_is_pending_until_the_rules_change() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[crate::propose::placeholder()]);
+    scene.settle();
+    scene.write(added(1));
+    assert!(scene.settle() == [[added(1)]] && scene.reporter.installed() < seq);
+    scene.write_rules(&[]);
+    scene.settle();
+    assert!(scene.reporter.installed() > seq && scene.record() == scene.router);
 }

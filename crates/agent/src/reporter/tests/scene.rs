@@ -48,6 +48,8 @@ pub struct Scene {
     pub log: Vec<Change>,
     pub now_us: i64,
     pub readings: usize,
+    /// The changes whose senders have waited, and still have time.
+    pub awaited: Vec<Seq>,
 }
 
 impl Scene {
@@ -56,7 +58,7 @@ impl Scene {
         let reporter = reporter(Seq(0), Mirror::new(Tables::default(), WITHIN_US), 64);
         let mut router = Tables::from_iter(&[added(0)]);
         claim_filters(&mut router);
-        Scene { reporter, router, log: Vec::new(), now_us: 0, readings: 0 }
+        Scene { reporter, router, log: Vec::new(), now_us: 0, readings: 0, awaited: Vec::new() }
     }
 
     /// The router has route 0, and its agent is quiet.
@@ -120,6 +122,7 @@ impl Scene {
         let Some(DueReading { after, .. }) = self.reporter.poll_fetch() else { return false };
         let changes = &self.log[self.log.partition_point(|it| it.seq <= after)..];
         self.reporter.handle_read(self.last_seq(), changes, after <= self.last_seq(), self.now_us);
+        self.reporter.handle_awaited(&self.awaited, self.now_us);
         self.readings += 1;
         true
     }
@@ -169,8 +172,12 @@ impl Scene {
     /// Lets every deadline pass.
     pub fn wait(&mut self) -> Vec<Vec<Op>> {
         self.now_us += WITHIN_US;
-        self.observe(Vec::new(), false);
-        self.settle()
+        // The first tick has it ask the cluster.
+        let tick = |()| {
+            self.observe(Vec::new(), false);
+            self.settle()
+        };
+        [(); 2].map(tick).concat()
     }
 
     pub fn flagged(&self) -> usize {

@@ -59,7 +59,8 @@ fn one_that_writes_the_gated_key_gives_way_to_a_resync() {
     let gated = route(1, Some(hopcheck_model::Action::Deny));
     scene.gate(std::slice::from_ref(&gated));
     scene.deliver(first);
-    assert_eq!(scene.settle()[0][0], Op::Clear);
+    let reports = scene.settle();
+    assert!(reports[..2] == unchecked() && reports[2][0] == Op::Clear);
     scene.router.apply(&gated);
     assert_eq!(scene.record(), scene.router);
 }
@@ -86,4 +87,45 @@ fn anothers_report_or_clear_is_mended_by_a_resync_with_no_complaint() {
         assert_eq!(scene.record(), scene.router);
         assert!(scene.wait().is_empty() && scene.flagged() == 0);
     }
+}
+
+#[test]
+fn progress_names_no_report_behind_a_lone_one_since_a_refusal_would_renumber_them() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1)]);
+    scene.settle();
+    scene.now_us += WITHIN_US;
+    scene.write(added(2));
+    let [(_, lone)] = scene.sent().try_into().expect("the correction waits");
+    let (time_us, seq) = (lone.time_us.unwrap(), lone.seq);
+    assert_eq!(scene.reporter.progress(), Some(SentThrough { time_us, seq }));
+}
+
+#[test]
+fn a_change_is_left_behind_only_once_the_report_that_overwrites_it_is_recorded() {
+    for rival in [added(9), deleted(1)] {
+        let mut scene = Scene::new();
+        let gated = scene.gate(&[route(1, Some(hopcheck_model::Action::Deny))]);
+        scene.write(added(1));
+        let [lone] = scene.sent().try_into().unwrap();
+        scene.gate(&[rival]);
+        assert!(!scene.deliver(lone) && scene.reporter.installed() < gated);
+        let [again] = scene.sent().try_into().unwrap();
+        assert!(scene.reporter.installed() < gated && scene.deliver(again));
+        scene.settle();
+        assert!(scene.reporter.installed() >= gated);
+    }
+}
+
+#[test]
+fn the_time_from_a_refused_report_to_the_resync_is_unchecked() {
+    let (mut scene, first) = in_a_burst();
+    scene.deliver(first);
+    scene.gate(&[added(9)]);
+    let sent = scene.sent();
+    let refused_us = sent[0].1.time_us;
+    sent.into_iter().for_each(|it| _ = scene.deliver(it));
+    let before = scene.log.len();
+    assert_eq!(scene.settle()[..2], unchecked());
+    assert_eq!(scene.log[before].time_us, refused_us);
 }

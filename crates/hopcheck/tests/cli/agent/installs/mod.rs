@@ -127,8 +127,8 @@ impl Run<'_> {
         (line, writes)
     }
 
-    /// A change of the router's own rules, as `agent --propose` works it out.
-    fn draw_proposal(&mut self, router: usize) -> (Value, Vec<Write>) {
+    /// A change of the router's own rules, as `agent --propose` works it out unless filters are pending.
+    fn draw_proposal(&mut self, router: usize) -> Option<(Value, Vec<Write>)> {
         let write = self.draw_edit();
         let mut listing = self.pair.sh(ROUTERS[router], "nft -j list ruleset").parse().unwrap();
         write.edit(&mut listing);
@@ -136,21 +136,25 @@ impl Run<'_> {
         std::fs::write(dir.path().join("nft.json"), listing.to_string()).unwrap();
         let mut agent = self.pair.agent(ROUTERS[router], &self.pair.cluster);
         let output = agent.arg("--propose").arg(dir.path()).output().unwrap();
+        if String::from_utf8_lossy(&output.stderr).contains("a change of them is pending") {
+            return None;
+        }
         assert!(output.status.success(), "{}{output:?}", self.done);
-        (serde_json::from_slice(&output.stdout).unwrap(), vec![write])
+        Some((serde_json::from_slice(&output.stdout).unwrap(), vec![write]))
     }
 
     /// Returns the writes that passed.
     fn gate(&mut self, router: usize) -> Vec<Write> {
         let is_proposed = self.rng.random_ratio(1, 5);
-        let (mut line, writes) =
-            if is_proposed { self.draw_proposal(router) } else { self.draw_change(router) };
+        let drawn =
+            if is_proposed { self.draw_proposal(router) } else { Some(self.draw_change(router)) };
+        self.tally.gated += 1;
+        let Some((mut line, writes)) = drawn else { return Vec::new() };
         // What is tested is the record, so a fault is no reason to turn a change down.
         line["expect"] = json!([{"kind": "black_hole"}, {"kind": "inconsistent"}]);
         let run = self.pair.cluster.run("submit", &["--if-safe", "-"], &line.to_string());
         let verdict = run.json().remove(0);
         self.done += &format!("gate {writes:?}, proposed: {is_proposed}: {verdict}\n");
-        self.tally.gated += 1;
         if verdict["recorded"] != true {
             return Vec::new();
         }
