@@ -36,8 +36,8 @@ impl<T: Clone> Gate<T> {
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let halted = self.line.followable().filter(|it| !it.1).map(|(it, _)| it.submission());
-        let halted = BTreeSet::from_iter(halted.chain(self.fetches.submissions()));
-        self.queue.resume_submissions(&halted);
+        let halted = BTreeSet::from_iter(halted);
+        self.queue.resume(self.queue.order.halted().into_iter().filter(|it| !halted.contains(it)));
         let unnumbered = self.line.followable().filter(|it| it.1 && it.0.candidate.turn.is_some());
         let attempts = unnumbered.map(|(it, _)| it.candidate.attempt).collect();
         let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, halted, spots: None };
@@ -47,11 +47,14 @@ impl<T: Clone> Gate<T> {
             && let Some(candidate) = self.queue.ready.pop_front()
         {
             let turns: SmallVec<[_; 1]> = candidate.turns().collect();
+            let submission = candidate.origin.submission;
+            self.queue.order.end_wait(&candidate);
             if let Some(candidate) = self.consider(candidate, &mut choice, view) {
-                self.queue.ready.push_front(candidate);
+                self.queue.put_back(vec![candidate]);
                 break;
             }
             self.queue.pass_turns(&turns, &choice.ahead);
+            self.queue.resume(Some(submission).filter(|it| !choice.halted.contains(it)));
         }
         choice.chosen
     }
@@ -67,6 +70,12 @@ impl<T: Clone> Gate<T> {
             self.queue.discard(candidate);
             return None;
         }
+        if choice.halted.contains(&candidate.origin.submission)
+            || self.queue.order.has_one_waiting_before(candidate.rank())
+        {
+            self.queue.halt(candidate);
+            return None;
+        }
         let is_edit = candidate.edit.is_some();
         let is_at_rest = self.line.is_empty() && view.committed == view.last();
         let must_wait = !is_at_rest && (is_edit || candidate.must_settle(view));
@@ -78,10 +87,6 @@ impl<T: Clone> Gate<T> {
                 self.rounds.settle(view.last());
             }
             return Some(candidate);
-        }
-        if choice.halted.contains(&candidate.origin.submission) {
-            self.queue.halt(candidate);
-            return None;
         }
         // A copy would get the next `seq`s, so it waits to see what becomes of its original.
         if candidate.turn.is_some() && choice.attempts.contains(&candidate.attempt) {
@@ -189,7 +194,10 @@ impl<T: Clone> Gate<T> {
     ) -> Option<Candidate<T>> {
         let before = |switch| ahead.seq_of(switch, view.sequencer);
         match self.queue.turns.earlier(&candidate, ahead) {
-            Some(Earlier::Undecided(switch)) => self.queue.turns.wait(candidate, switch),
+            Some(Earlier::Undecided(switch)) => {
+                self.queue.order.begin_wait(&candidate);
+                self.queue.turns.wait(candidate, switch);
+            }
             Some(Earlier::Held { wait, seqs }) => {
                 number(&mut candidate.step, |it| seqs.get(&it).copied().unwrap_or(before(it)));
                 let why = wait.describe(view.network);

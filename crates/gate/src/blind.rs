@@ -136,13 +136,14 @@ impl BlindSpots {
         }
     }
 
-    /// The gate is about to give a step `seq`s. Says whether that takes one which a missing report
-    /// needs. Then log this ahead of the step, or a new leader would take the gap to be filled.
+    /// The gate is about to place a step that is no report. Says whether that takes a `seq` which a missing
+    /// report needs. Then log this ahead of the step, or a new leader would take the gap to be filled.
     pub fn handle_numbering(&mut self, step: &Step, now_us: u64) -> bool {
         let mut is_news = false;
-        for change in step.changes.iter().filter(|it| !it.may_skip()) {
-            let missing = self.missing.get_mut(&change.switch);
-            is_news |= missing.is_some_and(|it| it.note_seq_taken(change.seq, now_us));
+        let changes = step.changes.iter().filter(|it| self.lacks_something_of(it.switch));
+        for (switch, changes) in by_switch(changes) {
+            let missing = self.missing.get_mut(&switch);
+            is_news |= missing.is_some_and(|it| it.note_seqs_taken(&changes, now_us));
         }
         self.has_news |= is_news;
         is_news
@@ -222,6 +223,13 @@ impl BlindSpots {
         self.missing.contains_key(&switch)
     }
 
+    /// Whether the step has `seq`s, and no refused report can have had them. If its sender chose them, they are
+    /// then its own, though reports may be held behind them.
+    pub(crate) fn leaves_seqs_to(&self, step: &Step) -> bool {
+        let owes_nothing = |switch| self.missing.get(switch).is_none_or(|it| it.debts.is_empty());
+        step.changes.iter().all(|it| it.seq > Seq(0) && owes_nothing(&it.switch))
+    }
+
     pub(crate) fn lack_of(&self, switch: SwitchId) -> Option<Lack> {
         self.missing.get(&switch)?.lack()
     }
@@ -275,33 +283,31 @@ impl BlindSpots {
         Spots(all)
     }
 
-    /// The switches that these changes would make known to a question, in id order.
+    /// The switches that these gated changes would make known to a question, in id order.
     pub(crate) fn revealed_by<'a, T>(
         &self,
         changes: impl Iterator<Item = &'a Change>,
         asked: Moment,
         (sequencer, network): (&Sequencer<T>, &Network),
     ) -> Vec<SwitchId> {
-        let mut left = BTreeMap::new();
-        for change in changes {
-            let added = || self.unadded.get(network.switch_name(change.switch));
-            let is_restored = self.aftermath.is_some_and(|it| it.slots <= change.switch.0);
-            let missing = self.missing.get(&change.switch).or_else(added);
-            if missing.is_some() || is_restored {
-                let before = || {
-                    let mut missing = missing.cloned().unwrap_or_default();
-                    missing.is_restored |= is_restored;
-                    missing
-                };
-                left.entry(change.switch).or_insert_with(before).mend(change, asked.wall_us);
-            }
-        }
-        left.retain(|_, it| it.is_nothing());
-        if !left.is_empty() {
+        let missing = |switch| {
+            self.missing.get(&switch).or_else(|| self.unadded.get(network.switch_name(switch)))
+        };
+        let is_restored = |switch: SwitchId| self.aftermath.is_some_and(|it| it.slots <= switch.0);
+        let mut mended =
+            by_switch(changes.filter(|it| missing(it.switch).is_some() || is_restored(it.switch)));
+        mended.retain(|&switch, changes| {
+            let mut left = missing(switch).cloned().unwrap_or_default();
+            left.is_restored |= is_restored(switch);
+            left.note_seqs_taken(changes, asked.wall_us);
+            changes.iter().for_each(|it| _ = left.mend(it, asked.wall_us));
+            left.is_nothing()
+        });
+        if !mended.is_empty() {
             let silent = self.silent(sequencer, network);
-            left.retain(|&switch, _| !silent.is_blind(switch, asked));
+            mended.retain(|&switch, _| !silent.is_blind(switch, asked));
         }
-        left.into_keys().collect()
+        mended.into_keys().collect()
     }
 
     /// The stale switches, and those that lack an agent. No gated change mends either.
@@ -357,6 +363,12 @@ impl BlindSpots {
         self.has_news = true;
         self.missing.entry(switch).or_insert_with(|| Missing::new(now_us))
     }
+}
+
+fn by_switch<'a>(changes: impl Iterator<Item = &'a Change>) -> BTreeMap<SwitchId, Vec<&'a Change>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    changes.for_each(|it| all.entry(it.switch).or_default().push(it));
+    all
 }
 
 #[cfg(test)]

@@ -6,9 +6,11 @@
 
 use hopcheck_model::{Footprint, Judgement, Key, KeyRange, Network, SwitchId, Violation};
 
+use crate::View;
 use crate::aside::Aside;
 use crate::candidate::Candidate;
 use crate::footprints::{Footprints, ranges};
+use crate::spots::Foreseen;
 use crate::trial::{Packed, Role, StepOutcome, Trial, Update, passes};
 
 pub struct LineEntry<T> {
@@ -30,6 +32,7 @@ pub struct LineEntry<T> {
     /// Once it [is judged](Self::is_judged), these two say whether it passes.
     pub judgement: Judgement,
     pub blind: Option<SwitchId>,
+    pub foreseen: Foreseen,
     outdated: Footprints,
     /// Set while it is judged again for a part.
     earlier: Option<EarlierJudgement>,
@@ -95,6 +98,7 @@ impl<T> LineEntry<T> {
             answered_us: None,
             judgement: Judgement::default(),
             blind: None,
+            foreseen: Foreseen::default(),
             outdated: Footprints::default(),
             earlier: None,
             has_conflict: false,
@@ -177,9 +181,26 @@ impl<T> LineEntry<T> {
         self.aside.iter_mut().for_each(|it| it.cut = None);
     }
 
+    /// Settles which of the trial's blind switches count for it. No part of a judgement that allowed for fewer lasts.
+    fn foresee(&mut self, trial: &mut Trial, view: &View<T>) {
+        let (asked, mut revealed) = (self.candidate.asked, Vec::new());
+        if !trial.blind.is_empty() {
+            revealed = self.candidate.revealed(view);
+            trial.reveals.extend(revealed.iter().map(|&switch| (switch, self.id, self.id)));
+            trial.asked_us.insert(self.id, asked.time_us);
+        }
+        let next = Foreseen { known_us: trial.blind.clone(), revealed, ..self.foreseen };
+        let is_new = |it| next.covers(it, asked) && !self.foreseen.covers(it, asked);
+        if self.has_judgement() && trial.blind.iter().any(|it| is_new(it.0)) {
+            self.forget_judgement();
+        }
+        self.foreseen = next;
+    }
+
     /// Has a new round judge it, as far as it needs that. Where packets are rewritten, a witness's header
     /// doesn't say which rules it rests on.
-    pub fn cast(&mut self, round: u64, trial: &mut Trial, network: &Network) -> Role {
+    pub fn cast(&mut self, round: u64, trial: &mut Trial, view: &View<T>) -> Role {
+        self.foresee(trial, view);
         let judgement = std::mem::take(&mut self.judgement);
         let is_firm = passes(&judgement) && judgement.doubt.is_none() && self.blind.is_none();
         let can_be_updated = self.has_judgement()
@@ -187,7 +208,7 @@ impl<T> LineEntry<T> {
             && judgement.suspected.is_empty()
             && (trial.wants_reaches || judgement.violations.is_empty());
         let role = if can_be_updated {
-            let earlier = EarlierJudgement::new(judgement, &self.outdated, network);
+            let earlier = EarlierJudgement::new(judgement, &self.outdated, view.network);
             let witnessed = earlier.lasting.iter().map(|it| it.kind).collect();
             let scope = std::mem::take(&mut self.outdated).to_scope();
             trial.updates.insert(self.id, Update { scope, witnessed });

@@ -4,7 +4,7 @@
 //! fetch. So once its round is overdue, all others go on. The round stays out, only so that its answer
 //! tells when the shards have those tables. They keep them for a while, so the next round is quick.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hopcheck_model::{Prefix, Target};
 
@@ -13,15 +13,8 @@ use crate::queue::Awaited;
 use crate::reservation::lasts_us;
 use crate::{Gate, TrialId, View};
 
-/// By their rounds' trials, the submissions that wait. Their other lines mustn't overtake.
-#[derive(Default)]
-pub struct Fetches(BTreeMap<TrialId, BTreeSet<u64>>);
-
-impl Fetches {
-    pub fn submissions(&self) -> impl Iterator<Item = u64> {
-        self.0.values().flatten().copied()
-    }
-}
+/// The trials of the rounds that are waited for.
+pub type Fetches = BTreeSet<TrialId>;
 
 impl<T: Clone> Gate<T> {
     /// A step has longer each time, so that even the slowest gets through.
@@ -40,7 +33,7 @@ impl<T: Clone> Gate<T> {
         let Some(trial) = overdue else { return };
         let (fetching, others): (Vec<_>, _) = self.line.dissolve().into_iter().partition(may_fetch);
         self.queue.put_back(others);
-        self.fetches.0.insert(trial, fetching.iter().map(|it| it.origin.submission).collect());
+        self.fetches.insert(trial);
         for mut candidate in fetching {
             candidate.fetches += 1;
             self.queue.wait_for(Awaited::Fetch(trial), candidate);
@@ -50,7 +43,7 @@ impl<T: Clone> Gate<T> {
 
     /// Readies the steps whose rounds have been answered, or else `all`.
     pub(crate) fn end_fetches(&mut self, all: bool) {
-        self.fetches.0.retain(|&trial, _| {
+        self.fetches.retain(|&trial| {
             let is_over = all || self.out.answered.contains_key(&trial);
             if is_over {
                 self.out.forget(trial);

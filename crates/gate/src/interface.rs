@@ -55,7 +55,7 @@ pub enum Pace {
 /// To be carried out in order. A list of verdicts has one for each change, or one for all.
 #[derive(Debug)]
 pub enum Action<T> {
-    /// The step that is placed next has its `seq`s from the gate, and so is no missing report.
+    /// The step that is placed next is no report, whichever `seq`s it has.
     Number(Arc<Step>),
     /// Give the step the next position. With a `judgement`, made on the very cut that it now
     /// follows, no shard has to judge it again. `network` is the one after its edits.

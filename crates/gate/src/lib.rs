@@ -4,11 +4,11 @@
 //! order and the time, and hands back [`Action`]s. [`BlindSpots`] is a second, smaller machine, which
 //! knows whose tables the log lacks. Neither knows how steps are logged, or how shards are reached.
 //!
-//! Candidates wait in the `queue` until `admit` takes them into the `line`. The shards judge each `entry`
-//! of it in a `round`, ahead of the log. The gate can `decide` one as soon as it has no `blockers`, and a
-//! wide one that would block all others steps `aside`. An entry that a report has got in the way of is
-//! judged again under a `reservation` of its destinations, so nothing starves. One whose rewrite has a new
-//! target leaves the line during the shards' `fetches`.
+//! Candidates wait in the `queue` until `admit` takes them into the `line`, in the order of their
+//! `submissions`. The shards judge each `entry` of it in a `round`, ahead of the log.
+//! The gate can `decide` one as soon as it has no `blockers`, and a wide one that would block all others steps
+//! `aside`. An entry that a report has got in the way of is judged again under a `reservation` of its
+//! destinations, so nothing starves. One whose rewrite has a new target leaves the line during the shards' `fetches`.
 //!
 //! A `dry_run` is judged like a line, but never placed.
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`,
@@ -60,6 +60,7 @@ mod round;
 mod shelves;
 mod shuts;
 mod spots;
+mod submissions;
 mod trial;
 mod typos;
 mod undo;

@@ -177,7 +177,8 @@ impl<T: Clone> Gate<T> {
             .chain(&waiting.latest)
             .chain(order.iter())
             .map(|it| (it.origin, &*it.step));
-        let come = copies.chain(self.queue.ready.iter().map(|it| (it.origin, &*it.step)));
+        let queued = self.queue.ready.iter().chain(self.queue.order.halted_lines().map(|it| &*it));
+        let come = copies.chain(queued.map(|it| (it.origin, &*it.step)));
         for (copy, undoing) in doubts.handle_time(view.now_us, come) {
             self.answer_resent(copy, undoing, view);
         }

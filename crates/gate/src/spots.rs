@@ -4,6 +4,7 @@
 //! way only until it has reported past that moment, however far behind the present it still is.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hopcheck_messages::{BlindCause, BlindSpot};
 use hopcheck_model::{Judgement, Network, Reason, Step, SwitchId, Violation};
@@ -16,6 +17,8 @@ use crate::trial::passes;
 const BRIEF_US: u64 = 1_000_000;
 /// Nobody waits for a source that is this far behind.
 const LONGEST_STALL_US: u64 = 15_000_000;
+/// A step is judged again this often for switches that have gone blind meanwhile.
+const MOST_SURPRISES: u32 = 2;
 
 /// When a question was asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +54,29 @@ pub(crate) struct Spot {
 
 #[derive(Clone, Debug, Default)]
 pub struct Spots(pub(crate) BTreeMap<SwitchId, Spot>);
+
+/// The blind switches that a judgement has allowed for.
+#[derive(Default)]
+pub(crate) struct Foreseen {
+    /// As [`Spots::known_us`] gave them.
+    pub known_us: Arc<[(SwitchId, u64)]>,
+    /// Those of them that the step was taken to make known, in id order.
+    pub revealed: Vec<SwitchId>,
+    /// How often it has been judged again for others.
+    pub surprises: u32,
+}
+
+impl Foreseen {
+    pub fn covers(&self, switch: SwitchId, asked: Moment) -> bool {
+        let place = self.known_us.binary_search_by_key(&switch, |it| it.0);
+        place.is_ok_and(|it| self.known_us[it].1 < asked.time_us)
+            && self.revealed.binary_search(&switch).is_err()
+    }
+
+    pub fn may_be_renewed(&self) -> bool {
+        self.surprises < MOST_SURPRISES
+    }
+}
 
 impl Spot {
     pub(crate) fn new(cause: BlindCause, since_us: u64) -> Self {
@@ -123,9 +149,27 @@ impl Spots {
     }
 
     /// For a trial of steps that were asked about up to this time, each switch with its `known_us`.
-    pub(crate) fn known_us(&self, asked_us: u64) -> std::sync::Arc<[(SwitchId, u64)]> {
+    pub(crate) fn known_us(&self, asked_us: u64) -> Arc<[(SwitchId, u64)]> {
         let all = self.0.iter().map(|(&switch, spot)| (switch, spot.known_us));
         all.filter(|&(_, known_us)| known_us < asked_us).collect()
+    }
+
+    /// Those that stand in a question's way, and that its judgement took to be known.
+    ///
+    /// In a wave some report is always held for a moment, so no judgement would ever be the last. Once it may
+    /// not be renewed, a report that came after its round and is only briefly held counts as still on its way.
+    pub(crate) fn unforeseen(
+        &self,
+        foreseen: &Foreseen,
+        asked: Moment,
+        now_us: u64,
+    ) -> impl Iterator<Item = SwitchId> {
+        let is_brief =
+            move |it: &Spot| it.cause == BlindCause::Held && now_us < it.since_us + BRIEF_US;
+        let counted = self.0.iter().filter(move |(_, spot)| {
+            spot.known_us < asked.time_us && (foreseen.may_be_renewed() || !is_brief(spot))
+        });
+        counted.map(|it| *it.0).filter(move |&switch| !foreseen.covers(switch, asked))
     }
 
     /// A blind switch that an alarm rests on: each of its witnesses goes through one, or the step
@@ -153,7 +197,7 @@ impl Spots {
     }
 
     /// One of the step's own switches that is blind. Shards look for that too, but a step with no
-    /// operations goes to none. It harms nothing, unless it has no `seq` and takes a missing report's.
+    /// operations goes to none. It would still take a missing report's `seq`.
     pub(crate) fn own(
         &self,
         step: &Step,

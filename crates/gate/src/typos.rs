@@ -119,6 +119,7 @@ impl<T: Clone> Gate<T> {
         let mut unknown = UnknownPorts::of(candidate.changes(), network);
         if !unknown.is_empty() && candidate.unknown_ports.is_none() {
             aside.extend(candidate.seqs());
+            self.queue.order.begin_wait(&candidate);
             self.port_checks.waiting.push((Proposal::Gated(candidate.into()), unknown));
             return None;
         }

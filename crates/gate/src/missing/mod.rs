@@ -81,15 +81,26 @@ impl Missing {
         gap.map(Lack::Seq).or((!self.debts.is_empty()).then_some(Lack::Ops))
     }
 
-    /// A change that is no report takes the switch's next `seq`. Says whether that is news.
-    pub fn note_seq_taken(&mut self, seq: Seq, now_us: u64) -> bool {
-        let before = self.debts.clone();
+    /// These changes, which are no reports, are about to take the switch's next `seq`s. Says whether that is news.
+    pub fn note_seqs_taken(&mut self, changes: &[&Change], now_us: u64) -> bool {
+        let (before, mut left) = (self.debts.clone(), self.clone());
+        for change in changes {
+            if change.may_skip() {
+                left.mend(change, now_us);
+            } else if left.lack().is_some() {
+                self.note_seq_taken(change.seq, now_us);
+                left.note_seq_taken(change.seq, now_us);
+            }
+        }
+        self.debts != before
+    }
+
+    fn note_seq_taken(&mut self, seq: Seq, now_us: u64) {
         self.debts.lose_seqs();
         // A held report may wait for one that never came, and that has now lost its `seq`.
         if self.held.is_some() {
             self.debts.add(Owed::opaque(seq, now_us));
         }
-        self.debts != before
     }
 
     pub fn fill_through(&mut self, placed: Seq) {
