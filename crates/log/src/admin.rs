@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use futures::future::join_all;
-use hopcheck_net::{Config, Link, Node, Role, Transport, create_folder, create_private_folder};
+use hopcheck_net::{
+    Config, Link, Node, Release, Role, Transport, create_folder, create_private_folder,
+};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,19 +41,36 @@ impl Admin {
     }
 
     /// Like [`Self::new`], on a simulated host.
-    pub fn on(host: std::sync::Arc<dyn Host>, config: &Config) -> Self {
+    pub fn on(host: Arc<dyn Host>, config: &Config) -> Self {
         Self { config: config.clone(), host }
     }
 
     /// Each log node's own status, or why it gave none.
     pub async fn statuses(&self) -> Vec<(Node, Result<LogStatus, String>)> {
         let nodes = self.config.nodes_with(Role::Log);
-        join_all(nodes.map(async |node| (node.clone(), self.status_of(node).await))).await
+        let mut all =
+            join_all(nodes.map(async |node| (node.clone(), self.ask_status(node).await))).await;
+        // One that is too old for its peers only knows that they don't answer.
+        let releases = all.iter().filter_map(|(_, answer)| answer.as_ref().ok()?.1.clone());
+        let strictest = releases.max_by_key(|it| it.oldest);
+        for (node, answer) in &mut all {
+            if let (Ok((status, Some(own))), Some(strictest)) = (answer, &strictest) {
+                let too_old = own.check_against(&node.name, strictest).err();
+                status.waiting_for = too_old.or(status.waiting_for.take());
+            }
+        }
+        all.into_iter().map(|(node, answer)| (node, answer.map(|(status, _)| status))).collect()
     }
 
     async fn status_of(&self, node: &Node) -> Result<LogStatus, String> {
-        let asking =
-            async { call(&mut self.host.connect(node.clone()).await?, &Request::Status).await };
+        Ok(self.ask_status(node).await?.0)
+    }
+
+    async fn ask_status(&self, node: &Node) -> Result<(LogStatus, Option<Arc<Release>>), String> {
+        let asking = async {
+            let mut link = self.host.connect(node.clone()).await?;
+            Ok((call(&mut link, &Request::Status).await?, link.sender.peer_release))
+        };
         let answered = async { timeout(ANSWER, asking).await? };
         answered.await.map_err(|error: CallError| error.to_string())
     }
@@ -147,6 +167,15 @@ impl Admin {
                 )));
             }
             if let Some(leader) = leaders.pop() {
+                if let Some(named) = self.config.log_id.get()
+                    && let Ok(LogStatus { history: Some(led), .. }) = self.status_of(&leader).await
+                    && led.id() != named
+                {
+                    return Err(LogError::Refused(format!(
+                        "{} leads {led}, but the cluster file names the log {named}",
+                        leader.name
+                    )));
+                }
                 let asking = async {
                     let mut link = self.host.connect(leader.clone()).await?;
                     Ok((call(&mut link, request).await?, link))

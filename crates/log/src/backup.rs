@@ -1,6 +1,5 @@
 //! A backup: a snapshot's folder, and the name of the cluster that it was taken of.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -43,23 +42,13 @@ pub fn machine_files(backup: &Path) -> PathBuf {
     backup.join("files")
 }
 
-/// Describes the cluster that a backup was taken of, if its name or its log nodes' addresses are
-/// not those in `config`. For a backup that has no name, `name_in` looks among the machine's files.
-pub fn other_origin(
-    backup: &Path,
-    config: &Config,
-    name_in: impl FnOnce(&Path) -> Option<String>,
-) -> Result<Option<String>, LogError> {
-    let (_, manifest) = open(backup, Manifest::read)?;
-    let name = fs::read_to_string(backup.join(CLUSTER)).ok();
-    let name = name.or_else(|| name_in(&machine_files(backup)));
-    if let Some(name) = name.as_deref().map(str::trim).filter(|it| *it != config.cluster) {
-        return Ok(Some(format!("the cluster {name:?}")));
-    }
-    let addresses = |members: Members| -> BTreeSet<_> {
-        members.nodes.into_values().map(|member| member.address).collect()
-    };
-    let theirs = addresses(manifest.covers.members);
-    let is_other = theirs != addresses(Members::listed_in(config));
-    Ok(is_other.then(|| format!("log nodes at {}", Vec::from_iter(theirs).join(", "))))
+/// The name of the cluster that a backup was taken of, if it says.
+pub fn cluster_of(backup: &Path) -> Option<String> {
+    Some(fs::read_to_string(backup.join(CLUSTER)).ok()?.trim().into())
+}
+
+/// The addresses of a backup's log nodes, if they are not those in `config`.
+pub fn other_addresses(backup: &Path, config: &Config) -> Result<Option<Vec<String>>, LogError> {
+    let theirs = open(backup, Manifest::read)?.1.covers.members.addresses();
+    Ok((theirs != Members::listed_in(config).addresses()).then(|| Vec::from_iter(theirs)))
 }

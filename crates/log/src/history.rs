@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use hopcheck_net::HistoryId;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{GENERATION_SHIFT, NodeId};
+use crate::raft::{GENERATION_SHIFT, LogId, NodeId};
 
 /// All the entries that descend from one founding, restore or recovery. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct History {
     pub began_us: u64,
     /// Whether it began from a node's disk, whose last entries may never have been committed.
     pub is_recovery: bool,
-    /// The node that began it.
+    /// The node that began it, or [`Self::DRILL`].
     pub(crate) author: NodeId,
 }
 
@@ -34,6 +34,9 @@ pub(crate) struct Branch {
 }
 
 impl History {
+    /// The author of a copy for practice.
+    pub(crate) const DRILL: NodeId = NodeId::MAX;
+
     /// That of a disk from a release which stored none. It matches only others of its kind.
     pub(crate) fn unnamed(generation: u64) -> Self {
         Self { generation, began_us: generation * 1_000_000, is_recovery: false, author: 0 }
@@ -42,6 +45,15 @@ impl History {
     /// The term of the entries that began it. No leader is elected in it.
     pub(crate) fn first_term(self) -> u64 {
         self.generation << GENERATION_SHIFT
+    }
+
+    /// Whether this entry was written in it, and not taken over from a backup or an earlier log.
+    pub(crate) fn has_written(self, entry: Option<LogId>) -> bool {
+        entry.is_some_and(|it| it.leader_id.term >= self.first_term())
+    }
+
+    pub(crate) fn is_drill(self) -> bool {
+        self.author == Self::DRILL
     }
 
     /// What a cluster file calls it.

@@ -5,7 +5,7 @@
 //! - the disk: `store` (votes and entries), `snapshot`, `backup`, `scrub`, `relief` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` and `chosen` (disks of another log),
-//!   `fork` (disks that were rolled back), `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
+//!   `fork` (disks that were rolled back), `addresses` (two processes of one name), `supervise`, `timers`, `delays` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
 //! An entry is acknowledged only when a quorum has synced it, and stays in the log through any
@@ -17,6 +17,7 @@ mod applier;
 mod backup;
 mod chosen;
 mod damage;
+mod delays;
 mod error;
 mod folder;
 mod fork;
@@ -49,12 +50,12 @@ mod votes;
 mod wire;
 
 pub use admin::Admin;
-pub use backup::{machine_files, other_origin};
+pub use backup::{cluster_of, machine_files, other_addresses};
 pub use error::{Deposed, LogError};
 pub use handle::{Log, Proposal, SERVICE};
 pub use history::History;
 pub use host::{Host, Job, Lane};
 pub use machine::{Index, Machine, SnapshotWriter};
-pub use recover::{Holdings, StoppedNode, replay_folder};
+pub use recover::{Choice, Holdings, StoppedNode, replay_folder};
 pub use status::{LeaderState, LogStatus, MemberStatus, Term};
 pub use store::Condition;

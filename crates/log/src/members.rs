@@ -1,13 +1,16 @@
 //! Changing which nodes make up the log, while it runs.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::select;
 use hopcheck_net::Node;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
+use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep};
 
 use crate::raft::{Member, Members, NodeId, Raft};
@@ -18,15 +21,33 @@ use crate::wire::{Declined, Reply};
 const ABSENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
+/// One change of members is under way at a time, and it is the latest.
+#[derive(Default)]
+pub(crate) struct Turns {
+    asked: Notify,
+    turn: Mutex<()>,
+}
+
 /// New nodes first follow without a vote, and the voters change only once all of them have caught
 /// up, so the log is never less available than before. Asking again finishes an interrupted change.
-pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members) -> Reply<()> {
+///
+/// Until the voters begin to change, it is called off by a later request, or once `abandoned` ends.
+pub(crate) async fn set_members(
+    replica: &Replica,
+    raft: &Raft,
+    wanted: Members,
+    abandoned: impl Future<Output = ()>,
+) -> Reply<()> {
     let mut office = replica.office.subscribe();
     if office.borrow_and_update().is_none() {
         return Err(Declined::NotLeading);
     }
     let current = || Members::from(raft.metrics().borrow_watched().membership_config.membership());
+    let Turns { asked, turn } = &replica.changing_members;
+    asked.notify_waiters();
+    let (overtaken, abandoned) = (pin!(asked.notified()), pin!(abandoned));
     let changing = async {
+        let _turn = turn.lock().await;
         let before = current();
         refuse_a_log_of_their_own(replica, raft, &wanted)?;
         for (id, member) in &wanted.nodes {
@@ -52,12 +73,21 @@ pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members)
             replica.newly_logged.lock().extend(addresses);
             change(replica, raft, ChangeMembers::SetNodes(wanted.nodes.clone())).await?;
         }
-        for (id, member) in &wanted.nodes {
-            if !before.voters.iter().any(|voters| voters.contains(id)) {
-                await_caught_up(replica, raft, *id, member).await?;
+        let waiting = async {
+            for (id, member) in &wanted.nodes {
+                if !before.voters.iter().any(|voters| voters.contains(id)) {
+                    await_caught_up(replica, raft, *id, member).await?;
+                }
             }
+            await_healthy_majority(replica, &wanted).await
+        };
+        tokio::select! {
+            biased;
+            _ = select(overtaken, abandoned) => {
+                return Err(Declined::failed("a later `log members` has taken this one's place"));
+            }
+            waited = waiting => waited?,
         }
-        await_healthy_majority(replica, &wanted).await?;
         let voters: BTreeSet<_> = wanted.nodes.keys().copied().collect();
         let unwanted = |members: Members| &members.nodes.into_keys().collect() - &voters;
         let learners = &unwanted(before.clone()) - &before.voters.into_iter().flatten().collect();

@@ -11,8 +11,9 @@ use hopcheck_net::Link;
 use openraft::raft::{AppendEntriesRequest, AppendResult};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::delays::{MEMORY, STALL};
 use crate::peer::{CallError, Peer};
-use crate::raft::Types;
+use crate::raft::{Types, node_id};
 use crate::wire::{Appended, Declined, RaftRequest, Reply};
 
 /// The slowest that a peer is expected to take in a large request.
@@ -84,10 +85,20 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
                 }
                 () = sleep_until(check_at), if is_waiting => {}
             }
+            if is_waiting && self.may_be_syncing() {
+                self.peer.slow_at = Some(Instant::now());
+            }
             if is_waiting && self.is_dead() {
                 return Err(Declined::failed("it didn't answer in time").into());
             }
         }
+    }
+
+    /// The first time, the link is given up all the same, since it may be dead instead.
+    fn may_be_syncing(&self) -> bool {
+        let Peer { replica, member, .. } = &*self.peer;
+        self.waiting.start.elapsed() >= self.peer.silence()
+            && replica.recent_report(node_id(&member.name)).is_some()
     }
 
     /// A large request is slow on any link, so a quicker answer on another says nothing about it.
@@ -117,6 +128,9 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
 
     fn allowance(&self) -> Instant {
         let bytes = self.unanswered.iter().max().map_or(0, |bytes| *bytes as u64);
-        Instant::now() + self.peer.silence() + Duration::from_millis(bytes / BYTES_PER_MS)
+        // An append may wait for another write, and for a new segment.
+        let is_slow = self.peer.slow_at.is_some_and(|at| at.elapsed() < MEMORY);
+        let syncs = if is_slow { 4 * STALL } else { Duration::ZERO };
+        Instant::now() + self.peer.silence() + syncs + Duration::from_millis(bytes / BYTES_PER_MS)
     }
 }

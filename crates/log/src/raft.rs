@@ -95,6 +95,10 @@ impl Members {
         names
     }
 
+    pub fn addresses(self) -> BTreeSet<String> {
+        self.nodes.into_values().map(|member| member.address).collect()
+    }
+
     /// Whether the nodes that pass `test` are a majority of each set of voters.
     pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
         self.voters.iter().all(|set| is_majority(set, &test))

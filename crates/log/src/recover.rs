@@ -30,6 +30,18 @@ pub struct Holdings {
     pub last_index: Index,
 }
 
+/// What the operator says of a new history.
+#[derive(Clone, Default)]
+pub struct Choice {
+    /// The nodes that it may begin without, if they are a minority.
+    pub gone: Vec<String>,
+    /// Whether it is a copy for practice, which stops no node of the real log. Left open, a recovery
+    /// is what its disk was.
+    pub is_drill: Option<bool>,
+    /// The machine's first entry in it.
+    pub first: Option<Bytes>,
+}
+
 /// A stopped log node's folder, locked against the node starting.
 pub struct StoppedNode {
     config: Config,
@@ -96,33 +108,36 @@ impl StoppedNode {
         self.opened.contents.history()
     }
 
-    /// The names of the voters, as far as this disk knows.
-    pub fn voters(&self) -> Vec<String> {
-        let snapshot = self.opened.snapshots.current();
-        let in_snapshot = snapshot.as_ref().map(|it| &it.manifest.covers.members);
-        let members = self.opened.contents.members().or(in_snapshot);
-        members.map(|it| it.names(|id| it.voter_ids().any(|voter| voter == id))).unwrap_or_default()
+    fn members(&self) -> Members {
+        let in_snapshot = || Some(self.opened.snapshots.current()?.manifest.covers.members.clone());
+        let logged = self.opened.contents.members().map(|(_, members)| members.clone());
+        logged.or_else(in_snapshot).unwrap_or_default()
     }
 
-    /// Makes this node's log the cluster's. Whatever only other nodes had is given up. The new log may
-    /// begin without the nodes that are `gone`, if they are a minority.
-    pub fn recover(&mut self, gone: &[String]) -> Result<Holdings, LogError> {
+    /// The names of the voters, as far as this disk knows.
+    pub fn voters(&self) -> Vec<String> {
+        let members = self.members();
+        members.names(|id| members.voter_ids().any(|voter| voter == id))
+    }
+
+    /// Whether the cluster file has none of its log's addresses, so that the folder may be a copy.
+    pub fn is_elsewhere(&self) -> bool {
+        let logged = self.members().addresses();
+        !logged.is_empty() && logged.is_disjoint(&Members::listed_in(&self.config).addresses())
+    }
+
+    /// Makes this node's log the cluster's. Whatever only other nodes had is given up.
+    pub fn recover(&mut self, choice: Choice) -> Result<Holdings, LogError> {
         let Some(holdings) = self.holdings() else {
             let name = &self.folder.owner.name;
             return Err(LogError::Refused(format!("`{name}` has no data to recover from")));
         };
-        self.choose(self.next_history(self.opened.contents.last_id(), true), None, gone)
-            .map(|()| holdings)
+        let history = self.next_history(self.opened.contents.last_id(), true, &choice);
+        self.choose(history, choice).map(|()| holdings)
     }
 
-    /// Makes a backup, followed by the entry `first`, the cluster's log. The node must have no data.
-    /// Returns the backup's last index. `gone` is as for [`Self::recover`].
-    pub fn restore(
-        &mut self,
-        backup: &Path,
-        first: Option<Bytes>,
-        gone: &[String],
-    ) -> Result<Index, LogError> {
+    /// Makes a backup the cluster's log. The node must have no data. Returns the backup's last index.
+    pub fn restore(&mut self, backup: &Path, choice: Choice) -> Result<Index, LogError> {
         if self.holdings().is_some() {
             return Err(LogError::Refused(format!(
                 "{} holds a log already; move it away to restore a backup in its place",
@@ -130,7 +145,7 @@ impl StoppedNode {
             )));
         }
         let (last, manifest) = backup::open(backup, Manifest::read_and_check)?;
-        let history = self.next_history(Some(last), false);
+        let history = self.next_history(Some(last), false, &choice);
         if self.unbegun().is_some() {
             let emptied = self.folder.set_aside().and_then(|()| self.folder.open(|_| Ok(())));
             self.opened = emptied.map_err(LogError::disk(self.folder.root()))?;
@@ -142,7 +157,7 @@ impl StoppedNode {
             .adopt(backup, manifest)
             .map_err(LogError::disk(self.folder.root()))?;
         self.write(&[Record::Truncate(0), Record::Purge(last)])?;
-        self.choose(history, first, gone).map(|()| last.index)
+        self.choose(history, choice).map(|()| last.index)
     }
 
     /// Gives `machine` the snapshot and every entry since, as they will be committed if this node
@@ -154,7 +169,7 @@ impl StoppedNode {
     }
 
     /// The clock puts it above generations that a backup, or a lagging disk, never heard of.
-    fn next_history(&self, last: Option<LogId>, is_recovery: bool) -> History {
+    fn next_history(&self, last: Option<LogId>, is_recovery: bool, choice: &Choice) -> History {
         const SECOND_US: u64 = 1_000_000;
         let of_last = last.map_or(0, |last| last.leader_id.term >> GENERATION_SHIFT);
         let of_disk = self.history().map_or(0, |it| it.generation);
@@ -166,19 +181,22 @@ impl StoppedNode {
         let began_us =
             ahead.map_or(now_us, |id| id.0.saturating_add(SECOND_US + now_us % SECOND_US));
         let generation = (began_us / SECOND_US + 1).max(known + 1);
-        History { generation, began_us, is_recovery, author: node_id(&self.folder.owner.name) }
+        let was_drill = is_recovery && self.history().is_some_and(History::is_drill);
+        let author = match choice.is_drill.unwrap_or(was_drill) {
+            true => History::DRILL,
+            false => node_id(&self.folder.owner.name),
+        };
+        History { generation, began_us, is_recovery, author }
     }
 
     fn choose(
         &mut self,
         history: History,
-        first: Option<Bytes>,
-        gone: &[String],
+        Choice { gone, first, .. }: Choice,
     ) -> Result<(), LogError> {
-        let gone = gone.iter().map(|name| node_id(name)).filter(|id| *id != history.author);
-        store_given_up(&self.folder, history, &gone.collect())
+        store_given_up(&self.folder, history, &gone.iter().map(|name| node_id(name)).collect())
             .map_err(LogError::disk(self.folder.root()))?;
-        let vote = Vote::new(history.first_term(), history.author);
+        let vote = Vote::new(history.first_term(), node_id(&self.folder.owner.name));
         let members = Payload::Members(Members::listed_in(&self.config));
         let payloads = [members].into_iter().chain(first.map(Payload::Data));
         let ids = (self.opened.contents.last_id().next_index()..)

@@ -17,6 +17,7 @@ use crate::fork::Outline;
 use crate::handle::Shared;
 use crate::history::Branch;
 use crate::host::SharedHost;
+use crate::members::Turns;
 use crate::raft::{LogId, Member, Members, NodeId, Types};
 use crate::rejoin::{Heard, latest_members};
 use crate::snapshot::Snapshots;
@@ -53,6 +54,8 @@ pub(crate) struct Replica {
     pub is_in_use: Arc<AtomicBool>,
     /// The addresses, by name, that have come into the log since this node caught up.
     pub newly_logged: Mutex<BTreeMap<String, String>>,
+    /// Whether each peer last said that it [hears a reached one](Self::hears_a_reached_peer).
+    pub go_betweens: Mutex<BTreeMap<NodeId, bool>>,
     pub answered: Mutex<Answered>,
     /// Set once its own log has reached the floor.
     pub caught_up: AtomicBool,
@@ -65,6 +68,7 @@ pub(crate) struct Replica {
     pub campaigns_after: AtomicU64,
     /// Held by whoever appends as the leader, so that each knows the index of its entries.
     pub tail: tokio::sync::Mutex<()>,
+    pub changing_members: Turns,
     /// Each snapshot on its way to a peer holds a clone.
     pub transfers: Arc<()>,
     /// Told when the leader's snapshot fits only in place of this node's, which can be spared.
@@ -84,16 +88,17 @@ impl Replica {
         listed.cloned().unwrap_or_else(|| member.node())
     }
 
-    /// The latest in its own log, committed or not. Those of a snapshot of no known history may be
+    /// The latest in its own log, committed or not. Those from before its history began may be
     /// another cluster's, and aren't to be dialled.
     pub fn logged_members(&self) -> Option<Members> {
         self.members_in(&self.store.contents())
     }
 
     fn members_in(&self, contents: &Contents) -> Option<Members> {
-        contents.history()?;
-        let in_snapshot = || Some(self.snapshots.current()?.manifest.covers.members.clone());
-        contents.members().cloned().or_else(in_snapshot)
+        let (history, snapshot) = (contents.history()?, self.snapshots.current());
+        let covers = snapshot.as_ref().map(|it| &it.manifest.covers);
+        let (at, members) = contents.members().or(covers.map(|it| (it.members_at, &it.members)))?;
+        history.has_written(at).then(|| members.clone())
     }
 
     /// Those of the log nodes in its cluster file, and of the `logged` ones.
@@ -263,6 +268,18 @@ impl Replica {
         let own = (self.id, self.report());
         let reports = self.reports.borrow();
         reports.iter().map(|(id, (_, report))| (*id, report.clone())).chain([own]).collect()
+    }
+
+    /// Whether another voter is fit to lead, and within reach of those whom a leader serves.
+    pub fn hears_a_reached_peer(&self) -> bool {
+        let is_fit = |id| self.recent_report(id).is_some_and(|it| it.is_healthy() && it.is_reached);
+        self.latest_members().voter_ids().any(|id| id != self.id && is_fit(id))
+    }
+
+    /// Whether a peer is within reach of those whom a leader serves, and whether it is or hears one that is.
+    pub fn reach_of(&self, id: NodeId) -> (bool, bool) {
+        let is_reached = self.recent_report(id).is_some_and(|it| it.is_reached);
+        (is_reached, is_reached || self.go_betweens.lock().get(&id) == Some(&true))
     }
 
     /// Whether another voter is fit to lead.

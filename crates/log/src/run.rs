@@ -101,6 +101,8 @@ impl Launch {
             floor: Default::default(),
             least_term: Default::default(),
             newly_logged: Default::default(),
+            go_betweens: Default::default(),
+            changing_members: Default::default(),
             answered: Default::default(),
             starting: Default::default(),
             is_in_use: Default::default(),

@@ -41,7 +41,8 @@ pub(crate) async fn serve(
                 if let Some(least) = least_term {
                     _ = timeout(RAISING, store_term(&replica, &started, least)).await;
                 }
-                link.sender.feed(&Reply::Ok(replica.report_to(&theirs)));
+                let is_go_between = !replica.is_reached() && replica.hears_a_reached_peer();
+                link.sender.feed(&Reply::Ok((replica.report_to(&theirs), is_go_between)));
             }
             (Request::Status, _) => link.sender.feed(&Reply::Ok(&*replica.shared.status.lock())),
             (Request::Entries(history, after), _) => {
@@ -98,7 +99,9 @@ pub(crate) async fn serve(
                 }
             }
             (Request::SetMembers(members), Some(raft)) => {
-                link.sender.feed(&set_members(&replica, &raft, members).await);
+                // Its sender waits for the answer, so whatever comes is the link's end.
+                let hung_up = link.receiver.recv_frame().map(drop);
+                link.sender.feed(&set_members(&replica, &raft, members, hung_up).await);
             }
         }
         link.sender.flush().await?;
@@ -151,6 +154,8 @@ async fn install(
     let place = place.await.map_err(Declined::failed)?;
     let have = replica.snapshots.current();
     let own_bytes = have.as_ref().map_or(0, |it| it.manifest.total_bytes());
+    let damage = &replica.shared.damage;
+    let have = have.filter(|_| !damage.is_found());
     // The last chunk is the one that didn't fit.
     let (mut room_bytes, mut last_bytes) = (0, 0);
     let count = |bytes| room_bytes += std::mem::replace(&mut last_bytes, bytes);
@@ -160,7 +165,7 @@ async fn install(
     if received.as_ref().is_err_and(is_disk_full) && would_fit && is_surplus(replica, &manifest) {
         replica.needs_room.notify_one();
     }
-    received.map_err(Declined::failed)?;
+    received.inspect_err(|error| _ = damage.note_if_damage(error)).map_err(Declined::failed)?;
     replica.store.write(vec![Record::Offered(tenures)]).await.map_err(Declined::failed)?;
     let meta = manifest.covers.meta();
     let snapshot = Handed::Received(Snapshot { place, manifest });

@@ -37,6 +37,15 @@ pub(crate) struct FileSum {
 }
 
 impl FileSum {
+    /// Checks these files of the snapshot in `folder`.
+    pub fn check_all(folder: &Path, files: &BTreeMap<String, Self>) -> io::Result<()> {
+        files.par_iter().try_for_each(|(name, sum)| match Self::of(&file_path(folder, name)?) {
+            Ok(found) if found == *sum => Ok(()),
+            Ok(_) => Err(damaged(format!("{name} fails its checksum"))),
+            Err(error) => Err(as_damage(name, error)),
+        })
+    }
+
     fn of(path: &Path) -> io::Result<Self> {
         let mut reader = BufReader::with_capacity(256 << 10, File::open(path)?);
         let (mut hasher, mut bytes) = (crc32fast::Hasher::new(), 0);
@@ -70,13 +79,7 @@ impl Manifest {
     /// The same, and checks every file against it.
     pub fn read_and_check(folder: &Path) -> io::Result<Self> {
         let manifest = Self::read(folder)?;
-        manifest.files.par_iter().try_for_each(|(name, sum)| {
-            match FileSum::of(&file_path(folder, name)?) {
-                Ok(found) if found == *sum => Ok(()),
-                Ok(_) => Err(damaged(format!("{name} fails its checksum"))),
-                Err(error) => Err(as_damage(name, error)),
-            }
-        })?;
+        FileSum::check_all(folder, &manifest.files)?;
         Ok(manifest)
     }
 

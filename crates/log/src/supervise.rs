@@ -171,6 +171,7 @@ impl<'a> Supervisor<'a> {
             metrics.current_term,
             has_committed_in_term(metrics),
         );
+        self.timers.handle_slow_syncs(replica.store.delays().usual());
         let leads = metrics.state == ServerState::Leader;
         let is_alone = metrics.membership_config.voter_ids().eq([replica.id]);
         let quorum_heard_at = metrics.last_quorum_acked.map(instant);
@@ -230,8 +231,8 @@ impl<'a> Supervisor<'a> {
             return Some(heir);
         }
         // When the gateways all stop or start, the nodes find out at slightly different times.
-        let reports = replica.reports.borrow();
-        let (heard_at, _) = reports.get(&heir).filter(|(_, report)| report.is_reached)?;
+        let ((_, is_nearer), reports) = (replica.reach_of(heir), replica.reports.borrow());
+        let (heard_at, _) = reports.get(&heir).filter(|_| is_nearer)?;
         let since = *self.outdone_since.insert(since.unwrap_or_else(Instant::now));
         (*heard_at > Some(since + self.timers.patience())).then_some(heir)
     }
@@ -305,7 +306,9 @@ impl<'a> Supervisor<'a> {
         // Likewise, one who sees that a node has been replaced may take it away at once.
         let (committed, mut members) =
             (&metrics.committed_membership_config, self.replica.latest_members());
-        if committed.log_id().is_some() && (leader.is_some() || self.has_recovered) {
+        let is_of_this_log =
+            self.replica.history().is_some_and(|it| it.has_written(*committed.log_id()));
+        if is_of_this_log && (leader.is_some() || self.has_recovered) {
             members = Members::from(committed.membership()).with_nodes_of(members);
         }
         *self.replica.shared.status.lock() = LogStatus {
@@ -335,16 +338,16 @@ fn has_committed_in_term(metrics: &Metrics) -> bool {
     committed.is_some_and(|id| id.index > 0 && id.leader_id == metrics.vote.leader_id)
 }
 
-/// The healthy voter that has most of the leader's log, of those that are reached if there are any.
+/// The healthy voter that has most of the leader's log, of those that are reached if there are any,
+/// or else of those that can hand over to one.
 fn heir(replica: &Replica, metrics: &Metrics) -> Option<NodeId> {
     let is_healthy =
         |id: &NodeId| replica.recent_report(*id).is_some_and(|report| report.is_healthy());
     let peers = metrics.membership_config.voter_ids().filter(|id| *id != replica.id);
     let heard_at = |id: &NodeId| metrics.heartbeat.as_ref()?.get(id)?.map(|at| at.into_inner());
     peers.filter(is_healthy).max_by_key(|id| {
-        let is_reached = replica.recent_report(*id).is_some_and(|report| report.is_reached);
         (
-            is_reached,
+            replica.reach_of(*id),
             metrics.replication.as_ref().and_then(|matched| *matched.get(id)?),
             heard_at(id),
         )

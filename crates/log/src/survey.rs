@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopcheck_net::Appendix;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -68,8 +69,10 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infal
     loop {
         let least_term = replica.least_term.lock().filter(|_| !replica.is_caught_up());
         let request = Request::Report(replica.outline(), least_term);
-        match peer.ask::<Report>(request).await.inspect_err(|_| replica.spares.forget(&name)) {
-            Ok(mut report) => {
+        let asked = peer.ask::<(Report, Appendix<bool>)>(request).await;
+        match asked.inspect_err(|_| replica.spares.forget(&name)) {
+            Ok((mut report, Appendix(is_go_between))) => {
+                replica.go_betweens.lock().insert(id, is_go_between == Some(true));
                 report.is_forked |= replica.contradicts(&report.outline);
                 was_reachable = true;
                 if let Some(own) = report.addresses.0.get(&id).map(|it| it.address()) {

@@ -15,6 +15,8 @@ use crate::raft::NodeId;
 /// How long a late tick is remembered.
 const MEMORY: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 5;
+/// How many syncs come one after another, from a campaign to the new leader's first commit.
+const SYNCS_OF_AN_ELECTION: u32 = 5;
 const MOST_STRETCH: Duration = Duration::from_secs(2);
 
 /// What a leader should do, by how long it has not heard from a quorum.
@@ -40,6 +42,7 @@ pub(crate) struct Timers {
     /// The terms begun since a leader last got an entry committed.
     fruitless_terms: u32,
     campaigned_at: Instant,
+    slow_sync: Duration,
 }
 
 impl Timers {
@@ -54,6 +57,7 @@ impl Timers {
             term_began_at: now,
             fruitless_terms: 0,
             campaigned_at: now,
+            slow_sync: Duration::ZERO,
         }
     }
 
@@ -82,13 +86,18 @@ impl Timers {
         }
     }
 
+    pub fn handle_slow_syncs(&mut self, usual: Duration) {
+        self.slow_sync = usual;
+    }
+
     /// How long a silence is put up with. The worst stall is left out: one pause is not a load.
     pub fn patience(&self) -> Duration {
         let mut lates: Vec<_> = self.late_ticks.iter().map(|(_, late)| *late).collect();
         lates.sort_unstable();
         let stretch = lates.iter().rev().nth(1).map_or(Duration::ZERO, |late| 3 * *late);
         let doublings = self.fruitless_terms.saturating_sub(1).min(MOST_DOUBLINGS);
-        self.timeout * (1 << doublings) + stretch.min(MOST_STRETCH)
+        let syncs = if doublings > 0 { SYNCS_OF_AN_ELECTION } else { 0 };
+        self.timeout * (1 << doublings) + syncs * self.slow_sync + stretch.min(MOST_STRETCH)
     }
 
     fn silence(&self, heard_at: Option<Instant>) -> Duration {

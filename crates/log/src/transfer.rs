@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::error::damaged;
 use crate::host::{Lane, SharedHost};
 use crate::replica::Replica;
-use crate::snapshot::{Manifest, Snapshot, as_damage, file_path};
+use crate::snapshot::{FileSum, Manifest, Snapshot, as_damage, file_path};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// Syncing as it goes keeps a large transfer from stalling the syncs of the log on the same disk.
@@ -95,8 +95,9 @@ pub(crate) async fn receive(
     let wanted = host.offload(Lane::Background, link_known).await?;
     unless_stalled(link.sender.send(&wanted)).await?;
 
+    let mut linked = manifest.files.clone();
     for name in wanted {
-        let sum = manifest.files[&name];
+        let sum = linked.remove(&name).expect("it is in the manifest");
         let path = file_path(folder, &name)?;
         let target = Arc::new((File::create(&path)?, path));
         let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
@@ -120,5 +121,10 @@ pub(crate) async fn receive(
         }
     }
     let (disk, manifest, folder) = (host.clone(), manifest.clone(), folder.to_path_buf());
-    host.offload(Lane::Background, move || manifest.write(&disk, &folder)).await
+    let complete = move || {
+        // The sender wouldn't have waited for this.
+        FileSum::check_all(&folder, &linked)?;
+        manifest.write(&disk, &folder)
+    };
+    host.offload(Lane::Background, complete).await
 }

@@ -19,6 +19,7 @@ use crate::{Condition, History};
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// [`Report`], for a node with this log. If there is a term, it follows an attempt to store that.
+    /// Its [`hopcheck_net::Appendix`] says whether the node hears a peer that is reached.
     Report(Outline, Option<LeastTerm>),
     /// Declined by a node of another branch, or one that has a member at another address.
     Raft(Branch, Introduction, RaftRequest),

@@ -17,6 +17,14 @@ pub struct Restore {
     pub lost_through: Option<Position>,
 }
 
+/// The positions that the last restore lost of a log which its backup was no part of, since an earlier
+/// restore had parted them. This is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostBranch {
+    pub after: Position,
+    pub through: Position,
+}
+
 /// As text, it goes with a position that a client keeps, and says which log that is of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ancestry {
@@ -37,6 +45,21 @@ impl Ancestry {
         let shared = pairs.take_while(|(a, b)| key(a) == key(b)).count();
         let apart = self.restores[shared..].iter().chain(&other.restores[shared..]);
         apart.map(|it| it.kept_through).min()
+    }
+
+    /// The fork from a log that this one has replaced, if a restore which only that one has puts it
+    /// before the last position that this one kept.
+    pub fn early_fork(&self, replaced: &Self) -> Option<Position> {
+        let (ours, theirs) = (self.restores.last()?, replaced.restores.last()?);
+        let is_branch = self.has_replaced(replaced)
+            && self.restores.iter().all(|it| it.unix_s != theirs.unix_s);
+        self.fork(replaced).filter(|fork| is_branch && *fork < ours.kept_through)
+    }
+
+    /// Whether both go back to one founding, and this one has the later restore.
+    pub fn has_replaced(&self, other: &Self) -> bool {
+        let restored_s = |it: &Self| it.restores.last().map(|last| last.unix_s);
+        self.founded_us == other.founded_us && restored_s(self) > restored_s(other)
     }
 }
 

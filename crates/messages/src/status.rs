@@ -17,6 +17,8 @@ pub struct Status {
     /// Each restore or recovery that the log has come through, the oldest first.
     #[serde(default)]
     pub restores: Vec<crate::Restore>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_branch: Option<crate::LostBranch>,
     /// The last position that is acknowledged.
     pub position: Position,
     /// Every verdict through this position is on disk.

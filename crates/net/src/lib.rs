@@ -18,6 +18,7 @@ mod socket;
 mod standing;
 mod tls;
 mod transport;
+mod warnings;
 
 pub use authority::Authority;
 pub use caller::{Caller, Lapse, unix_s};
@@ -29,7 +30,9 @@ pub use durable::{
     replace_durably, replace_privately, sync_file,
 };
 pub use identity::{Access, Identity};
-pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES, sent_bytes};
+pub use link::{
+    Appendix, Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES, sent_bytes,
+};
 pub use named_log::{HistoryId, NamedLog};
 pub use release::{Format, Release, Releases};
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};

@@ -129,6 +129,15 @@ impl Frame {
     }
 }
 
+/// Reads a value that follows a message in its frame. Release 0.7.0 sends none, and passes it over.
+pub struct Appendix<T>(pub Option<T>);
+
+impl<'de, T: serde::Deserialize<'de>> serde::Deserialize<'de> for Appendix<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(from).ok()))
+    }
+}
+
 impl From<Bytes> for Frame {
     fn from(bytes: Bytes) -> Self {
         Self(bytes)
@@ -148,7 +157,7 @@ pub struct LinkSender {
     buffer: Vec<u8>,
     compresses: bool,
     /// Kept so that [`Releases`](crate::Releases) knows that the link is open.
-    pub(crate) peer_release: Option<Arc<Release>>,
+    pub peer_release: Option<Arc<Release>>,
 }
 
 impl LinkSender {

@@ -49,7 +49,7 @@ struct Known {
 
 impl Release {
     /// Says why not, if this is too old to work with `other`.
-    pub(crate) fn check_against(&self, name: &str, other: &Self) -> Result<(), String> {
+    pub fn check_against(&self, name: &str, other: &Self) -> Result<(), String> {
         let (Self { version, newest, .. }, needed) = (self, other.oldest);
         (*newest >= needed).then_some(()).ok_or_else(|| {
             format!(

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::socket::Socket;
+use crate::warnings::Warnings;
 use crate::{
     Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, REVOKE_SERVICE,
     Release, Releases, Revocations, Role, SERVER_NAME, TlsError, simulation,
@@ -190,6 +191,7 @@ impl Transport {
     }
 
     async fn accept_all(self, socket: TcpListener, opened: mpsc::Sender<Link>) {
+        let warnings = Arc::<Warnings>::default();
         loop {
             let accepted = tokio::select! {
                 accepted = socket.accept() => accepted,
@@ -201,11 +203,12 @@ impl Transport {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             };
-            let (transport, opened) = (self.clone(), opened.clone());
+            let (transport, opened, warnings) = (self.clone(), opened.clone(), warnings.clone());
             tokio::spawn(async move {
                 match timeout(OPEN_TIMEOUT, transport.admit(stream)).await {
                     Ok(Ok(link)) => drop(opened.send(link).await),
                     Ok(Err(LinkError::Closed)) | Err(_) => {}
+                    Ok(Err(error)) if warnings.is_repeat(from.ip(), &error) => {}
                     Ok(Err(error)) => tracing::warn!(%from, %error, "turned a peer away"),
                 }
             });

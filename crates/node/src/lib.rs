@@ -10,6 +10,7 @@ mod verifier;
 
 pub use admin::order;
 pub use log_node::{
-    Kept, check_format_of, cluster_named_in, drill_mark, kept_by, lost_lines, run_log, run_log_with,
+    Kept, Listed, check_format_of, cluster_named_in, drill_mark, has_webhooks, kept_by, lost_lines,
+    run_log, run_log_with,
 };
 pub use verifier::run_verifier;

@@ -35,6 +35,8 @@ pub enum Scenario {
     Elections,
     /// Log nodes with one disk that hangs or is full, or with links that carry nothing
     Stalls,
+    /// Log nodes that lose their leader while syncs take seconds
+    SlowDisks,
     /// Log nodes of which one is taken away as soon as it is shown as replaced
     Members,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
@@ -109,6 +111,7 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::PreVotes => log::stage::play(log::votes::STORIES, seed, bug),
         Scenario::Elections => log::stage::play(log::votes::ELECTIONS, seed, bug),
         Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
+        Scenario::SlowDisks => log::stage::play(log::slow::STORIES, seed, bug),
         Scenario::Members => log::stage::play(log::members::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
         Scenario::Disks => histories::play(histories::disks::STORIES, seed),

@@ -31,7 +31,10 @@ fn a_restarted_node_neither_breaks_a_forgotten_promise_nor_waits_for_ever() {
 
 #[test]
 fn a_disk_that_is_short_of_room_holds_up_neither_the_log_nor_its_own_return() {
-    assert_reached(&pass(Scenario::Room, 0..18), "synced_holders small_disks needed_copies");
+    assert_reached(
+        &pass(Scenario::Room, 0..24),
+        "synced_holders small_disks needed_copies damaged_links",
+    );
 }
 
 #[test]
@@ -46,8 +49,15 @@ fn a_node_that_has_just_voted_does_not_campaign() {
 
 #[test]
 fn one_disk_or_link_that_hangs_is_noticed_and_stops_nothing() {
-    let outcome = pass(Scenario::Stalls, 0..12);
+    let outcome = pass(Scenario::Stalls, 0..20);
     assert_reached(&outcome, "stalled_leaders stalled_followers full_starts dead_links");
+    assert_reached(&outcome, "distant_heirs");
+}
+
+#[test]
+fn disks_that_are_slow_but_not_stalled_elect_a_leader() {
+    let outcome = pass(Scenario::SlowDisks, 0..8);
+    assert_reached(&outcome, "three_slow_disks five_slow_disks one_slow_disk two_slow_disks");
 }
 
 #[test]
@@ -72,9 +82,10 @@ fn no_crash_or_failed_sync_loses_an_entry_or_hides_damage() {
 
 #[test]
 fn a_restore_can_be_cut_short_anywhere_and_its_disk_outvotes_no_later_entry() {
-    let outcome = pass(Scenario::Restores, 0..24);
+    let outcome = pass(Scenario::Restores, 0..28);
     assert_reached(&outcome, "interrupted_restores interrupted_recoveries interrupted_set_asides");
     assert_reached(&outcome, "stale_chosen_disks old_chosen_copies unnoted_commits");
+    assert_reached(&outcome, "smaller_restores");
 }
 
 #[test]

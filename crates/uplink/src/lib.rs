@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hopcheck_net::{Config, Link, LinkError, NamedLog, Node, Revoked, Role, Transport};
+use hopcheck_net::{Appendix, Config, Link, LinkError, NamedLog, Node, Revoked, Role, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -42,7 +42,7 @@ pub enum Downward<T> {
     /// The node is there.
     Beat,
     /// The node leads, and reads this link from now on. The first thing that it reads is an
-    /// `Option<Reached>`.
+    /// `Option<Reached>`. Each of the two has its log's ancestry, as text, in an [`Appendix`].
     Lead(Lead),
     Message(T),
     /// The log's nodes. A new one of them may be the leader, or the next.
@@ -70,7 +70,7 @@ pub enum Event<Up, Down> {
 
 /// What the dialer of one log node passes on.
 enum Heard<Up, Down> {
-    Lead { lead: Lead, sender: mpsc::Sender<Up>, keep: oneshot::Sender<()> },
+    Lead { lead: Lead, ancestry: String, sender: mpsc::Sender<Up>, keep: oneshot::Sender<()> },
     Reached(LastStep),
     Message(Down),
     Members(Vec<Node>),
@@ -163,8 +163,8 @@ where
             .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
-                Heard::Lead { lead, sender, keep } if self.admits(dialer, &lead) => {
-                    self.follow(dialer, lead, keep);
+                Heard::Lead { lead, ancestry, sender, keep } if self.admits(dialer, &lead) => {
+                    self.follow(dialer, lead, ancestry, keep);
                     return Event::Lead(sender);
                 }
                 Heard::Reached(last) if is_followed => self.note_reached(last),
@@ -197,7 +197,7 @@ where
         })
     }
 
-    fn follow(&mut self, dialer: usize, lead: Lead, keep: oneshot::Sender<()>) {
+    fn follow(&mut self, dialer: usize, lead: Lead, ancestry: String, keep: oneshot::Sender<()>) {
         let Lead { term, lineage, members, position, .. } = lead;
         self.followed = Some(Followed { dialer, term, _keep: keep });
         self.refused.clear();
@@ -210,6 +210,7 @@ where
             let known = it.reached.filter(|known| known.lineage == lineage);
             it.reached = known.or(first.map(|last| Reached { lineage, last }));
             (it.leader, it.lineage, it.refusal) = (Some(leader), lineage, None);
+            it.ancestry = ancestry;
             it.changes += 1;
         });
     }
@@ -292,30 +293,31 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
 
     async fn relay(&self, link: Link) -> Result<(), LinkError> {
         let (mut sender, mut receiver) = link.split();
-        let mut next = async || -> Result<Downward<Down>, LinkError> {
+        let mut next = async || -> Result<(Downward<Down>, Appendix<String>), LinkError> {
             timeout(SILENCE, receiver.recv()).await.map_err(std::io::Error::from)?
         };
-        let lead = loop {
-            match next().await? {
-                Downward::Lead(lead) => break lead,
+        let (lead, ancestry) = loop {
+            let (message, Appendix(ancestry)) = next().await?;
+            match message {
+                Downward::Lead(lead) => break (lead, ancestry.unwrap_or_default()),
                 Downward::Halted(why) => self.whereabouts.send_modify(|it| it.refusal = Some(why)),
                 Downward::Members(members) => self.pass(Heard::Members(members)).await,
                 Downward::Revoked(more) => self.transport.revocations().extend(more),
                 Downward::Beat | Downward::Message(_) | Downward::Reached(_) => {}
             }
         };
-        let reached = self.whereabouts.borrow().reached;
-        sender.send(&reached).await?;
+        let known = self.whereabouts.borrow().clone();
+        sender.send(&(known.reached, known.ancestry)).await?;
         let (keep, mut dropped) = oneshot::channel();
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let mut writing = pin!(sender.drain(queued).fuse());
-        self.pass(Heard::Lead { lead, sender: queue, keep }).await;
+        self.pass(Heard::Lead { lead, ancestry, sender: queue, keep }).await;
         loop {
             tokio::select! {
                 biased;
                 _ = &mut dropped => return Ok(()),
                 () = &mut writing => {}
-                heard = next() => match heard? {
+                heard = next() => match heard?.0 {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
                     Downward::Revoked(more) => self.transport.revocations().extend(more),
                     Downward::Reached(last) => self.pass(Heard::Reached(last)).await,
@@ -337,6 +339,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
 struct Whereabouts {
     leader: Option<Node>,
     lineage: Lineage,
+    ancestry: String,
     /// How far that log has got, once it has any data.
     reached: Option<Reached>,
     members: Vec<Node>,

@@ -199,17 +199,49 @@ fn folders_of_earlier_releases_open_whole() {
     assert!(opened.count() > 0);
 }
 
+/// The ports in its file may be another test's by now, and `restore` would ask at them.
+fn move_to_free_ports(dir: &Path) -> std::net::TcpListener {
+    let (file, (port, reserved)) = (dir.join("cluster/cluster.toml"), free_ports());
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    for (node, port) in config.nodes.iter_mut().zip(port..) {
+        node.address = format!("127.0.0.1:{port}");
+    }
+    config.save(&file).unwrap();
+    reserved
+}
+
+#[tokio::test]
+async fn a_drill_of_0_6_0_stays_silent() {
+    let dir = tempfile::tempdir().unwrap();
+    tar(&["-xz"], &archives().join("0.6.0.tar.gz"), dir.path());
+    let file = dir.path().join("cluster/cluster.toml");
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    config.cluster = "practice".into();
+    config.save(&file).unwrap();
+    for name in ["log1", "log2", "log3"] {
+        std::fs::remove_dir_all(file.with_file_name(name)).unwrap();
+    }
+    // That release's restores left no mark.
+    let mut node = hopcheck_log::StoppedNode::open(&config, "log1").unwrap();
+    node.restore(&dir.path().join(BACKUP), Default::default()).unwrap();
+    drop(node);
+    crate::webhooks::until_failing(&Cluster::start_in(dir, &[]), "is a drill");
+}
+
+#[test]
+fn a_backup_that_has_webhooks_and_no_name_is_not_restored_unasked() {
+    let dir = tempfile::tempdir().unwrap();
+    tar(&["-xz"], &archives().join("0.5.0-73f5a3c6.tar.gz"), dir.path());
+    let restore = ["log", "restore", CONFIG, BACKUP, "--name=nobody"];
+    let refusal = Run::new(dir.path(), &restore, "").exits(2).stderr;
+    assert!(refusal.contains("too old to name its cluster"), "{refusal}");
+}
+
 #[test]
 fn backups_of_earlier_releases_are_restored_whole() {
     let with_backups = unpacked().filter(|(_, dir)| dir.path().join(BACKUP).exists());
     let restored = with_backups.map(|(archive, dir)| {
-        // The ports in its file may be another test's by now, and `restore` would ask at them.
-        let (file, (port, _reserved)) = (dir.path().join("cluster/cluster.toml"), free_ports());
-        let mut config = hopcheck_net::Config::load(&file).unwrap();
-        for (node, port) in config.nodes.iter_mut().zip(port..) {
-            node.address = format!("127.0.0.1:{port}");
-        }
-        config.save(&file).unwrap();
+        let _reserved = move_to_free_ports(dir.path());
         restore(dir.path());
         assert_is_whole(&Cluster::start_in(dir, &[]), &archive);
     });

@@ -3,6 +3,7 @@
 mod access;
 mod balancer;
 mod clocks;
+mod copies;
 mod disks;
 mod given_up;
 mod growth;

@@ -129,13 +129,18 @@ impl Heard {
     }
 
     /// Whether a peer holds a later history, and has a cluster file that names it. What the older
-    /// one went on to acknowledge would be lost as soon as that file was copied here.
+    /// one went on to acknowledge would be lost as soon as that file was copied here. A drill's file
+    /// isn't meant for the real log's nodes.
     fn old_file(&self) -> Option<Obstacle> {
         let own = &self.reports[&self.me];
         let known = own.named.max(own.held().map(History::id));
         self.reports.iter().find_map(|(id, report)| {
             let later = report.held().filter(|it| report.named == Some(it.id()))?;
-            let peer = report.members.as_ref()?.nodes.get(id)?.name.clone();
+            if later.is_drill() && own.held().is_some_and(|it| !it.is_drill()) {
+                return None;
+            }
+            let members = report.members.as_ref().unwrap_or(&self.listed);
+            let peer = members.nodes.get(id)?.name.clone();
             (report.named > known).then_some(Obstacle::OldFile { peer, later })
         })
     }
@@ -153,7 +158,9 @@ impl Heard {
 
     /// With a cluster file that names a history.
     fn step_into(&self, named: HistoryId) -> Step {
-        let holder = self.reports.values().find(|it| it.held().map(History::id) == Some(named));
+        let holders = self.reports.values().filter(|it| it.held().map(History::id) == Some(named));
+        // One that is still copying what the history began from knows none of its members.
+        let holder = holders.min_by_key(|it| it.members.is_none());
         // A node that the history leaves out has no use for an empty disk.
         let is_member = |of: &Report| of.members.iter().any(|it| it.nodes.contains_key(&self.me));
         match (self.reports[&self.me].held(), holder) {
@@ -300,8 +307,13 @@ impl Heard {
         // A node that can't write can't be elected, so a floor that only it has reached stops the
         // log. If there are enough others, it is done without, like a silent one.
         let can_write = |report: &Report| !report.has_disk_trouble;
+        // Whether these peers are a quorum, together with this disk or with those that are lost.
+        let may_be_all_holders = |is_left_out: &dyn Fn(NodeId) -> bool| {
+            members.any_majority(|id| id == self.me || is_left_out(id))
+                || members.any_majority(|id| is_unknown(id) || id != self.me && is_left_out(id))
+        };
         let can_do_without_full = floor_of(&can_write) < floor
-            && !members.any_majority(|id| id == self.me || !ours(id).is_some_and(can_write));
+            && !may_be_all_holders(&|id| !ours(id).is_some_and(can_write));
         if is_alone || !(has_silent || has_outsider || can_do_without_full) {
             return join;
         }
@@ -311,7 +323,7 @@ impl Heard {
             return Step::RaiseTerm(LeastTerm { history, term });
         };
         let is_behind = |id| ours(id).is_none_or(|report| report.stored_term < least.term);
-        if members.any_majority(|id| id == self.me || is_behind(id)) {
+        if may_be_all_holders(&is_behind) {
             return Step::Wait(Obstacle::OldTerm(
                 members.names(|id| id != self.me && is_behind(id)),
             ));

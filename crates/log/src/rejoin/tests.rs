@@ -375,3 +375,21 @@ fn an_entry_is_committed_if_a_quorum_stores_it_beside_a_vote_for_its_leader() {
     assert_eq!(committed(Report { stored_term: 0, ..whole(2, 9) }), None);
     assert_eq!(committed(Report { is_forked: true, ..whole(2, 9) }), None);
 }
+
+#[test]
+fn nor_can_five_do_without_a_full_disk_if_two_others_are_lost() {
+    let full = Report { has_disk_trouble: true, ..whole(1, 6) };
+    let raised = |report| Report { stored_term: 3, history: Some(REAL), ..report };
+    let reports = [empty(), raised(empty()), full, raised(whole(1, 5)), raised(whole(1, 5))];
+    assert_eq!(step_of_five(&reports, Some(3)), join(1, 6));
+}
+
+#[test]
+fn a_drills_file_stops_no_node_of_the_real_log() {
+    let drill =
+        Report { history: Some(History { author: History::DRILL, ..RESTORED }), ..chosen() };
+    let with = |own| step(2, &[(1, told(drill.clone())), (2, own), (3, whole(3, 50))]);
+    assert_eq!(with(whole(3, 50)), join(3, 50));
+    // Nor does an empty one join the drill.
+    assert!(matches!(with(empty()), Step::Wait(_)));
+}

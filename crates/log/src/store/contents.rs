@@ -151,10 +151,11 @@ impl Contents {
             .is_some_and(|it| it.generation != generation(self.head.vote))
     }
 
-    /// The latest members among the entries, committed or not.
-    pub fn members(&self) -> Option<&Members> {
-        self.members_at.iter().rev().find_map(|index| match &self.entries.get(index)?.payload {
-            Payload::Members(members) => Some(members),
+    /// The latest members among the entries, committed or not, and their entry.
+    pub fn members(&self) -> Option<(Option<LogId>, &Members)> {
+        let mut entries = self.members_at.iter().rev().filter_map(|index| self.entries.get(index));
+        entries.find_map(|entry| match &entry.payload {
+            Payload::Members(members) => Some((Some(entry.id), members)),
             Payload::Blank | Payload::Data(_) => None,
         })
     }

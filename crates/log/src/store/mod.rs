@@ -27,6 +27,7 @@ pub(crate) use segments::{Extent, Segments, numbered, numbers};
 use tokio::sync::{mpsc, oneshot};
 use writer::{Health, Submission, Writer};
 
+use crate::delays::Delays;
 use crate::folder::Folder;
 use crate::host::{Lane, SharedHost};
 use crate::raft::{Entry, LogId, Types, Vote};
@@ -95,6 +96,10 @@ impl Store {
 
     pub fn is_disk_full(&self) -> bool {
         self.health.is_full.load(Ordering::Relaxed)
+    }
+
+    pub fn delays(&self) -> &Delays {
+        &self.health.delays
     }
 
     pub fn is_disk_stalled(&self) -> bool {

@@ -15,12 +15,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::contents::Record;
 use super::segments::{Segment, Segments};
+use crate::delays::{Delays, STALL};
 use crate::folder::Folder;
 use crate::host::{Lane, is_disk_full};
 
 const WRITE_BYTES: u64 = 8 << 20;
-/// No working disk takes this long over one write.
-const STALL: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a note of what is committed waits to share the next write. Under load, a sync of its own
 /// would hold up entries.
@@ -38,6 +37,7 @@ pub(super) struct Submission {
 #[derive(Default)]
 pub(super) struct Health {
     pub is_full: AtomicBool,
+    pub delays: Delays,
     writing_since: Mutex<Option<Instant>>,
 }
 
@@ -123,7 +123,7 @@ impl Writer {
             let work = move || attempt(&mut segments.lock());
             *self.health.writing_since.lock() = Some(Instant::now());
             let result = self.folder.host.offload(Lane::Write, work).await;
-            *self.health.writing_since.lock() = None;
+            self.health.writing_since.lock().take().inspect(|it| self.health.delays.note(*it));
             let is_full = result.as_ref().is_err_and(is_disk_full);
             match (self.health.is_full.swap(is_full, Ordering::Relaxed), is_full) {
                 (false, true) => tracing::error!("the disk is full; waiting for room"),

@@ -14,10 +14,11 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 #[derive(Clone, Default)]
-pub struct Entries(pub Arc<Mutex<Vec<Bytes>>>, pub Arc<Interruptions>);
+pub struct Entries(pub Arc<Mutex<Vec<Bytes>>>, pub Arc<Interruptions>, pub Arc<IsDamaged>);
 
 /// How many of the next snapshots fail, as if the state had been replaced meanwhile.
 pub type Interruptions = Mutex<u32>;
+pub type IsDamaged = Mutex<bool>;
 
 impl Machine for Entries {
     fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
@@ -37,6 +38,9 @@ impl Machine for Entries {
         if let Some(fewer) = interruptions.checked_sub(1) {
             *interruptions = fewer;
             return Ok(Box::new(|_| Err(io::ErrorKind::Interrupted.into())));
+        }
+        if *self.2.lock() {
+            return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(Box::new(|folder| fs::write(folder.join("entries"), bytes)))
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Cluster, copy_folder, eventually, files_under, flip_a_bit};
-use hopcheck_log::{Admin, Condition, Deposed, LogError, StoppedNode, Term};
+use hopcheck_log::{Admin, Choice, Condition, Deposed, LogError, StoppedNode, Term};
 
 const ALL: &[&str] = &["a", "b", "c"];
 
@@ -303,8 +303,8 @@ async fn two_lost_disks_stop_the_log_until_it_is_recovered() {
     cluster.expect_waiting("a", "the data of b and c is empty or damaged").await;
     assert!(matches!(StoppedNode::open(&cluster.config, "a"), Err(LogError::Locked(_))));
     cluster.down(&["a", "b"]).await;
-    assert!(StoppedNode::open(&cluster.config, "b").unwrap().recover(&[]).is_err());
-    choose(&cluster, "a", |node| node.recover(&[])).unwrap();
+    assert!(StoppedNode::open(&cluster.config, "b").unwrap().recover(Choice::default()).is_err());
+    choose(&cluster, "a", |node| node.recover(Choice::default())).unwrap();
     cluster.up(&["a", "b"]).await;
     cluster.settle().await;
 }
@@ -320,7 +320,10 @@ async fn a_node_that_missed_a_recovery_gives_up_its_own_history() {
     cluster.down(&["b", "c"]).await;
     let given_up = cluster.acknowledged.split_off(kept);
 
-    choose(&cluster, "a", |node| node.recover(&["c".into()])).unwrap();
+    choose(&cluster, "a", |node| {
+        node.recover(Choice { gone: vec!["c".into()], ..Choice::default() })
+    })
+    .unwrap();
     cluster.up(&["a", "b"]).await;
     cluster.write(10).await;
     cluster.up(&["c"]).await;
@@ -339,7 +342,8 @@ async fn a_backup_restores_into_another_cluster() {
     let mut second = Cluster::start().await;
     second.settle().await;
     second.down(ALL).await;
-    let restore = |cluster: &Cluster| choose(cluster, "c", |node| node.restore(&backup, None, &[]));
+    let restore =
+        |cluster: &Cluster| choose(cluster, "c", |node| node.restore(&backup, Choice::default()));
     assert!(restore(&second).unwrap_err().to_string().contains("holds a log already"));
     second.wipe("c");
     flip_a_bit(&backup.join("files/entries"), 9);
@@ -359,7 +363,7 @@ async fn a_restore_that_was_cut_short_is_undone() {
     Admin::new(&cluster.config, "admin").unwrap().backup(&backup, |_, _| {}).await.unwrap();
     cluster.down(ALL).await;
     cluster.wipe("c");
-    StoppedNode::open(&cluster.config, "c").unwrap().restore(&backup, None, &[]).unwrap();
+    StoppedNode::open(&cluster.config, "c").unwrap().restore(&backup, Choice::default()).unwrap();
     // Its last write is torn.
     let segment = files_under(&cluster.data_dir("c").join("log/segments")).pop().unwrap();
     let bytes = fs::read(&segment).unwrap();
@@ -368,7 +372,7 @@ async fn a_restore_that_was_cut_short_is_undone() {
     let node = StoppedNode::open(&cluster.config, "c").unwrap();
     assert_eq!((node.holdings(), node.voters()), (None, Vec::new()));
     drop(node);
-    choose(&cluster, "c", |node| node.restore(&backup, None, &[])).unwrap();
+    choose(&cluster, "c", |node| node.restore(&backup, Choice::default())).unwrap();
     cluster.up(ALL).await;
     cluster.settle().await;
 }

@@ -1,4 +1,4 @@
-//! The check of all files finds what a start would, and the start then mends it.
+//! A running node finds the damage that a start would, and the start then mends it.
 
 use std::path::Path;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, files_under};
+use crate::cluster::{Cluster, eventually, files_under};
 
 async fn is_found_and_mended(damage: impl FnOnce(&Path) -> io::Result<()>) {
     let mut cluster = Cluster::start().await;
@@ -48,4 +48,19 @@ async fn a_segment_that_cannot_be_read() {
         fs::rename(path.with_extension("new"), path)
     })
     .await;
+}
+
+#[tokio::test]
+#[should_panic = "its log has grown"]
+async fn known_issue_a_damaged_machine_keeps_every_entry_while_a_peer_is_down() {
+    let mut cluster = Cluster::start().await;
+    cluster.settle().await;
+    cluster.down(&["c"]).await;
+    let is_missed = || cluster.log("a").status().members.iter().any(|it| !it.reachable);
+    eventually("c to be missed", || is_missed().then_some(())).await;
+    *cluster.machine("a").2.lock() = true;
+    cluster.write(3000).await;
+    let status = || Some(cluster.log("a").status()).filter(|it| it.applied_index > 3000);
+    let most_bytes = 10 * (cluster.config.log.snapshot_after_kib << 10);
+    assert!(eventually("a's status", status).await.log_bytes < most_bytes, "its log has grown");
 }

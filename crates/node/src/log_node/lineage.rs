@@ -1,6 +1,6 @@
 //! Tells this log from any that it has replaced, whose steps verifiers may still have.
 
-use hopcheck_ledger::Entry;
+use hopcheck_ledger::{Entry, Head};
 use hopcheck_uplink::Lineage;
 
 use super::LogNode;
@@ -15,14 +15,16 @@ pub fn founding() -> Entry {
     Entry::value(BLOB, FORMAT_VERSION, &now_us.to_le_bytes())
 }
 
-pub fn of(node: &LogNode) -> Lineage {
-    let head = node.ledger.head();
+pub fn founded_us(head: &Head) -> u64 {
     // Up to release 0.4.0 it was the eight bytes alone.
     let bare = head.blobs.get(BLOB).and_then(|it| it[..].try_into().ok());
-    let founded = bare.or_else(|| head.value(BLOB, FORMAT_VERSION));
+    bare.or_else(|| head.value(BLOB, FORMAT_VERSION)).map_or(0, u64::from_le_bytes)
+}
+
+pub fn of(node: &LogNode) -> Lineage {
     let status = node.log.status();
     Lineage {
-        founded_us: founded.map_or(0, u64::from_le_bytes),
+        founded_us: founded_us(&node.ledger.head()),
         generation: status.generation(),
         began_us: status.history.map_or(0, |it| it.began_us),
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use hopcheck_cluster::LinkId;
 use hopcheck_cluster::message::FromVerifier;
 use hopcheck_ledger::Progress;
-use hopcheck_net::{Link, LinkError, LinkSender, Node, Revoked, Role};
+use hopcheck_net::{Appendix, Link, LinkError, LinkSender, Node, Revoked, Role};
 use hopcheck_uplink::{BEAT, Downward, LastStep, Lead};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
@@ -88,9 +88,9 @@ async fn await_leadership(
         members: members(node),
         position: node.ledger.reached().map(|it| it.0),
     };
-    sender.send(&Downward::<()>::Lead(lead)).await?;
-    if let Some(reached) = receiver.recv().await? {
-        restores::hear(node, &leadership, reached).await?;
+    sender.send(&(Downward::<()>::Lead(lead), restores::ancestry(node).to_string())).await?;
+    if let (Some(reached), Appendix::<String>(ancestry)) = receiver.recv().await? {
+        restores::hear(node, &leadership, reached, ancestry.and_then(|it| it.parse().ok())).await?;
     }
     Ok((leadership, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
 }

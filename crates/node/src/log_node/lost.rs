@@ -3,12 +3,15 @@
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use hopcheck_cluster::message::Ancestry;
 use hopcheck_ledger::{LedgerMachine, Placed, Settings};
 use hopcheck_log::{StoppedNode, replay_folder};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Edit, Network, Position};
 use hopcheck_net::Config;
 use serde::Serialize;
+
+use super::restores::ancestry_in;
 
 /// The last step of a stopped node's log.
 pub struct Kept {
@@ -49,23 +52,51 @@ impl<'a> Line<'a> {
     }
 }
 
-/// Gives `take` a line of JSON for each step after a position in a log's folder, the oldest first.
-/// The ledger is built in `scratch`.
-pub fn lost_lines(
-    folder: &Path,
-    after: Position,
-    scratch: &Path,
-    mut take: impl FnMut(String) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+/// Where a list of lost steps began.
+pub struct Listed {
+    pub after: Position,
+    /// Where the copy's own last restore began, if that is earlier, and may be no part of the new log.
+    pub doubt: Option<Position>,
+}
+
+fn replayed(folder: &Path, scratch: &Path) -> anyhow::Result<LedgerMachine> {
     let keep_all = Settings { changes: u64::MAX, max_bytes: u64::MAX, ..Settings::default() };
     let mut machine = LedgerMachine::open(scratch, keep_all)?;
     replay_folder(folder, &mut machine)?;
+    Ok(machine)
+}
+
+/// That of the log which has set `folder` aside. Its node may be replacing files meanwhile.
+fn ancestry_around(folder: &Path, scratch: &Path) -> Option<Ancestry> {
+    let machine = (0..3).find_map(|_| replayed(&folder.join(".."), scratch).ok())?;
+    Some(ancestry_in(&machine.ledger().head()))
+}
+
+/// Gives `take` a line of JSON for each step after a position in a log's folder, the oldest first.
+/// If that is the last that the new log kept, and the two parted earlier, it begins there. The ledgers
+/// are built in `scratch`.
+pub fn lost_lines(
+    folder: &Path,
+    mut after: Position,
+    scratch: &Path,
+    mut take: impl FnMut(String) -> anyhow::Result<()>,
+) -> anyhow::Result<Listed> {
+    let machine = replayed(folder, scratch)?;
     let ledger = machine.ledger();
+    let old = ancestry_in(&ledger.head());
+    let mut doubt = old.restores.last().map(|it| it.kept_through).filter(|it| *it < after);
+    if !old.restores.is_empty()
+        && let Some(new) = ancestry_around(folder, &scratch.join("new"))
+        && new.has_replaced(&old)
+    {
+        let is_last_kept = new.restores.last().is_some_and(|it| it.kept_through == after);
+        (after, doubt) = (new.early_fork(&old).filter(|_| is_last_kept).unwrap_or(after), None);
+    }
     let network = ledger.head().setup.context("this copy of the log is empty")?.network;
     let oldest = ledger.oldest();
     ensure!(after >= oldest, "this copy no longer has the steps through position {oldest}");
     for placed in ledger.steps(after) {
         take(serde_json::to_string(&Line::of(&network, &placed?))?)?;
     }
-    Ok(())
+    Ok(Listed { after, doubt })
 }

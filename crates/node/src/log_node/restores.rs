@@ -1,21 +1,25 @@
 //! What each restore or recovery of the log kept and lost, and the halt of a log that was rolled back.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use bytes::Bytes;
 use hopcheck_cluster::BlindSpots;
-use hopcheck_cluster::message::{Ancestry, Restore};
+use hopcheck_cluster::message::{Ancestry, LostBranch, Restore};
 use hopcheck_faults::stored;
-use hopcheck_ledger::{Entry, Error, Ledger, head_of_snapshot};
+use hopcheck_ledger::{Entry, Error, Head, Ledger, head_of_snapshot};
 use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Position;
+use hopcheck_net::{Config, Role};
 use hopcheck_uplink::{LastStep, Reached};
+use serde::Deserialize;
 
 use super::leadership::{Event, Leadership};
 use super::{LogNode, lineage};
 use crate::process::blocking;
 
 const BLOB: &str = "restores";
+const LOST_BRANCH: &str = "lost-branch";
 const DRILL: &str = "drill";
 /// What a gateway or a verifier had heard of this log before its disks went back.
 const ROLLED_BACK: &str = "rolled-back";
@@ -26,11 +30,36 @@ pub fn drill_mark(is_drill: bool) -> Bytes {
     Entry::value(DRILL, FORMAT_VERSION, &is_drill).encode()
 }
 
-/// The cluster that a snapshot of release 0.6.0 is of. That release kept the name in its outbox.
+/// What release 0.6.0 kept in its outbox of the cluster that last posted.
+#[derive(Deserialize)]
+struct Poster {
+    generation: u64,
+    home: Home,
+}
+
+#[derive(Deserialize)]
+struct Home {
+    cluster: String,
+    addresses: BTreeSet<String>,
+}
+
+impl Poster {
+    fn of(head: &Head) -> Option<Self> {
+        stored::decode(head.blobs.get("outbox")?)
+    }
+
+    /// Whether the log has been restored elsewhere since, and so was silent under that release.
+    fn is_left(&self, config: &Config, generation: u64) -> bool {
+        let Home { cluster, addresses } = &self.home;
+        let is_home = *cluster == config.cluster
+            && config.nodes_with(Role::Log).any(|it| addresses.contains(&it.address));
+        self.generation != generation && !is_home
+    }
+}
+
+/// The cluster that a snapshot of release 0.6.0 is of.
 pub fn cluster_named_in(snapshot: &Path) -> Option<String> {
-    let head = head_of_snapshot(snapshot).ok()?;
-    let outbox: serde_json::Value = stored::decode(head.blobs.get("outbox")?)?;
-    outbox["home"]["cluster"].as_str().map(Into::into)
+    Some(Poster::of(&head_of_snapshot(snapshot).ok()?)?.home.cluster)
 }
 
 /// A drill must not speak for the cluster that it is a copy of.
@@ -39,8 +68,18 @@ pub fn is_drill(node: &LogNode) -> bool {
 }
 
 pub fn ancestry(node: &LogNode) -> Ancestry {
-    let restores = node.ledger.head().value(BLOB, FORMAT_VERSION).unwrap_or_default();
-    Ancestry { founded_us: lineage::of(node).founded_us, restores }
+    ancestry_in(&node.ledger.head())
+}
+
+pub fn ancestry_in(head: &Head) -> Ancestry {
+    let restores = head.value(BLOB, FORMAT_VERSION).unwrap_or_default();
+    Ancestry { founded_us: lineage::founded_us(head), restores }
+}
+
+/// That of the last restore.
+pub fn lost_branch(node: &LogNode) -> Option<LostBranch> {
+    let (unix_s, branch): (u64, _) = node.ledger.head().value(LOST_BRANCH, FORMAT_VERSION)?;
+    (ancestry(node).restores.last()?.unix_s == unix_s).then_some(branch)
 }
 
 async fn log(node: &LogNode, term: Term, restores: &[Restore]) -> Result<(), Deposed> {
@@ -55,6 +94,10 @@ pub async fn note(node: &LogNode, term: Term) -> Result<(), Deposed> {
     let noted = restores.last().map_or(0, |it| it.unix_s).max(BlindSpots::generation(&head.blobs));
     let status = node.log.status();
     let unix_s = status.generation();
+    if unix_s > 0 && !head.blobs.contains_key(DRILL) {
+        let is_drill = Poster::of(&head).is_some_and(|it| it.is_left(&node.config, unix_s));
+        node.log.propose(term, drill_mark(is_drill)).await?;
+    }
     if unix_s > noted {
         // A recovered disk's last steps may never have been committed, and the old log have given
         // their positions to others. A verdict is logged only once its step is committed.
@@ -81,9 +124,10 @@ pub async fn hear(
     node: &LogNode,
     leadership: &Leadership,
     reached: Reached,
+    its_ancestry: Option<Ancestry>,
 ) -> Result<(), Deposed> {
     if reached.lineage != lineage::of(node) {
-        return note_loss(node, leadership.term, reached).await;
+        return note_loss(node, leadership.term, reached, its_ancestry).await;
     }
     if !lacks(node, reached.last).await {
         return Ok(());
@@ -128,10 +172,26 @@ pub fn halt(node: &LogNode) -> Option<String> {
 }
 
 /// Notes how far the log that this one has replaced had got.
-async fn note_loss(node: &LogNode, term: Term, old: Reached) -> Result<(), Deposed> {
+async fn note_loss(
+    node: &LogNode,
+    term: Term,
+    old: Reached,
+    its_ancestry: Option<Ancestry>,
+) -> Result<(), Deposed> {
     let _turn = node.noting_loss.lock().await;
-    let (Ancestry { founded_us, mut restores }, through) =
-        (ancestry(node), Position(old.last.position));
+    let (own, through) = (ancestry(node), Position(old.last.position));
+    if let Some(after) = its_ancestry.and_then(|it| own.early_fork(&it))
+        && let Some(last) = own.restores.last()
+        && through > lost_branch(node).map_or(after, |it| it.through)
+    {
+        let entry = Entry::value(
+            LOST_BRANCH,
+            FORMAT_VERSION,
+            &(last.unix_s, LostBranch { after, through }),
+        );
+        node.log.propose(term, entry.encode()).await?;
+    }
+    let Ancestry { founded_us, mut restores } = own;
     if let Some(last) = restores.last_mut()
         && old.lineage.founded_us == founded_us
         && old.lineage.generation < last.unix_s

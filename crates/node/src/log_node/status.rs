@@ -13,6 +13,7 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
     status.leader = node.name.clone();
     let ancestry = super::restores::ancestry(node);
     (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
+    status.lost_branch = super::restores::lost_branch(node);
     (status.open_faults, status.faults_may_be_missing) =
         super::faults::count(node, leadership, &status);
     status.webhooks = leadership.desk.delivery.statuses(&node.ledger);

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use hopcheck_log::{Admin, Host, LogError, StoppedNode};
+use hopcheck_log::{Admin, Choice, Host, LogError, StoppedNode};
 use hopcheck_net::{Config, HistoryId};
 use parking_lot::Mutex;
 
@@ -238,9 +238,10 @@ impl HistoriesRun {
             (self.world.disk(name).clone(), self.gone.clone(), name.to_owned());
         let choose = move |host| {
             let mut node = StoppedNode::open_on(host, &config, &name)?;
+            let choice = Choice { gone: gone.clone(), ..Choice::default() };
             match &backup {
-                Some(backup) => _ = node.restore(backup, None, &gone)?,
-                None => _ = node.recover(&gone)?,
+                Some(backup) => _ = node.restore(backup, choice)?,
+                None => _ = node.recover(choice)?,
             }
             let id = node.history().expect("it has begun one").id();
             config.log_id.set(Some(id));

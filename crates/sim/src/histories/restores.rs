@@ -16,6 +16,7 @@ pub const STORIES: &[Story] = &[
     ("stale_chosen_disks", 3, HistoriesRun::lose_the_chosen_node_at_once),
     ("old_chosen_copies", 3, HistoriesRun::revert_the_chosen_disk),
     ("unnoted_commits", 3, HistoriesRun::run_copies_from_before_the_last_entry),
+    ("smaller_restores", 5, HistoriesRun::restore_on_fewer_nodes),
 ];
 
 impl HistoriesRun {
@@ -131,6 +132,32 @@ impl HistoriesRun {
         self.start_all(self.shuffled())?;
         self.await_entries()?;
         self.check()
+    }
+
+    /// Gateways dial whomever a status lists, and the backup's other members may run the real log.
+    fn restore_on_fewer_nodes(&mut self) -> Result<(), String> {
+        let backup = self.back_up()?;
+        self.stop_all();
+        self.take_acknowledged();
+        self.logs.config.lock().nodes.truncate(3);
+        let names = self.logs.listed();
+        self.record.lock().machines.retain(|name, _| names.contains(name));
+        for name in &names {
+            self.world.disk(name).replace(false);
+            self.world.disk(name).state().least_sync_ms = 30;
+        }
+        self.choose_for_all("log1", Some(backup))?;
+        names.iter().for_each(|name| self.world.start(name));
+        let lists_others = |it: &Self| {
+            let mut members =
+                names.iter().filter_map(|name| it.logs.status(name)).flat_map(|it| it.members);
+            members.any(|member| !names.contains(&member.name))
+        };
+        self.wait_until(|it| lists_others(it) || it.record.lock().acknowledged.len() > 20)?;
+        if lists_others(self) {
+            return Err("a node lists the members of the backup".into());
+        }
+        Ok(())
     }
 
     fn most_complete(&mut self) -> Result<String, String> {

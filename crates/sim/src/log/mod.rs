@@ -8,6 +8,7 @@ mod history;
 pub mod members;
 pub mod rejoining;
 pub mod room;
+pub mod slow;
 pub mod stage;
 pub mod stalls;
 pub mod votes;

@@ -1,12 +1,16 @@
-//! One of three log nodes is short of room.
+//! One of three log nodes is short of room, or has damage, when it needs the leader's snapshot.
+
+use std::fs;
 
 use super::history::BALLAST_BYTES;
 use super::stage::{Story, StoryRun};
+use crate::world::disk::files_under;
 
 pub const STORIES: &[Story] = &[
     ("synced_holders", 3, StoryRun::fill_the_only_synced_copy),
     ("small_disks", 3, StoryRun::return_with_room_for_one_snapshot),
     ("needed_copies", 3, StoryRun::lose_a_peer_of_a_node_that_lacks_room),
+    ("damaged_links", 3, StoryRun::return_with_damage_that_a_snapshot_would_link),
 ];
 
 impl StoryRun {
@@ -50,6 +54,28 @@ impl StoryRun {
             after if after < before => Err(format!("{small} gave up a copy that was needed")),
             _ => Ok(()),
         }
+    }
+
+    /// It must fetch that file too. The third node is gone, so the log needs it.
+    fn return_with_damage_that_a_snapshot_would_link(
+        &mut self,
+        leader: &str,
+    ) -> Result<(), String> {
+        let damaged = self.leave_behind(leader)?;
+        let disk = self.world.disk(&damaged).clone();
+        disk.state().snapshot_room_bytes = None;
+        let constant = || files_under(disk.folder()).into_iter().filter(|it| it.ends_with("empty"));
+        constant().for_each(|path| fs::write(path, "rot").expect("a writable file"));
+        let third = self.others_than(leader).into_iter().find(|it| *it != damaged).expect("a node");
+        self.kill(&third);
+        self.mend_all();
+        self.until(|_, _| true)?;
+        self.wait(500, 500)?;
+        if constant().any(|path| fs::read(path).is_ok_and(|bytes| !bytes.is_empty())) {
+            return Err("the damage has gone into the leader's snapshot".into());
+        }
+        self.kill(&damaged);
+        Ok(())
     }
 
     /// Cuts a follower off until it needs a snapshot, which fits only in place of its own.

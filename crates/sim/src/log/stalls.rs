@@ -7,6 +7,7 @@ pub const STORIES: &[Story] = &[
     ("stalled_followers", 3, StoryRun::stall_a_follower),
     ("full_starts", 3, StoryRun::start_on_a_full_disk),
     ("dead_links", 3, StoryRun::lose_the_links_of_a_follower),
+    ("distant_heirs", 3, StoryRun::reach_only_a_node_that_the_leader_cannot),
 ];
 
 impl StoryRun {
@@ -49,6 +50,18 @@ impl StoryRun {
             ms @ 1500.. => Err(format!("the log stood still for {ms} ms")),
             _ => Ok(()),
         }
+    }
+
+    /// The leader must hand over to the third node, and that one on.
+    fn reach_only_a_node_that_the_leader_cannot(&mut self, leader: &str) -> Result<(), String> {
+        let mut others = self.others_than(leader);
+        let reached = self.draw(&mut others);
+        self.cut_all();
+        [leader, &reached].into_iter().for_each(|name| self.mend(name, &others[0]));
+        let handles = self.run.logs.targets(Vec::new()).handles;
+        handles.iter().for_each(|(name, log)| log.set_reached(*name == reached));
+        let logs = self.run.logs.clone();
+        self.step_until("the reached node leads", |_| logs.leader().as_ref() == Some(&reached))
     }
 
     /// The two others can't go on until it has told them what it holds.

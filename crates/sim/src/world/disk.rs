@@ -79,6 +79,8 @@ pub struct DiskState {
     pub is_stalled: bool,
     /// The most that a job on the writing thread takes.
     pub most_sync_ms: u64,
+    /// What each takes on top of that.
+    pub least_sync_ms: u64,
     /// The power fails after this many more writes and syncs.
     pub fuse: Option<u64>,
     /// The process is killed then, and the power stays on.

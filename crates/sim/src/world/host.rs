@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::Environment;
-use super::disk::Disk;
+use super::disk::{Disk, DiskState};
 use super::network::Network;
 use crate::Bug;
 
@@ -73,8 +73,8 @@ async fn work(environment: Environment, lane: Lane, mut jobs: mpsc::UnboundedRec
     while let Some(job) = jobs.recv().await {
         match lane {
             Lane::Write => {
-                let most_ms = disk.state().most_sync_ms;
-                dice.sleep_ms(0, most_ms).await;
+                let DiskState { least_sync_ms, most_sync_ms, .. } = *disk.state();
+                dice.sleep_ms(least_sync_ms, least_sync_ms + most_sync_ms).await;
                 while disk.state().is_stalled {
                     dice.sleep_ms(10, 10).await;
                 }

@@ -20,13 +20,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let config = Config::load(&self.config)?;
-        config.follow_log_id(self.config)?;
-        run(config, &self.name)
+        run(Config::load(&self.config)?, self.config, &self.name)
     }
 }
 
-pub fn run(config: Config, name: &str) -> anyhow::Result<()> {
+/// `config` has been read from `file`.
+pub fn run(config: Config, file: PathBuf, name: &str) -> anyhow::Result<()> {
+    config.follow_log_id(file)?;
     let node = config.node(name)?;
     let role = node.role;
     // These threads only relay, and each one more is woken to look for work that isn't there.

@@ -64,6 +64,13 @@ impl Display for Overview<'_> {
             };
             writeln!(f, "The log was restored or recovered at {time}, and lost {lost}.")?;
         }
+        if let Some(branch) = self.0.lost_branch {
+            let (first, last) = (branch.after.next(), branch.through);
+            writeln!(
+                f,
+                "It replaced another restored log, whose positions {first} to {last} are lost."
+            )?;
+        }
         // Only the replicas count them.
         if self.0.ready {
             let (rules, classes) = (HumanCount(self.0.rules), HumanCount(self.0.classes));

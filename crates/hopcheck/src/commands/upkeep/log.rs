@@ -1,15 +1,15 @@
 //! `hopcheck log`: the state of the log nodes, replacing one, backups, and recovery.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_cluster::message::Request;
-use hopcheck_log::{Admin, Condition, Holdings, LogStatus, StoppedNode};
+use hopcheck_log::{Admin, Choice, Condition, Holdings, LogStatus, StoppedNode};
 use hopcheck_model::Position;
 use hopcheck_net::{Config, Format, Node, Role};
-use hopcheck_node::Kept;
+use hopcheck_node::{Kept, Listed};
 use serde_json::json;
 use serde_json::value::RawValue;
 
@@ -64,7 +64,12 @@ enum Action {
     /// machine, and start it again. It writes the new log's id into the cluster file. The other log
     /// nodes set their own data aside and copy its, once their machines have that file.
     /// Changes that only the lost disks had are lost, even if they were acknowledged.
-    Recover(Source),
+    Recover {
+        #[command(flatten)]
+        source: Source,
+        #[command(flatten)]
+        purpose: Purpose,
+    },
     /// List the changes that a restore or a recovery lost, from a copy of the old log
     Lost {
         /// A log node's `log/set-aside`, or the `log` folder in a data folder that was moved away
@@ -75,14 +80,15 @@ enum Action {
     },
 }
 
-/// One is needed if the cluster's name or its log nodes' addresses aren't those of the backup.
+/// One is needed if the cluster's name or its log nodes' addresses aren't those of the backup,
+/// or if a folder is recovered at none of its log's addresses.
 #[derive(clap::Args)]
 #[group(multiple = false)]
 struct Purpose {
     /// Make a copy for practice or tests, which never posts an alert. Give it a cluster file of its own
     #[arg(long)]
     drill: bool,
-    /// Take the place of the cluster that the backup is of, and post to its webhooks
+    /// Take the place of the cluster that the backup or folder is of, and post to its webhooks
     #[arg(long)]
     take_over: bool,
 }
@@ -132,7 +138,7 @@ impl Args {
                 Action::Restore { source, purpose, backup } => {
                     source.restore(purpose, backup, printer).await
                 }
-                Action::Recover(source) => source.recover(printer).await,
+                Action::Recover { source, purpose } => source.recover(purpose, printer).await,
                 Action::Lost { folder, after } => lost(folder, Position(after), printer),
             }
         })
@@ -230,43 +236,77 @@ fn lost(folder: PathBuf, after: Position, printer: &mut Printer) -> anyhow::Resu
     // On the same file system, the ledger's files are linked instead of copied.
     let scratch = tempfile::tempdir_in(&folder).or_else(|_| tempfile::tempdir())?;
     let mut count = 0;
-    hopcheck_node::lost_lines(&folder, after, scratch.path(), |line| {
-        count += 1;
-        let line = RawValue::from_string(line)?;
-        Ok(printer.either(&line, Escaped(line.get()))?)
-    })?;
+    let Listed { after, doubt } =
+        hopcheck_node::lost_lines(&folder, after, scratch.path(), |line| {
+            count += 1;
+            let line = RawValue::from_string(line)?;
+            Ok(printer.either(&line, Escaped(line.get()))?)
+        })?;
+    if let Some(fork) = doubt {
+        eprintln!(
+            "note: this copy was itself restored or recovered. Unless the present log descends from \
+             it, its steps after position {fork} are lost too"
+        );
+    }
     Ok(printer.text(format_args!("Steps after position {after}: {count}."))?)
+}
+
+/// Why the backup may be of another cluster than the file's.
+fn doubt_about(backup: &Path, config: &Config) -> anyhow::Result<Option<String>> {
+    let (files, addresses) =
+        (hopcheck_log::machine_files(backup), hopcheck_log::other_addresses(backup, config)?);
+    let name = hopcheck_log::cluster_of(backup).or_else(|| hopcheck_node::cluster_named_in(&files));
+    let origin = match (name, addresses) {
+        (Some(name), _) if name != config.cluster => format!("the cluster {name:?}"),
+        (_, Some(addresses)) => format!("log nodes at {}", addresses.join(", ")),
+        (None, None) if hopcheck_node::has_webhooks(&files) => {
+            return Ok(Some("the backup has webhooks, and is too old to name its cluster".into()));
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(format!("the backup is of {origin}, unlike the cluster file")))
+}
+
+impl Purpose {
+    fn require(&self, doubt: &str) -> anyhow::Result<()> {
+        ensure!(
+            self.drill || self.take_over,
+            "nothing was changed, because {doubt}. Give --drill for a copy that never posts an \
+             alert, or --take-over if this cluster replaces that one"
+        );
+        Ok(())
+    }
+
+    fn choice(&self, gone: Vec<String>) -> Choice {
+        let is_drill = (self.drill || self.take_over).then_some(self.drill);
+        Choice { gone, is_drill, first: is_drill.map(hopcheck_node::drill_mark) }
+    }
 }
 
 impl Source {
     async fn restore(
         self,
-        Purpose { drill, take_over }: Purpose,
+        purpose: Purpose,
         backup: PathBuf,
         printer: &mut Printer,
     ) -> anyhow::Result<()> {
-        let mark = (drill || take_over).then(|| hopcheck_node::drill_mark(drill));
         let config = Config::load(&self.config)?;
         hopcheck_node::check_format_of(&hopcheck_log::machine_files(&backup))
             .context("nothing was changed, because the backup needs a later release")?;
-        let origin = hopcheck_log::other_origin(&backup, &config, hopcheck_node::cluster_named_in)?;
-        if let Some(origin) = origin.filter(|_| mark.is_none()) {
-            bail!(
-                "nothing was changed, because the backup is of {origin}, unlike the cluster file. \
-                 Give --drill for a copy that never posts an alert, or --take-over if this cluster \
-                 replaces that one"
-            );
-        }
+        doubt_about(&backup, &config)?.iter().try_for_each(|doubt| purpose.require(doubt))?;
         let (mut node, gone) = self.open_unless_outdone(false).await?;
         let spinner = progress::spinner("checking and copying the backup");
-        let index = node.restore(&backup, mark, &gone)?;
+        let index = node.restore(&backup, purpose.choice(gone))?;
         spinner.finish_and_clear();
         self.report(&node, index, "Everything acknowledged since the backup is lost", printer)
     }
 
-    async fn recover(self, printer: &mut Printer) -> anyhow::Result<()> {
+    async fn recover(self, purpose: Purpose, printer: &mut Printer) -> anyhow::Result<()> {
         let (mut node, gone) = self.open_unless_outdone(true).await?;
-        let index = node.recover(&gone)?.last_index;
+        if node.is_elsewhere() {
+            purpose.require("this folder's log had none of the cluster file's addresses")?;
+        }
+        let index = node.recover(purpose.choice(gone))?.last_index;
         self.report(&node, index, "Anything later that only other nodes had is lost", printer)
     }
 

@@ -57,8 +57,8 @@ enum Action {
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         match self.action {
-            Action::Join { config, name, address, machine, threads } => {
-                let mut config = Config::load(&config)?;
+            Action::Join { config: file, name, address, machine, threads } => {
+                let mut config = Config::load(&file)?;
                 ensure!(
                     config.node(&name).is_err(),
                     "the cluster file lists `{name}`; start it with `hopcheck node`"
@@ -66,7 +66,7 @@ impl Args {
                 let node = Node::new(&name, Role::Verifier, address);
                 config.nodes.push(Node { machine, threads: threads.map(usize::from), ..node });
                 config.check().map_err(anyhow::Error::msg)?;
-                node::run(config, &name)
+                node::run(config, file, &name)
             }
             Action::Retire { config, name, holder } => {
                 let config = Config::load(&config)?;

@@ -62,9 +62,19 @@ impl Delivery {
 }
 
 pub fn settings(ledger: &Ledger) -> AlertSettings {
+    let unknown = || panic!("this release can't read the log's `{BLOB}`; run a newer one");
+    ledger.blob(BLOB).map(|it| decode_settings(&it).unwrap_or_else(unknown)).unwrap_or_default()
+}
+
+fn decode_settings(bytes: &[u8]) -> Option<AlertSettings> {
     // Up to release 0.4.0 they were JSON alone, which no format byte can be taken for.
-    let bare = ledger.head().blobs.get(BLOB).and_then(|it| serde_json::from_slice(it).ok());
-    bare.or_else(|| faults::load(ledger, BLOB)).unwrap_or_default()
+    serde_json::from_slice(bytes).ok().or_else(|| hopcheck_faults::stored::decode(bytes))
+}
+
+/// Whether a cluster that starts from this snapshot would post alerts.
+pub fn has_webhooks(snapshot: &std::path::Path) -> bool {
+    let head = hopcheck_ledger::head_of_snapshot(snapshot).ok();
+    head.and_then(|it| decode_settings(it.blobs.get(BLOB)?)).is_some_and(|it| !it.urls().is_empty())
 }
 
 /// The stored outbox, or what stood for it up to release 0.4.0.
