@@ -191,14 +191,22 @@ pub fn supply(
             }
         }
         Need::Mirror(_, position, targets) => {
-            let mut tables = match ledger.tables(&targets.scope(vrf_slots), position) {
+            let tables = match ledger.tables(&targets.scope(vrf_slots), position) {
                 Err(Error::NotRetained { .. }) => return Ok(_ = send(Supply::Gone)),
                 tables => tables?,
             };
             has_base()?;
-            while let Some(rules) = tables.next()
-                && send(Supply::Rules(rules?))
-            {}
+            // The shard has all else that isn't a route.
+            let is_lacked = |op: &Op| {
+                matches!(op, Op::SetFilter(it) if !scope.can_match(&it.matching)) && targets.has_rule(op)
+            };
+            for rules in tables {
+                let mut rules = rules?;
+                rules.others.retain(|it| is_lacked(&it.2));
+                if !rules.is_empty() && !send(Supply::Rules(rules)) {
+                    break;
+                }
+            }
         }
         Need::Routes(_, position, mut switches) => {
             let tables = match ledger.tables(&Scope::everything(), position) {

@@ -68,6 +68,11 @@ impl Action {
 }
 
 impl Op {
+    /// Whether it sets a rewrite, or a premise that reaches far.
+    pub fn may_need_other_routes(&self) -> bool {
+        self.rewrite().is_some() || self.reaches_far()
+    }
+
     fn ends_tunnels(&self) -> bool {
         self.rewrite().is_some_and(|it| it.decap)
     }
@@ -86,12 +91,13 @@ impl Op {
     }
 }
 
-/// A set of targets. Those of one VRF are disjoint.
+/// The routes that bear on other destinations than their own: those for some targets, and all of some
+/// switches. The targets of one VRF are disjoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Targets {
     prefixes: BTreeMap<Option<VrfId>, BTreeSet<Prefix>>,
-    /// At least the switches with a premise that [reaches far](crate::Claim::reaches_far). They count
-    /// only for which steps are entangled. A ledger finds them again in its tables.
+    /// At least the switches with a premise that [reaches far](crate::Claim::reaches_far). A
+    /// ledger finds them again in its tables.
     #[serde(skip)]
     followed: BTreeSet<SwitchId>,
     /// Some rule that was noted decapsulates, though no tunnel may lead to it. A snapshot stores this apart.
@@ -100,13 +106,20 @@ pub struct Targets {
 }
 
 impl Targets {
+    /// Whether every destination's verdicts rest on its own rules alone. If not, a shard depends on
+    /// others' routes, by way of a rewrite or of a premise.
     pub fn is_empty(&self) -> bool {
-        self.prefixes.is_empty()
+        !self.has_targets() && self.followed.is_empty()
+    }
+
+    /// Whether it has any but followed switches.
+    pub fn has_targets(&self) -> bool {
+        !self.prefixes.is_empty()
     }
 
     /// Whether a switch whose tables aren't known could send packets through a tunnel.
     pub fn may_tunnel(&self) -> bool {
-        self.has_tunnel_end || !self.is_empty()
+        self.has_tunnel_end || self.has_targets()
     }
 
     /// Whether the step is the first to allow for that.
@@ -148,6 +161,15 @@ impl Targets {
         self.followed.extend(ops.into_iter().filter(|it| it.1.reaches_far()).map(|it| it.0));
     }
 
+    /// Says whether the set grew.
+    pub fn follow(&mut self, switch: SwitchId) -> bool {
+        self.followed.insert(switch)
+    }
+
+    pub fn followed(&self) -> impl Iterator<Item = SwitchId> {
+        self.followed.iter().copied()
+    }
+
     pub fn follows(&self, switch: SwitchId) -> bool {
         self.followed.contains(&switch)
     }
@@ -168,12 +190,26 @@ impl Targets {
     /// Likewise, for one route.
     #[inline]
     pub fn is_written_at(&self, switch: SwitchId, vrf: VrfId, dst: Prefix) -> bool {
-        self.follows(switch) || !self.is_empty() && self.touches(Target { vrf: Some(vrf), dst })
+        self.follows(switch) || self.has_targets() && self.touches(Target { vrf: Some(vrf), dst })
     }
 
     /// Whether the step brings a target that isn't in the set.
     pub fn lacks_one_of(&self, step: &Step) -> bool {
         step.ops().flat_map(|(_, op)| op.targets()).any(|(target, _)| !self.covers(target))
+    }
+
+    /// Whether the step writes such a route, or does anything but write routes.
+    pub fn may_feel(&self, step: &Step) -> bool {
+        !step.edits.is_empty() || step.ops().any(|it| it.1.route().is_none()) || self.is_written_by(step)
+    }
+
+    /// Whether the operation sets a route or a filter that can act on a target.
+    pub fn has_rule(&self, op: &Op) -> bool {
+        match *op {
+            Op::SetRoute { vrf, dst, .. } => self.touches(Target { vrf: Some(vrf), dst }),
+            Op::SetFilter(ref filter) => Target::around(&filter.matching).any(|it| self.touches(it)),
+            _ => false,
+        }
     }
 
     pub fn covers(&self, target: Target) -> bool {

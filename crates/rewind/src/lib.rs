@@ -5,12 +5,13 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `history`, `deque`, `reach`, `rewrites` | the recent steps, and the headers that each may alter |
+//! | `history`, `backfill`, `deque`, `reach`, `rewrites` | the recent steps, and the headers that each may alter |
 //! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out,  within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
 //! | `verdict`, `doubts`, `blockers` | judge one step on the way, and tell firm witnesses from suspected ones |
 
+mod backfill;
 mod blockers;
 mod budget;
 mod deque;
@@ -36,6 +37,7 @@ use hopcheck_engine::Engine;
 use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope, Violation};
 use hopcheck_order::review::{Found, Review, Task};
 
+pub use backfill::Backfill;
 use budget::Budget;
 pub use history::History;
 use replay::{Order, Replay};

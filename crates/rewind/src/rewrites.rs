@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{KeyRange, Op, Position, Scope, Step, Target};
+use hopcheck_model::{KeyRange, Op, Scope, Step, Target};
 
 use crate::history::{History, Record};
 use crate::reach;
@@ -20,20 +20,19 @@ const MOST_RANGES: usize = 2048;
 /// What the rewrites that one step adds or removes act on, and lead to.
 #[derive(Clone, Debug)]
 pub(crate) struct Rewriting {
-    pub position: Position,
     sources: Arc<[Target]>,
     targets: Arc<[Target]>,
 }
 
 impl Rewriting {
     /// `None` if there are none.
-    pub fn new(position: Position, step: &Step, undo: &Step) -> Option<Self> {
+    pub fn new(step: &Step, undo: &Step) -> Option<Self> {
         let ops =
             || step.ops().chain(undo.ops()).map(|it| it.1).filter(|op| op.rewrite().is_some());
         ops().next()?;
         let sources = ops().filter_map(reach::of_op).flat_map(|it| Target::around(&it)).collect();
         let targets = ops().flat_map(Op::targets).map(|it| it.0).collect();
-        Some(Self { position, sources, targets })
+        Some(Self { sources, targets })
     }
 }
 
@@ -49,7 +48,7 @@ pub(crate) struct Rewritten {
 impl Rewritten {
     pub fn new(history: &History, engine: &Engine) -> Self {
         let (sources, targets) = engine.rewritten();
-        let past = || history.rewriting.iter_from(0);
+        let past = || history.rewriting.values();
         let sources = sources.chain(past().flat_map(|it| it.sources.iter().copied()));
         let targets = targets.chain(past().flat_map(|it| it.targets.iter().copied()));
         let sources = Vec::from_iter(sources.take(MOST_PREFIXES + 1));

@@ -17,7 +17,8 @@ pub enum Need {
     Tables(Assignment),
     /// Gets [`Supply::Feed`], as far as the node has got, for the range and these targets.
     Steps(Assignment, Position, Targets),
-    /// Gets [`Supply::Rules`] for these targets, as they were at the position.
+    /// Gets [`Supply::Rules`] for these targets, as they were at the position: their routes, and those of
+    /// their filters that can't match in the range.
     Mirror(Assignment, Position, Targets),
     /// Like `Tables`, as they were at the position.
     TablesAt(Assignment, Position),

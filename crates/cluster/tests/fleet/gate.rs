@@ -1,5 +1,7 @@
 //! Gated changes that overlap in flight, on random networks, with reports and failures between them.
 
+mod premises;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -263,7 +265,7 @@ fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, 
                 assert!(passes || !world.gated.contains(&(ticket as u64)), "{step:?} passed");
                 expected += usize::from(right.is_expected());
             }
-            if given.unknown_reason().is_none() {
+            if given.unknown_reason().is_none_or(|it| it == Reason::Unmodelled) {
                 assert_eq!(
                     (given.result, given.kinds()),
                     (right.outcome(), right.kinds()),

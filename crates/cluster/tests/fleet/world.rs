@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_cluster::message::*;
-use hopcheck_cluster::{Forked, Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads};
+use hopcheck_cluster::{Builder, Forked, Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
@@ -54,6 +54,8 @@ pub struct Verifier {
     forked: Vec<(ShardId, u64, Question, Forked)>,
     /// How often a feed has had to wait for a rewrite's tables.
     pub feeds_stopped: usize,
+    /// How many rules and steps came then.
+    pub fetched: usize,
     started_us: u64,
     settings: hopcheck_engine::Settings,
     link: LinkId,
@@ -206,6 +208,7 @@ impl World {
             fork_chance: 1.0,
             forked: Vec::new(),
             feeds_stopped: 0,
+            fetched: 0,
             settings: self.engine,
             started_us: self.now_us,
             link: GATEWAY,
@@ -584,7 +587,13 @@ impl Verifier {
                 *self.applied_lately.entry(shard).or_default() += steps_in(&feed.steps);
                 self.applied += steps_in(&feed.steps);
                 replica.handle_feed(&feed).into_iter().for_each(&mut send);
-                while mirror(ledger, *assignment, replica) {
+                while replica.is_lacking() {
+                    for message in self.inbox.iter().filter(|it| is_own(it)) {
+                        if let ToVerifier::Replica(_, ToReplica::Feed(feed)) = message {
+                            replica.look_ahead(feed);
+                        }
+                    }
+                    self.fetched += mirror(ledger, *assignment, replica);
                     self.feeds_stopped += 1;
                     replica.handle_feed(&feed).into_iter().for_each(&mut send);
                 }
@@ -610,36 +619,38 @@ impl Verifier {
                 replica.handle_forget(id);
             }
             ToReplica::Behind(_) => {
-                let need = Need::Steps(*assignment, replica.through(), Default::default());
+                let need = replica.need_of_steps(*assignment);
                 let take = |supply| {
                     if let Supply::Feed(feed) = supply {
                         replica.handle_feed(&feed);
                     }
-                    true
+                    !replica.is_lacking()
                 };
                 reads::supply(ledger, need, take).unwrap();
+                mirror(ledger, *assignment, replica);
                 send(replica.follow());
             }
         }
     }
 }
 
-/// Gives a replica the tables that rewrites lead to, and says whether it lacked any.
-fn mirror(ledger: &Ledger, assignment: Assignment, replica: &mut Replica) -> bool {
-    let had_stopped = replica.lack().is_some();
-    while let Some(lack) = replica.lack() {
-        assert!(!lack.from_the_start && lack.switches.is_empty(), "only a node mends {lack:?}");
-        let need = Need::Mirror(assignment, replica.through(), lack.targets.clone());
+/// Gives a replica the tables that it lacks. Returns how many rules and steps that took.
+fn mirror(ledger: &Ledger, assignment: Assignment, replica: &mut Replica) -> usize {
+    let mut count = 0;
+    while let Some(need) = replica.need(assignment) {
+        let mut awaits_more = true;
         let take = |supply| {
-            if let Supply::Rules(rules) = supply {
-                replica.handle_mirror(&rules);
-            }
-            true
+            count += match &supply {
+                Supply::Rules(rules) => rules.len(),
+                Supply::Feed(feed) => feed.placed().count(),
+                _ => 0,
+            };
+            awaits_more = awaits_more && replica.handle_supply(supply);
+            awaits_more
         };
         reads::supply(ledger, need, take).unwrap();
-        replica.handle_mirrored();
     }
-    had_stopped
+    count
 }
 
 fn steps_in(encoded: &[u8]) -> usize {
@@ -652,24 +663,23 @@ fn build(
     settings: hopcheck_engine::Settings,
     pool: &Pool,
 ) -> Option<Replica> {
-    let mut started = None;
-    let take = |supply| {
-        match (supply, &mut started) {
-            (Supply::Start(position, setup), _) => {
-                let scope = assignment.range.into();
-                started = Some((Engine::with_settings(setup.network, scope, settings), position));
+    let (mut started, mut next) = (None, Some(Need::Tables(assignment)));
+    while let Some(need) = next {
+        let take = |supply| {
+            match (supply, &mut started) {
+                (Supply::Start(position, setup), _) => {
+                    let engine = Engine::with_settings(setup.network, assignment.range.into(), settings);
+                    started = Some((Builder::new(engine, position), setup.intents));
+                }
+                (Supply::Rules(rules), Some((builder, _))) => builder.handle_rules(&rules),
+                _ => {}
             }
-            (Supply::Rules(rules), Some((engine, _))) => {
-                rules.for_each(|switch, op| engine.load(switch, std::slice::from_ref(op)));
-            }
-            _ => {}
-        }
-        true
-    };
-    reads::supply(ledger, Need::Tables(assignment), take).ok()?;
-    let (mut engine, position) = started?;
-    engine.finish_load();
-    Some(Replica::new(engine, position, host(pool)))
+            true
+        };
+        reads::supply(ledger, need, take).ok()?;
+        next = started.as_mut()?.0.next_need(assignment);
+    }
+    started.map(|(builder, intents)| builder.finish(intents, host(pool)))
 }
 
 fn host(pool: &Pool) -> Host {

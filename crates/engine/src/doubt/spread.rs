@@ -9,7 +9,7 @@ use crate::Engine;
 const MOST_OPS: usize = 256;
 
 /// The headers whose paths a step may alter, by its operations and the rules that they replace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Spread {
     /// Those that its routes and filters match. Any group that it writes serves only its own routes.
     Rules,

@@ -18,9 +18,14 @@ impl Engine {
         self.lacking(targets.filter(|it| self.plane.tables.holds(it.1)).map(|it| it.0))
     }
 
+    /// Whether it lacks any of the rules that can act on a target.
+    pub fn lacks(&self, target: Target) -> bool {
+        !self.plane.tables.holds_all(target)
+    }
+
     fn lacking(&self, targets: impl Iterator<Item = Target>) -> Targets {
         let mut lacking = Targets::default();
-        lacking.extend(targets.filter(|&it| !self.plane.tables.holds_all(it)));
+        lacking.extend(targets.filter(|&it| self.lacks(it)));
         lacking
     }
 

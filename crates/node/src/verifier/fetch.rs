@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_cluster::message::{Assignment, Need, Response, SUPPLY_SERVICE, Supply};
-use hopcheck_cluster::{Host, Lack, Replica};
+use hopcheck_cluster::{Builder, Host, Replica};
 use hopcheck_engine::Engine;
 use hopcheck_faults::sweep::{Snapshot, Supplier, Sweep, Unsupplied};
-use hopcheck_ledger::{Rules, Setup};
-use hopcheck_model::{Network, Step};
-use hopcheck_model::{Position, Targets};
+use hopcheck_ledger::Setup;
+use hopcheck_model::{Network, Position};
 use hopcheck_net::{Link, Node, Transport};
 use hopcheck_pool::Pool;
 use hopcheck_uplink::Directory;
@@ -72,12 +71,12 @@ impl Fetcher {
     }
 
     pub async fn build(&self, assignment: Assignment) -> Option<Replica> {
-        self.build_with(assignment, &Targets::default(), self.followers_first(assignment)).await
+        self.build_with(assignment, self.followers_first(assignment)).await
     }
 
     /// For one that was too far behind. A follower that lags would give it the same tables again.
     pub async fn rebuild(&self, assignment: Assignment) -> Option<Replica> {
-        self.build_with(assignment, &Targets::default(), self.leader_first()).await
+        self.build_with(assignment, self.leader_first()).await
     }
 
     /// Sweeps the shard with what the first log node that has it all supplies.
@@ -103,40 +102,22 @@ impl Fetcher {
         Some(Response::Failed(reason))
     }
 
-    /// Gives a replica that has stopped the tables that it lacks, and says whether it had.
+    /// Gives a replica that has stopped the tables that it lacks. Says whether it had to be built again
+    /// instead, because they are no longer retained.
     pub async fn mirror(&mut self, assignment: Assignment, replica: &mut Replica) -> Option<bool> {
-        let had_stopped = replica.lack().is_some();
-        let (mut targets, mut until) = (Targets::default(), Position(0));
-        let (mut sources, mut has_rebuilt) = (self.sources(self.leader_first()), false);
-        while replica.lack().is_some() || replica.through() < until {
-            let node = sources.next()?;
-            let outcome = match replica.lack().cloned() {
-                None => self.catch_up_from(&node, assignment, replica, until..=END).await,
-                Some(lack) if !lack.from_the_start => {
-                    self.mirror_from(&node, assignment, lack, replica).await
-                }
-                Some(lack) => {
-                    let shard = assignment.shard.0;
-                    tracing::info!(shard, "building a replica again, for a rewrite's routes");
-                    targets.extend(lack.targets.iter().chain(replica.mirrored().iter()));
-                    Ok(CaughtUp::TooFarBehind)
-                }
-            };
-            match outcome {
+        let mut sources = replica.is_lacking().then(|| self.sources(self.leader_first()));
+        while replica.is_lacking() {
+            let node = sources.as_mut()?.next()?;
+            match self.mirror_from(&node, assignment, replica).await {
                 Ok(CaughtUp::Yes) => {}
                 Ok(CaughtUp::TooFarBehind) => {
-                    // The leader's feed has the steps for the new targets only from here on.
-                    until = until.max(replica.through());
-                    let first = match std::mem::replace(&mut has_rebuilt, true) {
-                        false => self.followers_first(assignment),
-                        true => self.leader_first(),
-                    };
-                    *replica = self.build_with(assignment, &targets, first).await?;
+                    *replica = self.rebuild(assignment).await?;
+                    return Some(true);
                 }
                 Err(error) => self.pause_after(&node, error).await?,
             }
         }
-        Some(had_stopped)
+        Some(false)
     }
 
     /// Brings a fork to exactly this position, with nothing lacking. `None` if that is too long ago.
@@ -147,11 +128,11 @@ impl Fetcher {
         to: Position,
     ) -> Option<()> {
         let mut sources = self.sources(self.leader_first());
-        while fork.lack().is_some() || fork.through() < to {
+        while fork.is_lacking() || fork.through() < to {
             let node = sources.next()?;
-            let outcome = match fork.lack().cloned() {
-                Some(lack) => self.mirror_from(&node, assignment, lack, fork).await,
-                None => self.catch_up_from(&node, assignment, fork, to..=to).await,
+            let outcome = match fork.is_lacking() {
+                true => self.mirror_from(&node, assignment, fork).await,
+                false => self.catch_up_from(&node, assignment, fork, to..=to).await,
             };
             match outcome {
                 Ok(CaughtUp::Yes) => {}
@@ -166,36 +147,18 @@ impl Fetcher {
         &self,
         node: &Node,
         assignment: Assignment,
-        Lack { targets, switches, .. }: Lack,
         replica: &mut Replica,
     ) -> anyhow::Result<CaughtUp> {
-        let (need, take): (_, fn(&mut Replica, &Rules)) = match switches.is_empty() {
-            true => (Need::Mirror(assignment, replica.through(), targets), Replica::handle_mirror),
-            false => {
-                (Need::Routes(assignment, replica.through(), switches), Replica::handle_routes)
-            }
-        };
-        let mut link = self.ask(node, need).await?;
-        let caught_up = self.take_rules(&mut link, |rules| take(replica, rules)).await?;
-        if caught_up == CaughtUp::Yes {
-            replica.handle_mirrored();
-        }
-        Ok(caught_up)
-    }
-
-    async fn take_rules(
-        &self,
-        link: &mut Link,
-        mut take: impl FnMut(&Rules),
-    ) -> anyhow::Result<CaughtUp> {
-        loop {
-            match self.next(link).await? {
-                Supply::Rules(rules) => take(&rules),
-                Supply::Done => return Ok(CaughtUp::Yes),
+        while let Some(need) = replica.need(assignment) {
+            let is_for_steps = matches!(need, Need::Steps(..));
+            let mut link = self.ask(node, need).await?;
+            while match self.next(&mut link).await? {
                 Supply::Gone => return Ok(CaughtUp::TooFarBehind),
-                _ => bail!("steps came in place of tables"),
-            }
+                Supply::Done if is_for_steps => bail!("it has yet to get that far"),
+                supply => replica.handle_supply(supply),
+            } {}
         }
+        Ok(CaughtUp::Yes)
     }
 
     /// Only the leader is sure to have every step that it no longer feeds.
@@ -213,18 +176,16 @@ impl Fetcher {
         nodes
     }
 
-    /// The replica mirrors `targets` from the start, beside those that its tables need.
     async fn build_with(
         &self,
         assignment: Assignment,
-        targets: &Targets,
         first: Vec<Node>,
     ) -> Option<Replica> {
         let started = Instant::now();
         let mut sources = self.sources(first);
         let replica = loop {
             let node = sources.next()?;
-            match self.build_from(&node, assignment, targets).await {
+            match self.build_from(&node, assignment).await {
                 Ok(replica) => break replica,
                 Err(error) => self.pause_after(&node, error).await?,
             }
@@ -266,15 +227,15 @@ impl Fetcher {
     ) -> anyhow::Result<CaughtUp> {
         let before = replica.through();
         let mut link =
-            self.ask(node, Need::Steps(assignment, before, replica.mirrored().clone())).await?;
-        while replica.lack().is_none() && replica.through() < *until.start() {
+            self.ask(node, replica.need_of_steps(assignment)).await?;
+        while !replica.is_lacking() && replica.through() < *until.start() {
             // Verdicts wait for this, and another node can go on from where it stops.
             let next = self.directory.while_heard(node, self.next(&mut link)).await;
             match next.context(CUT_OFF)?? {
                 Supply::Feed(mut feed) => {
                     feed.through = feed.through.min(*until.end());
                     replica.handle_feed(&feed);
-                    while replica.is_within(&feed) && replica.lack().is_none() {
+                    while replica.is_within(&feed) && !replica.is_lacking() {
                         self.await_pool().await;
                         replica.poll_pool(drop);
                         replica.handle_feed(&feed);
@@ -295,42 +256,24 @@ impl Fetcher {
         &self,
         node: &Node,
         assignment: Assignment,
-        targets: &Targets,
     ) -> anyhow::Result<Replica> {
         let mut link = self.ask(node, Need::Tables(assignment)).await?;
         let Supply::Start(position, Setup { network, intents, .. }) = self.next(&mut link).await?
         else {
             bail!("the tables are gone, or came without their network");
         };
-        let mut engine = Engine::new(self.share(network), assignment.range.into());
-        let mut lacking = targets.clone();
+        let engine = Engine::new(self.share(network), assignment.range.into());
+        let mut builder = Builder::new(engine, position);
         loop {
-            let load = |rules: &Rules| {
-                rules.for_each(|switch, op| engine.load(switch, std::slice::from_ref(op)))
-            };
-            ensure!(self.take_rules(&mut link, load).await? == CaughtUp::Yes, GONE);
-            lacking.extend(engine.unmirrored().iter());
-            if lacking.is_empty() {
-                break;
+            match self.next(&mut link).await? {
+                Supply::Rules(rules) => builder.handle_rules(&rules),
+                Supply::Done => match builder.next_need(assignment) {
+                    Some(need) => link = self.ask(node, need).await?,
+                    None => return Ok(builder.finish(intents, self.host())),
+                },
+                _ => bail!(GONE),
             }
-            engine.mirror(&lacking);
-            link = self
-                .ask(node, Need::Mirror(assignment, position, std::mem::take(&mut lacking)))
-                .await?;
         }
-        let switches = engine.unfollowed();
-        if !switches.is_empty() {
-            switches.iter().for_each(|&it| engine.follow(it));
-            link = self.ask(node, Need::Routes(assignment, position, switches)).await?;
-            let load =
-                |rules: &Rules| rules.for_each(|switch, op| engine.load_followed(switch, op));
-            ensure!(self.take_rules(&mut link, load).await? == CaughtUp::Yes, GONE);
-        }
-        engine.finish_load();
-        if !intents.is_empty() {
-            engine.apply(&Step { intents: Some(intents), ..Step::default() });
-        }
-        Ok(Replica::new(engine, position, self.host()))
     }
 
     /// Lets this verifier's replicas hold one copy of a network between them.
