@@ -198,7 +198,8 @@ pub fn supply(
             has_base()?;
             // The shard has all else that isn't a route.
             let is_lacked = |op: &Op| {
-                matches!(op, Op::SetFilter(it) if !scope.can_match(&it.matching)) && targets.has_rule(op)
+                matches!(op, Op::SetFilter(it) if !scope.can_match(&it.matching))
+                    && targets.has_rule(op)
             };
             for rules in tables {
                 let mut rules = rules?;

@@ -38,7 +38,7 @@ impl Engine {
         }
     }
 
-    fn reaches_far(&self, switch: SwitchId) -> bool {
+    pub(crate) fn reaches_far(&self, switch: SwitchId) -> bool {
         switch.index() < self.network().switch_slots()
             && self.plane.outdated.premises(switch).reach_far()
     }

@@ -1,6 +1,6 @@
 //! The space of destinations, and the parts of it that shards own.
 
-use crate::{Family, Header, Prefix, VrfId};
+use crate::{Family, Header, Match, Prefix, VrfId};
 use serde::{Deserialize, Serialize};
 
 /// A point in the one order of all destinations.
@@ -118,6 +118,26 @@ impl Scope {
     pub fn covers(&self, vrf: VrfId, prefix: Prefix) -> bool {
         let range = KeyRange::of(vrf, prefix);
         self.within(range).next() == Some(range)
+    }
+
+    /// Whether a header of the scope may match, in any VRF that there is or may come to be.
+    pub fn can_match(&self, matching: &Match) -> bool {
+        let families = Family::ALL
+            .into_iter()
+            .filter(|&family| matching.family().is_none_or(|own| own == family));
+        let prefixes =
+            families.map(|family| matching.dst.map_or(Prefix::all(family), |dst| dst.enclosing()));
+        let meets = |range: &KeyRange| {
+            // If a range has a third VRF, it has the whole of its second.
+            let (first, last) =
+                (range.first.vrf.0, range.last.vrf.0.min(range.first.vrf.0.saturating_add(1)));
+            let mut vrfs = matching.vrf.map_or(first..=last, |vrf| vrf.0..=vrf.0);
+            vrfs.any(|vrf| {
+                let mut prefixes = prefixes.clone();
+                prefixes.any(|it| range.intersection(&KeyRange::of(VrfId(vrf), it)).is_some())
+            })
+        };
+        self.ranges().iter().any(meets)
     }
 }
 

@@ -193,21 +193,26 @@ impl Targets {
         self.follows(switch) || self.has_targets() && self.touches(Target { vrf: Some(vrf), dst })
     }
 
-    /// Whether the step brings a target that isn't in the set.
+    /// Whether the step brings a target or a switch that isn't in the set.
     pub fn lacks_one_of(&self, step: &Step) -> bool {
         step.ops().flat_map(|(_, op)| op.targets()).any(|(target, _)| !self.covers(target))
+            || step.ops().any(|(switch, op)| op.reaches_far() && !self.follows(switch))
     }
 
     /// Whether the step writes such a route, or does anything but write routes.
     pub fn may_feel(&self, step: &Step) -> bool {
-        !step.edits.is_empty() || step.ops().any(|it| it.1.route().is_none()) || self.is_written_by(step)
+        !step.edits.is_empty()
+            || step.ops().any(|it| it.1.route().is_none())
+            || self.is_written_by(step)
     }
 
     /// Whether the operation sets a route or a filter that can act on a target.
     pub fn has_rule(&self, op: &Op) -> bool {
         match *op {
             Op::SetRoute { vrf, dst, .. } => self.touches(Target { vrf: Some(vrf), dst }),
-            Op::SetFilter(ref filter) => Target::around(&filter.matching).any(|it| self.touches(it)),
+            Op::SetFilter(ref filter) => {
+                Target::around(&filter.matching).any(|it| self.touches(it))
+            }
             _ => false,
         }
     }

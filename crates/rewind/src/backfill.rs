@@ -68,25 +68,24 @@ impl Switch {
                 let set = |action| Op::SetRoute { vrf, dst, action };
                 vec![routes.get(&(vrf, dst)).cloned().map_or(Op::DeleteRoute { vrf, dst }, set)]
             }
-            Some(Written::Filter(id)) => Vec::from_iter(filters.get(id).cloned().map(Op::SetFilter)),
+            Some(Written::Filter(id)) => {
+                Vec::from_iter(filters.get(id).cloned().map(Op::SetFilter))
+            }
             Some(_) => Vec::new(),
         }
     }
 
-    /// Says whether that sets a rule for the targets.
-    fn apply(&mut self, op: &Op, targets: &Targets) -> bool {
+    fn apply(&mut self, op: &Op, targets: &Targets) {
         let delete = |filter: &Filter| Op::DeleteFilter { id: filter.id.clone() };
         match op {
             _ if targets.has_rule(op) => {
                 self.used_groups.extend(group_used_by(op).cloned());
                 self.tables.apply(op);
-                return true;
             }
             Op::SetFilter(filter) => self.tables.apply(&delete(filter)),
             Op::Clear | Op::DeleteRoute { .. } | Op::DeleteFilter { .. } => self.tables.apply(op),
             _ => {}
         }
-        false
     }
 }
 
@@ -106,18 +105,19 @@ impl History {
             let (mut matters, mut spread) = (undo.ops().next().is_some(), Spread::Rules);
             for (switch, op) in step.ops() {
                 let own = switches.get_mut(&switch).expect("it came with its step");
-                matters |= own.apply(op, targets);
+                own.apply(op, targets);
                 match op.written() {
                     Some(Written::Group(id)) if own.used_groups.contains(id) => {
                         (matters, spread) = (true, Spread::Switches);
                     }
-                    Some(Written::Route(..) | Written::Filter(_) | Written::Group(_)) | None => {}
+                    Some(Written::Route(..) | Written::Group(_)) => {}
                     // It may have been idle only for lack of those tables.
-                    Some(_) => matters = true,
+                    _ => matters = true,
                 }
             }
             if matters || !step.edits.is_empty() {
-                lacking.extend(engine.lacks_for(&step).iter().chain(engine.lacks_for(&undo).iter()));
+                lacking
+                    .extend(engine.lacks_for(&step).iter().chain(engine.lacks_for(&undo).iter()));
                 additions.push(Addition { position, stamp, step, undo, spread });
             }
         }

@@ -143,7 +143,7 @@ pub(crate) fn id_of(op: &Op) -> Option<&Name> {
     }
 }
 
-fn group_used_by(op: &Op) -> Option<&Name> {
+pub(crate) fn group_used_by(op: &Op) -> Option<&Name> {
     let action = match op {
         Op::SetRoute { action, .. } => action,
         Op::SetFilter(filter) => &filter.action,

@@ -39,7 +39,7 @@ impl Replica {
         let targets = self.lacks_for(question);
         if targets.is_empty() {
             let (engine, followed_early) = (self.engine.fork(), self.followed_early.clone());
- return Some(Forked { at: self.through, engine, followed_early });
+            return Some(Forked { at: self.through, engine, followed_early });
         }
         self.history_after = self.through;
         self.lack = Some(self.lack_of(targets));
@@ -67,7 +67,9 @@ impl Replica {
 
     /// Spares a step that has passed the gate a second fetch, for which verdicts would wait.
     pub(super) fn take_tables_of_round(&mut self, Placed { position, step, stamp }: &Placed) {
-        let Some(Forked { at, engine, mut followed_early }) = self.tables_of_round.take() else { return };
+        let Some(Forked { at, engine, mut followed_early }) = self.tables_of_round.take() else {
+            return;
+        };
         // The leader sends the steps for no other targets, so their mirrors would go stale.
         let mut fed = self.engine.mirrored().clone();
         fed.extend(engine.targets().iter());
@@ -84,7 +86,7 @@ impl Replica {
     fn lacks_for(&mut self, question: &Question) -> Targets {
         match question {
             Question::Try(trial) | Question::DryRun(trial) => {
-                let steps = trial.steps.iter().filter(|it| it.0.may_need_other_routes);
+                let steps = trial.steps.iter().filter(|it| it.0.has_rewrites);
                 self.prepare_for(&Vec::from_iter(steps.map(|it| it.0.unpack())))
             }
             Question::Plan(script) => self.prepare_for(script.steps.values()),

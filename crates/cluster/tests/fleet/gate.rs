@@ -1,5 +1,6 @@
 //! Gated changes that overlap in flight, on random networks, with reports and failures between them.
 
+mod fetches;
 mod premises;
 
 use std::collections::BTreeMap;
@@ -266,9 +267,10 @@ fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, 
                 expected += usize::from(right.is_expected());
             }
             if given.unknown_reason().is_none_or(|it| it == Reason::Unmodelled) {
+                let right = Verdict::of_step(cut, right);
                 assert_eq!(
                     (given.result, given.kinds()),
-                    (right.outcome(), right.kinds()),
+                    (right.result, right.kinds()),
                     "{step:?}"
                 );
             }

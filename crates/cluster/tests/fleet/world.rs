@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_cluster::message::*;
-use hopcheck_cluster::{Builder, Forked, Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads};
+use hopcheck_cluster::{
+    Builder, Forked, Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads,
+};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
@@ -668,7 +670,8 @@ fn build(
         let take = |supply| {
             match (supply, &mut started) {
                 (Supply::Start(position, setup), _) => {
-                    let engine = Engine::with_settings(setup.network, assignment.range.into(), settings);
+                    let engine =
+                        Engine::with_settings(setup.network, assignment.range.into(), settings);
                     started = Some((Builder::new(engine, position), setup.intents));
                 }
                 (Supply::Rules(rules), Some((builder, _))) => builder.handle_rules(&rules),

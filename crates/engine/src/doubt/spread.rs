@@ -28,7 +28,13 @@ impl Engine {
     /// Ask before applying the step. `undo` is its [`Engine::inverse`].
     pub fn spread(&self, step: &Step, undo: &Step) -> Spread {
         let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
-        if rewrites { Spread::Everything } else { self.spread_apart_from_rewrites(step, undo) }
+        // A route can break a premise about other headers.
+        let is_followed = step.changes.iter().any(|it| self.reaches_far(it.switch));
+        if rewrites || is_followed {
+            Spread::Everything
+        } else {
+            self.spread_apart_from_rewrites(step, undo)
+        }
     }
 
     /// Likewise, if a rewritten packet is taken for one of the headers that it is given.
@@ -81,7 +87,10 @@ impl Engine {
         let names_group =
             |(_, op): (_, &Op)| matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
         // Counting a group's users reads the whole step, so a large one isn't looked into.
-        if (!is_small && step.ops().any(names_group)) || step.ops().any(is_wide) {
+        if (!is_small && step.ops().any(names_group))
+            || step.ops().any(is_wide)
+            || step.ops().chain(undo.ops()).any(|it| it.1.reaches_far())
+        {
             Spread::Switches
         } else {
             Spread::Rules

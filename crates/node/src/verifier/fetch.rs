@@ -176,11 +176,7 @@ impl Fetcher {
         nodes
     }
 
-    async fn build_with(
-        &self,
-        assignment: Assignment,
-        first: Vec<Node>,
-    ) -> Option<Replica> {
+    async fn build_with(&self, assignment: Assignment, first: Vec<Node>) -> Option<Replica> {
         let started = Instant::now();
         let mut sources = self.sources(first);
         let replica = loop {
@@ -226,8 +222,7 @@ impl Fetcher {
         until: RangeInclusive<Position>,
     ) -> anyhow::Result<CaughtUp> {
         let before = replica.through();
-        let mut link =
-            self.ask(node, replica.need_of_steps(assignment)).await?;
+        let mut link = self.ask(node, replica.need_of_steps(assignment)).await?;
         while !replica.is_lacking() && replica.through() < *until.start() {
             // Verdicts wait for this, and another node can go on from where it stops.
             let next = self.directory.while_heard(node, self.next(&mut link)).await;
@@ -252,11 +247,7 @@ impl Fetcher {
         Ok(CaughtUp::Yes)
     }
 
-    async fn build_from(
-        &self,
-        node: &Node,
-        assignment: Assignment,
-    ) -> anyhow::Result<Replica> {
+    async fn build_from(&self, node: &Node, assignment: Assignment) -> anyhow::Result<Replica> {
         let mut link = self.ask(node, Need::Tables(assignment)).await?;
         let Supply::Start(position, Setup { network, intents, .. }) = self.next(&mut link).await?
         else {

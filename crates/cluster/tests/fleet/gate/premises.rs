@@ -3,7 +3,7 @@
 
 use hopcheck_cluster::message::GateMode;
 use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Op, Outcome, Position, Scope, Seq, Step};
+use hopcheck_model::{Change, Op, Outcome, Position, Scope, Seq, Step, Verdict};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -19,7 +19,7 @@ const PREFIXES: [&str; 3] = ["10.0.4.0/24", "10.0.32.0/24", "10.0.60.0/24"];
 /// Packets of the subject are in doubt unless `dst` is routed to the right.
 fn premise(subject: &str, dst: &str) -> String {
     format!(
-        r#"{{"op": "set_premise", "id": "p", "why": "a test", "subject": "{subject}", "dst": "{dst}",
+        r#"{{"op": "set_premise", "id": "p", "why": "{subject} by {dst}", "subject": "{subject}", "dst": "{dst}",
             "each": [["right"]], "never": ["host"]}}"#
     )
 }
@@ -69,10 +69,10 @@ fn check_dry_run(world: &mut World, ring: &Ring, pool: &[Change]) -> usize {
     world.submit_lines(GateMode::DryRun, false, lines.clone());
     let is_in_doubt = |(ticket, line): &(usize, &Change)| {
         let (given, right) = (world.verdict(*ticket), whole.judge(&Step::from((*line).clone())));
-        let number = ticket - first;
+        let (number, right) = (ticket - first, Verdict::of_step(Position(0), right));
         assert_eq!(
             (given.result, given.kinds()),
-            (right.outcome(), right.kinds()),
+            (right.result, right.kinds()),
             "{number} of {lines:#?}"
         );
         given.result == Outcome::Unknown
