@@ -1,5 +1,8 @@
 //! Senders that wait until their gated changes are clear, and confirm their installs.
 
+mod evidence;
+mod overlaps;
+
 use hopcheck_cluster::message::{InstallAnswer, InstallStage, Undo};
 use hopcheck_cluster::{EditOutcome, PendingEdit};
 use hopcheck_model::{Change, Outcome, Position, Seq, Step, Tables};
@@ -36,6 +39,11 @@ impl World {
     fn still_waits(&mut self, ticket: usize) -> bool {
         self.ticks(5 * SECOND);
         self.installs[ticket].1.is_none()
+    }
+
+    fn take_back(&mut self, switch: &str, seq: u64) {
+        let undo = self.undo(switch, Seq(seq), 1 << 50 | self.leader.now_us());
+        crate::undo::finish(self, undo).unwrap();
     }
 
     fn undo(&mut self, switch: &str, seq: Seq, attempt: u64) -> PendingEdit {
@@ -119,6 +127,7 @@ fn time_runs_only_once_a_sender_has_been_told_and_starts_anew_when_it_asks_again
         assert!(world.still_waits(second));
     }
     assert_eq!(world.told(second), gate_again("s0 seq 1, which wasn't confirmed in time"));
+    world.confirm("s0", 1);
     world.pass("s2", "10.0.8.1");
     let third = world.wait("s2", 1);
     assert!(world.still_waits(third), "the second has yet to be undone");
