@@ -5,7 +5,7 @@
 #   scripts/soak.sh target/soak/hopcheck-compare FOLDER MINUTES
 #
 # FOLDER gets each failing case, shrunk, and a line in steps.txt for each run. A round of all the
-# generators takes about six minutes. The exit status is 1 if any run failed.
+# generators takes about eight minutes. The exit status is 1 if any run failed.
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -14,12 +14,17 @@ end=$((SECONDS + $3 * 60))
 mkdir -p "$2"
 cd "$2"
 ln -sfn "$root/crates/compare/tests/cases" kept
+ln -sfn "$root/crates/compare/tests/scenes" scenes
 
 # Seconds, and arguments. Those that have caught the most bugs get the most time.
 runs=(
     "40 --around kept --verdicts-only"
     "30 --around kept --verdicts-only --focus"
     "30 --around kept --verdicts-only --nested"
+    "30 --around kept --verdicts-only --thorough"
+    "30 --scenes scenes --verdicts-only --thorough"
+    "15 --chains --verdicts-only --thorough"
+    "5 --chains --local"
     "30 --rollouts --verdicts-only --no-intents"
     "10 --rollouts --verdicts-only --no-intents --nested"
     "15 --rollouts --verdicts-only --no-intents --focus"

@@ -35,6 +35,8 @@ FORMS = {
     "true": "hopcheck_tables::guard({bug}, {code}, true)",
     "false": "hopcheck_tables::guard({bug}, {code}, false)",
     "skip": "if hopcheck_tables::guard({bug}, true, false) {{ {code} }}",
+    # It leaves out the last call of a chain.
+    "undo": "(if hopcheck_tables::guard({bug}, true, false) {{ {code} }} else {{ {receiver} }})",
 }
 # Other limits become 2.
 LOW = {"MOST_PACKETS": 2048, "MOST_ITEMS": 8, "MOST_LINKS": 12, "PAGE": 4, "WIDTH": 4, "FETCHED": 2, "AT_ONCE": 2}
@@ -67,20 +69,18 @@ def planted():
     texts["crates/compare/examples/hunt.rs"] = (HERE / "hunt.rs").read_text()
     spans = {}
     for path, name, form, place in guards():
-        if not (HERE / "../.." / path).exists():
-            print(f"{name} is in {path}, which is missing")
-            continue
         text = texts.setdefault(path, (HERE / "../.." / path).read_text())
         parts = [r"\s*".join(map(re.escape, "".join(it.split()))) for it in re.split("[«»]", place)]
         found = list(re.finditer(r"{}\s*({})\s*{}".format(*parts).removeprefix(r"\s*"), text))
         if len(found) == 1:
             spans.setdefault(path, []).append((found[0].span(1), name, form))
         else:
-            print(f"{name} is in {len(found)} places of {path}")
+            sys.exit(f"{name} is in {len(found)} places of {path}")
     for path, own in spans.items():
         for (start, end), name, form in sorted(own, reverse=True):
             text = texts[path]
-            code = FORMS[form].format(bug=number(name), code=text[start:end])
+            right = text[start:end]
+            code = FORMS[form].format(bug=number(name), code=right, receiver=right.rpartition(".")[0])
             texts[path] = text[:start] + code + text[end:]
     return texts
 
@@ -114,7 +114,7 @@ def try_bug(folder, name, arguments):
     command = [folder / "target/soak/hopcheck-compare", "--out", folder / "caught" / name, *arguments]
     done = subprocess.run(command, env={"BUG": number(name), "RAYON_NUM_THREADS": "1"}, capture_output=True, text=True)
     steps = re.search(r"(\d+)  steps", done.stdout)
-    print(name, "caught" if done.returncode else "missed", steps[1] if steps else 0, flush=True)
+    print(name, {0: "missed", 1: "caught"}.get(done.returncode, "crashed"), steps[1] if steps else 0, flush=True)
 
 
 def hunt_bug(folder, name, arguments):

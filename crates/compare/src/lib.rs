@@ -5,9 +5,12 @@
 
 mod audits;
 mod case;
+mod claims;
 mod deferring;
+mod named;
 mod random;
 mod run;
+mod sequences;
 mod shards;
 mod shrink;
 mod tally;
@@ -18,8 +21,10 @@ mod waves;
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, focus, random_case, variation};
 pub use run::{
-    Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, compare_verdicts, low_budget,
+    Mismatch, compare, compare_at_low_limits, compare_on_a_low_budget, compare_thoroughly,
+    compare_verdicts, low_budget,
 };
+pub use sequences::Scenes;
 pub use shards::Shards;
 pub use shrink::shrink;
 pub use tally::Tally;
@@ -59,12 +64,22 @@ pub fn compare_variations(
     compare_cases(seeds, features, |seed| variation(small[seed as usize % small.len()], seed))
 }
 
+/// Likewise for the sequences of some scenes that have these numbers.
+pub fn compare_sequences(
+    numbers: Range<u64>,
+    features: Features,
+    scenes: &Scenes,
+) -> Result<Tally, Box<Failure>> {
+    compare_cases(numbers, features, |number| scenes.sequence(number))
+}
+
 fn compare_cases(
     seeds: Range<u64>,
     features: Features,
     make: impl Fn(u64) -> Case + Sync,
 ) -> Result<Tally, Box<Failure>> {
     let compare = |case: &Case, seed| match features.verdicts_only {
+        lots if features.thorough => compare_thoroughly(case, lots.then_some(seed)),
         true => compare_verdicts(case, seed),
         false if features.low_limits => compare_at_low_limits(case, seed),
         false if features.low_budget => compare_on_a_low_budget(case, seed),

@@ -15,6 +15,10 @@ pub struct Shards {
     pub(crate) counts_exactly: bool,
     engines: Vec<Engine>,
     deferring: Option<Deferring>,
+    /// If the engines are to have no history, those that they are loaded with.
+    forgetful: Option<Settings>,
+    /// The step that set the intents.
+    intents: Option<Step>,
     /// What the log would know.
     tables: BTreeMap<SwitchId, Tables>,
     targets: Targets,
@@ -27,14 +31,8 @@ impl Shards {
         let count = ranges.len().min(3);
         let engines = (0..count).map(|first| {
             let scope: Scope = ranges.iter().copied().skip(first).step_by(count).collect();
-            let mut engine = Engine::with_settings(case.network.clone(), scope, settings);
-            case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
-            mirror(&mut engine, &Step::default(), |engine| {
-                case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
-            });
-            engine.finish_load();
-            case.intents_step().inspect(|step| engine.apply(step));
-            engine
+            let engine = Engine::with_settings(case.network.clone(), scope, settings);
+            loaded(engine, &case.base, case.intents_step().as_ref())
         });
         let (mut tables, mut targets) = (BTreeMap::<_, Tables>::new(), Targets::default());
         for line in &case.base {
@@ -47,6 +45,8 @@ impl Shards {
             counts_exactly,
             engines: engines.collect(),
             deferring: None,
+            forgetful: None,
+            intents: case.intents_step(),
             tables,
             targets,
         }
@@ -55,6 +55,35 @@ impl Shards {
     /// Has them judge on snapshots.
     pub fn off_the_line(self, seed: u64) -> Shards {
         Shards { deferring: Some(Deferring::new(seed)), ..self }
+    }
+
+    /// Has them loaded afresh before each step, as a replica is that has been rebuilt.
+    pub(crate) fn forgetful(self, settings: Settings) -> Shards {
+        Shards { forgetful: Some(settings), ..self }
+    }
+
+    pub(crate) fn reload_if_forgetful(&mut self) {
+        let Some(settings) = self.forgetful else { return };
+        let base = self.catch_up().changes;
+        for engine in &mut self.engines {
+            let empty =
+                Engine::with_settings(engine.network().clone(), engine.scope().clone(), settings);
+            *engine = loaded(empty, &base, self.intents.as_ref());
+        }
+    }
+
+    /// Shows a fork of each engine that the step would go to, just before it would.
+    pub(crate) fn try_aside(
+        &self,
+        step: &Step,
+        mut look: impl FnMut(&Engine) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let engines = self.engines.iter().map(Engine::fork).collect();
+        let (tables, targets, mut outcome) = (self.tables.clone(), self.targets.clone(), Ok(()));
+        let mut forks =
+            Shards { engines, deferring: None, intents: None, tables, targets, ..*self };
+        forks.send(step, false, |engine| outcome = outcome.clone().and_then(|()| look(engine)));
+        outcome
     }
 
     fn catch_up(&self) -> Step {
@@ -119,6 +148,9 @@ impl Shards {
         }
         if !take_back {
             self.targets = targets;
+            if step.intents.is_some() {
+                self.intents = Some(Step { intents: step.intents.clone(), ..Step::default() });
+            }
             step.ops().for_each(|(switch, op)| self.tables.entry(switch).or_default().apply(op));
         }
     }
@@ -158,6 +190,15 @@ impl Shards {
             tally.add(format!("engine: {name}"), count);
         }
     }
+}
+
+fn loaded(mut engine: Engine, base: &[Change], intents: Option<&Step>) -> Engine {
+    let supply = |engine: &mut Engine| base.iter().for_each(|it| engine.load(it.switch, &it.ops));
+    supply(&mut engine);
+    mirror(&mut engine, &Step::default(), supply);
+    engine.finish_load();
+    intents.inspect(|step| engine.apply(step));
+    engine
 }
 
 /// It also screens the step, judges it in parts, and by the search alone.

@@ -61,7 +61,7 @@ impl Draw {
     }
 
     /// Every edge port denies a match, and some switches do so early.
-    fn deny_at_edges(&mut self, matching: Match) {
+    pub(super) fn deny_at_edges(&mut self, matching: Match) {
         self.add_switch(false, 1);
         for switch in self.switches() {
             let (id, action) = ("early".into(), Action::Deny);

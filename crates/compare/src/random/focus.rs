@@ -3,16 +3,12 @@
 //! One witness settles a kind, so a finding that the engine misses is hidden by any other of its kind. In a
 //! small network most faults are in several classes at once. Here the verdict turns on just one of them.
 
-use std::collections::BTreeSet;
-
-use hopcheck_model::{Edit, Expect, Family, Interval, KINDS, Match, Op, Prefix, Step, VrfId};
+use hopcheck_model::{Expect, Family, Interval, KINDS, Match, Prefix, Step, VrfId};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Case;
-
-const RANGES: [fn(&mut Match) -> &mut Interval; 4] =
-    [|it| &mut it.proto, |it| &mut it.sport, |it| &mut it.dport, |it| &mut it.dscp];
+use crate::named::{Named, RANGES};
 
 pub fn focus(case: &mut Case, seed: u64) {
     let (named, rng) = (Named::of(case), &mut ChaCha8Rng::seed_from_u64(seed));
@@ -25,29 +21,7 @@ pub fn focus(case: &mut Case, seed: u64) {
     }
 }
 
-/// What a case's rules name.
-struct Named {
-    routes: BTreeSet<(VrfId, Prefix)>,
-    matches: Vec<Match>,
-    /// Those that are there throughout, so that any step may name them.
-    vrfs: Vec<VrfId>,
-}
-
 impl Named {
-    fn of(case: &Case) -> Self {
-        let steps = case.turns.iter().map(|it| &it.step);
-        let changes = case.base.iter().chain(steps.clone().flat_map(|it| &it.changes));
-        let ops = changes.flat_map(|it| &it.ops);
-        let matching = |op: &Op| if let Op::SetFilter(it) = op { Some(it.matching) } else { None };
-        let mut vrfs = Vec::from_iter(case.network.vrfs().map(|(vrf, _)| vrf));
-        vrfs.retain(|&vrf| !steps.clone().any(|it| it.edits.contains(&Edit::RemoveVrf(vrf))));
-        Self {
-            routes: ops.clone().filter_map(Op::route).collect(),
-            matches: ops.filter_map(matching).collect(),
-            vrfs,
-        }
-    }
-
     /// Mostly one that the step's routes overlap. Any other may be rewritten into those.
     fn class_for(&self, step: &Step, rng: &mut impl Rng) -> Option<(VrfId, Prefix)> {
         let is_written = |&(vrf, prefix): &(VrfId, Prefix)| {

@@ -5,6 +5,7 @@
 //! share of its rules that are drawn blindly (`blind`) instead of by routing (`routed`).
 
 mod blind;
+mod chains;
 mod dense;
 mod focus;
 mod intents;
@@ -76,6 +77,12 @@ pub struct Features {
     /// Use a few switches whose rules set the fields that filters match
     #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants", "large", "rollouts"])]
     pub dense: bool,
+    /// Use a few switches whose leaks, NAT and tunnels lead into one another, and nearly work
+    #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants", "large", "rollouts", "dense"])]
+    pub chains: bool,
+    /// Have the search find each class's findings by themselves, and take back each step that is said to be idle
+    #[arg(long, conflicts_with_all = ["low_limits", "low_budget"])]
+    pub thorough: bool,
     /// Have each step expect all findings but one class's, so that no other hides a missed one
     #[arg(long)]
     pub focus: bool,
@@ -116,6 +123,7 @@ struct Draw {
     is_well_kept: bool,
     has_tiers: bool,
     is_dense: bool,
+    chains: Vec<chains::Class>,
     tenants: tenants::Tenants,
     has_few_u_turns: bool,
     /// The address that is handed back and forth.
@@ -146,6 +154,8 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         rollouts = Some(rollouts::Rollouts::new(&mut draw));
     } else if features.dense {
         draw.dense();
+    } else if features.chains {
+        draw.lay_chains();
     } else if features.large {
         (draw.chaos, draw.has_tiers) = (draw.chaos.min(0.3), draw.chance(0.5));
         draw.rewriting &= features.only_rewrites;
@@ -188,7 +198,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     case
 }
 
-fn number_changes(turns: &mut [Turn]) {
+pub(crate) fn number_changes(turns: &mut [Turn]) {
     let mut seqs = BTreeMap::<SwitchId, Seq>::new();
     for change in turns.iter_mut().flat_map(|turn| &mut turn.step.changes) {
         change.seq = *seqs.entry(change.switch).and_modify(|it| *it = it.next()).or_insert(Seq(1));
@@ -204,6 +214,7 @@ impl Draw {
             rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
             has_tiers: features.tiers,
             is_dense: features.dense,
+            chains: Vec::new(),
             tenants: Default::default(),
             has_few_u_turns: features.few_u_turns,
             handed_over: None,
@@ -307,6 +318,7 @@ impl Draw {
             0..2 => Way::Apply,
             2..7 => Way::DryRun,
             7 => Way::Audit,
+            16.. if !self.chains.is_empty() => Way::DryRun,
             _ => Way::Judge,
         };
         let kept = (way == Way::DryRun).then(|| (self.network.clone(), self.tables.clone()));
@@ -360,6 +372,7 @@ impl Draw {
             let ops = self.several(1, most, |draw| match draw.chance(draw.chaos.max(0.1)) {
                 _ if !draw.tenants.is_empty() && draw.chance(0.35) => draw.tenant_op(switch),
                 _ if draw.is_dense => draw.dense_op(switch),
+                _ if !draw.chains.is_empty() => draw.chains_op(switch),
                 _ if draw.has_tiers => draw.tiers_op(switch),
                 true => draw.blind_op(switch),
                 false => draw.routine_op(switch),

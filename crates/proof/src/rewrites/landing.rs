@@ -52,7 +52,7 @@ impl Landing {
         landing
     }
 
-    fn note_unknown(&mut self, exit: &Rewrite) {
+    pub(super) fn note_unknown(&mut self, exit: &Rewrite) {
         self.is_unknown = true;
         self.is_relayed |= !exit.decap;
     }
