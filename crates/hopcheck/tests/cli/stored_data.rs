@@ -231,7 +231,7 @@ async fn a_drill_of_0_6_0_stays_silent() {
 #[test]
 fn a_backup_that_has_webhooks_and_no_name_is_not_restored_unasked() {
     let dir = tempfile::tempdir().unwrap();
-    tar(&["-xz"], &archives().join("0.5.0-73f5a3c6.tar.gz"), dir.path());
+    tar(&["-xz"], &archives().join("0.5.0-09f60b3.tar.gz"), dir.path());
     let restore = ["log", "restore", CONFIG, BACKUP, "--name=nobody"];
     let refusal = Run::new(dir.path(), &restore, "").exits(2).stderr;
     assert!(refusal.contains("too old to name its cluster"), "{refusal}");

@@ -13,11 +13,12 @@ use serde::Serialize;
 
 use super::restores::ancestry_in;
 
-/// The last step of a stopped node's log.
+/// How a stopped node's log ends.
 pub struct Kept {
     pub position: Position,
     /// When it was logged, if there is one and that is known.
     pub unix_us: Option<u64>,
+    pub has_webhooks: bool,
 }
 
 /// Applies the log of the node `name`, to see where it ends.
@@ -27,7 +28,8 @@ pub fn kept_by(config: &Config, name: &str, stopped: &StoppedNode) -> anyhow::Re
     stopped.replay(&mut machine)?;
     let ledger = machine.ledger();
     let position = ledger.head().position;
-    Ok(Kept { position, unix_us: ledger.logged_us(position)? })
+    let has_webhooks = !super::alerts::settings(&ledger).urls().is_empty();
+    Ok(Kept { position, unix_us: ledger.logged_us(position)?, has_webhooks })
 }
 
 #[derive(Serialize)]

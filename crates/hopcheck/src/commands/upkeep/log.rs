@@ -81,7 +81,7 @@ enum Action {
 }
 
 /// One is needed if the cluster's name or its log nodes' addresses aren't those of the backup,
-/// or if a folder is recovered at none of its log's addresses.
+/// or if a folder with webhooks is recovered at none of its log's addresses.
 #[derive(clap::Args)]
 #[group(multiple = false)]
 struct Purpose {
@@ -303,7 +303,8 @@ impl Source {
 
     async fn recover(self, purpose: Purpose, printer: &mut Printer) -> anyhow::Result<()> {
         let (mut node, gone) = self.open_unless_outdone(true).await?;
-        if node.is_elsewhere() {
+        let config = Config::load(&self.config)?;
+        if node.is_elsewhere() && hopcheck_node::kept_by(&config, &self.name, &node)?.has_webhooks {
             purpose.require("this folder's log had none of the cluster file's addresses")?;
         }
         let index = node.recover(purpose.choice(gone))?.last_index;
@@ -329,7 +330,9 @@ impl Source {
         }
         let is_kept = |name: &String| *name != self.name && !self.give_up.contains(name);
         // It can do without a minority only, and those that answer can be waited for.
-        let given_up = Vec::from_iter(statuses.iter().filter(|(it, _)| !is_kept(&it.name)));
+        let given_up = Vec::from_iter(
+            statuses.iter().filter(|(it, _)| it.name != self.name && !is_kept(&it.name)),
+        );
         let are_few = 2 * given_up.len() < statuses.len();
         let gone = given_up.into_iter().filter(|(_, status)| are_few || status.is_err());
         let gone = gone.map(|(it, _)| it.name.clone()).collect();
@@ -395,7 +398,7 @@ impl Source {
         );
         let (name, config) = (&self.name, Config::load(&self.config)?);
         let done = format!("`{name}` is now the source of the log");
-        let Kept { position, unix_us } = hopcheck_node::kept_by(&config, name, node)
+        let Kept { position, unix_us, .. } = hopcheck_node::kept_by(&config, name, node)
             .with_context(|| format!("{done}, but that can't be read"))?;
         let time = unix_us.map(|us| UNIX_EPOCH + Duration::from_micros(us));
         let time = time.map(|it| humantime::format_rfc3339_seconds(it).to_string());
