@@ -1,7 +1,7 @@
 //! Dry runs and atomic steps, which take a whole file at once.
 
 use std::mem::take;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hopcheck_api::{BATCH_BYTES, Change, Heading, Key, ProposeOptions, ProposeRequest};
@@ -13,11 +13,13 @@ use crate::{Client, Error};
 
 /// A busy gateway may be silent this long for each line that it is given.
 const GRACE_A_LINE: Duration = Duration::from_micros(100);
+/// How long a gateway's own answer to a deadline is waited for.
+const DEADLINE_GRACE: Duration = Duration::from_millis(250);
 
 /// A verdict's `violations` and `suspected`.
 type Witnesses = (Vec<Violation>, Vec<Violation>);
 
-/// How a file is to be judged. Unless it is a dry run, it must be atomic, and is recorded if safe.
+/// How a file is to be judged. Unless it is a dry run, it must be atomic or begin with a `step`, and is recorded if safe.
 #[derive(Clone, Debug, Default)]
 pub struct Proposal {
     pub dry_run: bool,
@@ -68,8 +70,17 @@ impl Client {
             request.changes.push(Change { id: *id, json: line.clone() });
         }
         requests.push(ProposeRequest { complete: true, ..ProposeRequest::default() });
+        // Only the gateway knows which of several steps were answered in time.
+        let steps_due =
+            deadline.filter(|_| !atomic && !dry_run).and_then(|it| Instant::now().checked_add(it));
+        let deadline = deadline
+            .map(|it| it.saturating_add(steps_due.map_or(Duration::ZERO, |_| DEADLINE_GRACE)));
         let attempt = async |mut route: GatewayConnection| {
-            let stream = tokio_stream::iter(requests.clone());
+            let mut requests = requests.clone();
+            let left = steps_due.map(|it| it.saturating_duration_since(Instant::now()));
+            requests[0].options.get_or_insert_default().deadline_ms =
+                left.map(|it| it.as_millis() as u64);
+            let stream = tokio_stream::iter(requests);
             let mut responses = route.stub.propose(stream).await?.into_inner();
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();
             let mut shared = Witnesses::default();

@@ -43,14 +43,14 @@ pub fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing
         let span = (switch, retried.through);
         hold_against_later(ledger, span, &mut originals, &mut lines)?;
         hold_against_fallen(ledger, span, &mut originals, &mut lines)?;
-        for Original { index, seq, undone_by, mut sequels, .. } in originals {
+        for Original { index, position, seq, undone_by, mut sequels, .. } in originals {
             let Some(by) = undone_by.or(sequels.first().map(|it| it.seq)) else { continue };
             match &mut undoings[index] {
                 Some(other) if undone_by.is_none() && other.sequels.is_empty() => {}
                 Some(other) if undone_by.is_none() => other.sequels.extend(sequels),
                 undoing => {
                     sequels.retain(|_| undone_by.is_none());
-                    *undoing = Some(Undoing { switch, undone: seq, by, sequels });
+                    *undoing = Some(Undoing { switch, undone: seq, position, by, sequels });
                 }
             }
         }

@@ -74,6 +74,8 @@ pub enum LookedUp {
 pub struct Undoing {
     pub switch: SwitchId,
     pub undone: Seq,
+    /// Where that was recorded.
+    pub position: Position,
     pub by: Seq,
     /// It doesn't count if all of these pass again behind the copy. With none, nothing excuses it.
     pub sequels: Vec<Sequel>,

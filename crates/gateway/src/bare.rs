@@ -48,8 +48,13 @@ pub(crate) async fn serve(
                 None => drop(reader.next().await),
                 Some(bytes) => {
                     let start = io::Cursor::new(reader.read_buffer_mut().split_off(LENGTH_BYTES));
-                    oversize::search(AsyncReadExt::chain(start, reader.into_inner()), bytes, peer)
-                        .await;
+                    oversize::search(
+                        AsyncReadExt::chain(start, reader.into_inner()),
+                        bytes,
+                        oversize::Call::Submit,
+                        peer,
+                    )
+                    .await;
                 }
             },
             Err(_) => pending().await,

@@ -14,7 +14,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::core::{Mode, Sendings, Settings};
 use crate::questions::{Lines, json};
 use crate::server::Peer;
-use crate::{Gateway, call, oversize};
+use crate::{Gateway, call, oversize, propose};
 
 /// The most that a dry run or an atomic step may have.
 const FILE_LINES: usize = MOST_ENTRIES;
@@ -37,7 +37,7 @@ fn lines(lines: Lines) -> Answer<JsonLines> {
 
 /// A later request may only repeat a call's options. To pass over others would record a change that
 /// was meant to be gated, or only tried.
-fn check_options<T: PartialEq>(first: &T, later: Option<&T>) -> Result<(), Status> {
+pub(crate) fn check_options<T: PartialEq>(first: &T, later: Option<&T>) -> Result<(), Status> {
     if later.is_some_and(|it| it != first) {
         let problem = "a request's `options` differ from the first's, so its changes weren't taken; \
             make a call for each set of options";
@@ -180,35 +180,7 @@ impl Hopcheck for Service {
     }
 
     async fn propose(&self, request: Request<Streaming<ProposeRequest>>) -> Answer<SubmitResponse> {
-        let (peer, mut requests) = (peer(&request), request.into_inner());
-        let (mut options, mut changes, mut size) = (None, Vec::new(), FileSize::default());
-        loop {
-            let unfinished = || Status::invalid_argument("no request said `complete`");
-            let request = requests.try_next().await?.ok_or_else(unfinished)?;
-            let first = options.get_or_insert_with(|| request.options.clone().unwrap_or_default());
-            check_options(first, request.options.as_ref())?;
-            request.changes.iter().try_for_each(|change| size.add(&change.json))?;
-            peer.upload.add_entries(request.changes.len())?;
-            changes.extend(request.changes);
-            if request.complete {
-                break;
-            }
-        }
-        let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key, sending, ungated } =
-            options.unwrap_or_default();
-        let mode = match (dry_run, atomic) {
-            (true, atomic) => Mode::DryRun { atomic },
-            (false, true) if ungated => Mode::RecordStep,
-            (false, true) => Mode::Atomic,
-            (false, false) => return Err(Status::invalid_argument("set `dry_run` or `atomic`")),
-        };
-        let settings = peer.settings(mode, attempt, &key, sending, deadline_ms);
-        let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
-        let keep_counting = move |_: &_| {
-            let _file = &peer.upload;
-        };
-        let responses = call::encode(call::answer(peer.worker, settings, file));
-        Ok(Response::new(responses.inspect(keep_counting).boxed()))
+        Ok(Response::new(propose::answer(peer(&request), request.into_inner()).await?))
     }
 
     async fn edit(&self, request: Request<EditRequest>) -> Answer<JsonLines> {

@@ -33,7 +33,7 @@ use tower::{BoxError, ServiceExt};
 
 use crate::bound_log::BoundLog;
 use crate::inflow::{MeteredBody, Pools, Upload};
-use crate::oversize::Submissions;
+use crate::oversize::{self, Submissions};
 use crate::worker::Worker;
 use crate::{Gateway, bare, grpc, http, standing};
 
@@ -55,7 +55,7 @@ pub(crate) struct Peer {
     pub worker: Arc<Worker>,
     /// To be kept for as long as the request's body is, in any form.
     pub upload: Upload,
-    /// Set by the first message of a `Submit` call.
+    /// Whether a gRPC call's lines are anything but reports, once its first message has said.
     pub is_gated: Arc<OnceLock<bool>>,
     pub log: BoundLog,
     /// The log under which the client first made this call, if it says.
@@ -266,13 +266,13 @@ impl Server {
             return Ok(Status::unauthenticated(why).into_http());
         }
         let submitter =
-            peer.clone().filter(|_| is_grpc && request.uri().path().ends_with("/Submit"));
+            peer.clone().filter(|_| is_grpc).zip(oversize::Call::at(request.uri().path()));
         if let Some(peer) = peer {
             request.extensions_mut().insert(peer.caller.clone());
             request.extensions_mut().insert(peer);
         }
-        if let Some(peer) = submitter {
-            let request = request.map(|body| Submissions::new(body, peer));
+        if let Some((peer, call)) = submitter {
+            let request = request.map(|body| Submissions::new(body, call, peer));
             Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))
         } else if is_grpc {
             Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))

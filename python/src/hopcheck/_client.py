@@ -151,11 +151,11 @@ class Client:
         once = {"key": key} if key else {"attempt": _attempt()}
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
         until = time.monotonic() + wait_s
-        # A line with a `seq` or an `after` may wait for a later one, which must then be on its way.
+        # A line with a `seq`, an `after` or a `step` may need a later one, which must go with it.
         is_sliced = (
             if_safe
             and not (dry_run or atomic)
-            and not any(change.get("seq") or change.get("after") for change in changes)
+            and not any(it.get("seq") or it.get("after") or "step" in it for it in changes)
         )
         size = _GATED_LINES if is_sliced else max(len(changes), 1)
         verdicts: list[Verdict] = []

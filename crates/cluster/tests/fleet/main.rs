@@ -23,6 +23,7 @@ mod past_retention;
 mod pending;
 mod questions;
 mod refusals;
+mod reported_steps;
 mod restarts;
 mod restores;
 mod retries;

@@ -17,8 +17,8 @@ use super::{CallId, Core, Mode};
 /// The leader keeps no more names that the network lacks.
 const MOST_STRANGERS: usize = 1024;
 /// A stream doesn't say where a step ends, and a part of one is a state that never stood.
-const PART_OF_A_STEP: &str = "it has a `step`, so it can't be recorded alone; send each step's lines \
-    together, with `atomic`, or import with --order";
+const PART_OF_A_STEP: &str = "it has a `step`, so it can't be judged alone; send each step's lines \
+    together with `atomic`, give the file's first line a `step` too, or import with --order";
 
 /// Reads lines against one network, on any thread.
 pub struct Parser {
@@ -200,7 +200,7 @@ impl Core {
         if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {
             return Err(Verdict::refused(Some(name.clone()), Some(change.seq), reason).into());
         }
-        if call.settings.mode == Mode::Record && step_of(&entry.line.json).is_some() {
+        if !call.settings.mode.is_one_step() && step_of(&entry.line.json).is_some() {
             return Err(
                 Verdict::refused(Some(name.clone()), Some(change.seq), PART_OF_A_STEP).into()
             );

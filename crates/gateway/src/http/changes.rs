@@ -11,17 +11,16 @@ use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
 use hopcheck_api::{BATCH_BYTES, Change, EditRequest, Outcome, Progress, SubmitRequest};
 use hopcheck_model::input::Input;
-use hopcheck_model::json::step_of;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tonic::Status;
 
 use super::{Answer, JSON_LINES, Nothing, Problem, Query, Shared, lines, object};
-use crate::call;
 use crate::core::{LineVerdict, Mode, Settings};
 use crate::grpc::FileSize;
 use crate::questions::json;
 use crate::server::Peer;
+use crate::{call, steps};
 
 /// A long file goes to the core in parts, so that it is pushed back like any stream.
 const PART_LINES: usize = 1024;
@@ -41,29 +40,22 @@ pub(super) struct Options {
     offset: u32,
 }
 
-/// Reports that begin with a `step`, as `import` writes them, go one step at a time.
-fn calls_for(mode: Mode, changes: &[Change]) -> Vec<(Mode, &[Change])> {
-    let step = |it: &Change| step_of(&it.json);
-    if mode != Mode::Record || changes.first().and_then(step).is_none() {
-        return vec![(mode, changes)];
-    }
-    let steps = changes.chunk_by(|a, b| step(a).is_some_and(|it| Some(it) == step(b)));
-    steps.map(|it| (Mode::RecordStep, it)).collect()
-}
-
 async fn verdicts_of(
     peer: &Peer,
     mode: Mode,
-    &Options { attempt, ref key, sending, deadline_ms, .. }: &Options,
-    changes: &[Change],
+    &Options { attempt, ref key, sending, deadline_ms, atomic, offset, .. }: &Options,
+    changes: Vec<Change>,
 ) -> Result<Vec<LineVerdict>, Status> {
+    let settings =
+        Settings { is_in_hand: true, ..peer.settings(mode, attempt, key, sending, deadline_ms) };
+    if !atomic && steps::begin(&changes) {
+        return steps::verdicts(peer.worker.clone(), settings, changes, offset.into()).await;
+    }
     // A call takes no part while it has no room, and a deadline counts from when a line is taken.
     let is_whole = mode.takes_whole_input() || deadline_ms.is_some();
     let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
     let parts: Vec<_> =
         changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
-    let settings =
-        Settings { is_in_hand: true, ..peer.settings(mode, attempt, key, sending, deadline_ms) };
     let responses = call::answer(peer.worker.clone(), settings, stream::iter(parts));
     responses.map_ok(|it| it.verdicts).try_concat().await
 }
@@ -85,22 +77,16 @@ pub(super) async fn submit(
         true => super::oversize::read_reports(request.into_body(), &peer).await?,
         false => read(Bytes::from_request(request, &()).await, &peer).await?,
     };
-    // A line's id makes it known under a key, so blank lines mustn't count.
-    let (offset, is_renumbered) = (u64::from(options.offset), mode == Mode::IfSafe);
-    let renumbered = changes.iter_mut().filter(|_| is_renumbered).zip(offset + 1..);
+    // A line's id makes it known when it comes again, so blank lines mustn't count.
+    let (offset, count) = (u64::from(options.offset), changes.len());
+    let renumbered = changes.iter_mut().zip(offset + 1..);
     let numbers = Vec::from_iter(renumbered.map(|(it, id)| std::mem::replace(&mut it.id, id)));
     let line_of = move |verdict: LineVerdict| {
-        let id = verdict.id();
-        line_of(
-            verdict,
-            if is_renumbered { offset + numbers[(id - offset - 1) as usize] } else { id },
-        )
+        let number = offset + numbers[(verdict.id() - offset - 1) as usize];
+        line_of(verdict, number)
     };
-    let mut verdicts = Vec::new();
-    for (mode, lines) in calls_for(mode, &changes) {
-        verdicts.append(&mut verdicts_of(&peer, mode, &options, lines).await?);
-    }
-    if verdicts.len() != changes.len() {
+    let mut verdicts = verdicts_of(&peer, mode, &options, changes).await?;
+    if verdicts.len() != count {
         return Err(Status::internal("some lines got no verdict; send them again").into());
     }
     let bytes: usize = verdicts.iter().map(LineVerdict::bytes).sum();

@@ -14,11 +14,8 @@ use tonic::{Code, Status};
 use super::{Problem, StatusCode, changes};
 use crate::grpc::FILE_BYTES;
 use crate::inflow::BUSY;
-use crate::oversize::Reporters;
+use crate::oversize::{MOST_IDLE_BYTES, Reporters};
 use crate::server::Peer;
-
-/// A body may be endless, so its search ends after this much, packed or unpacked, with no new report.
-const MOST_IDLE_BYTES: usize = 1 << 30;
 
 /// The lines of a body of reports.
 pub(super) async fn read_reports(body: Body, peer: &Peer) -> Result<Vec<Change>, Problem> {

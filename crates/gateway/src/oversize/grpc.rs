@@ -14,15 +14,16 @@ use hyper::body::{Body, Frame, Incoming};
 use tokio_util::io::StreamReader;
 use tower::BoxError;
 
+use super::Call;
 use crate::inflow::MeteredBody;
 use crate::server::Peer;
 
 /// A flag, and the length.
 const HEADER_BYTES: usize = 5;
 
-/// The body of a `Submit` call.
+/// The body of a call that can bring reports.
 pub(crate) enum Submissions {
-    Passing(MeteredBody<Incoming>, Peer, Framing),
+    Passing(MeteredBody<Incoming>, Call, Peer, Framing),
     /// It gives the byte that was kept back.
     Searching(BoxFuture<'static, Bytes>),
     Ended,
@@ -57,13 +58,13 @@ impl Framing {
 }
 
 impl Submissions {
-    pub fn new(body: MeteredBody<Incoming>, peer: Peer) -> Self {
-        Self::Passing(body, peer, Framing::default())
+    pub fn new(body: MeteredBody<Incoming>, call: Call, peer: Peer) -> Self {
+        Self::Passing(body, call, peer, Framing::default())
     }
 
     /// `data` begins with the last byte of the header.
     fn begin_search(&mut self, mut data: Bytes) {
-        let Self::Passing(body, peer, framing) = std::mem::replace(self, Self::Ended) else {
+        let Self::Passing(body, call, peer, framing) = std::mem::replace(self, Self::Ended) else {
             return;
         };
         let (kept_back, upload) = (data.split_to(1), peer.upload.clone());
@@ -73,8 +74,9 @@ impl Submissions {
             .inspect(move |_| drop(upload.count(MAX_MESSAGE_BYTES)));
         let message =
             StreamReader::new(stream::iter([Ok(data)]).chain(rest.map_err(io::Error::other)));
-        *self =
-            Self::Searching(super::search(message, framing.left, peer).map(|()| kept_back).boxed());
+        *self = Self::Searching(
+            super::search(message, framing.left, call, peer).map(|()| kept_back).boxed(),
+        );
     }
 }
 
@@ -88,7 +90,7 @@ impl Body for Submissions {
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
         let this = self.get_mut();
         match this {
-            Self::Passing(body, _, framing) => {
+            Self::Passing(body, _, _, framing) => {
                 let mut frame = ready!(Pin::new(body).poll_frame(context)?);
                 if let Some(data) = frame.as_mut().and_then(Frame::data_mut)
                     && let Some(end) = framing.find_oversize(data)

@@ -1,17 +1,17 @@
-//! Searches a `SubmitRequest` as it comes, with no more than one line in memory.
+//! Searches a `SubmitRequest` or a `ProposeRequest` as it comes, with no more than one line in memory.
 
 use std::io::{self, BufReader, Read};
 
-use hopcheck_api::SubmitOptions;
+use hopcheck_api::{ProposeOptions, SubmitOptions};
 use hopcheck_model::limits::LINE_BYTES;
 use prost::Message;
 use tokio::io::AsyncRead;
 use tokio_util::io::SyncIoBridge;
 
-use super::Reporters;
+use super::{Call, Reporters, are_reports};
 use crate::server::Peer;
 
-/// Field numbers of `SubmitRequest`, and then of `Change`.
+/// Field numbers of either, and then of `Change`.
 const OPTIONS: u64 = 1;
 const CHANGES: u64 = 2;
 const JSON: u64 = 2;
@@ -22,6 +22,7 @@ const END_BYTES: usize = 1 << 20;
 pub(crate) async fn search(
     message: impl AsyncRead + Send + Unpin + 'static,
     bytes: usize,
+    call: Call,
     peer: Peer,
 ) {
     let mut is_gated = peer.is_gated.get().copied();
@@ -34,7 +35,11 @@ pub(crate) async fn search(
         // Whatever was found before the message broke off still counts.
         _ = each_field(&mut BufReader::new(message), |number, field| match number {
             OPTIONS if is_first => {
-                is_gated = Some(SubmitOptions::decode(&without_middle(field)?[..])?.if_safe);
+                let options = &without_middle(field)?[..];
+                is_gated = Some(match call {
+                    Call::Submit => SubmitOptions::decode(options)?.if_safe,
+                    Call::Propose => !are_reports(&ProposeOptions::decode(options)?),
+                });
                 Ok(())
             }
             CHANGES => each_field(field, |number, json| {
@@ -45,7 +50,7 @@ pub(crate) async fn search(
             }),
             _ => Ok(()),
         });
-        (is_gated != Some(true)).then_some(reporters)
+        (!is_gated.unwrap_or(matches!(call, Call::Propose))).then_some(reporters)
     };
     if let Some(reporters) = tokio::task::spawn_blocking(read).await.expect("it doesn't panic") {
         // The call fails either way.

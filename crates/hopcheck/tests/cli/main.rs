@@ -38,6 +38,7 @@ mod replay;
 mod searches;
 mod short_history;
 mod stalled_client;
+mod step_files;
 mod storage;
 mod stored_data;
 mod time;

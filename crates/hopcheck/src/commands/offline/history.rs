@@ -3,13 +3,16 @@
 use crate::output::progress;
 use foldhash::HashMap;
 use hopcheck_model::input::{Input, Line};
-use hopcheck_model::json;
+use hopcheck_model::json::{self, StepMark};
 use hopcheck_model::{
     Change, Judgement, Name, Network, Position, Reason, Seq, Step, SwitchId, Verdict,
 };
 use hopcheck_order::{Event, Refusal, Sequencer};
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
+
+const SPOILT: &str = "another line of its step is refused, so none is judged";
 
 /// What a repeat is answered from.
 struct Placed {
@@ -38,6 +41,10 @@ pub struct History<J> {
     network: Arc<Network>,
     judge: J,
     sequencer: Sequencer<InputPlace>,
+    /// The last line's.
+    mark: StepMark,
+    /// The sound lines of the step that is being read, unless another has been refused.
+    gathered: Option<Vec<(Change, InputPlace)>>,
     open: Option<OpenStep>,
     /// For each switch, in `seq` order.
     placed: HashMap<SwitchId, Vec<Placed>>,
@@ -51,6 +58,8 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         History {
             file: file.into(),
             sequencer: Sequencer::without_clock(seqs, Position(0)),
+            mark: StepMark::Alone,
+            gathered: None,
             open: None,
             network,
             judge,
@@ -100,12 +109,39 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
 
     /// `parsed` is the line's change, if it has been read already with the present network.
     fn handle_line(&mut self, line: &Line, step: Option<u64>, parsed: Option<Change>) {
+        let unmarked =
+            || if parsed.is_some() { StepMark::Alone } else { StepMark::of(&line.bytes) };
+        let mark = step.map_or_else(unmarked, StepMark::Of);
+        if !std::mem::replace(&mut self.mark, mark).joins(mark) {
+            self.end_gathering();
+        }
         let origin = InputPlace { line: line.number, step };
         match parsed.map_or_else(|| json::parse_change(&self.network, &line.bytes), Ok) {
-            Ok(change) => _ = self.sequencer.handle_change(change, origin, 0),
-            Err(_) if json::is_edit_line(&line.bytes) => self.handle_edit_line(line),
-            Err(refusal) => self.answers.push(refusal.verdict(self.place(line.number))),
+            Ok(change) if step.is_none() => self.put_in_order(change, origin),
+            Ok(change) => match &mut self.gathered {
+                Some(lines) => lines.push((change, origin)),
+                None => self.answers.push(self.refuse(&change, SPOILT, line.number)),
+            },
+            Err(_) if json::is_edit_line(&line.bytes) && step.is_none() => {
+                self.handle_edit_line(line)
+            }
+            Err(refusal) => {
+                for (change, origin) in self.gathered.take().unwrap_or_default() {
+                    self.answers.push(self.refuse(&change, SPOILT, origin.line));
+                }
+                self.answers.push(refusal.verdict(self.place(line.number)));
+            }
         }
+    }
+
+    fn end_gathering(&mut self) {
+        for (change, origin) in self.gathered.replace(Vec::new()).unwrap_or_default() {
+            self.put_in_order(change, origin);
+        }
+    }
+
+    fn put_in_order(&mut self, change: Change, origin: InputPlace) {
+        self.sequencer.handle_change(change, origin, 0);
         while let Some(event) = self.sequencer.poll(0) {
             let verdict = match event {
                 Event::Placed {
@@ -150,6 +186,7 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
 
     /// At the end of the file, answers the changes that are still held.
     fn handle_end(&mut self) {
+        self.end_gathering();
         self.close_step();
         let mut held: Vec<_> = self.sequencer.held().collect();
         held.sort_by_key(|(_, origin, _)| origin.line);
@@ -230,7 +267,7 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         }
     }
 
-    fn refuse(&self, change: &Change, refusal: Refusal, line: u64) -> Verdict {
+    fn refuse(&self, change: &Change, refusal: impl Display, line: u64) -> Verdict {
         let switch = self.network.switch_name(change.switch).clone();
         let reason = format!("{}: {refusal}", self.place(line));
         Verdict {

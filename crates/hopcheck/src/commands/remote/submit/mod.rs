@@ -56,34 +56,14 @@ impl Args {
         let Self { dry_run, if_safe, atomic, .. } = self;
         let key = self.key.as_deref().map(Key::new);
         let proposal = Proposal { dry_run, atomic, ungated: !if_safe, deadline, key: key.clone() };
-        if !atomic && steps::begin(&mut input)? {
-            steps::submit(&client, Proposal { atomic: true, ..proposal }, input, printer).await?;
-        } else if dry_run || atomic {
-            propose(&client, proposal, input, printer).await?;
+        if dry_run || atomic || steps::begin(&mut input)? {
+            steps::submit(&client, proposal, input, printer).await?;
         } else {
             let options = SessionOptions { if_safe, deadline, key, ..SessionOptions::default() };
             stream(&client, options, input, printer).await?;
         }
         Ok(printer.summary()?)
     }
-}
-
-async fn propose(
-    client: &Client,
-    proposal: Proposal,
-    input: Input,
-    printer: &mut Printer,
-) -> anyhow::Result<()> {
-    let file = input.name().to_owned();
-    let lines = input.map(|line| line.map(|line| (line.number, line.bytes.into())));
-    let lines: Vec<_> = lines.collect::<Result<_, _>>()?;
-    let spinner = progress::spinner("judging");
-    let verdicts = client.propose_lazily(proposal, &lines).await?;
-    drop(spinner);
-    for (line, verdict) in verdicts {
-        printer.verdict(&locate(verdict, &file, line))?;
-    }
-    Ok(())
 }
 
 async fn stream(

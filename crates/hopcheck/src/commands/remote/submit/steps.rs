@@ -1,10 +1,15 @@
-//! Files whose lines are marked with a `step`, as `import` writes them. Each step is sent by itself.
+//! Files that are read whole: dry runs, atomic steps, and those whose lines are marked with a `step`.
 
 use super::locate;
-use crate::output::Printer;
-use hopcheck_client::{Client, Key, Proposal};
+use crate::output::{Printer, progress};
+use bytes::Bytes;
+use hopcheck_client::{Client, Proposal};
 use hopcheck_model::input::{Input, ReadError};
-use hopcheck_model::{Outcome, Verdict, json};
+use hopcheck_model::{Reason, json};
+use std::time::Duration;
+
+/// Stands for the lines that couldn't be read. It is refused, and the step that they may belong to with it.
+const UNREAD: &str = "the rest of the file can't be read";
 
 /// Goes by the first line, since any other input may be a stream that never ends.
 pub(super) fn begin(input: &mut Input) -> Result<bool, ReadError> {
@@ -13,36 +18,47 @@ pub(super) fn begin(input: &mut Input) -> Result<bool, ReadError> {
 
 pub(super) async fn submit(
     client: &Client,
-    proposal: Proposal,
-    input: Input,
+    mut proposal: Proposal,
+    mut input: Input,
     printer: &mut Printer,
 ) -> anyhow::Result<()> {
-    let file = input.name().to_owned();
-    let lines = input.map(|line| line.map(|it| (json::step_of(&it.bytes), it)));
-    let lines: Vec<_> = lines.collect::<Result<_, _>>()?;
-    let steps = Vec::from_iter(lines.chunk_by(|a, b| a.0.is_some() && a.0 == b.0));
-    anyhow::ensure!(
-        !proposal.dry_run || steps.len() == 1,
-        "{file} has several steps, and a dry run takes one; use `check`, or import two folders"
-    );
-    for (index, step) in steps.iter().enumerate() {
-        let lines = Vec::from_iter(step.iter().map(|(_, it)| (it.number, it.bytes.clone().into())));
-        let key = proposal.key.clone().map(|it| Key::new(&format!("{} {index}", String::from(it))));
-        let verdicts = client.propose(Proposal { key, ..proposal.clone() }, &lines).await?;
-        let is_recorded = verdicts.iter().all(|it| is_recorded(&it.1));
-        for (line, verdict) in verdicts {
-            printer.verdict(&locate(verdict, &file, line))?;
-        }
-        if !is_recorded && index + 1 < steps.len() {
-            eprintln!("note: the later steps rest on that one, and were not sent");
-            break;
+    let (file, has_steps) = (input.name().to_owned(), !proposal.atomic && begin(&mut input)?);
+    let (mut lines, mut failure) = (Vec::<(u64, Bytes)>::new(), None::<anyhow::Error>);
+    for line in input {
+        match line {
+            Ok(line) => lines.push((line.number, line.bytes.into())),
+            // Their switches have the reports that were read, so the cluster must hear of those.
+            Err(error) if proposal.ungated && !proposal.dry_run && !lines.is_empty() => {
+                failure = Some(error.into())
+            }
+            Err(error) => return Err(error.into()),
         }
     }
-    Ok(())
-}
-
-fn is_recorded(verdict: &Verdict) -> bool {
-    verdict.result != Outcome::Refused
-        && verdict.position.is_some()
-        && verdict.recorded != Some(false)
+    let last = lines.last().map_or(0, |it| it.0);
+    lines.extend(failure.is_some().then(|| (last + 1, UNREAD.into())));
+    // The gate takes a file's steps in one call, as one submission.
+    let mut calls = vec![&lines[..]];
+    if has_steps && (proposal.ungated || proposal.dry_run) {
+        (calls, proposal.atomic) = (json::split_into_steps(&lines, |it| &it.1), true);
+    }
+    anyhow::ensure!(
+        !proposal.dry_run || calls.len() == 1,
+        "{file} has several steps, and a dry run takes one; use `check`, or import two folders"
+    );
+    for lines in calls {
+        let spinner = progress::spinner("judging");
+        let verdicts = client.propose_lazily(proposal.clone(), lines).await;
+        drop(spinner);
+        // A step that is too large must not keep the later reports from the cluster.
+        let Ok(verdicts) = verdicts.map_err(|it| failure.get_or_insert(it.into())) else {
+            continue;
+        };
+        for (line, verdict) in verdicts.filter(|it| it.0 <= last) {
+            if verdict.unknown_reason() == Some(Reason::Deadline) {
+                proposal.deadline = Some(Duration::ZERO);
+            }
+            printer.verdict(&locate(verdict, &file, line))?;
+        }
+    }
+    failure.map_or(Ok(()), Err)
 }
