@@ -119,6 +119,8 @@ impl Original<'_> {
         // Release 0.5.0 kept no line for a step with no key, so any two such may be of one file.
         let may_be_own = at == self.position
             || was_ahead
+            // A file with no key may have been recorded over several runs.
+            || self.is_numbered && line.is_some() && has_passed
             || self.first.map_or(line.is_none() && has_passed, follows);
         let is_of_its_file =
             |it: KeyedLine| self.first == Some(self.copy) && it.key == self.copy.key;

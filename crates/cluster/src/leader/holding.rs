@@ -3,20 +3,29 @@
 //! None is refused for room, and links are read however much is held, since any may bring the change
 //! that the rest wait for. Only a gateway can tell the senders apart, so it is told to slow them.
 
+use hopcheck_model::{Seq, SwitchId};
+
 use super::gating::Reply;
 use super::{Leader, Tag};
-use crate::message::{Named, Ticket, ToGateway};
+use crate::message::{Answer, Named, Ticket, ToGateway};
 
 /// A gated change costs as much as this many reports to hold.
 const GATED_WEIGHT: usize = 10;
 /// How often the barriers that are put off are looked at, which goes through all that is held.
 const PUT_OFF_CHECK_US: u64 = 100_000;
+/// Telling of holds has all blind spots logged, so it is done no more often.
+const TELL_US: u64 = 10_000;
+
+pub type HeldReport = (Tag, SwitchId, Seq);
 
 pub struct Holding {
     most: usize,
     pub is_crowded: bool,
     /// A report has been held, or the roster has changed, since a barrier last waited for the log.
     pub has_unlogged: bool,
+    /// Those whose senders have yet to be told.
+    pub untold: Vec<HeldReport>,
+    next_tell_us: u64,
     /// Barriers whose lines a verdict may release, each with the gate's arrivals before it.
     put_off: Vec<(Barrier, u64)>,
     next_check_us: u64,
@@ -30,7 +39,8 @@ pub struct Barrier(pub Tag, pub Vec<Named>);
 impl Holding {
     pub fn new(most: usize) -> Self {
         let (is_crowded, has_unlogged, put_off, next_check_us, syncs) = Default::default();
-        Self { most, is_crowded, has_unlogged, put_off, next_check_us, syncs }
+        let (untold, next_tell_us) = Default::default();
+        Self { most, is_crowded, has_unlogged, untold, next_tell_us, put_off, next_check_us, syncs }
     }
 }
 
@@ -51,7 +61,30 @@ impl Leader {
 
     /// Whether changes may seem held that only wait for the leader.
     pub(super) fn has_unplaced(&self) -> bool {
-        self.sequencer.is_reserving() || self.sequencer.has_released()
+        self.sequencer.is_reserving()
+            || self.sequencer.has_released()
+            || self.gating.reported_steps.is_busy()
+    }
+
+    /// A sender that is told of a hold may go, so the answer waits until the blind spot is committed.
+    pub(super) fn queue_holds(&mut self) {
+        let Holding { untold, next_tell_us, .. } = &mut self.holding;
+        if self.now_us < *next_tell_us && self.gating.untold.is_empty() {
+            return;
+        }
+        untold.retain(|&(_, switch, seq)| self.sequencer.waits_for(switch, seq).is_some());
+        if !untold.is_empty() {
+            *next_tell_us = self.now_us + TELL_US;
+            self.gating.untold.insert(0, Reply::Holds(std::mem::take(untold)));
+        }
+    }
+
+    pub(super) fn tell_holds(&mut self, reports: Vec<HeldReport>) {
+        for (tag, switch, seq) in reports {
+            if let Some(wait) = self.sequencer.waits_for(switch, seq) {
+                self.outbox.answer(tag, Answer::Held(wait.describe(&self.network)));
+            }
+        }
     }
 
     /// The gateway gives up the lines that are held, so the answer waits for the verdicts that may

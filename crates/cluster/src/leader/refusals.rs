@@ -15,8 +15,11 @@ impl Leader {
     /// The answer to a copy of a line that has been refused.
     pub(super) fn earlier_refusal(&self, sending: Sending) -> Option<Verdict> {
         let ground = self.gating.gate.memory.refusal(sending)?;
-        let reason = self.refusal_without_base().map_or_else(|| ground.reason(), str::to_owned);
-        Some(Verdict::refused(None, None, reason))
+        Some(Verdict::refused(None, None, self.reason_for_copy(ground)))
+    }
+
+    pub(super) fn reason_for_copy(&self, ground: Ground) -> String {
+        self.refusal_without_base().map_or_else(|| ground.reason(), str::to_owned)
     }
 
     /// The refusal, if a gated step or a dry run is not to reach the gate. A dry run has no `origin`.
@@ -67,7 +70,7 @@ impl Leader {
     }
 
     /// Says whether the line hadn't been refused before.
-    fn keep_refusal(&mut self, sending: Sending, ground: Ground) -> bool {
+    pub(super) fn keep_refusal(&mut self, sending: Sending, ground: Ground) -> bool {
         let is_new = self.gating.gate.memory.refusal(sending).is_none();
         if is_new {
             self.gating.gate.memory.refuse(sending, ground);
@@ -81,7 +84,7 @@ impl Leader {
         self.answer_once_logged(tag, Verdict::refused(None, Some(change.seq), why));
     }
 
-    fn note_refused(&mut self, switch: SwitchId, report: RefusedReport) {
+    pub(super) fn note_refused(&mut self, switch: SwitchId, report: RefusedReport) {
         // A switch that has been removed may be added again.
         if switch.index() < self.network.switch_slots() {
             self.gating.blind.handle_refused(switch, report, &self.sequencer, self.now_us);
@@ -101,7 +104,7 @@ impl Leader {
     }
 
     /// For a refusal that rests on a step which a failover could still lose.
-    pub(super) fn refuse_once_logged(&mut self, tag: Tag, why: Refusal) {
+    pub(super) fn refuse_once_logged(&mut self, tag: Tag, why: impl ToString) {
         self.answer_once_logged(tag, Verdict::refused(None, None, why));
     }
 

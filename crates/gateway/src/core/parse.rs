@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use hopcheck_api::Key;
-use hopcheck_messages::{Attempt, Fingerprint, Refused, RefusedReport, Ticket};
+use hopcheck_messages::{Fingerprint, Refused, RefusedReport, Ticket};
 use hopcheck_model::json::{
     Refusal, parse_line_of_changes, refusal_anywhere, reporters_of, step_of,
 };
@@ -126,8 +126,8 @@ impl Core {
         // A number apart, by which only its copies are known, and not the report once it is mended.
         let malformed = || Key::new(&format!("{} {:?}", own(), verdict.seq)).attempt();
         let sending = could_pass.then(own).or_else(|| (!reports.is_empty()).then(malformed));
-        let attempt = (settings.mode == Mode::IfSafe)
-            .then_some(Attempt { line: entry.line.id, ..settings.attempt });
+        let attempt =
+            (settings.mode == Mode::IfSafe).then(|| settings.attempt_of(ticket, &entry.line));
         Refused { ticket, reports, sending, attempt, verdict }
     }
 

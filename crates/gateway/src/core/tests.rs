@@ -399,12 +399,19 @@ fn a_refusal_waits_for_a_leader_and_names_its_sending_alike_each_time() {
     script.send(call, "c1 a1!");
     let [.., ToLeader::ConfirmNetwork(ticket)] = script.messages()[..] else { panic!() };
     script.tell(ToGateway::Barrier { ticket, held: Vec::new() });
+    let Call { settings, unsent, .. } = &script.core.calls[&call];
+    let own = Vec::from_iter(
+        unsent.iter().map(|&it| settings.sending_of(it, &script.core.entry(it).line)),
+    );
     let mut first = None;
     for _leader in 0..2 {
         let [ToLeader::Refuse(lines), ..] = &script.messages()[..] else { panic!() };
         let told: Vec<_> = lines.iter().map(|it| (it.sending, !it.reports.is_empty())).collect();
         // The malformed line's isn't the one that it would have once mended.
-        assert!(matches!(told[..], [(Some(0), true), (Some(1..), true)]), "{told:?}");
+        assert!(
+            matches!(told[..], [(Some(a), true), (Some(b), true)] if a == own[0] && b != own[1]),
+            "{told:?}"
+        );
         assert_eq!((&told, script.read(call).as_str()), (&*first.get_or_insert(told.clone()), ""));
         script.new_leader();
     }

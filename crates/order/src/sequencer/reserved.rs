@@ -3,6 +3,7 @@
 //! An untimed change that is kept off holds up only those that wait for it by `seq` or `after`. A timed
 //! one holds up all later timed ones, since they go in time order.
 
+use std::borrow::Borrow;
 use std::cmp::Reverse;
 
 use hopcheck_model::{Footprint, KeyRange, Scope};
@@ -21,11 +22,11 @@ pub(super) struct Reserved {
 }
 
 impl Reserved {
-    pub fn keeps_off(&self, footprint: impl FnOnce() -> Footprint) -> bool {
+    pub fn keeps_off<F: Borrow<Footprint>>(&self, footprint: impl FnOnce() -> F) -> bool {
         match self.scope.ranges() {
             [] => false,
             [KeyRange::ALL] => true,
-            _ => footprint().touches(&self.scope),
+            _ => footprint().borrow().touches(&self.scope),
         }
     }
 }
@@ -43,6 +44,11 @@ impl<T> Sequencer<T> {
 
     pub fn is_reserving(&self) -> bool {
         !self.reserved.scope.ranges().is_empty()
+    }
+
+    /// Whether a step of reports should wait before it is given to [`Self::place`].
+    pub fn keeps_off(&self, footprint: &Footprint) -> bool {
+        self.reserved.keeps_off(|| footprint)
     }
 
     /// Whether a reservation has kept too many changes waiting to take more.

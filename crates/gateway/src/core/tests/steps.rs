@@ -69,3 +69,16 @@ impl Script {
         self.tell(ToGateway::Answers(answers.collect()));
     }
 }
+
+#[test]
+fn lines_with_one_id_are_one_attempt_only_if_the_client_has_named_that() {
+    for is_keyed in [false, true] {
+        let mut script = Script::new();
+        let call = script.open(|it| (it.mode, it.is_keyed) = (Mode::IfSafe, is_keyed));
+        script.send(call, "a1 a1");
+        let [.., ToLeader::IfSafe(lines), ToLeader::Progress(_)] = &script.messages()[..] else {
+            panic!()
+        };
+        assert_eq!(lines[0].1 == lines[1].1, is_keyed);
+    }
+}
