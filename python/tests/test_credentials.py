@@ -187,3 +187,23 @@ def test_a_browser_with_a_credential_finds_changes_by_their_sender(
         page.shows("#found li", f"tor2 seq {seq}")
         page.click("#found button")
         page.shows("#facts", "Senderracks")
+
+
+def test_the_credential_is_read_only_once(secured: Cluster, tmp_path: Path) -> None:
+    (copy := tmp_path / "copy.pem").write_bytes(credential(secured, "reader").read_bytes())
+    with Client(secured.server, credential=copy) as client:
+        copy.unlink()
+        assert client.status()["leader"]
+
+
+@pytest.mark.parametrize("error", [ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError])
+def test_a_closed_handshake_is_tried_again(
+    secured: Cluster, monkeypatch: pytest.MonkeyPatch, error: type[ssl.SSLError]
+) -> None:
+    def close_once(*_: object, **__: object) -> None:
+        monkeypatch.undo()
+        raise error
+
+    monkeypatch.setattr(ssl.SSLSocket, "do_handshake", close_once)
+    with Client(secured.server, credential=credential(secured, "reader")) as client:
+        assert client.status()["leader"]

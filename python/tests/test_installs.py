@@ -1,11 +1,16 @@
 """`deploy` installs a change only once those that its verdict counts on are installed."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
 
 import pytest
-from conftest import eventually, route
+from conftest import Cluster, eventually, route
 
-from hopcheck import Change, Client, Verdict
+from hopcheck import Change, Client, Rejected, Verdict
+from hopcheck._gateways import Gateways
 
 DRAIN = route("tor1", 1, 2, "up2")
 # It loops unless tor1 has been drained.
@@ -36,3 +41,42 @@ def test_a_failed_install_is_undone(client: Client) -> None:
     with pytest.raises(MemoryError):
         client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, fail)
     assert (client.show("tor1"), client.cut().seqs["tor1"]) == (before, 2)
+
+
+def test_a_seq_from_before_a_restore_is_not_used_in_the_new_log(tmp_path: Path) -> None:
+    cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+    with ExitStack() as running, Client(cluster.server) as client:
+        running.enter_context(cluster.running())
+        cluster.load()
+        cluster.run("log", "backup", *config, "saved")
+        assert client.submit([route("tor2", 1, 1, "up1")], if_safe=True)[0].passed
+
+        def fail_after_a_restore(_: Verdict) -> None:
+            running.close()
+            shutil.rmtree(tmp_path / "cluster/log1")
+            cluster.run("log", "restore", *config, "--name", "log1", "saved")
+            running.enter_context(cluster.running())
+            client.submit([route("tor1", 1, 2, "up1"), route("tor2", 1, 1, "up2")])
+            raise TimeoutError
+
+        with pytest.raises(Rejected, match="restored"):
+            client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, fail_after_a_restore)
+        for call in (client.wait, client.confirm, client.undo):
+            with pytest.raises(Rejected, match="restored"):
+                call("tor2", 1)
+        assert client.cut().position == 2
+
+
+def test_a_deploy_has_passed_if_it_installed_a_change_that_a_later_one_replaces(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def lose_the_first_answer(*arguments: Any) -> Any:
+        monkeypatch.undo()
+        Gateways.fetch(*arguments)
+        client.submit([route("tor1", 2, 2, "up1")], if_safe=True)
+        return Gateways.fetch(*arguments)
+
+    monkeypatch.setattr(Gateways, "fetch", lose_the_first_answer)
+    installed: list[Verdict] = []
+    assert client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, installed.append).passed
+    assert [it.passed for it in installed] == [True]

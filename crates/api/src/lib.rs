@@ -35,6 +35,8 @@ pub const NEW_INTENTS: &str = "new intents";
 pub const LINEAGE_HEADER: &str = "hopcheck-lineage";
 /// Marks the failure of a call that would pass if its changes were sent in their order.
 pub const REORDER_HEADER: &str = "hopcheck-reorder";
+/// On a request: its connection is to be closed if the gateway is cut off from the log.
+pub const REDIALS_HEADER: &str = "hopcheck-redials";
 /// The `load_id` of a call to `Load`. The response's headers then come once the leader has heard of it.
 pub const LOAD_HEADER: &str = "hopcheck-load";
 /// The time of a sign-off that waits for the end of the input, for an earlier call's timed changes.

@@ -75,7 +75,7 @@ impl Client {
             }
             Ok(whole)
         };
-        self.gateways.persist(None, attempt).await
+        self.gateways.persist(Some(crate::queries::PATIENCE), attempt).await
     }
 }
 

@@ -17,7 +17,7 @@ use tokio_util::codec::{FramedRead, FramedWrite};
 use tonic::Status;
 use tower::BoxError;
 
-use crate::inflow::Upload;
+use crate::inflow::{StallWatch, Upload};
 use crate::oversize;
 use crate::server::Peer;
 
@@ -78,7 +78,7 @@ fn requests<R: AsyncRead + Send + Unpin>(
     upload: Upload,
     give_back: oneshot::Sender<Reader<R>>,
 ) -> impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin {
-    let mut open = Some((reader, give_back));
+    let (mut open, mut stall) = (Some((reader, give_back)), StallWatch::default());
     stream::poll_fn(move |context| {
         let Some((reader, _)) = &mut open else { return Poll::Pending };
         let polled = reader.poll_next_unpin(context);
@@ -91,6 +91,9 @@ fn requests<R: AsyncRead + Send + Unpin>(
             _ => 0,
         };
         upload.count(taken + reader.read_buffer().len())?;
+        if polled.is_pending() {
+            stall.check(&upload, context)?;
+        }
         polled.map(|frame| match frame {
             Some(Ok(Some(request))) => Some(Ok(request)),
             Some(Ok(None)) => {

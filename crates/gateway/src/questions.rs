@@ -85,6 +85,21 @@ pub(crate) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("replies are plain data")
 }
 
+impl Peer {
+    /// Fails if the call names another log than the one that its worker follows.
+    pub fn check_meant_log(&self) -> impl Future<Output = Result<(), Status>> + use<> {
+        let (meant, directory) = (self.meant_log.clone(), self.worker.directory.clone());
+        async move {
+            match meant {
+                Some(it) if it != name_of(directory.lineage_after(None).await) => {
+                    Err(Status::failed_precondition(REPLACED))
+                }
+                _ => Ok(()),
+            }
+        }
+    }
+}
+
 impl Questions {
     pub fn new(directory: Directory, retention: Retention) -> Self {
         Self {

@@ -7,13 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::response::Response;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
 use hopcheck_api::{
-    CONNECTION_WINDOW_BYTES, LINEAGE_HEADER, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES,
+    CONNECTION_WINDOW_BYTES, LINEAGE_HEADER, MAX_MESSAGE_BYTES, REDIALS_HEADER, STREAM_WINDOW_BYTES,
 };
 use hopcheck_monitor::{Door, HostNames, authenticate};
 use hopcheck_net::{Caller, FIRST_BYTE_OF_TLS, Node, Transport};
@@ -25,7 +24,7 @@ use hyper_util::server::conn::auto::Builder;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
@@ -35,7 +34,7 @@ use crate::bound_log::BoundLog;
 use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::oversize::{self, Submissions};
 use crate::worker::Worker;
-use crate::{Gateway, bare, grpc, http, standing};
+use crate::{Gateway, bare, grpc, http, long_errors, standing};
 
 const KEEPALIVE: Duration = Duration::from_secs(30);
 /// hyper's own limit on the wait for a request begins only after this.
@@ -211,7 +210,14 @@ impl Server {
         }
         let caller = authenticate(caller.as_ref())?.clone();
         let upload = self.gateway.connections.pools.upload();
-        bare::serve(stream, Peer::new(caller, worker, upload, log)).await
+        // Behind a load balancer, a client can't tell which gateway this connection has reached.
+        let gateway = self.gateway.clone();
+        let cut_off = AbortOnDropHandle::new(tokio::spawn(async move { gateway.cut_off().await }));
+        tokio::select! {
+            biased;
+            ended = bare::serve(stream, Peer::new(caller, worker, upload, log)) => ended,
+            _ = cut_off => Err(self.gateway.why_leaderless().into()),
+        }
     }
 
     async fn serve_http(
@@ -222,8 +228,12 @@ impl Server {
         log: BoundLog,
     ) -> Result<(), BoxError> {
         let (stream, inflow) = self.gateway.connections.pools.meter(stream);
+        let redials = Notify::new();
         let route = |request: Request<Incoming>| {
             let (parts, body) = request.into_parts();
+            if parts.headers.contains_key(REDIALS_HEADER) {
+                redials.notify_one();
+            }
             let (body, upload) = inflow.meter(body);
             let peer =
                 caller.clone().map(|caller| Peer::new(caller, worker.clone(), upload, log.clone()));
@@ -248,6 +258,9 @@ impl Server {
         tokio::select! {
             biased;
             ended = connection.as_mut() => return ended,
+            () = redials.notified().then(|()| self.gateway.cut_off()) => {
+                return Err(self.gateway.why_leaderless().into());
+            }
             () = replaced => connection.as_mut().graceful_shutdown(),
         }
         connection.await
@@ -273,9 +286,9 @@ impl Server {
         }
         if let Some((peer, call)) = submitter {
             let request = request.map(|body| Submissions::new(body, call, peer));
-            Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))
+            Ok(long_errors::shorten(self.grpc.clone().oneshot(request).await?))
         } else if is_grpc {
-            Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))
+            Ok(long_errors::shorten(self.grpc.clone().oneshot(request).await?))
         } else {
             self.http.clone().oneshot(request).await
         }

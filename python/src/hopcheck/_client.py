@@ -17,7 +17,8 @@ from urllib.parse import parse_qs, urlencode
 from hopcheck._changes import Change, Expect, Op
 from hopcheck._clock import Clock
 from hopcheck._errors import Error, Incomplete, NoPlan, Rejected, Unreachable
-from hopcheck._gateways import Gateways, Interrupted, blocks_of
+from hopcheck._gateways import Gateways, Interrupted, Log, blocks_of
+from hopcheck._logs import Logs
 from hopcheck._verdicts import Clearance, Cut, Found, Json, Notice, Trace, Verdict, Violation
 
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
@@ -113,6 +114,7 @@ class Client:
             raise ValueError("name the cluster's gateways, here or in HOPCHECK_SERVER")
         self._gateways = Gateways(servers, credential or os.environ.get("HOPCHECK_CREDENTIAL"))
         self._timeout_s = timeout_s
+        self._logs = Logs()
         self._clock = Clock(self._read_clock)
 
     def close(self) -> None:
@@ -144,17 +146,27 @@ class Client:
         crash, give both the same `key`, and the same changes in the same order. Each then gets
         its first verdict, or is refused if a later change has undone it.
         """
+        flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
+        return self._submit(list(changes), flags, deadline_ms, key)
+
+    def _submit(
+        self,
+        changes: list[Change],
+        flags: Mapping[str, bool],
+        deadline_ms: int | None = None,
+        key: str | None = None,
+        log: Log | None = None,
+    ) -> list[Verdict]:
         if key == "":
             raise ValueError("a key can't be empty; give text that is unique to this submission")
-        changes = list(changes)
-        flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
+        is_gated, atomic = flags["if_safe"] and not flags.get("dry_run"), flags.get("atomic", False)
         once = {"key": key} if key else {"attempt": _attempt()}
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
         until = time.monotonic() + wait_s
         # A line with a `seq`, an `after` or a `step` may need a later one, which must go with it.
         is_sliced = (
-            if_safe
-            and not (dry_run or atomic)
+            is_gated
+            and not atomic
             and not any(it.get("seq") or it.get("after") or "step" in it for it in changes)
         )
         size = _GATED_LINES if is_sliced else max(len(changes), 1)
@@ -165,9 +177,12 @@ class Client:
                 query = {**flags, **once, "sending": _attempt(), "offset": offset or None}
                 path = _path("changes", deadline_ms=deadline_ms, **query)
                 body = _body(changes[offset : offset + size])
+                own = log or (Log() if is_gated else None)
                 verdicts += self._gateways.fetch(
-                    "POST", path, body, until, lambda it: _verdicts(it, atomic)
+                    "POST", path, body, until, lambda it: _verdicts(it, atomic), own
                 )
+                if own and not log:
+                    self._logs.note(verdicts[offset:], own)
                 # Later changes mustn't overtake one that is still open.
                 if reasons := {it.reason for it in verdicts[offset:] if not it.final}:
                     reason = "deadline" if "deadline" in reasons else "held"
@@ -188,21 +203,27 @@ class Client:
         if change.get("seq"):
             raise ValueError("leave out `seq`, since the change may have to be gated again")
         for tries in range(_DEPLOY_TRIES):
-            [verdict] = self.submit([change], if_safe=True)
+            log = Log()
+            [verdict] = self._submit([change], {"if_safe": True}, log=log)
             if not verdict.recorded or verdict.seq is None:
                 return verdict
             switch, seq = change["switch"], verdict.seq
             try:
-                if clearance := self.wait(switch, seq):
-                    with self._kept_pending(switch, seq):
+                if clearance := self._tell("wait", switch, seq, log):
+                    # A change that has replaced it in the record waits for this install.
+                    verdict = _not_undone(verdict)
+                    with self._kept_pending(switch, seq, log):
                         install(verdict)
             except BaseException:
-                self._take_back(switch, seq)
+                self._take_back(switch, seq, log)
                 raise
             if clearance.state in ("clear", "confirmed"):
-                self.confirm(switch, seq)
-                return verdict
-            self._take_back(switch, seq)
+                self._tell("confirm", switch, seq, log)
+                return _not_undone(verdict)
+            inverse = self._take_back(switch, seq, log)
+            if clearance.state == "not_pending" and inverse.seq is not None:
+                # The cluster can't know that the change was never installed.
+                self._tell("confirm", switch, inverse.seq, log)
             # Others that were told the same may have yet to undo theirs.
             time.sleep(random.uniform(1, 2) * _RETRY_S * 2**tries)
         raise Error(f"the change was never clear to install: {clearance.detail or clearance.state}")
@@ -212,33 +233,40 @@ class Client:
 
         Then confirm or undo it within 30 s. Each further wait gives another 30 s.
         """
-        return self._tell("wait", switch, seq, math.inf)
+        return self._tell("wait", switch, seq, self._logs.of(switch, seq))
 
     def confirm(self, switch: str, seq: int) -> None:
         """Says that a gated change is installed."""
-        self._tell("confirm", switch, seq, math.inf)
+        self._tell("confirm", switch, seq, self._logs.of(switch, seq))
 
     def undo(self, switch: str, seq: int) -> Verdict:
         """Records the inverse of a change that wasn't installed, under the switch's next `seq`."""
+        return self._undo(switch, seq, self._logs.of(switch, seq))
+
+    def _undo(self, switch: str, seq: int, log: Log | None) -> Verdict:
         path = _path("undo", switch=switch, seq=seq, attempt=_attempt())
-        return Verdict.from_json(self._lines("POST", path, b"", math.inf)[0])
+        return Verdict.from_json(self._lines("POST", path, b"", math.inf, log)[0])
 
-    def _take_back(self, switch: str, seq: int) -> None:
-        if (inverse := self.undo(switch, seq)).result == "refused":
+    def _take_back(self, switch: str, seq: int, log: Log) -> Verdict:
+        if (inverse := self._undo(switch, seq, log)).result == "refused":
             raise Error(f"{switch} seq {seq} isn't installed, nor undone: {inverse.reason}")
+        return inverse
 
-    def _tell(self, name: str, switch: str, seq: int, wait_s: float) -> Clearance:
-        [raw] = self._lines("POST", _path(name), _body([{"switch": switch, "seq": seq}]), wait_s)
+    def _tell(
+        self, name: str, switch: str, seq: int, log: Log | None, wait_s: float = math.inf
+    ) -> Clearance:
+        body = _body([{"switch": switch, "seq": seq}])
+        [raw] = self._lines("POST", _path(name), body, wait_s, log)
         if raw["install"] == "refused":
             raise Rejected(raw["detail"])
         return Clearance(raw["install"], raw.get("detail"))
 
     @contextlib.contextmanager
-    def _kept_pending(self, switch: str, seq: int) -> Iterator[None]:
+    def _kept_pending(self, switch: str, seq: int, log: Log) -> Iterator[None]:
         def renew() -> None:
             while not done.wait(_RENEW_S):
                 with contextlib.suppress(Error):
-                    self._tell("wait", switch, seq, _RENEW_S)
+                    self._tell("wait", switch, seq, log, _RENEW_S)
 
         done = threading.Event()
         threading.Thread(target=renew, daemon=True).start()
@@ -477,9 +505,19 @@ class Client:
     def _get(self, name: str, **query: object) -> list[Json]:
         return self._lines("GET", _path(name, **query), None, self._timeout_s)
 
-    def _lines(self, method: str, path: str, body: bytes | None, wait_s: float) -> list[Json]:
+    def _lines(
+        self, method: str, path: str, body: bytes | None, wait_s: float, log: Log | None = None
+    ) -> list[Json]:
         until = time.monotonic() + wait_s
-        return self._gateways.fetch(method, path, body, until, lambda it: list(_objects(it)))
+        return self._gateways.fetch(method, path, body, until, lambda it: list(_objects(it)), log)
+
+
+def _not_undone(verdict: Verdict) -> Verdict:
+    if not verdict.undone:
+        return verdict
+    return Verdict.from_json(
+        {key: it for key, it in verdict.raw.items() if key not in ("undone", "detail")}
+    )
 
 
 def _open(change: Mapping[str, Any], reason: str) -> Json:

@@ -9,6 +9,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import TypeVar
 from urllib.parse import urlsplit
@@ -34,12 +35,23 @@ _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 2, "TCP_KE
 # These calls stay with the log of their first try, which they name in this header.
 _ALTERING = ("/v1/undo", "/v1/edits", "/v1/intents", "/v1/trust", "/v1/waivers")
 _LINEAGE = "hopcheck-lineage"
+# Behind a load balancer, only a connection's own gateway can tell that it is cut off from the log.
+_REDIALS = {"hopcheck-redials": "true"}
+# The ways in which versions of `ssl` tell of a connection that has merely ended.
+_TLS_CLOSED = (ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError)
 
 _T = TypeVar("_T")
 
 
 class Interrupted(Exception):
     """A gateway has failed in the middle of a call, which can be made again."""
+
+
+@dataclass
+class Log:
+    """Ties calls to one log, since a restore gives `seq`s out again."""
+
+    name: str | None = None
 
 
 class _Outdone(Interrupted):
@@ -84,7 +96,8 @@ class Gateways:
     def __init__(self, servers: str, credential: str | os.PathLike[str] | None) -> None:
         self._addresses = [_address(text.strip()) for text in servers.split(",")]
         self._tls = _tls_context(credential) if credential else None
-        self._credential = credential
+        # The file may be out of reach later.
+        self._authority = b"".join(self._tls.get_ca_certs(binary_form=True)) if self._tls else b""
         self._asked_at: dict[Holder, float] = {}
         self._current = self._addresses[0]
         self._idle: dict[str, list[_Connection]] = {address: [] for address in self._addresses}
@@ -101,18 +114,26 @@ class Gateways:
         body: bytes | None,
         until: float,
         read: Callable[[Iterator[bytes]], _T],
+        meant: Log | None = None,
     ) -> _T:
         """What `read` makes of the blocks of a whole answer.
 
-        `until` is a time by `time.monotonic`, and may be infinite.
+        `until` is a time by `time.monotonic`, and may be infinite. If `meant` has a name, the
+        call is for that log only. Otherwise it gets the name of the log that answers.
         """
         grace_s = len(body or b"") * _GRACE_A_BYTE_S
-        log = None
+        log = meant.name if meant else None
         while True:
             try:
                 if not log and method != "GET" and path.startswith(_ALTERING):
                     log = self._followed_log(until)
                 with self.open(method, path, body, until, grace_s, log) as response:
+                    if meant and not meant.name:
+                        if not (name := response.getheader(_LINEAGE)):
+                            raise HTTPException("the gateway has lost the log's leader")
+                        answer = read(blocks_of(response))
+                        meant.name = name
+                        return answer
                     return read(blocks_of(response))
             except Interrupted as error:
                 grace_s *= 2 if isinstance(error, _Outdone) else 1
@@ -155,8 +176,8 @@ class Gateways:
             threading.Thread(target=self._watch_over, args=watch, daemon=True).start()
             # A gateway that turns a credential down may close before a long body is sent. Its
             # reason can still be read, and must be, or the call would be sent again without end.
-            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
-                connection.request(method, path, body, {_LINEAGE: log} if log else {})
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, *_TLS_CLOSED):
+                connection.request(method, path, body, _REDIALS | ({_LINEAGE: log} if log else {}))
             response = connection.getresponse()
             # Headers that are cut off pass for whole ones, of an answer that is empty.
             if response.length is None and not response.chunked:
@@ -166,7 +187,7 @@ class Gateways:
             yield response
         except BaseException as error:
             connection.close()
-            if isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError):
+            if isinstance(error, ssl.SSLError) and not isinstance(error, _TLS_CLOSED):
                 raise Rejected(f"TLS with {address} failed: {error}") from error
             if not isinstance(error, OSError | HTTPException):
                 raise
@@ -190,12 +211,12 @@ class Gateways:
         return self._asked_at.get(holder, -math.inf) + _LEASE_S - time.monotonic()
 
     def _renew(self, address: str, holder: Holder | None, until: float) -> None:
-        if holder and self._credential:
+        if holder:
             asked_at = time.monotonic()
             with contextlib.closing(_Connection(address, self._tls, _CONNECT_S)) as connection:
                 connection.connect()
                 connection.sock.settimeout(min(_STANDING_S, max(until - asked_at, _PROBE_S)))
-                _standing.check(holder, connection.sock, self._credential)
+                _standing.check(holder, connection.sock, self._authority)
             self._asked_at[holder] = asked_at
 
     def _leave(self, address: str) -> None:
@@ -256,7 +277,7 @@ def _is_ready(address: str) -> bool:
     # A gateway with TLS answers this one path without it.
     with contextlib.closing(HTTPConnection(address, timeout=_PROBE_S)) as connection:
         try:
-            connection.request("GET", "/readyz")
+            connection.request("GET", "/readyz?exclude=base")
             return connection.getresponse().status == 200
         except (OSError, HTTPException):
             return False

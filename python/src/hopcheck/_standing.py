@@ -5,7 +5,6 @@ second TLS 1.3 handshake, with the log's leader. Its hello names the credential 
 protocol, which the leader picks only if the credential stands.
 """
 
-import os
 import socket
 import ssl
 from typing import Any, NamedTuple
@@ -35,7 +34,7 @@ class Holder(NamedTuple):
         return cls(name, access, int(ssl.cert_time_to_seconds(certificate["notBefore"])))
 
 
-def check(gateway: Holder, sock: socket.socket, credential: str | os.PathLike[str]) -> None:
+def check(gateway: Holder, sock: socket.socket, authority: bytes) -> None:
     """Asks about `gateway` on a new connection, which is then used up."""
     # A log node's credential could speak for itself.
     if gateway.access != '{"node":"gateway"}':
@@ -44,7 +43,7 @@ def check(gateway: Holder, sock: socket.socket, credential: str | os.PathLike[st
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     # One that the leader has, so that it needn't ask for another hello.
     context.set_ecdh_curve("prime256v1")
-    context.load_verify_locations(credential)
+    context.load_verify_locations(cadata=authority)
     question = f"stands {gateway.not_before_s} {gateway.name}"
     context.set_alpn_protocols([question])
     heard, said = ssl.MemoryBIO(), ssl.MemoryBIO()

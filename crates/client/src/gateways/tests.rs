@@ -40,3 +40,13 @@ async fn an_outage_doesnt_count_as_time_in_which_the_cluster_works() {
     };
     assert_eq!(tokio::join!(waited, outage).0.as_secs(), 7);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_one_gateway_turns_away_goes_to_the_next() {
+    let attempt = async |route: GatewayConnection| match route.index {
+        0 => Err(Failure::Passing("no room".into())),
+        index => Ok(index),
+    };
+    let gateways = Scripted::new(2);
+    assert_eq!(timeout(100 * RETRY, gateways.0.persist(None, attempt)).await.unwrap().unwrap(), 1);
+}

@@ -36,16 +36,26 @@ impl OpenInstalls {
     pub fn resend_all(&mut self) {
         self.sent = 0;
     }
-
-    pub fn poll_message(&mut self) -> Option<ToLeader> {
-        let unsent = self.by_ticket.range(self.sent + 1..).take(MESSAGE_REQUESTS);
-        let requests = Vec::from_iter(unsent.map(|(&ticket, it)| (ticket, it.request.clone())));
-        self.sent = requests.last()?.0;
-        Some(ToLeader::Installs(requests))
-    }
 }
 
 impl Core {
+    /// A request goes only while its call is open in this log, and its credential stands.
+    pub(super) fn poll_installs(&mut self) -> Option<ToLeader> {
+        let OpenInstalls { by_ticket, sent, .. } = &mut self.installs;
+        let mut requests = Vec::new();
+        while requests.len() < MESSAGE_REQUESTS
+            && let Some((&ticket, open)) = by_ticket.range(*sent + 1..).next()
+        {
+            *sent = ticket;
+            let call = self.calls.get(&open.call).filter(|it| it.failure.is_none());
+            match call.is_some_and(|it| it.settings.caller.check_revocation().is_ok()) {
+                true => requests.push((ticket, open.request.clone())),
+                false => _ = by_ticket.remove(&ticket),
+            }
+        }
+        (!requests.is_empty()).then_some(ToLeader::Installs(requests))
+    }
+
     pub fn handle_installs(&mut self, call: CallId, installs: Vec<Install>, stage: InstallStage) {
         for Install { id, switch, seq } in installs {
             let Some(own) = self.calls.get_mut(&call).filter(|it| it.failure.is_none()) else {

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use axum::response::Response;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use hopcheck_api::{Change, Install, InstallResult, InstallState, SubmitRequest, UndoRequest};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
@@ -74,7 +74,9 @@ fn ask(
 ) -> impl Stream<Item = Result<Vec<InstallResult>, Status>> + use<> {
     let settings = peer.settings(Mode::IfSafe, 0, "", 0, None);
     let responses = call::answer(peer.worker.clone(), settings, stream::iter([Ok(request)]));
-    responses.map_ok(|it| it.rest.installs)
+    // A restore gives `seq`s out again. The core takes the request only once it is polled, and ends the call
+    // at any later restore.
+    peer.check_meant_log().map_ok(|()| responses.map_ok(|it| it.rest.installs)).try_flatten_stream()
 }
 
 /// A change's time runs from the leader's answer, but its sender hears nothing until every line has one.

@@ -51,7 +51,7 @@ impl Inflow {
         let tracker = Arc::new(Tracker { inflow: self.clone(), is_behind, task });
         tracker.set_behind(true);
         let upload = Upload::of(&self.uploads);
-        (MeteredBody { body, tracker, upload: upload.clone() }, upload)
+        (MeteredBody { body, tracker, upload: upload.clone(), stall: Default::default() }, upload)
     }
 
     fn update(&self, change: impl FnOnce(&mut Backlog)) {
@@ -167,6 +167,7 @@ pub(crate) struct MeteredBody<B> {
     body: B,
     tracker: Arc<Tracker>,
     upload: Upload,
+    stall: super::StallWatch,
 }
 
 impl<B> Body for MeteredBody<B>
@@ -180,10 +181,13 @@ where
         self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let Self { body, tracker, upload } = self.get_mut();
+        let Self { body, tracker, upload, stall } = self.get_mut();
         tracker.task.register(context.waker());
         let polled = Pin::new(body).poll_frame(&mut Context::from_waker(&waker_ref(tracker)));
         tracker.set_behind(matches!(polled, Poll::Ready(Some(_))));
+        if polled.is_pending() {
+            stall.check(upload, context)?;
+        }
         let Some(frame) = ready!(polled.map_err(Into::into)?) else { return Poll::Ready(None) };
         let taken = frame.data_ref().map_or(0, Bytes::len);
         tracker.inflow.update(|it| it.share.set(it.share.bytes().saturating_sub(taken)));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub(crate) use self::backlog::MeteredBody;
 use self::backlog::{Inflow, MeteredStream};
 use self::pool::Pool;
-pub(crate) use self::upload::{BUSY, Upload};
+pub(crate) use self::upload::{BUSY, StallWatch, Upload};
 
 const FREE_BACKLOG_BYTES: usize = 16 << 10;
 const FREE_UPLOAD_BYTES: usize = 64 << 10;

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 pub(super) struct Pool {
     used: AtomicUsize,
+    /// How often a share has been too much.
+    refusals: AtomicUsize,
     limit: usize,
     /// What each share may have without it being counted.
     free: usize,
@@ -12,7 +14,7 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(limit: usize, free: usize) -> Arc<Self> {
-        Arc::new(Self { used: 0.into(), limit, free })
+        Arc::new(Self { used: 0.into(), refusals: 0.into(), limit, free })
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -40,6 +42,15 @@ impl Share {
         if old != new {
             self.pool.used.fetch_add(new.wrapping_sub(old), Relaxed);
         }
+    }
+
+    pub fn note_refusal(&self) {
+        self.pool.refusals.fetch_add(1, Relaxed);
+    }
+
+    /// The pool's count of refusals, if this share takes any of its room.
+    pub fn refusals_beside(&self) -> Option<usize> {
+        (self.bytes > self.pool.free).then(|| self.pool.refusals.load(Relaxed))
     }
 
     pub fn is_too_much(&self) -> bool {

@@ -19,6 +19,10 @@ const MIB: usize = 1 << 20;
 
 /// Sends a request on a new connection, and returns its body as a handler gets it.
 async fn request(pools: &Pools, bytes: usize) -> (AnyBody, Upload) {
+    request_with(pools, AnyBody::from(vec![7; bytes])).await
+}
+
+async fn request_with(pools: &Pools, body: AnyBody) -> (AnyBody, Upload) {
     let (near, far) = tokio::io::duplex(8 << 10);
     let (stream, inflow) = pools.meter(far);
     let (tell, mut bodies) = mpsc::unbounded_channel();
@@ -32,7 +36,7 @@ async fn request(pools: &Pools, bytes: usize) -> (AnyBody, Upload) {
     let opening = client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(near));
     let (mut sender, connection) = opening.await.unwrap();
     tokio::spawn(connection);
-    let request = Request::post("http://gateway/").body(AnyBody::from(vec![7; bytes])).unwrap();
+    let request = Request::post("http://gateway/").body(body).unwrap();
     tokio::spawn(async move { sender.send_request(request).await });
     let (body, upload) = bodies.recv().await.unwrap();
     (AnyBody::new(body), upload)
@@ -75,4 +79,19 @@ async fn a_large_upload_is_refused_while_others_fill_the_pool_and_a_small_one_ne
     let (body, upload) = request(&pools, 20 * MIB).await;
     let messages = upload.by_message(body.into_data_stream());
     assert_eq!(messages.fold(0, async |sum, it| sum + it.unwrap().len()).await, 20 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_upload_keeps_its_room_only_while_nobody_else_needs_it() {
+    let (pools, long) = (Pools::new(64 * MIB, 3 * MIB), std::time::Duration::from_secs(60));
+    let start = futures::stream::iter([Ok::<_, Infallible>(vec![7; 3 * MIB])]);
+    let (body, _) =
+        request_with(&pools, AnyBody::from_stream(start.chain(futures::stream::pending()))).await;
+    let stalled = tokio::spawn(to_bytes(body, usize::MAX));
+    sleep(long).await;
+    assert!(!stalled.is_finished());
+    assert!(to_bytes(request(&pools, MIB).await.0, MIB).await.is_err());
+    sleep(long).await;
+    assert!(to_bytes(request(&pools, MIB).await.0, MIB).await.is_ok());
+    assert!(stalled.await.unwrap().unwrap_err().to_string().contains(BUSY));
 }

@@ -1,10 +1,15 @@
 //! A message or a file must be whole before anything can be done with it. Past the limit one is
-//! refused, since uploads that waited for each other would never end.
+//! refused, since uploads that waited for each other would never end. So is one that has stalled
+//! while others are refused.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Context;
+use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
 use super::pool::{Pool, Share};
@@ -14,6 +19,9 @@ pub(crate) const BUSY: &str = "the gateway has too many large requests under way
 /// About what a gateway keeps for a line until it is answered.
 const ENTRY_BYTES: usize = 256;
 const FREE_ENTRIES: usize = 1024;
+/// An upload has stalled if it keeps its reader waiting this long for so many more bytes.
+pub(super) const STALL: Duration = Duration::from_secs(5);
+const STALL_BYTES: usize = 64 << 10;
 
 /// What has been taken from one request's body. It counts until the last clone is dropped.
 #[derive(Clone)]
@@ -28,7 +36,11 @@ impl Upload {
     pub fn count(&self, bytes: usize) -> Result<(), Status> {
         let mut share = self.0.lock();
         share.set(bytes);
-        if share.is_too_much() { Err(Status::unavailable(BUSY)) } else { Ok(()) }
+        if share.is_too_much() {
+            share.note_refusal();
+            return Err(Status::unavailable(BUSY));
+        }
+        Ok(())
     }
 
     /// Counts this much more.
@@ -53,5 +65,41 @@ impl Upload {
             has_given = polled.is_ready();
             polled
         })
+    }
+}
+
+/// Watches one upload for a stall.
+#[derive(Default)]
+pub(crate) struct StallWatch(Option<Stall>);
+
+struct Stall {
+    end: Pin<Box<Sleep>>,
+    /// The upload's size, and the pool's refusals, when it began.
+    bytes: usize,
+    refusals: usize,
+}
+
+impl StallWatch {
+    /// Call this whenever the reader has to wait. It fails if the upload is to give its room back.
+    pub fn check(&mut self, upload: &Upload, context: &mut Context) -> Result<(), Status> {
+        let (bytes, refusals) = {
+            let share = upload.0.lock();
+            (share.bytes(), share.refusals_beside())
+        };
+        self.0.take_if(|it| refusals.is_none() || it.bytes.abs_diff(bytes) >= STALL_BYTES);
+        let Some(refusals) = refusals else { return Ok(()) };
+        loop {
+            let stall = self.0.get_or_insert_with(|| Stall {
+                end: Box::pin(sleep(STALL)),
+                bytes,
+                refusals,
+            });
+            if stall.end.as_mut().poll(context).is_pending() {
+                return Ok(());
+            } else if stall.refusals != refusals {
+                return Err(Status::unavailable(BUSY));
+            }
+            self.0 = None;
+        }
     }
 }

@@ -42,6 +42,7 @@ mod step_files;
 mod storage;
 mod stored_data;
 mod time;
+mod times_ahead;
 mod too_complex;
 mod undo;
 mod unmodelled;

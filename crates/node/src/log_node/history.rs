@@ -102,13 +102,18 @@ impl Standing {
 /// For steps whose verdicts aren't stored, the ones that the leader has given out.
 type Given = BTreeMap<Position, Option<Verdict>>;
 
-/// `latest` is the last position to look at.
+/// `latest` is the last position to look at, unless the search names a time.
 pub async fn serve(
     serving: &Serving<'_>,
     search: Search,
-    latest: Position,
+    mut latest: Position,
 ) -> Result<Vec<String>, Stop> {
     if search.cursor.is_none() {
+        for bound in [search.from, search.until] {
+            if let Some(At::Time(unix_us)) = bound {
+                latest = latest.max(await_time(serving, unix_us).await?);
+            }
+        }
         await_verdicts(serving, &search, latest).await?;
     }
     let (asked, mut given) =
@@ -142,8 +147,9 @@ async fn await_verdicts(
     if may_miss { Err(Stop::Retry) } else { Ok(()) }
 }
 
-/// Which position a time names isn't known until it has come.
-pub async fn await_time(serving: &Serving<'_>, unix_us: u64) -> Result<(), Stop> {
+/// Which position a time names isn't known until it has come, and all that was placed by then is committed.
+/// Returns a position that has all that.
+pub async fn await_time(serving: &Serving<'_>, unix_us: u64) -> Result<Position, Stop> {
     let now_us = serving.node.presence.now_us();
     if unix_us > now_us + CLOCKS_DIFFER_US {
         let (time, now) = (At::Time(unix_us), At::Time(now_us));
@@ -152,7 +158,10 @@ pub async fn await_time(serving: &Serving<'_>, unix_us: u64) -> Result<(), Stop>
         );
     }
     tokio::time::sleep(Duration::from_micros(unix_us.saturating_sub(now_us))).await;
-    Ok(())
+    let leadership = serving.leadership;
+    let placed =
+        leadership.until(move |it| (it.now_us() > unix_us).then(|| it.last_placed())).await?;
+    Ok(leadership.until(move |it| (it.committed() >= placed).then_some(placed)).await?)
 }
 
 /// Also returns the steps in it that have no stored verdict, and that `given` doesn't tell of.

@@ -33,3 +33,24 @@ fn nothing_that_one_logs_network_has_read_reaches_another_log() {
     let switches = Vec::from_iter(lines.chain(reports.iter().map(|it| it.switch)));
     assert_eq!(switches, [SwitchId(0); 2]);
 }
+
+#[test]
+fn no_confirmation_outlives_its_call_or_its_log() {
+    for is_restored in [false, true] {
+        let mut script = Script::new();
+        let call = script.open(|_| {});
+        script.core.handle_lost();
+        let install = hopcheck_api::Install { id: 1, switch: "a".into(), seq: 1 };
+        script.core.handle_installs(
+            call,
+            vec![install],
+            hopcheck_messages::InstallStage::Installed,
+        );
+        if !is_restored {
+            script.core.close(call);
+        }
+        script.core.handle_lead(Lineage { generation: is_restored.into(), ..Lineage::default() });
+        script.tell(ToGateway::Network(parse_network(NETWORK).unwrap().into()));
+        assert!(!script.messages().iter().any(|it| matches!(it, ToLeader::Installs(_))));
+    }
+}
