@@ -69,7 +69,7 @@ impl Packed {
         };
         Self {
             bytes: postcard::to_stdvec(step).expect("a step is plain data").into(),
-            has_rewrites: step.ops().any(|(_, op)| op.rewrite().is_some()),
+            has_rewrites: step.ops().any(|(_, op)| op.may_need_other_routes()),
             switch: sole_switch(step),
             hull,
         }
