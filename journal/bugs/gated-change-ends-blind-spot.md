@@ -6,7 +6,7 @@
 
 **Cause.** Only changes that the gate had numbered were known to be no reports. Any other paid for the report whose `seq` it had.
 
-**Fix.** Every gated step takes the `seq`s from its switch's debts before it pays, so it pays only by the same operations or as a resync. Dry runs, plans and gated edits ask the same code. The first try also kept a switch blind whose held report waited for a numbered gated change. The random tests of the gate showed that senders close their own gaps that way, so that still counts while no refused report is owed and nobody vouches for the switch.
+**Fix.** Every gated step takes the `seq`s from its switch's debts before it pays, so it pays only by the same operations or as a resync. Dry runs, plans and gated edits ask the same code. The first fix still let a numbered change close the gap before a held report, because the gate's random tests did that. The model tester `gate2` then passed a loop that way. Now no gated change passes on a blind switch that lacks a report, and those tests close such gaps by reports.
 
 **Tests.** `crates/cluster/tests/fleet/gate_blind.rs`.
 

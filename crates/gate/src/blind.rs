@@ -14,7 +14,7 @@ use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
-use crate::missing::{self, Aftermath, Lack, Missing, Stored};
+use crate::missing::{self, Aftermath, Cures, Lack, Missing, Stored};
 use crate::owed::{Debts, Owed, Payment};
 use crate::spots::{Moment, Spot, Spots};
 
@@ -38,6 +38,7 @@ struct OpenRepeats {
 #[derive(Default)]
 pub struct BlindSpots {
     pub agents: Agents,
+    pub cures: Cures,
     generation: u64,
     missing: BTreeMap<SwitchId, Missing>,
     /// By name, switches that have reported before any edit added them, as after a restore.
@@ -71,6 +72,7 @@ impl BlindSpots {
             missing::read(blobs, now_us);
         let mut blind = Self {
             agents: Agents::new(blobs),
+            cures: Cures::new(blobs),
             generation,
             missing,
             unadded,
@@ -192,6 +194,12 @@ impl BlindSpots {
         }
         for change in &step.changes {
             let is_resent = self.mend(change, now_us);
+            if self.cures.has_one_undone_by(change) {
+                self.arrivals += 1;
+                let owed = Owed { arrival: self.arrivals, ..Owed::opaque(change.seq, now_us) };
+                self.note(change.switch, now_us).debts.add(owed);
+                self.next_log_us = 0;
+            }
             if let Some(open) = self.repeats.get_mut(&change.switch).filter(|_| !is_resent) {
                 open.placed.push(Payment::of(change, now_us));
             }
@@ -204,6 +212,9 @@ impl BlindSpots {
         let before = missing.clone();
         let is_resent = missing.mend(change, now_us);
         if *missing != before {
+            if change.may_skip() || is_resent && before.debts.iter().any(|it| !it.is_gap) {
+                self.cures.insert(change);
+            }
             self.has_news = true;
             // At once, since a new leader couldn't tell from the `seq`s.
             self.next_log_us *= u64::from(before.cause().0 == BlindCause::Held);
@@ -221,13 +232,6 @@ impl BlindSpots {
 
     pub fn lacks_something_of(&self, switch: SwitchId) -> bool {
         self.missing.contains_key(&switch)
-    }
-
-    /// Whether the step has `seq`s, and no refused report can have had them. If its sender chose them, they are
-    /// then its own, though reports may be held behind them.
-    pub(crate) fn leaves_seqs_to(&self, step: &Step) -> bool {
-        let owes_nothing = |switch| self.missing.get(switch).is_none_or(|it| it.debts.is_empty());
-        step.changes.iter().all(|it| it.seq > Seq(0) && owes_nothing(&it.switch))
     }
 
     pub(crate) fn lack_of(&self, switch: SwitchId) -> Option<Lack> {
@@ -355,7 +359,8 @@ impl BlindSpots {
     fn note_restored(&mut self, slots: u32, now_us: u64) {
         let Some(aftermath) = self.aftermath.as_mut().filter(|it| it.slots < slots) else { return };
         for switch in std::mem::replace(&mut aftermath.slots, slots)..slots {
-            self.note(SwitchId(switch), now_us).is_restored = true;
+            let missing = self.note(SwitchId(switch), now_us);
+            (missing.is_restored, missing.since_us) = (true, now_us);
         }
     }
 

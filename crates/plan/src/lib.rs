@@ -50,7 +50,7 @@ pub struct Stuck {
 }
 
 /// Plans `changes` on top of the tables, and leaves those as they were. A step may bring
-/// what its own change expects. `judgements` bounds the search through a part with no easy order.
+/// what its own change or a waiver expects. `judgements` bounds the search through a part with no easy order.
 ///
 /// Changes that write the same key of a switch keep their order, which is the input's.
 ///

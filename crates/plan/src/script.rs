@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_engine::{Blind, Depth, Engine};
-use hopcheck_model::{Judgement, Reason, Step, SwitchId};
+use hopcheck_model::{Expect, Judgement, Reason, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 pub fn passes(judgement: &Judgement) -> bool {
@@ -55,6 +55,9 @@ pub trait Tables {
     /// `applied` are the changes that earlier moves have left applied, in their order.
     fn run(&mut self, steps: &[Step], applied: &[usize], moves: &[Move]) -> Results;
 
+    /// What the waivers in force expect of every step.
+    fn waived(&self) -> &[Expect];
+
     /// Until this is called, a step that depends on a blind switch doesn't pass. Says whether there was any.
     fn overlook_blind(&mut self) -> bool;
 }
@@ -66,13 +69,14 @@ const MOST_WALKED_CLASSES: usize = 16;
 pub struct Local<'a> {
     engine: &'a mut Engine,
     blind: Blind,
+    pub waived: Vec<Expect>,
     /// For each applied change, what takes it back.
     undo: HashMap<usize, Step>,
 }
 
 impl<'a> Local<'a> {
     pub fn new(engine: &'a mut Engine, blind: Blind) -> Self {
-        Self { engine, blind, undo: HashMap::default() }
+        Self { engine, blind, waived: Vec::new(), undo: HashMap::default() }
     }
 
     /// After a `Require` that fails, the moves only apply and take back.
@@ -81,6 +85,7 @@ impl<'a> Local<'a> {
         let joined = |all: &[usize]| Step {
             changes: all.iter().flat_map(|&it| &step(it).changes).cloned().collect(),
             entangled: all.iter().any(|&it| step(it).entangled),
+            expect: all.first().map(|&it| step(it).expect.clone()).unwrap_or_default(),
             ..Step::default()
         };
         for next in moves {
@@ -134,6 +139,10 @@ impl<'a> Local<'a> {
 impl Tables for Local<'_> {
     fn run(&mut self, steps: &[Step], _: &[usize], moves: &[Move]) -> Results {
         self.make(|change| &steps[change], moves)
+    }
+
+    fn waived(&self) -> &[Expect] {
+        &self.waived
     }
 
     fn overlook_blind(&mut self) -> bool {

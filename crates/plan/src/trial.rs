@@ -20,7 +20,8 @@ pub struct Trial<'a> {
 
 impl<'a> Trial<'a> {
     pub fn new(tables: &'a mut dyn Tables, changes: &[Change], relations: &'a Relations) -> Self {
-        let steps = changes.iter().cloned().map(Step::from).collect();
+        let step = |it: &Change| Step { expect: tables.waived().into(), ..Step::from(it.clone()) };
+        let steps = changes.iter().map(step).collect();
         let (is_applied, applied, moves) = (vec![false; changes.len()], Vec::new(), Vec::new());
         Trial { tables, relations, steps, is_applied, applied, moves, judged: 0 }
     }

@@ -164,7 +164,7 @@ impl Leader {
     }
 
     /// What the waivers in force add to the step's `expect`.
-    pub(super) fn waived_for(&self, step: &Step) -> Vec<Expect> {
+    pub fn waived_for(&self, step: &Step) -> Vec<Expect> {
         let waivers = self.waivers.concerning(step, &self.targets, self.now_us);
         waivers.into_iter().map(|waiver| waiver.expect.clone()).collect()
     }

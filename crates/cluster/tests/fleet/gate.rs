@@ -164,6 +164,7 @@ fn pool_of(case: &Case) -> Vec<Change> {
 }
 
 /// A change that is turned down is sent again, expecting every kind or with nothing left in it.
+/// Only a report can close the gap before a held one, so an empty change that is `unknown` is then reported.
 fn play(world: &mut World, pool: &[Change], burst: usize, ungated: f64, upsets: f64) {
     let (mut seqs, mut drawn, mut followed_up) = (BTreeMap::new(), 0, Vec::new());
     for tick in 0.. {
@@ -183,12 +184,14 @@ fn play(world: &mut World, pool: &[Change], burst: usize, ungated: f64, upsets: 
         for (ticket, is_followed_up) in followed_up.iter_mut().enumerate() {
             let (change, answers) = &world.sent[ticket];
             if unrecorded(answers).is_some() && !std::mem::replace(is_followed_up, true) {
-                let mut change = change.clone();
+                let is_blind =
+                    unrecorded(answers).unwrap().unknown_reason() == Some(Reason::BlindSpot);
+                let (mut change, is_reported) = (change.clone(), is_blind && change.ops.is_empty());
                 match world.rng.random_bool(0.6) && change.expect.is_empty() {
                     true => change.expect = anything(&KINDS),
                     false => change.ops.clear(),
                 }
-                world.submit_if_safe(change);
+                if is_reported { world.submit(change) } else { world.submit_if_safe(change) }
             }
         }
         if drawn == CHANGES && world.is_answered() {

@@ -1,9 +1,12 @@
 //! A gated change is no report, and passes only beside the blind spots that it was judged with.
 
-use hopcheck_cluster::message::{GateMode, Refused, RefusedReport, ToLeader};
-use hopcheck_model::{Change, Outcome, Reason, Verdict};
+use hopcheck_cluster::message::{
+    BlindCause, GateMode, Refused, RefusedReport, ToLeader, TrustOrder, TrustTerm,
+};
+use hopcheck_model::{Change, Meta, Op, Outcome, Reason, Verdict};
 
 use crate::gate_queue::{empty, ring_world, route};
+use crate::ring::Ring;
 use crate::world::{GATEWAY, World};
 
 impl World {
@@ -84,4 +87,75 @@ fn brief_holds_that_never_cease_do_not_starve_a_change() {
         world.tick();
     }
     assert!(!world.sent[0].1.is_empty() && world.fate(0).is_ok());
+}
+
+#[test]
+fn a_gated_change_does_not_stand_for_the_report_that_a_held_one_waits_for() {
+    let mut world = ring_world();
+    world.submit(empty(1, 2, &[]));
+    world.ticks(5);
+    let verdict = world.ask(GateMode::IfSafe, vec![empty(1, 1, &[])]);
+    assert_eq!(verdict.unknown_reason(), Some(Reason::BlindSpot));
+    assert_eq!(world.blind(), ["s1"]);
+}
+
+/// Of switch 1, with its tables in the base.
+fn resync(seq: u64) -> Change {
+    let ops = [Op::Clear].into_iter().chain(Ring::new(0).base.swap_remove(1).ops).collect();
+    Change { resync: true, ops, ..empty(1, seq, &[]) }
+}
+
+#[test]
+fn a_switch_is_blind_again_if_the_resync_that_made_it_known_is_undone() {
+    for was_blind in [false, true] {
+        let mut world = ring_world();
+        if was_blind {
+            world.refuse(&route(1, 1, "10.0.8.1", "host"));
+        }
+        assert_eq!(world.ask(GateMode::IfSafe, vec![resync(1)]).result, Outcome::Safe);
+        world.ticks(100);
+        world.replace_leader();
+        assert!(world.blind().is_empty());
+        let meta = Meta::parse(r#"{"undoes": 1}"#).ok();
+        world.submit(Change { meta, ..empty(1, 2, &[]) });
+        world.run_until("it is answered", World::is_answered);
+        world.replace_leader();
+        assert_eq!(world.blind().len(), usize::from(was_blind));
+        world.submit(resync(3));
+        world.run_until("it is answered", World::is_answered);
+        assert!(world.blind().is_empty());
+    }
+}
+
+#[test]
+fn a_resync_from_before_a_restore_leaves_its_switch_blind() {
+    let mut world = ring_world();
+    let timed =
+        |seq, world: &World| Change { time_us: Some(world.leader.now_us() as i64), ..resync(seq) };
+    let old = timed(1, &world);
+    world.ticks(300);
+    world.restore();
+    for (change, stays_blind) in [(old, true), (timed(2, &world), false)] {
+        world.submit(change);
+        world.run_until("it is answered", World::is_answered);
+        let spots = world.leader.status().blind_spots;
+        assert_eq!(
+            spots.iter().any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored),
+            stays_blind
+        );
+    }
+}
+
+#[test]
+fn a_vouch_leaves_a_retirement_alone() {
+    let mut world = ring_world();
+    for term in [TrustTerm::Retired, TrustTerm::Seconds(1), TrustTerm::Withdrawn] {
+        let (switches, reason) = (vec!["s1".into()], "a test".into());
+        world
+            .leader
+            .set_trust(TrustOrder { switches, term, reason, sender: None, attempt: 0 })
+            .unwrap();
+        world.ticks(200);
+        assert_eq!(world.leader.status().trusted.len(), 1, "{term:?}");
+    }
 }

@@ -1,5 +1,6 @@
 //! What the log lacks of one switch: its refused reports, its held ones, and what a restore lost.
 
+mod cures;
 mod earlier;
 
 use std::collections::BTreeMap;
@@ -8,11 +9,14 @@ use hopcheck_messages::BlindCause;
 use hopcheck_model::{Change, Name, Position, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
+pub use self::cures::Cures;
 use crate::blobs::{self, Blobs};
 use crate::owed::{Debts, Owed, Payment};
 
 /// A [`Stored`].
 pub const BLOB: &str = "gate.owed";
+/// A resync that is dated this long before a restore was noted may be a late copy of one that was lost.
+const OLD_RESYNC_US: u64 = 1_000_000;
 
 /// This and its parts are stored formats.
 #[derive(Serialize, Deserialize)]
@@ -111,7 +115,12 @@ impl Missing {
     /// Takes in a placed change. Says whether it is a refused report that has come again.
     pub fn mend(&mut self, change: &Change, now_us: u64) -> bool {
         self.held.take_if(|it| *it <= change.seq);
-        self.is_restored &= !change.may_skip();
+        // An agent sends its later reports again too.
+        let is_old = change
+            .time_us
+            .is_some_and(|it| it < self.since_us.saturating_sub(OLD_RESYNC_US) as i64)
+            && !change.is_an_agents_resync();
+        self.is_restored &= !change.may_skip() || is_old;
         !self.debts.is_empty() && self.debts.pay(&Payment::of(change, now_us))
     }
 

@@ -1,6 +1,6 @@
 //! `plan`.
 
-use crate::harness::{Run, change, fabric, route};
+use crate::harness::{Cluster, Run, change, fabric, route};
 
 const FILES: [&str; 6] = ["--json", "--network", "network.json", "--base", "base.jsonl", "-"];
 
@@ -101,5 +101,30 @@ fn a_cluster_plans_on_its_shards_as_one_process_does() {
             _ => run.json()[0]["plan"].to_string(),
         };
         assert_eq!(gist(&here), gist(&there));
+    }
+}
+
+#[test]
+fn a_waiver_counts_in_a_plan_of_any_size_but_is_not_added_to_its_lines() {
+    let cluster = Cluster::fabric(&[]);
+    let discard = |it: usize| {
+        let dst = format!("10.1.{}.{}", 1 + it % 2, it / 2);
+        change(
+            "spine1",
+            0,
+            &[serde_json::json!({"op": "set_route", "dst": dst, "action": "discard"})],
+        )
+    };
+    let files = [2, 300].map(|count| String::from_iter((0..count).map(discard)));
+    cluster.run("plan", &["-"], &files[0]).exits(1);
+    for kind in ["black_hole", "inconsistent"] {
+        let matching = r#"--match={"dst": "10.1.0.0/16"}"#;
+        cluster
+            .run("waive", &["--kind", kind, matching, "--reason=retiring", "--for=1h"], "")
+            .exits(0);
+    }
+    for file in files {
+        let plan = cluster.run("plan", &["-"], &file).exits(0).stdout;
+        assert!(plan.lines().count() == file.lines().count() && !plan.contains("expect"));
     }
 }

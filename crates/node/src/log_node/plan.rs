@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hopcheck_cluster::message::{EditFile, GateMode, Question, Response};
 use hopcheck_cluster::{EditOutcome, Leader, PendingEdit};
 use hopcheck_engine::Blind;
-use hopcheck_model::{Judgement, Outcome, Step, SwitchId, Targets, json};
+use hopcheck_model::{Expect, Judgement, Outcome, Step, SwitchId, Targets, json};
 use hopcheck_plan::{Move, Report, Results, Script, Tables, Wanted};
 use tokio::sync::mpsc;
 
@@ -18,6 +18,7 @@ struct Shards {
     scripts: mpsc::Sender<(Script, sync::Sender<Results>)>,
     targets: Targets,
     blind: Blind,
+    waived: Vec<Expect>,
 }
 
 impl Tables for Shards {
@@ -36,6 +37,10 @@ impl Tables for Shards {
             has_failed: true,
             left_out: Vec::new(),
         })
+    }
+
+    fn waived(&self) -> &[Expect] {
+        &self.waived
     }
 
     fn overlook_blind(&mut self) -> bool {
@@ -68,9 +73,11 @@ pub async fn serve(
     let (scripts, mut asked) = mpsc::channel(1);
     let (names, targets) = (network.clone(), head.targets.clone());
     let whole = Step { changes: wanted.changes.clone().into(), ..Step::default() };
+    let all = whole.clone();
+    let waived = serving.leadership.call(move |it| it.waived_for(&all)).await?;
     let planner = crate::process::blocking(move || {
         let blind = Blind { switches, may_tunnel: head.targets.may_tunnel() };
-        let mut shards = Shards { scripts, targets: head.targets.clone(), blind };
+        let mut shards = Shards { scripts, targets: head.targets.clone(), blind, waived };
         let last_seq = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
         wanted.plan(&mut shards, (&network, head.targets), effort, last_seq)
     });

@@ -40,7 +40,10 @@ impl Leader {
             if term == TrustTerm::Retired {
                 self.gating.blind.handle_retired(switch);
             }
-            if term != TrustTerm::Agentless {
+            // A retirement ends only when the switch reports again.
+            if term == TrustTerm::Retired
+                || term != TrustTerm::Agentless && !self.sequencer.is_retired(switch)
+            {
                 self.sequencer.set_trust(switch, trust.clone(), self.now_us);
             }
         }

@@ -4,13 +4,13 @@ use crate::commands::block_on;
 use crate::commands::inquire::Source;
 use crate::commands::remote::{Server, status_of};
 use crate::output::{Escaped, Exit, Plain, Printer, progress};
-use hopcheck_api::PlanRequest;
+use hopcheck_api::{PlanRequest, WaiversRequest};
 use hopcheck_client::{Proposal, Stub};
 use hopcheck_engine::{Blind, Engine};
 use hopcheck_model::input::{Input, Line};
 use hopcheck_model::json::{self, FileError};
 use hopcheck_model::{
-    Change, Inventory, Network, Outcome, Scope, Seq, SwitchId, Tables, UnknownPorts,
+    Change, Expect, Inventory, Network, Outcome, Scope, Seq, SwitchId, Tables, UnknownPorts,
 };
 use hopcheck_plan::{Blocked, Conclusion, DEFAULT_EFFORT, Local, Report, Wanted, list};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,7 +55,8 @@ impl Args {
             let wanted = Wanted::new(changes);
             let before = seqs_before(&wanted);
             let last_seq = |switch| before.get(&switch).copied().unwrap_or_default();
-            let reports = self.plan_on(&mut engine, Vec::new(), &wanted, &network, last_seq)?;
+            let reports =
+                self.plan_on(&mut engine, Default::default(), &wanted, &network, last_seq)?;
             return reports.iter().try_for_each(|report| print(report, printer));
         };
         let wanted = Wanted::new(changes);
@@ -131,8 +132,14 @@ impl Args {
         // The others have only stalled for a moment.
         let still = block_on(blind_switches(server, network))?;
         blind.retain(|it| still.contains(it));
-        let reports =
-            self.plan_on(&mut engine, blind.into_iter().collect(), wanted, network, last_seq)?;
+        let waived = block_on(waived(server, network))?;
+        let reports = self.plan_on(
+            &mut engine,
+            (blind.into_iter().collect(), waived),
+            wanted,
+            network,
+            last_seq,
+        )?;
         let [Report { changes: Some(ordered), .. }] = &reports[..] else { return Ok(reports) };
         let lines = (1..).zip(ordered).map(|(number, it)| Line { number, bytes: it.get().into() });
         Ok(block_on(blind_spot(server, lines.collect(), false))?.map_or(reports, |it| vec![it]))
@@ -141,14 +148,16 @@ impl Args {
     fn plan_on(
         &self,
         engine: &mut Engine,
-        blind: Vec<SwitchId>,
+        (blind, waived): (Vec<SwitchId>, Vec<Expect>),
         wanted: &Wanted,
         network: &Network,
         last_seq: impl Fn(SwitchId) -> Seq,
     ) -> anyhow::Result<Vec<Report>> {
         let (_spinner, ground) = (progress::spinner("planning"), (network, engine.targets()));
         let blind = Blind { switches: blind, may_tunnel: !ground.1.is_empty() };
-        let reports = wanted.plan(&mut Local::new(engine, blind), ground, self.effort, last_seq);
+        let mut tables = Local::new(engine, blind);
+        tables.waived = waived;
+        let reports = wanted.plan(&mut tables, ground, self.effort, last_seq);
         reports.map_err(anyhow::Error::msg)
     }
 }
@@ -156,6 +165,19 @@ impl Args {
 async fn blind_switches(server: &Server, network: &Network) -> anyhow::Result<BTreeSet<SwitchId>> {
     let spots = status_of(&server.connect()?).await?.blind_spots;
     Ok(spots.iter().filter_map(|it| network.switch_id(&it.switch)).collect())
+}
+
+/// What the waivers in force expect.
+async fn waived(server: &Server, network: &Network) -> anyhow::Result<Vec<Expect>> {
+    let call = async |mut stub: Stub| stub.waivers(WaiversRequest::default()).await;
+    let mut waived = Vec::new();
+    for line in server.connect()?.lines(call).await? {
+        let waiver: serde_json::Value = line.parse()?;
+        // One for unmodelled rules, or for a VRF that has been removed, expects nothing of a change.
+        let expect = json::parse_expect(network, waiver["expect"].to_string().as_bytes());
+        waived.extend(expect.ok().filter(|_| waiver["active"] == true));
+    }
+    Ok(waived)
 }
 
 async fn blind_spot(
