@@ -2,27 +2,32 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Action, Name, Op, Position, Prefix, Premises, Scope, SwitchId, Tables};
+use hopcheck_ledger::Error;
+use hopcheck_model::{Action, KeyRange, Name, Op, Prefix, Premises, Scope, SwitchId, Tables};
 use hopcheck_model::{DoubtedExits, Match, Target, Unmodelled};
 
-/// By switch, those for its ports and for these destinations. Each has an id of its own. Unless no
-/// premise is about routes, it reads all the routes in the scope.
+use crate::Proposed;
+
+/// By switch, those for its ports and those that put these destinations in doubt. Each has an id of its
+/// own. Unless no premise is about routes, it reads all the routes in the scope, and those that the
+/// premises which reach far are about.
 pub fn outdated(
-    ledger: &Ledger,
-    position: Position,
+    cut: &Proposed,
     within: &Scope,
 ) -> Result<BTreeMap<SwitchId, Vec<Unmodelled>>, Error> {
-    let mut all = BTreeMap::<SwitchId, Tables>::new();
-    let named = ledger.tables(&Scope::default(), position)?;
-    let network = named.setup.network.clone();
+    let (mut all, network) = (BTreeMap::<SwitchId, Tables>::new(), cut.network()?);
+    let mut routed = within.ranges().to_vec();
     let is_within = |(vrf, dst)| within.touches(vrf, dst);
     let is_held = |matching: &Match| {
         Target::around(matching).any(|it| it.vrf.is_none_or(|vrf| is_within((vrf, it.dst))))
     };
     let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
-    for rules in named {
+    for rules in cut.tables(&Scope::default())? {
         rules?.for_each(|switch, op| match op {
+            Op::SetPremise(it) if it.claim.reaches_far() => {
+                routed.extend(it.claim.key().map(|(vrf, dst)| KeyRange::of(vrf, dst)));
+                all.entry(switch).or_default().apply(op);
+            }
             Op::SetPremise(it) if !it.claim.key().is_none_or(is_within) => {}
             Op::SetFilter(it) if forwards(&it.action) && is_held(&it.matching) => {
                 all.entry(switch).or_default().apply(op);
@@ -34,7 +39,7 @@ pub fn outdated(
         });
     }
     if all.values().any(|it| it.premises.is_lowered()) {
-        add_filters(ledger.tables(&Scope::default(), position)?, &mut all)?;
+        add_filters(cut.tables(&Scope::default())?, &mut all)?;
     }
     let none = Tables::default();
     let exits = BTreeMap::from_iter(all.iter().map(|(&switch, tables)| {
@@ -42,7 +47,7 @@ pub fn outdated(
         (switch, DoubtedExits::of((&network, switch), &tables.interfaces, of))
     }));
     if all.iter().any(|(switch, it)| it.premises.bear_on_routes() || !exits[switch].is_empty()) {
-        add_routes(ledger.tables(within, position)?, &exits, &mut all)?;
+        add_routes(cut.tables(&routed.into_iter().collect())?, &exits, &mut all)?;
     }
     let of = |at| states_of(&all, at, &none);
     let broken = all.iter().map(|(&switch, tables)| {
@@ -52,7 +57,8 @@ pub fn outdated(
         rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
         rules.extend(tables.premises.broken_by_edits(all(), is_held));
         rules.extend(exits[&switch].taken_by_filters(filters(), &tables.groups));
-        rules.extend(broken_by_routes(tables, &exits[&switch]));
+        let of_routes = broken_by_routes(tables, &exits[&switch]).into_iter();
+        rules.extend(of_routes.filter(|it| within.can_match(&it.matching)));
         (switch, rules)
     });
     Ok(broken.filter(|it| !it.1.is_empty()).collect())

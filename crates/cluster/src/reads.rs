@@ -22,6 +22,7 @@ pub use crate::lookups::for_gate;
 use crate::message::{Answer, Assignment, Feed, FeedMode, Need, Supply};
 use crate::old_repeats;
 pub use crate::parts::{STACK_BYTES, side_by_side};
+use crate::replica::is_judged_in_place;
 pub use crate::touched::touched;
 pub use crate::undone_edits::undoing;
 
@@ -271,8 +272,9 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
     })
 }
 
-/// For [`Output::ReadMissed`](crate::Output::ReadMissed): a late finding. A stamped step's cut may
-/// never have existed, so that is only called unchecked. `None` if the step is no longer retained.
+/// For [`Output::ReadMissed`](crate::Output::ReadMissed): a late finding. A timed report's cut may
+/// never have existed, so that is only called unchecked, as is a step with no firm witness.
+/// `None` if the step is no longer retained.
 pub fn missed(
     ledger: &Ledger,
     position: Position,
@@ -291,7 +293,7 @@ pub fn missed(
         }
         None => Notice { edit: Some(position), ..Notice::default() },
     };
-    if placed.stamp.is_some() {
+    if !is_judged_in_place(placed.stamp) || found.violations.is_empty() {
         return Ok(Some(Notice { unchecked: true, ..about }));
     }
     let cut = (0..).map(SwitchId).zip(cut).filter(|&(_, seq)| seq > Seq(0));

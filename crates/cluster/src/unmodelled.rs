@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_ledger::{Base, Error, Ledger};
-use hopcheck_model::{Name, Op, Position, Scope, SwitchId, Unmodelled};
+use hopcheck_model::{Name, Op, Position, Scope, Step, SwitchId, Unmodelled};
 
+use crate::Proposed;
 use crate::following::{can_follow, follow};
 
 type Rules = BTreeMap<SwitchId, BTreeMap<Name, Arc<Unmodelled>>>;
@@ -65,9 +66,13 @@ impl UnmodelledIndex {
         let routes_read = kept.map_or(head.position, |it| it.routes_read);
         let outdated = match kept {
             Some(old) => old.outdated.clone(),
-            None => (crate::outdated(ledger, head.position, &Scope::everything())?.into_iter())
-                .map(|(switch, own)| (switch, own.into_iter().map(by_id).collect()))
-                .collect(),
+            None => (crate::outdated(
+                &Proposed::new(ledger, head.position, &Step::default()),
+                &Scope::everything(),
+            )?
+            .into_iter())
+            .map(|(switch, own)| (switch, own.into_iter().map(by_id).collect()))
+            .collect(),
         };
         let mut all = rules.clone();
         outdated

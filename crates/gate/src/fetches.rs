@@ -1,4 +1,5 @@
-//! Takes a step out of the line while shards fetch the tables that its rewrite leads to.
+//! Takes a step out of the line while shards fetch the tables that its rewrite leads to, or the routes
+//! that its premise is about.
 //!
 //! Such a step conflicts with every other, reports too, and a leaked VRF takes many seconds to
 //! fetch. So once its round is overdue, all others go on. The round stays out, only so that its answer
@@ -24,9 +25,10 @@ impl<T: Clone> Gate<T> {
         let may_fetch = |it: &Candidate<T>| {
             let mut targets = it.step.ops().flat_map(|(_, op)| op.targets());
             targets.any(|(target, _)| is_large(target) || !view.targets.covers(target))
+                || it.step.ops().any(|(_, op)| op.reaches_far())
         };
-        let rewriting = self.line.iter().filter(|it| it.packed.has_rewrites);
-        let overdue = rewriting.filter(|it| may_fetch(&it.candidate)).find_map(|entry| {
+        let tied = self.line.iter().filter(|it| it.packed.may_need_other_routes);
+        let overdue = tied.filter(|it| may_fetch(&it.candidate)).find_map(|entry| {
             let by_us = view.now_us.checked_sub(lasts_us(entry.candidate.fetches))?;
             self.rounds.take_unapplied(entry.round()?, by_us)
         });

@@ -151,6 +151,12 @@ impl Judgement {
         self.suspected.retain(|it| !sure.iter().any(|witness| witness.topic() == it.topic()));
     }
 
+    /// How many hops its witnesses have, which is most of its size.
+    pub fn hops(&self) -> usize {
+        let paths = self.violations.iter().chain(&self.suspected).flat_map(|it| &it.paths);
+        paths.map(|it| it.hops.len()).sum()
+    }
+
     /// Gives each witness's hops their switch's `seq` in the cut.
     pub fn fill_seqs(&mut self, mut seq_of: impl FnMut(&Name) -> Seq) {
         for witness in self.violations.iter_mut().chain(&mut self.suspected) {

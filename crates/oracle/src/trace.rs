@@ -16,6 +16,8 @@ use std::collections::BTreeSet;
 /// Rewrites can give a packet more headers than any table has rules, so a trace ends after this many
 /// moves of a rewritten one.
 const MOST_REWRITTEN_MOVES: usize = 500_000;
+/// No further path is listed once the others have so many hops in all.
+const MOST_HOPS: usize = 250_000;
 
 /// One way out of a state, to the state of that number or to an end.
 struct Step {
@@ -54,13 +56,17 @@ impl Oracle {
         let states =
             States::new(&self.cut, header, State { switch, arrival: arrival.into(), stack });
         // Countless ways may lead to where the states are cut off, and none to an end.
-        let mut ways = if states.is_cut_off { Vec::new() } else { states.first_ways(most + 1) };
-        let (too_complex, complete) =
-            (states.too_complex, ways.len() <= most && !states.too_complex);
+        let (mut ways, are_all) =
+            if states.is_cut_off { Default::default() } else { states.first_ways(most) };
+        let (too_complex, complete) = (states.too_complex, are_all && !states.too_complex);
         if !complete {
             let mut chosen = states.one_for_each_ending();
             let known: HashSet<Vec<Choice>> = chosen.iter().cloned().collect();
-            let others = ways.into_iter().filter(|way| !known.contains(way));
+            let mut hops: usize = chosen.iter().map(Vec::len).sum();
+            let others = ways.into_iter().filter(|way| !known.contains(way)).take_while(|way| {
+                hops += way.len();
+                hops <= MOST_HOPS
+            });
             chosen.extend(others.take(most.saturating_sub(known.len())));
             ways = chosen;
         }
@@ -182,25 +188,35 @@ impl States {
         States { too_complex: hops.has_omitted || states.is_cut_off, ..states }
     }
 
-    /// Up to `most` paths, depth first.
-    fn first_ways(&self, most: usize) -> Vec<Vec<Choice>> {
-        let mut ways = Vec::new();
+    /// Up to `most` paths, depth first, and whether those are all.
+    fn first_ways(&self, most: usize) -> (Vec<Vec<Choice>>, bool) {
+        let (mut ways, mut hops, mut are_all) = (Vec::new(), 0, true);
         self.search(false, |way, _| {
-            ways.push(way.to_vec());
-            ways.len() < most
+            hops += way.len();
+            are_all = ways.len() < most && hops <= MOST_HOPS;
+            ways.extend(are_all.then(|| way.to_vec()));
+            are_all
         });
-        ways
+        (ways, are_all)
     }
 
-    /// A shortest path for each switch, port and end, and one that loops if any does.
+    /// A shortest path for each switch, port and end, and one that loops if any does. Past
+    /// [`MOST_HOPS`], there is one only for each end.
     fn one_for_each_ending(&self) -> Vec<Vec<Choice>> {
-        let (mut ways, mut seen) = (Vec::new(), HashSet::default());
+        let (mut ways, mut hops) = (Vec::new(), 0);
+        let (mut places, mut ends) = (HashSet::default(), HashSet::default());
         for (state, steps) in self.steps.iter().enumerate() {
-            for (number, Step { hop, to }) in steps.iter().enumerate() {
-                if to.is_err() && seen.insert((&hop.switch, &hop.out, to)) {
+            for (number, Step { hop, to }) in steps.iter().enumerate().filter(|it| it.1.to.is_err())
+            {
+                if places.insert((&hop.switch, &hop.out, to))
+                    && (ends.insert(to) || hops < MOST_HOPS)
+                {
                     let back =
                         std::iter::successors(Some((state, number)), |it| self.came_by[it.0]);
-                    ways.push(back.collect::<Vec<_>>().into_iter().rev().collect());
+                    let mut way = Vec::from_iter(back);
+                    way.reverse();
+                    hops += way.len();
+                    ways.push(way);
                 }
             }
         }

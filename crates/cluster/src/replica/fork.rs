@@ -86,7 +86,7 @@ impl Replica {
     fn lacks_for(&mut self, question: &Question) -> Targets {
         match question {
             Question::Try(trial) | Question::DryRun(trial) => {
-                let steps = trial.steps.iter().filter(|it| it.0.has_rewrites);
+                let steps = trial.steps.iter().filter(|it| it.0.may_need_other_routes);
                 self.prepare_for(&Vec::from_iter(steps.map(|it| it.0.unpack())))
             }
             Question::Plan(script) => self.prepare_for(script.steps.values()),

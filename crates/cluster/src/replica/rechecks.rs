@@ -9,6 +9,7 @@ use std::time::Duration;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Position, Step};
+use hopcheck_order::{Stamp, Timing};
 use hopcheck_pool::Class;
 
 use super::host::{Host, Job, Mailbox};
@@ -43,6 +44,11 @@ pub struct Rechecked {
     /// `None` if the search gave up.
     pub judgement: Option<Judgement>,
     took: Duration,
+}
+
+/// Whether a step's verdict is that of its cut in the log. Any other may have been weighed against times.
+pub fn is_judged_in_place(stamp: Option<Stamp>) -> bool {
+    stamp.is_none_or(|it| it.timing == Timing::Gated)
 }
 
 impl Rechecks {

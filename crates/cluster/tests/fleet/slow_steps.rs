@@ -66,6 +66,37 @@ fn a_wrong_safe_that_is_judged_again_becomes_a_late_finding() {
 }
 
 #[test]
+fn so_does_a_gated_one_beside_a_timed_source() {
+    let (mut world, _) = start(1, 2, 1, deferring());
+    world.verifiers.values_mut().for_each(|it| it.has_a_bug = true);
+    for tick in 0..300 {
+        world.report_progress(0, world.leader.now_us());
+        (tick == 100).then(|| world.submit_if_safe(looping(1)));
+        world.tick();
+    }
+    assert!(world.ledger.steps(Position(0)).next().unwrap().unwrap().stamp.is_some());
+    let notices = world.ledger.notices_at(Position(1)).unwrap();
+    assert!(notices.iter().any(|it| it.late && it.violations[0].kind == Kind::Loop), "{notices:?}");
+}
+
+#[test]
+fn and_one_beside_an_unmodelled_rule_which_is_unchecked_if_that_bears_on_it() {
+    for (dst, is_firm) in [("10.0.9.0/24", true), ("10.0.3.0/24", false)] {
+        let (mut world, _) = start(1, 2, 1, deferring());
+        let rule = format!(
+            r#"{{"op": "set_unmodelled", "id": "u", "why": "a test", "match": {{"dst": "{dst}"}}}}"#
+        );
+        world.report("s1", 1, &[&rule]);
+        world.ticks(100);
+        world.verifiers.values_mut().for_each(|it| it.has_a_bug = true);
+        world.submit(looping(1));
+        world.ticks(200);
+        let notices = world.ledger.notices_at(Position(2)).unwrap();
+        assert_eq!(notices.first().map(|it| (it.late, it.unchecked)), Some((is_firm, !is_firm)));
+    }
+}
+
+#[test]
 fn replicas_share_the_slow_steps_and_judge_each_once() {
     let (mut world, mut ring) = start(2, 2, 1, Settings { work_in_order: 0, ..deferring() });
     world.set_pools(4);
@@ -233,4 +264,50 @@ fn die_among_open_steps(draw_expect: fn(&mut World) -> Vec<Expect>) -> usize {
     }
     assert!(died_at_work >= 50 && spared >= 50, "{died_at_work} {spared}");
     expected
+}
+
+#[test]
+fn witnesses_come_no_faster_than_they_are_stored_and_yet_all_come() {
+    const CHANGES: u64 = 40_000;
+    let (mut world, _) = start(1, 2, 1, Settings::default());
+    world.pause_verifiers(true);
+    for seq in 1..=CHANGES {
+        world.submit(route(2, seq, "10.0.3.0/24", ["right", "left"][seq as usize % 2]));
+    }
+    world.run_until("all are committed", |it| it.ledger.head().position == Position(CHANGES));
+    world.log_is_stalled = true;
+    world.pause_verifiers(false);
+    world.ticks(30);
+    let answered = world.sent.iter().filter(|it| !it.1.is_empty()).count() as u64;
+    assert!((1..CHANGES * 3 / 4).contains(&answered), "{answered}");
+    // Storing may itself wait for the replica, as it does for a weighing.
+    world.run_until("all are answered", World::is_answered);
+}
+
+#[test]
+fn each_short_term_stores_some_of_a_backlog_that_must_be_weighed() {
+    const CHANGES: u64 = 2000;
+    let (mut world, _) = start(1, 2, 1, Settings::default());
+    let pass = |world: &mut World, ticks| {
+        for _ in 0..ticks {
+            (0..4).for_each(|switch| world.report_progress(switch, world.leader.now_us()));
+            world.tick();
+        }
+    };
+    pass(&mut world, 100);
+    world.pause_verifiers(true);
+    for seq in 1..=CHANGES {
+        let dst = format!("10.0.{}.{}/32", seq / 256 * 4 + 3, seq % 256);
+        let time_us = Some((world.leader.now_us() + seq) as i64);
+        world.submit(Change { time_us, ..route(2, seq, &dst, "left") });
+    }
+    pass(&mut world, 30);
+    assert_eq!(world.ledger.head().position, Position(CHANGES));
+    world.pause_verifiers(false);
+    world.verifiers.values_mut().for_each(|it| it.weighed_a_tick = 2);
+    for _ in 0..CHANGES / 64 + 1 {
+        world.replace_leader();
+        pass(&mut world, 200);
+    }
+    assert_eq!(world.ledger.head().stored, Position(CHANGES));
 }

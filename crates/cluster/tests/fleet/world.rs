@@ -13,6 +13,7 @@ use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
 use hopcheck_model::{Change, Judgement, Name, Network, Position, Seq};
+use hopcheck_order::review::Task;
 use hopcheck_pool::Pool;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -50,6 +51,8 @@ pub struct Verifier {
     pub is_slow: bool,
     /// How many ticks it takes over a question, in which it goes on reporting.
     pub question_ticks: u64,
+    /// How many steps it weighs in a tick, besides.
+    pub weighed_a_tick: u64,
     ticks_at_question: u64,
     /// The chance in each tick that the tables for a fork come.
     pub fork_chance: f64,
@@ -206,6 +209,7 @@ impl World {
             busy: 0.0,
             is_slow: false,
             question_ticks: 0,
+            weighed_a_tick: u64::MAX,
             ticks_at_question: 0,
             fork_chance: 1.0,
             forked: Vec::new(),
@@ -460,6 +464,9 @@ impl World {
             Output::ReadMissed(position, found) => {
                 self.leader.handle_missed(reads::missed(&self.ledger, position, found).unwrap());
             }
+            Output::Recall(memory, through) => {
+                self.leader.handle_recall(reads::recall(&self.ledger, &memory, through).unwrap());
+            }
             Output::Weigh(load) => {
                 self.leader.handle_weights(load, reads::weights(&self.ledger).unwrap_or_default());
             }
@@ -554,10 +561,23 @@ impl Verifier {
         }
     }
 
+    fn ticks_for(&self, question: &Question) -> u64 {
+        if let Question::Review(review) = question
+            && let Task::Weigh(steps) = &review.task
+        {
+            return self.question_ticks + steps.len() as u64 / self.weighed_a_tick;
+        }
+        self.question_ticks
+    }
+
     fn spends_tick_on_question(&mut self) -> bool {
-        let is_next =
-            matches!(self.inbox.front(), Some(ToVerifier::Replica(_, ToReplica::Ask { .. })));
-        let is_at_it = is_next && self.ticks_at_question < self.question_ticks;
+        let ticks = match self.inbox.front() {
+            Some(ToVerifier::Replica(_, ToReplica::Ask { question, .. })) => {
+                self.ticks_for(question)
+            }
+            _ => 0,
+        };
+        let is_at_it = self.ticks_at_question < ticks;
         self.ticks_at_question = if is_at_it { self.ticks_at_question + 1 } else { 0 };
         is_at_it
     }
@@ -581,6 +601,9 @@ impl Verifier {
             _ if self.stopped.iter().any(is_own) => {
                 self.stopped.push(ToVerifier::Replica(shard, message));
             }
+            ToReplica::Feed(_) if !replica.has_room_for_answers() => {
+                self.stopped.push(ToVerifier::Replica(shard, message));
+            }
             ToReplica::Feed(mut feed) => {
                 if self.has_a_bug {
                     feed.mode = hopcheck_cluster::message::FeedMode::Answered(Vec::new());
@@ -602,6 +625,9 @@ impl Verifier {
                 if replica.is_within(&feed) {
                     self.stopped.push(ToVerifier::Replica(shard, ToReplica::Feed(feed)));
                 }
+            }
+            ToReplica::Ask { id, question: Question::Try(_), .. } if self.has_a_bug => {
+                send(FromReplica::Respond { id, response: Some(Response::Tried(Tried::default())) })
             }
             ToReplica::Ask { id, at, question } if replica.needs_fork(at, &question) => {
                 let mut fork = replica.fork(host(&self.pool));

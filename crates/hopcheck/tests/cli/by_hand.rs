@@ -427,3 +427,37 @@ fn every_shard_doubts_a_check_of_sources_that_a_route_has_outdated() {
         }
     }
 }
+
+fn check_of_sources() -> Value {
+    json!({"op": "set_premise", "id": "from", "subject": "sources", "dst": "10.1.0.0/24",
+        "each": [["lan"]], "never": [], "why": "rp_filter"})
+}
+
+#[test]
+fn a_diff_admits_a_premise_that_is_broken_on_either_side() {
+    let dir = import(&[""]);
+    let moved = |port| change("r", 1, &[route("10.1.0.0/24", &[port])]);
+    for (before, after, status) in [("lan", "lan", 0), ("lan", "up1", 3), ("up1", "lan", 3)] {
+        let base = change("r", 0, &[route("10.1.0.0/24", &[before]), check_of_sources()]);
+        std::fs::write(dir.path().join("own.jsonl"), &base).unwrap();
+        let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+        cluster.run("load", &["-"], &base).exits(0);
+        for narrowed in [&["-"][..], &["--dst", FAR, "-"]] {
+            let files = ["diff", "--network", "network.json", "--base", "own.jsonl"];
+            Run::new(dir.path(), &[&files, narrowed].concat(), &moved(after)).exits(status);
+            cluster.run("diff", narrowed, &moved(after)).exits(status);
+        }
+    }
+}
+
+#[test]
+fn a_narrowed_export_has_the_routes_that_its_premises_rest_on() {
+    let dir = import(&[""]);
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    let base = [route("10.1.0.0/24", &["lan"]), route(FAR, &["up1"]), check_of_sources()];
+    cluster.run("load", &["-"], &change("r", 0, &base)).exits(0);
+    cluster.run("export", &["--dst", FAR, "--out", "cut"], "").exits(0);
+    let args = ["check", "--network", "network.json", "--base", "base.jsonl", "-"];
+    Run::new(&cluster.dir.path().join("cut"), &args, &change("r", 1, &[route(FAR, &["up2"])]))
+        .exits(0);
+}

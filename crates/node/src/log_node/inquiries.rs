@@ -74,12 +74,10 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         }
         Inquiry::Diff { from, to, proposed, within } => {
             let cuts = (from.or(to).unwrap_or(latest), to.unwrap_or(latest));
-            let asked = within.clone();
-            let (mut lines, is_complete) =
+            let (mut lines, is_complete, switches) =
                 work_long(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
             lines.extend((!is_complete).then(|| INCOMPLETE.to_owned()));
-            let count = move |it: &Ledger| past::unmodelled_in_diff(it, cuts, &asked);
-            lines.extend(unmodelled(work_long(serving, count).await?));
+            lines.extend(unmodelled(switches));
             lines
         }
         Inquiry::History(search) => history::serve(serving, search, latest).await?,

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use hopcheck_cluster::message::{Destination, Reply};
-use hopcheck_cluster::reads;
+use hopcheck_cluster::{Proposed, reads};
 use hopcheck_engine::Diff;
 use hopcheck_ledger::{Error, Ledger, Placement, Query};
 use hopcheck_model::{
-    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, Trace, Violation,
-    json,
+    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, Targets, Trace,
+    Violation, json,
 };
 use hopcheck_oracle::Oracle;
 
@@ -117,41 +117,30 @@ fn raise_seqs(cut: &mut Vec<Seq>, step: &Step) {
     }
 }
 
-/// How many switches have unmodelled rules at any of these positions. Broken premises count as
-/// those, if they are about ports or these destinations.
-pub fn unmodelled_switches(
-    ledger: &Ledger,
-    positions: &[Position],
-    within: &Scope,
-) -> Result<usize, Error> {
-    let mut switches = BTreeSet::new();
-    for &position in BTreeSet::from_iter(positions) {
-        for rules in ledger.tables(&Scope::default(), position)? {
-            rules?.for_each(|switch, op| {
-                switches.extend(matches!(op, Op::SetUnmodelled(_)).then_some(switch));
-            });
-        }
-        switches.extend(hopcheck_cluster::outdated(ledger, position, within)?.into_keys());
+/// The switches with unmodelled rules. Broken premises count as those, if they are about ports or put
+/// these destinations in doubt.
+fn with_unmodelled(cut: &Proposed, within: &Scope) -> Result<BTreeSet<SwitchId>, Error> {
+    let mut switches = BTreeSet::from_iter(hopcheck_cluster::outdated(cut, within)?.into_keys());
+    for rules in cut.tables(&Scope::default())? {
+        rules?.for_each(|switch, op| {
+            switches.extend(matches!(op, Op::SetUnmodelled(_)).then_some(switch));
+        });
     }
-    Ok(switches.len())
+    Ok(switches)
 }
 
-pub fn unmodelled_in_diff(
-    ledger: &Ledger,
-    (from, to): (Position, Position),
-    within: &[Destination],
-) -> Result<usize, Stop> {
-    // They may be in a VRF that only the proposal adds.
-    let within = scope_of(&*network_at(ledger, to)?, within).unwrap_or(Scope::everything());
-    Ok(unmodelled_switches(ledger, &[from, to], &within)?)
+pub fn unmodelled_switches(ledger: &Ledger, position: Position) -> Result<usize, Error> {
+    Ok(with_unmodelled(&Proposed::new(ledger, position, &Step::default()), &Scope::everything())?
+        .len())
 }
 
+/// Its lines, whether they are complete, and how many switches have unmodelled rules on either side.
 pub fn diff(
     ledger: &Ledger,
     (from, to): (Position, Position),
     proposed: &[(u64, bytes::Bytes)],
     within: &[Destination],
-) -> Result<(Vec<String>, bool), Stop> {
+) -> Result<(Vec<String>, bool, usize), Stop> {
     if from > to {
         return Err(format!("position {from} comes after {to}; give the earlier one first").into());
     }
@@ -185,7 +174,9 @@ pub fn diff(
         fill_seqs(shift.after.as_mut_slice(), &network, &cuts[1]);
         super::inquiries::line(&shift)
     });
-    Ok((lines.collect(), is_complete))
+    let mut unmodelled = with_unmodelled(&Proposed::new(ledger, to, &last), &held)?;
+    unmodelled.extend(with_unmodelled(&Proposed::new(ledger, from, &Step::default()), &held)?);
+    Ok((lines.collect(), is_complete, unmodelled.len()))
 }
 
 /// The steps between two cuts, and one more, as one. Routes outside the scope are left out.
@@ -226,13 +217,16 @@ pub async fn tables(
     let network = serving.read(move |ledger| network_at(ledger, position)).await?;
     let switch = switch.map(|name| json::find_state(&network, &name, None)).transpose()?;
     let scope = scope_of(&network, &within)?;
+    let targets = match within.is_empty() {
+        true => Targets::default(),
+        false => serving.read(move |ledger| targets_at(ledger, position)).await?,
+    };
     let streamed = match switch {
         Some(_) => Scope::default(),
-        // With rewrites, any route may bear on any destination.
-        None if !serving.node.ledger.head().targets.is_empty() => Scope::everything(),
-        None => scope.clone(),
+        None if targets.is_empty() => scope.clone(),
+        None => Scope::everything(),
     };
-    let mut stream = serving.read(move |ledger| ledger.tables(&streamed, position)).await?;
+    let stream = serving.read(move |ledger| ledger.tables(&streamed, position)).await?;
     serving
         .send(Reply::Tables { position, network, intents: stream.setup.intents.clone() })
         .await?;
@@ -243,15 +237,29 @@ pub async fn tables(
         ops.retain(|op| op.route().is_none_or(|(vrf, dst)| scope.touches(vrf, dst)));
         return serving.send(Reply::Rules(vec![(switch, ops)])).await;
     }
+    // With rewrites, any route may bear on any destination.
+    let is_wanted = move |(switch, op): &(SwitchId, Op)| {
+        targets.has_targets()
+            || targets.follows(*switch)
+            || op.route().is_none_or(|(vrf, dst)| scope.touches(vrf, dst))
+    };
+    let mut stream =
+        stream.map(move |it| it.map(|rules| by_switch(rules.iter().filter(&is_wanted))));
     loop {
-        let next = serving.read(move |_| {
-            let rules = stream.next().transpose()?;
-            Ok((rules.map(|rules| by_switch(rules.iter())), stream))
-        });
+        let next = serving.read(move |_| Ok((stream.next().transpose()?, stream)));
         let (Some(rules), rest) = next.await? else { return Ok(()) };
         stream = rest;
         serving.send(Reply::Rules(rules)).await?;
     }
+}
+
+/// A ledger may have forgotten the switches that were followed at a past position.
+fn targets_at(ledger: &Ledger, position: Position) -> Result<Targets, Error> {
+    let mut targets = ledger.head().targets;
+    for rules in ledger.tables(&Scope::default(), position)? {
+        rules?.note_targets(&mut targets);
+    }
+    Ok(targets)
 }
 
 fn by_switch(ops: impl Iterator<Item = (SwitchId, Op)>) -> Vec<(SwitchId, Vec<Op>)> {

@@ -34,7 +34,8 @@ impl Vitals {
         let count = match judgement {
             Some(judgement) if judgement.is_safe() => same,
             Some(judgement) => {
-                let violations = serde_json::to_string(&judgement.violations).unwrap_or_default();
+                let all = Vec::from_iter(judgement.violations.iter().chain(&judgement.suspected));
+                let violations = serde_json::to_string(&all).unwrap_or_default();
                 tracing::error!(
                     position = position.0,
                     violations,

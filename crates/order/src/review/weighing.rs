@@ -11,6 +11,9 @@ use crate::{Sequencer, Settings, Stamp};
 /// Each stage has this many. More would only queue up in
 /// the shards, where each would rewind on its own.
 const MOST_IN_FLIGHT: usize = 4;
+/// A question is answered whole or not at all, and a new leader asks again. So a leader begins a backlog
+/// with so few of its oldest steps, and adds one to a question for every few that it has ruled on.
+const FIRST_BATCH: usize = 64;
 
 /// What is asked next about a step. Until a search, only the shards of its first witnesses are asked,
 /// about those.
@@ -49,6 +52,8 @@ pub(super) struct Batch {
 pub(super) struct Weighing {
     waiting: BTreeMap<Position, Accused>,
     asked: BTreeMap<u64, BTreeMap<Position, Accused>>,
+    /// How many steps have had their rulings since none was waiting.
+    ruled: usize,
 }
 
 impl Weighing {
@@ -123,7 +128,8 @@ impl Weighing {
         let room = [Stage::Wary, Stage::First, Stage::Search].map(has_room);
         let stage = self.waiting.values().find(|it| room[it.stage as usize] && is_ready(it))?.stage;
         let is_taken = |_: &_, it: &mut Accused| it.stage == stage && is_ready(it);
-        let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).collect();
+        let most = FIRST_BATCH + self.ruled / MOST_IN_FLIGHT;
+        let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).take(most).collect();
         let latest_us = ready.values().map(|accused| accused.stamp.as_of_us()).max()?;
         let routes = ready.values().map(|accused| match &accused.footprint {
             _ if stage != Stage::Search => {
@@ -169,6 +175,8 @@ impl Weighing {
             }
             Some((accused.stamp, ruling))
         };
-        Some(asked.into_iter().filter_map(rule).collect())
+        let rulings = Vec::from_iter(asked.into_iter().filter_map(rule));
+        self.ruled = if self.first().is_some() { self.ruled + rulings.len() } else { 0 };
+        Some(rulings)
     }
 }

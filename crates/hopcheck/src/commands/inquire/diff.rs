@@ -8,6 +8,7 @@ use hopcheck_api::{Change, DiffRequest};
 use hopcheck_engine::{Diff, Engine};
 use hopcheck_model::input::Input;
 use hopcheck_model::{At, Reachability, Scope, Shift, json};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 const SHOWN: usize = 8;
@@ -56,8 +57,10 @@ impl Args {
             let empty = || Engine::new(network.clone(), Scope::everything());
             let (mut engine, _) = self.source.load(&network, Vec::new(), empty)?;
             let (mut diff, _spinner) = (Diff::default(), progress::spinner("comparing"));
+            let mut unmodelled = BTreeSet::from_iter(engine.switches_with_unmodelled());
             engine.diff(&step, &scope, &mut diff);
-            printer.admit_unmodelled(engine.unmodelled_switches());
+            unmodelled.extend(engine.switches_with_unmodelled());
+            printer.admit_unmodelled(unmodelled.len());
             let is_complete = diff.is_complete();
             (diff.into_shifts(), is_complete)
         };
