@@ -129,9 +129,14 @@ fn a_shard_that_is_far_behind_is_fed_from_the_ledger_and_stops_no_other() {
     let answered = world.sent.iter().filter(|(_, answers)| !answers.is_empty()).count();
     assert_eq!((world.waiting.len(), answered), (0, 300));
     world.stuck = None;
+    let replicas = world.leader.status().shards.remove(0).replicas;
+    let [judge, standby] = [0, 1].map(|it| replicas[it].verifier.clone());
+    // A standby that fell behind would read the log by itself, and might answer everything first.
+    world.verifiers.get_mut(&*standby).unwrap().paused = true;
     world.run_until("some is read back", |world| world.feeds_read > 10);
-    let judge = world.leader.status().shards[0].replicas[0].verifier.clone();
+    assert!(!world.is_answered());
     world.kill_verifier(&judge);
+    world.pause_verifiers(false);
     ring.check(&mut world);
 }
 
