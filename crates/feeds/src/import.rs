@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
+use hopcheck_model::{Change, Edit, Name, Network, Op, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::cabling;
@@ -48,6 +48,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     for (dir, devices) in dirs.iter().zip(&mut dumps) {
         links.extend(cabling::links(dir, devices, &mut notes)?);
     }
+    let links = cabling::agree_on_lans(&dumps, &links);
     missing::doubt(format, &mut dumps, &mut notes);
     if format == Format::Ovs {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
@@ -67,11 +68,15 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
     let mut step_sizes = Vec::new();
-    for mut state in states {
+    for (mut state, devices) in states.zip(&dumps[1..]) {
         let earlier = changes.len();
         ensure!(state.keys().eq(last.keys()), "the folders must have dumps of the same switches");
         for (switch, tables) in &mut state {
             tables.local = last[switch].local.clone();
+            // Only links: any other subnet that a later dump shows as unannounced may be an outage.
+            let own = devices[network.switch_name(*switch)].local_prefixes(&network, *switch);
+            let of_links = own.iter().filter(|op| matches!(op, Op::SetLocal(it) if it.is_link));
+            of_links.for_each(|op| tables.apply(op));
             let mut ops = last[switch].ops_to_reach(tables);
             restate_inner_premises(tables, &mut ops);
             restate_lowered(tables, &mut ops);
@@ -206,7 +211,8 @@ fn build_network(
     for vrf in [DEFAULT_VRF].iter().chain(&other_vrfs) {
         network.add_vrf(vrf)?;
     }
-    let cores = crate::local::cores(devices(), links);
+    let used = crate::local::used_ports(devices());
+    let cores = crate::local::cores(devices(), &used, links);
     for Device { name, is_openflow, .. } in devices() {
         let id = network.id_for_switch(name);
         if !network.has_switch(id) {
@@ -225,7 +231,9 @@ fn build_network(
     for device in devices() {
         let id = network.id_for_switch(&device.name);
         for (port, _) in device.ports() {
-            if !network.switch(id).ports.contains_key(port) {
+            // An edge port is a source of traffic even on a transit switch, and even when down.
+            let is_spare = cores.contains(&device.name) && !used.contains(&(&device.name, port));
+            if !is_spare && !network.switch(id).ports.contains_key(port) {
                 network.add_edge_port(id, port)?;
             }
         }

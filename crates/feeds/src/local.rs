@@ -7,7 +7,7 @@ use hopcheck_model::{
     Action, CONTAINER_ID_BEGINS, Local, Name, Network, Op, Port, Prefix, SwitchId, Tables, VrfId,
 };
 
-use crate::device::{Device, InterfaceKind, LinkEnd, host};
+use crate::device::{Device, InterfaceKind, LinkEnd, host, is_link_local};
 use crate::special_addresses::is_forwarded;
 
 impl Device {
@@ -108,17 +108,40 @@ pub(crate) fn declare(
     named
 }
 
+/// The ports that something can be routed by in any of these dumps, each with its switch.
+pub(crate) fn used_ports<'a>(
+    devices: impl Iterator<Item = &'a Device>,
+) -> BTreeSet<(&'a Name, &'a Name)> {
+    let mut all = BTreeSet::new();
+    for device in devices {
+        let routes = device.routes.iter().filter(|it| is_forwarded(it.dst));
+        let mut routed = BTreeSet::new();
+        routed.extend(routes.flat_map(|it| it.target.interfaces()));
+        let used = device.ports().filter(|&(name, port)| {
+            !port.is_for_data()
+                || port.leads_outside
+                || port.addresses.iter().any(|it| !is_link_local(it.ip))
+                || routed.contains(name)
+                || device.is_over_a_tunnel(name)
+                || device.is_openflow
+        });
+        all.extend(used.map(|it| (&device.name, it.0)));
+    }
+    all
+}
+
 /// The switches that only join others, in a network where at least two face hosts. Under BGP a
 /// spine has no route to a leaf once their link is shut, and that loses no host's packet.
 pub(crate) fn cores<'a>(
     devices: impl Iterator<Item = &'a Device>,
+    used: &BTreeSet<(&Name, &Name)>,
     links: &BTreeSet<[LinkEnd; 2]>,
 ) -> BTreeSet<Name> {
     let linked: BTreeSet<(&Name, &Name)> =
         links.iter().flatten().map(|end| (&end.switch, &end.port)).collect();
     let faces_hosts = |device: &&Device| {
-        let mut ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port);
-        ports.any(|(port, _)| !linked.contains(&(&device.name, port)))
+        let ports = device.ports().filter(|(_, it)| it.is_for_data());
+        ports.map(|it| (&device.name, it.0)).any(|it| used.contains(&it) && !linked.contains(&it))
     };
     let outer: BTreeSet<&Name> = devices.filter(faces_hosts).map(|it| &it.name).collect();
     let mut neighbours = BTreeMap::<&Name, BTreeSet<&Name>>::new();

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Family, Match, Prefix};
+use hopcheck_model::{Family, Match, Name, Prefix};
 
-use crate::device::{Device, Devices};
+use crate::device::{DEFAULT_VRF, Device, DeviceRoute, Devices, LOCAL_TABLE};
+use crate::device::{RouteTarget, RoutingTable, is_link_local};
 use crate::import::{Format, note_some};
 use crate::{ovs, sonic};
 
@@ -61,7 +62,12 @@ const FRR: &[Dump] = &[
     dump(&["routes.json", "frr-route4.json"], V4),
     dump(&["routes6.json", "frr-route6.json"], V6),
 ];
-/// `iptables-save` says so if there are legacy rules beside its own, and `nft` lists its own too.
+/// These stand among a device's dumps for an `iptables.txt` and an `ip6tables.txt` of the legacy backend.
+pub const LEGACY: [&str; 2] = ["iptables.txt (legacy)", "ip6tables.txt (legacy)"];
+/// And these for those that may be of it.
+pub const PERHAPS_LEGACY: [&str; 2] =
+    ["iptables.txt (perhaps legacy)", "ip6tables.txt (perhaps legacy)"];
+/// `iptables-save` lists the rules of one backend, and `nft` those of `iptables-nft` too.
 const KERNEL: &[Dump] = &[
     dump(&["addr.json", "interfaces.txt", "link.json"], ALL),
     dump(&["rule4.json", "rules.txt"], V4).assuming("they have the standard `ip rule`s"),
@@ -76,9 +82,11 @@ const KERNEL: &[Dump] = &[
     dump(&["iptables.txt"], V4).or(&["nft.json"]),
     dump(&["ip6tables.txt"], V6).or(&["nft.json"]),
     dump(&["iptables-legacy.txt"], V4)
-        .or(&["iptables.txt"])
+        .or(&[LEGACY[0]])
         .assuming("they have no `iptables-legacy` rules"),
-    dump(&["ip6tables-legacy.txt"], V6).or(&["ip6tables.txt"]),
+    dump(&["ip6tables-legacy.txt"], V6).or(&[LEGACY[1]]),
+    dump(&[PERHAPS_LEGACY[0]], V4).or(&["iptables.txt", "iptables-legacy.txt"]),
+    dump(&[PERHAPS_LEGACY[1]], V6).or(&["ip6tables.txt", "ip6tables-legacy.txt"]),
     dump(&["ebtables-legacy.txt"], DumpScope::Bridges),
     dump(&["arptables-legacy.txt"], V4),
     dump(&["xfrm.txt"], ALL).assuming("they have no IPsec policies"),
@@ -94,7 +102,12 @@ const EOS: &[Dump] = &[
     dump(&["interfaces.json"], ALL),
     dump(&["config.txt"], ALL).assuming("they have no ACLs, policies or NAT"),
 ];
-const SONIC: &[Dump] = &[dump(&[sonic::CONFIG_DB], ALL).assuming("they have none of its ACLs")];
+const SONIC: &[Dump] = &[
+    dump(&[sonic::CONFIG_DB], ALL).assuming("they have none of its ACLs"),
+    dump(&[sonic::APPL_DB], ALL),
+    dump(&[sonic::IPV4_ROUTES], V4),
+    dump(&[sonic::IPV6_ROUTES], V6),
+];
 const OVS: &[Dump] = &[dump(&[ovs::SPANNING_TREE], ALL).assuming("spanning tree blocks no port")];
 
 /// Looks at all folders at once. Otherwise a dump that was collected on one day alone would seem to
@@ -130,4 +143,35 @@ fn doubt_reach(device: &mut Device, dump: &Dump) {
     };
     let why = "the import has this dump elsewhere; collect it here too, even if it lists nothing";
     device.add_unmodelled(dump.names[0], Match { dst, ..Match::ANY }, None, why);
+}
+
+/// Routes may have been dumped for the default VRF alone. Call it before the device gets routes for its own addresses.
+pub fn doubt_undumped_vrfs(device: &mut Device, dumped: &BTreeSet<(Family, Name)>) {
+    let ports = device.ports().map(|it| it.1).filter(|it| it.is_for_data() && !it.is_down);
+    let in_use = BTreeSet::from_iter(ports.flat_map(|port| {
+        let addresses = port.addresses.iter().filter(|it| !is_link_local(it.ip));
+        addresses.map(|it| (it.subnet.family(), port.vrf()))
+    }));
+    for (family, vrf) in &in_use - dumped {
+        // The dump of a default VRF that has no routes shows no family.
+        let is_unseen = vrf != DEFAULT_VRF && dumped.iter().all(|it| it.1 != vrf);
+        if is_unseen || dumped.iter().any(|it| it.0 == family) {
+            let why = "the dump lacks this VRF; add `vrf all`, or on Linux `table all`";
+            let target = RouteTarget::unmodelled(why);
+            device.add_route(DeviceRoute::new(vrf, Prefix::all(family), target));
+        }
+    }
+}
+
+/// The same for dumps that show a VRF only by its routes. A live, numbered port gives it at least one.
+pub fn doubt_routeless_vrfs(device: &mut Device) {
+    let mut dumped = BTreeSet::new();
+    for route in &device.routes {
+        if let RoutingTable::Vrf(vrf) = &route.table {
+            dumped.insert((route.dst.family(), vrf.clone()));
+        } else if route.table == LOCAL_TABLE {
+            dumped.insert((route.dst.family(), DEFAULT_VRF));
+        }
+    }
+    doubt_undumped_vrfs(device, &dumped);
 }

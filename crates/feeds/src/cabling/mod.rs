@@ -18,7 +18,7 @@ use hopcheck_model::Name;
 pub use declared::is_cabling_file;
 pub use lldp::read_lldp;
 pub use management::managed_by_eth0;
-pub use segments::add_part;
+pub use segments::{add_part, agree_on_lans};
 
 use crate::device::{Device, Devices, InterfaceKind, LinkEnd, Neighbour};
 
@@ -58,6 +58,7 @@ pub fn links(
     notes: &mut BTreeSet<String>,
 ) -> anyhow::Result<BTreeSet<[LinkEnd; 2]>> {
     let declared = declared::read(dir)?;
+    declared.cables.iter().flatten().try_for_each(|end| must_name_one_port(devices, end))?;
     management::mark(devices, declared.management.as_deref(), notes);
     let mut heard = Vec::new();
     for device in devices.values() {
@@ -127,7 +128,20 @@ fn find_port<'a>(device: &'a Device, port: &str) -> Option<&'a Name> {
     let by_alias = || aliased.next().filter(|_| aliased.next().is_none()).map(|it| it.0);
     let spelled_out =
         || by_name(&format!("Ethernet{}", port.strip_prefix("eth")?.replace('_', "/")));
-    by_name(port).or_else(by_alias).or_else(spelled_out)
+    let cut = || if let [only] = device.ports_cut_from(port)[..] { Some(only) } else { None };
+    by_name(port).or_else(by_alias).or_else(spelled_out).or_else(cut)
+}
+
+fn must_name_one_port(devices: &Devices, LinkEnd { switch, port }: &LinkEnd) -> anyhow::Result<()> {
+    let Some(device) = find_device(devices, switch) else { return Ok(()) };
+    let alike = device.ports_cut_from(port).into_iter();
+    let numbered = Vec::from_iter(alike.flat_map(|it| &device.interfaces[it].aliases));
+    anyhow::ensure!(
+        numbered.is_empty() || find_port(device, port).is_some(),
+        "a cable ends at {switch}'s {port}, but OpenFlow cuts several ports' names to the same; \
+        name it with its number, as one of {numbered:?}"
+    );
+    Ok(())
 }
 
 /// `None` if the neighbour's dumps list its interfaces, and none is the one that was heard.

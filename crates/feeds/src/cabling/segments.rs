@@ -13,7 +13,7 @@ use hopcheck_model::{Name, Prefix};
 use super::Links;
 use crate::device::{
     Device, Devices, Interface, InterfaceKind, LinkEnd, RouteTarget, TO, host, is_host,
-    is_link_local,
+    is_link_local, whole_port,
 };
 use crate::special_addresses::UNNUMBERED;
 
@@ -60,7 +60,7 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
     let own_addresses = BTreeSet::from_iter(devices.values().flat_map(Device::addresses));
     let (mut pairs, mut crowded) = (BTreeSet::new(), BTreeSet::new());
     for (subnet, members) in &subnets {
-        let is_point_to_point = subnet.length() + 2 >= subnet.family().width();
+        let is_point_to_point = is_point_to_point(*subnet);
         let members = Vec::from_iter(members);
         let is_a_hosts = |(&ip, mac): (&IpAddr, &Vec<u8>)| {
             subnet.covers(host(ip))
@@ -120,15 +120,47 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
     pairs.iter().flatten().for_each(|it| *counts.entry(it).or_default() += 1);
     for [a, b] in pairs {
         let is_shared = [a, b].iter().any(|it| crowded.contains(it) || counts[it] > 1);
-        let port = |own: &LinkEnd, other: &LinkEnd| match is_shared {
-            true => LinkEnd {
-                switch: own.switch.clone(),
-                port: format!("{}{TO}{} {})", own.port, other.switch, other.port).into(),
-            },
-            false => own.clone(),
-        };
-        links.add([port(a, b), port(b, a)]);
+        links.add(if is_shared { parts(a, b) } else { [a.clone(), b.clone()] });
     }
+}
+
+/// The link between two interfaces of a shared segment.
+fn parts(a: &LinkEnd, b: &LinkEnd) -> [LinkEnd; 2] {
+    [(a, b), (b, a)].map(|(own, other)| LinkEnd {
+        switch: own.switch.clone(),
+        port: format!("{}{TO}{} {})", own.port, other.switch, other.port).into(),
+    })
+}
+
+fn is_point_to_point(subnet: Prefix) -> bool {
+    subnet.length() + 2 >= subnet.family().width()
+}
+
+/// A segment that is a LAN in any folder is one in all. But it must have room for hosts, and keep its
+/// addresses: otherwise the further gateway is a mistake, whose packets an edge port would deliver.
+pub fn agree_on_lans(
+    folders: &[Devices],
+    links: &BTreeSet<[LinkEnd; 2]>,
+) -> BTreeSet<[LinkEnd; 2]> {
+    let ends = links.iter().flatten().filter(|it| it.port.contains(TO));
+    let shared =
+        BTreeSet::from_iter(ends.map(|it| LinkEnd::new(&it.switch, &whole_port(&it.port))));
+    let may_be_on_a_lan = |end: &LinkEnd| {
+        let addresses = Vec::from_iter(folders.iter().map(|devices| {
+            let port = devices.get(&end.switch).and_then(|it| it.interfaces.get(&end.port));
+            let all = port.into_iter().flat_map(|it| &it.addresses);
+            Vec::from_iter(all.filter(|it| !is_link_local(it.ip)))
+        }));
+        addresses.iter().all(|it| *it == addresses[0])
+            && !addresses[0].is_empty()
+            && !addresses[0].iter().any(|it| is_point_to_point(it.subnet))
+    };
+    let agreed = |link: &[LinkEnd; 2]| {
+        let is_a_lan =
+            link.iter().any(|it| shared.contains(it)) && link.iter().all(may_be_on_a_lan);
+        if is_a_lan { parts(&link[0], &link[1]) } else { link.clone() }
+    };
+    links.iter().map(agreed).collect()
 }
 
 fn may_be_cabled(device: &Device, port: &Name) -> bool {

@@ -15,8 +15,9 @@ use self::config::RunningConfig;
 use crate::device::{
     Address, DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, NextHop, RouteTarget, Tunnel,
 };
-use crate::device::{dead_port, gateway, is_link_local};
+use crate::device::{dead_port, gateway};
 use crate::files::{self, Dumps, unknown_field};
+use crate::missing::doubt_undumped_vrfs;
 
 /// These say how a route was chosen, and where else it is.
 const HARMLESS_IN_ROUTE: &[&str] =
@@ -159,25 +160,10 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         let is_off = |it: &Family| routing.get(&(*it, vrf.clone())) == Some(&false);
         interface.does_not_forward.extend(Family::ALL.into_iter().filter(is_off));
     }
-    doubt_undumped_vrfs(device, &routing);
+    doubt_undumped_vrfs(device, &routing.into_keys().collect());
     device.add_own_addresses();
     config.iter().for_each(|it| it.add_effects(device));
     Ok(())
-}
-
-/// A family's routes may have been dumped without `vrf all`.
-fn doubt_undumped_vrfs(device: &mut Device, dumped: &BTreeMap<(Family, Name), bool>) {
-    let ports = device.ports().map(|it| it.1).filter(|it| it.is_for_data() && !it.is_down);
-    let in_use = BTreeSet::from_iter(ports.flat_map(|port| {
-        let addresses = port.addresses.iter().filter(|it| !is_link_local(it.ip));
-        addresses.map(|it| (it.subnet.family(), port.vrf()))
-    }));
-    for (family, vrf) in in_use.into_iter().filter(|it| !dumped.contains_key(it)) {
-        if dumped.keys().any(|it| it.0 == family) {
-            let target = RouteTarget::unmodelled("the dump lacks this VRF; add `vrf all`");
-            device.add_route(DeviceRoute::new(vrf, Prefix::all(family), target));
-        }
-    }
 }
 
 /// `users` has the VRFs whose own routes use each interface, and whether by a connected route.

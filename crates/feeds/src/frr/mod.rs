@@ -16,12 +16,14 @@ use crate::device::{
 };
 use crate::files::{self, Dumps};
 use crate::linux::{self, IpLinks};
+use crate::missing::doubt_routeless_vrfs;
 use crate::special_addresses::needs_arp;
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let links = linux::read_interfaces(device, dumps)?;
     let names = ["routes.json", "routes6.json", "frr-route4.json", "frr-route6.json"];
     dumps.require(&names, |text| add_routes(device, &links, text))?;
+    doubt_routeless_vrfs(device);
     device.add_own_addresses();
     linux::read_policy(device, &links, dumps)?;
     doubt_undumped_tables(device);

@@ -3,9 +3,11 @@
 use anyhow::Context;
 use hopcheck_model::Match;
 
-use super::{iptables, nft, xfrm};
+use super::iptables::{self, Backend};
+use super::{nft, xfrm};
 use crate::device::Device;
 use crate::files::Dumps;
+use crate::missing::{LEGACY, PERHAPS_LEGACY};
 
 /// Call it once the device has its interfaces, routes and `ip rule`s.
 pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
@@ -19,13 +21,21 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         Ok(())
     })?;
     let mut saved = iptables::Saved::default();
-    for (name, family, is_legacy) in [
-        ("iptables.txt", "ip", false),
-        ("ip6tables.txt", "ip6", false),
-        ("iptables-legacy.txt", "ip", true),
-        ("ip6tables-legacy.txt", "ip6", true),
-    ] {
-        dumps.each(&[name], |text| saved.read(text, family, is_legacy))?;
+    for (index, (name, family)) in
+        [("iptables.txt", "ip"), ("ip6tables.txt", "ip6")].into_iter().enumerate()
+    {
+        dumps.each(&[name], |text| {
+            let stands_for = match iptables::backend_of(text) {
+                Some(Backend::Legacy) => vec![LEGACY[index], PERHAPS_LEGACY[index]],
+                Some(Backend::Either) => vec![PERHAPS_LEGACY[index]],
+                Some(Backend::Nft) | None => Vec::new(),
+            };
+            dumps.used.borrow_mut().extend(stands_for.into_iter().map(String::from));
+            saved.read(text, family, false)
+        })?;
+    }
+    for (name, family) in [("iptables-legacy.txt", "ip"), ("ip6tables-legacy.txt", "ip6")] {
+        dumps.each(&[name], |text| saved.read(text, family, true))?;
     }
     for command in saved.merge(&mut objects, has_nft_dump) {
         let why = "`iptables-save` says that it has rules which no dump shows";

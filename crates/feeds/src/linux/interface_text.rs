@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use hopcheck_model::Name;
+use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::interfaces::{AddrInfo, IpLink, IpLinks};
@@ -138,9 +139,15 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
         }
         ["link/ether" | "HWaddr:", address, ..] => link.address = Some(address.into()),
         // Without `-d`, only this line shows a tunnel.
-        [layer @ ("link/gre" | "link/ipip" | "link/sit"), ..] => {
-            link.linkinfo.info_kind = layer["link/".len()..].into()
+        [layer, ..] if layer.starts_with("link/") => {
+            link.link_type = layer["link/".len()..].into();
+            link.promiscuity = after("promiscuity").map(|_| IgnoredAny).or(link.promiscuity);
         }
+        ["Type:", "Unknown"] => link.link_type = "none".into(),
+        ["Type:", "GRE", ..] => link.link_type = "gre".into(),
+        ["Type:", "IPIP", ..] => link.link_type = "ipip".into(),
+        ["Type:", "IPIP6", ..] => link.link_type = "tunnel6".into(),
+        ["Type:", .., "SIT"] => link.link_type = "sit".into(),
         ["altname", name] => link.altnames.push(name.into()),
         ["inet" | "inet6", own, ..] => {
             let peer = after("peer");

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use hopcheck_model::{Family, Name, Stage};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use crate::device::{
@@ -32,6 +33,10 @@ pub struct IpLink {
     pub(super) link: Option<Name>,
     pub(super) master: Option<Name>,
     pub(super) address: Option<Name>,
+    /// Its link layer, which alone shows a tunnel in a dump that gives no kind.
+    pub(super) link_type: String,
+    /// Only `ip -d` prints it, and that gives every tunnel's kind.
+    pub(super) promiscuity: Option<IgnoredAny>,
     pub(super) altnames: Vec<Name>,
     pub(super) xdp: Option<Value>,
     pub(super) linkinfo: LinkInfo,
@@ -70,6 +75,7 @@ impl IpLinks {
         if let Some(known) = self.0.remove(&link.ifname) {
             link.addr_info.extend(known.addr_info);
             link.xdp = link.xdp.or(known.xdp);
+            link.promiscuity = link.promiscuity.or(known.promiscuity);
             if link.linkinfo == LinkInfo::default() {
                 link.linkinfo = known.linkinfo;
             }
@@ -117,6 +123,7 @@ impl IpLinks {
                 | "wireguard" | "ovpn" | "ovpn-dco" => InterfaceKind::OtherTunnel,
                 // A `tap` device, which has the same kind, is a virtual machine's port.
                 "tun" if has("POINTOPOINT") => InterfaceKind::OtherTunnel,
+                "" if link.has_a_tunnels_link_layer() => InterfaceKind::OtherTunnel,
                 _ if has("LOOPBACK") || link.ifname == "lo" => InterfaceKind::Loopback,
                 _ if link.master.as_deref() == Some("mgmt")
                     || is_cumulus && link.ifname == "eth0" =>
@@ -262,6 +269,15 @@ impl IpLinks {
 impl IpLink {
     fn has(&self, flag: &str) -> bool {
         self.flags.iter().flatten().any(|it| it == flag)
+    }
+
+    fn has_a_tunnels_link_layer(&self) -> bool {
+        match self.link_type.as_str() {
+            "gre" | "gre6" | "ipip" | "sit" | "tunnel6" => true,
+            // WireGuard and `tun` have none, and so may a modem.
+            "none" => self.has("POINTOPOINT") && self.promiscuity.is_none(),
+            _ => false,
+        }
     }
 
     fn is_vrf(&self) -> bool {

@@ -29,6 +29,7 @@ pub use self::static_routes::is_a_daemon;
 pub use self::unread::filtering_nics;
 use crate::device::Device;
 use crate::files::{self, Dumps};
+use crate::missing::doubt_routeless_vrfs;
 
 pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let links = read_interfaces(device, dumps)?;
@@ -50,6 +51,7 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         })?;
     }
     anyhow::ensure!(any, "it has no route4.json, route6.json or routes.txt");
+    doubt_routeless_vrfs(device);
     finish(device, &links, dumps)
 }
 

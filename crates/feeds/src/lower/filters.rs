@@ -184,6 +184,19 @@ impl FilterLowering<'_> {
         let reverse_path = reverse_path_rules(device, self.fibs, self.around);
         self.follows_routes.set(self.follows_routes.get() || !reverse_path.is_empty());
         before.extend(reverse_path);
+        // Such a port mustn't make a spine a source of traffic, nor be a black hole where it doesn't route.
+        let is_transit = self.around.network.switch(self.around.switch).transit;
+        let managing = || device.ports().filter(|(_, it)| it.kind == InterfaceKind::Management);
+        let unrouted = |family: Family| {
+            let ports = managing().filter(|(_, it)| it.does_not_forward.contains(&family));
+            both(&[family.into()], &[Case::arriving(ports.map(|it| it.0.clone()))])
+        };
+        let cases = match is_transit {
+            true => vec![Case::arriving(managing().map(|it| it.0.clone()))],
+            false => Family::ALL.into_iter().flat_map(unrouted).collect(),
+        };
+        let steps = vec![RuleStep::End(Action::Deny)];
+        after.push(ChainRule { id: "management port".into(), cases, steps });
         for family in Family::ALL {
             let ports =
                 device.interfaces.iter().filter(|(_, it)| it.does_not_forward.contains(&family));
@@ -193,18 +206,6 @@ impl FilterLowering<'_> {
                 cases,
                 steps: vec![RuleStep::End(Action::Discard)],
             });
-        }
-        // Otherwise this port alone would make a spine a source of traffic.
-        if self.around.network.switch(self.around.switch).transit {
-            let ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Management);
-            after.insert(
-                0,
-                ChainRule::new(
-                    "management port",
-                    Case::arriving(ports.map(|it| it.0.clone())),
-                    [RuleStep::End(Action::Deny)],
-                ),
-            );
         }
         after.extend(hooks.forwarding.iter().chain(&hooks.leaving).cloned());
         let (through, own) = (Case::arriving(self.interfaces().cloned()), Case::arriving([OWN]));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Action, Match, Name, Stage};
 
-use crate::device::{Device, dead_port};
+use crate::device::{Device, Interface, dead_port};
 
 /// What follows a port's number and name.
 const PORT_LINE: &str = "): addr:";
@@ -62,15 +62,15 @@ impl OpenFlowSwitch {
                     self.bridge = Some(name.into());
                 }
                 // Names are cut, so two may look alike.
+                let numbered = Name::from(format!("{name} ({number})"));
                 let name: Name = match device.interfaces.contains_key(name) {
                     _ if number == LOCAL => LOCAL,
-                    true => format!("{name} ({number})").into(),
+                    true => numbered.clone(),
                     false => name.into(),
                 };
                 self.names.insert(number.into(), name.clone());
-                device
-                    .interfaces
-                    .extend((name != LOCAL).then(|| (name.clone(), Default::default())));
+                let port = Interface { aliases: vec![numbered], ..Interface::default() };
+                device.interfaces.extend((name != LOCAL).then(|| (name.clone(), port)));
                 current = Some(name);
             } else if let Some(name) = &current {
                 let has = |flags: &[&str]| {
@@ -217,6 +217,18 @@ impl OpenFlowSwitch {
 
     pub fn has_named_tables(&self) -> bool {
         !self.table_names.is_empty()
+    }
+}
+
+impl Device {
+    /// The ports that this may be the whole name of, if it is too long for OpenFlow's list.
+    pub(crate) fn ports_cut_from(&self, name: &str) -> Vec<&Name> {
+        let is_cut = self.is_openflow && name.len() > PORT_NAME_BYTES;
+        let fits = |port: &&Name| {
+            let listed = port.rsplit_once(" (").map_or(port.as_str(), |it| it.0);
+            is_cut && is_cut_from(listed, name, PORT_NAME_BYTES)
+        };
+        self.interfaces.keys().filter(fits).collect()
     }
 }
 

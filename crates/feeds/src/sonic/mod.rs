@@ -8,6 +8,7 @@ mod other_tables;
 mod routes;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use hopcheck_model::{Action, Family, Name};
 use serde_json::Value;
@@ -18,10 +19,15 @@ use crate::device::{Address, Device, InterfaceKind, Neighbour, Tunnel, gateway};
 use crate::files::{self, Dumps};
 use crate::frr;
 use crate::linux::IpLinks;
+use crate::missing::doubt_routeless_vrfs;
 use crate::policy::{Case, ChainRule, Policy, RuleStep, both};
 
 /// Stands in [`Dumps::used`] for a CONFIG_DB, whatever its file is called.
 pub const CONFIG_DB: &str = "CONFIG_DB";
+/// Likewise for APPL_DB, and for each family's routes, from there or from FRR.
+pub const APPL_DB: &str = "APPL_DB";
+pub const IPV4_ROUTES: &str = "the dump of IPv4 routes";
+pub const IPV6_ROUTES: &str = "the dump of IPv6 routes";
 /// CONFIG_DB's tables of routed interfaces.
 const INTERFACES: [&str; 5] = [
     "INTERFACE",
@@ -54,22 +60,19 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let has_config =
         ["PORT", "ACL_TABLE", "ACL_RULE"].iter().any(|it| configured.0.contains_key(*it));
     dumps.used.borrow_mut().extend(has_config.then(|| CONFIG_DB.into()));
+    dumps.used.borrow_mut().extend((!applied.0.is_empty()).then(|| APPL_DB.into()));
     let members = &add_interfaces(device, &applied, &configured);
     add_tunnels(device, &applied);
-    let add_ribs = |device: &mut Device| {
-        let mut paths = ribs.iter();
-        paths.try_for_each(|it| {
-            dumps.read(it, |text| frr::add_routes(device, &IpLinks::default(), text))
-        })
-    };
     // APPL_DB is nearer to the hardware than FRR is, but only FRR hears what the chip has refused.
     if applied.0.contains_key("ROUTE_TABLE") {
         let mut frrs = Device::default();
-        add_ribs(&mut frrs)?;
+        add_ribs(&mut frrs, dumps, &ribs)?;
         routes::add(device, &applied);
         routes::doubt_refused(device, frrs.routes);
+        dumps.used.borrow_mut().extend([IPV4_ROUTES, IPV6_ROUTES].map(String::from));
     } else {
-        add_ribs(device)?;
+        add_ribs(device, dumps, &ribs)?;
+        doubt_routeless_vrfs(device);
         routes::drop_skipped(device);
     }
     routes::add_neighbours(device, &applied);
@@ -88,6 +91,23 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     }
     device.policy = Policy { chains: Vec::new(), orders }.into();
     other_tables::add(device, members, &applied, &configured);
+    Ok(())
+}
+
+/// Reads FRR's dumps, and records which families they are of.
+fn add_ribs(device: &mut Device, dumps: &Dumps, paths: &[&PathBuf]) -> anyhow::Result<()> {
+    let mut empty = 0;
+    for path in paths {
+        let earlier = device.routes.len();
+        dumps.read(path, |text| frr::add_routes(device, &IpLinks::default(), text))?;
+        empty += usize::from(device.routes.len() == earlier);
+    }
+    let (shown, others): (Vec<_>, Vec<_>) = [(Family::V4, IPV4_ROUTES), (Family::V6, IPV6_ROUTES)]
+        .into_iter()
+        .partition(|(family, _)| device.routes.iter().any(|it| it.dst.family() == *family));
+    // A dump that lists nothing is taken for that of a family which no other shows.
+    let dumped = shown.into_iter().chain(others.into_iter().take(empty));
+    dumps.used.borrow_mut().extend(dumped.map(|it| it.1.to_owned()));
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! Which ports are linked, and which next hops are followed.
 
+mod healthy;
+
 use hopcheck_feeds::Format;
 use serde_json::json;
 

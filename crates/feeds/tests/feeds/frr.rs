@@ -114,3 +114,27 @@ fn a_route_whose_ports_contradict_it_is_unmodelled() {
     expect(&[entry(json!({"nexthops": hops, "protocol": "kernel"}))], "unknown");
     expect(&by(hop("b", json!({"linkDown": true}))), "unknown");
 }
+
+#[test]
+fn a_tunnel_is_known_by_its_link_layer_where_the_dump_gives_no_kind() {
+    let flags = "<UP,POINTOPOINT,RUNNING,NOARP>";
+    let frrs = |layer: &str| {
+        format!(
+            "Interface b is up, line protocol is up\n flags: {flags}\n Type: {layer}\n Interface Type Other"
+        )
+    };
+    for (interfaces, wanted) in [
+        (frrs("Unknown"), "unknown"),
+        (frrs("IPIP Tunnel"), "unknown"),
+        (frrs("IPIP6 Tunnel"), "unknown"),
+        (frrs("IPv6-in-IPv4 SIT"), "unknown"),
+        (frrs("GRE over IPv6"), "unknown"),
+        (frrs("PPP"), BY_B),
+        (format!("1: b: {flags}\n link/none"), "unknown"),
+        (format!("1: b: {flags}\n link/none promiscuity 0"), BY_B),
+    ] {
+        println!("{interfaces}");
+        let files = [("r/routes.json", &*rib_with(json!({}))), ("r/interfaces.txt", &interfaces)];
+        Model::new(Format::Frr, &files).expect(&[("r 10.1.0.1", wanted), ("r 10.2.0.1", BY_A)]);
+    }
+}

@@ -232,3 +232,25 @@ fn a_second_vlan_tag_is_in_doubt_whoever_has_pushed_the_first() {
         Model::new(Format::Ovs, &files).expect(&[("s:a 10.0.0.1", wanted)]);
     }
 }
+
+#[test]
+fn a_cable_finds_a_port_whose_name_is_cut_or_is_refused_if_several_fit() {
+    let links = |second: &str, named: &str| {
+        let ports = format!(" 1(patch-br-int-to): addr:0\n 2({second}): addr:0");
+        let cabling = format!(r#"{{"links": [["s", "{named}", "t", "p"]]}}"#);
+        let flows = " ip actions=output:1";
+        let files = [
+            ("s.ports.txt", &*ports),
+            ("t.ports.txt", " 1(p): addr:0"),
+            ("s.flows.txt", flows),
+            ("t.flows.txt", flows),
+            ("cabling.json", &cabling),
+        ];
+        Model::try_new(Format::Ovs, &files).map(|it| it.links())
+    };
+    let (whole, cut) = ("patch-br-int-to-br-ext", "patch-br-int-to");
+    assert_eq!(links("other", whole).unwrap(), ["s:patch-br-int-to t:p"]);
+    assert!(links(cut, whole).unwrap_err().to_string().contains("patch-br-int-to (2)"));
+    assert_eq!(links(cut, "patch-br-int-to (1)").unwrap(), ["s:patch-br-int-to t:p"]);
+    assert_eq!(links(cut, "patch-br-int-to (2)").unwrap(), ["s:patch-br-int-to (2) t:p"]);
+}
