@@ -62,7 +62,8 @@ fn a_spine_with_an_unused_port_is_no_source_of_traffic() {
 fn a_port_that_does_not_route_is_a_black_hole_unless_it_is_for_management() {
     let with = |cabling| {
         let ports = [A.1[0], A.1[1], ("oob", "192.168.0.1/24")];
-        let settings = r#"[{"family": "inet", "interface": "oob", "forwarding": false}]"#;
+        let settings = r#"[{"family": "inet", "interface": "all", "forwarding": true},
+            {"family": "inet", "interface": "oob", "forwarding": false}]"#;
         let more = [("cabling.json", cabling), ("a/netconf.json", settings)];
         imported(&[dumps(&[("a", &ports, A.2), B], &more)])
     };
