@@ -34,9 +34,9 @@ pub struct Facts {
     pub was_clear: bool,
     /// A report has written one of its rules since it was clear.
     pub is_overwritten: bool,
-    /// The undo of an earlier change that may be installed has left it some rules. So its own inverse
-    /// takes that change back too.
-    pub replaces_an_undone: bool,
+    /// The switch may not have the values that its inverse would bring back: it is a rollback, or
+    /// one has left it some rules.
+    pub follows_an_unknown: bool,
 }
 
 /// Why a change's verdict can't be relied on. This is a stored format.

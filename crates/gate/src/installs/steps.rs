@@ -38,7 +38,7 @@ impl InstallTable {
             // its change in time, and in place of that, is its word that the install failed.
             let is_disowned =
                 undone.has_the_sender_of(inverse) && !has_agent && self.overdue.get(id).is_none();
-            undone.facts.replaces_an_undone || !undone.facts.was_held_back() && !is_disowned
+            undone.facts.follows_an_unknown || !undone.facts.was_held_back() && !is_disowned
         };
         match untimed_inverses(step).any(may_be_installed) {
             true => StepKind::Rollback,
@@ -67,7 +67,9 @@ impl InstallTable {
             let is_pending =
                 kind == StepKind::Gated || kind == StepKind::Rollback && !change.ops.is_empty();
             if let Some(footprint) = footprint.filter(|_| is_pending) {
-                self.add_unless_known(ChangeId { position, index }, footprint, change);
+                let id = ChangeId { position, index };
+                self.add_unless_known(id, footprint, change);
+                self.note(id, |it| it.follows_an_unknown |= kind == StepKind::Rollback);
             }
         }
     }
@@ -151,7 +153,7 @@ impl InstallTable {
         let later = self.of_switch(switch, note.undoes.next().0..=u64::MAX);
         let heirs = Vec::from_iter(later.take_while(|_| note.overtaken > 0));
         for &id in heirs.iter().filter(|_| may_be_installed) {
-            self.note(id, |it| it.replaces_an_undone = true);
+            self.note(id, |it| it.follows_an_unknown = true);
         }
         if let Some(id) = self.id_of(switch, note.undoes) {
             self.set_back(id, &self.get(id).0.clone(), setback);

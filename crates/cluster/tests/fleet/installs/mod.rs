@@ -2,6 +2,7 @@
 
 mod evidence;
 mod overlaps;
+mod random;
 
 use hopcheck_cluster::message::{InstallAnswer, InstallStage, Undo};
 use hopcheck_cluster::{EditOutcome, PendingEdit};
