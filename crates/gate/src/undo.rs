@@ -96,12 +96,16 @@ impl<T: Clone> Gate<T> {
                 && view.blind.lack_of(it.switch).is_none();
             let awaits_agent = self.pending.is_amid_a_burst(it.switch, view)
                 && view.now_us < it.candidate.asked.wall_us + AGENT_PATIENCE_US;
-            view.can_place && it.inverse.is_some() && !is_imminent && !awaits_agent
+            let is_read = it.inverse.is_some()
+                && self.installs.needs_whole_inverse(it.switch, it.seq).is_some();
+            view.can_place && is_read && !is_imminent && !awaits_agent
         };
         let Some((id, mut pending)) = self.undos.0.extract_if(.., is_due).next() else {
             return false;
         };
         let mut inverse = pending.inverse.take().expect("it is due");
+        inverse.is_whole =
+            self.installs.needs_whole_inverse(pending.switch, pending.seq) == Some(true);
         let unretained = inverse.earlier_needed();
         pending.later.iter().for_each(inverse.noter());
         // An earlier change has been undone meanwhile.

@@ -32,6 +32,8 @@ pub struct Inverse {
     first: Seq,
     start: Box<Tables>,
     changes: BTreeMap<Seq, Noted>,
+    /// It also writes the keys that keep their values, since the switch may have others.
+    pub is_whole: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -54,7 +56,7 @@ impl Inverse {
             false => change.ops.to_vec(),
         };
         let (switch, seq, (start, changes)) = (change.switch, change.seq, Default::default());
-        let mut inverse = Self { switch, seq, keys, first: seq, start, changes };
+        let mut inverse = Self { switch, seq, keys, first: seq, start, changes, is_whole: false };
         inverse.start_at(seq, before);
         inverse
     }
@@ -121,6 +123,11 @@ impl Inverse {
         later.extend(after.ops_to_reach(&tables));
         let later = HashSet::<_>::from_iter(later.iter().map(Op::written));
         let mut ops = after.ops_to_reach(&target);
+        if self.is_whole {
+            let altered = HashSet::<_>::from_iter(ops.iter().map(Op::written));
+            let kept = self.keys.iter().filter(|op| !altered.contains(&op.written()));
+            ops.extend(Vec::from_iter(kept.cloned()));
+        }
         let count = ops.len();
         ops.retain(|op| !later.contains(&op.written()) && is_kept(op));
         let note = UndoNote { undoes: self.seq, overtaken: (count - ops.len()) as u64 };

@@ -34,9 +34,9 @@ pub struct Facts {
     pub was_clear: bool,
     /// A report has written one of its rules since it was clear.
     pub is_overwritten: bool,
-    /// The switch may not have the values that its inverse would bring back: it is a rollback, or
-    /// one has left it some rules.
-    pub follows_an_unknown: bool,
+    pub is_rollback: bool,
+    /// A rollback has left it some rules. So its own inverse has to take that change back too.
+    pub follows_a_rollback: bool,
 }
 
 /// Why a change's verdict can't be relied on. This is a stored format.
@@ -85,6 +85,11 @@ impl Facts {
     /// Whether its sender is known to have had no leave to install it.
     pub fn was_held_back(self) -> bool {
         self.is_awaited && !self.was_clear
+    }
+
+    /// Whether the switch may lack the values that its inverse brings back, even if it isn't installed.
+    pub fn needs_its_inverse(self) -> bool {
+        self.is_rollback || self.follows_a_rollback
     }
 
     /// Whether its sender has leave to install values that the record no longer has.

@@ -38,7 +38,7 @@ impl InstallTable {
             // its change in time, and in place of that, is its word that the install failed.
             let is_disowned =
                 undone.has_the_sender_of(inverse) && !has_agent && self.overdue.get(id).is_none();
-            undone.facts.follows_an_unknown || !undone.facts.was_held_back() && !is_disowned
+            undone.facts.needs_its_inverse() || !undone.facts.was_held_back() && !is_disowned
         };
         match untimed_inverses(step).any(may_be_installed) {
             true => StepKind::Rollback,
@@ -61,7 +61,7 @@ impl InstallTable {
             if let Some((note, footprint)) = note.zip(footprint.as_ref()) {
                 self.undo(change.switch, note, footprint, kind != StepKind::Report);
             }
-            if kind != StepKind::Gated {
+            if kind == StepKind::Report {
                 self.handle_report(change, note);
             }
             let is_pending =
@@ -69,7 +69,7 @@ impl InstallTable {
             if let Some(footprint) = footprint.filter(|_| is_pending) {
                 let id = ChangeId { position, index };
                 self.add_unless_known(id, footprint, change);
-                self.note(id, |it| it.follows_an_unknown |= kind == StepKind::Rollback);
+                self.note(id, |it| it.is_rollback = kind == StepKind::Rollback);
             }
         }
     }
@@ -153,7 +153,7 @@ impl InstallTable {
         let later = self.of_switch(switch, note.undoes.next().0..=u64::MAX);
         let heirs = Vec::from_iter(later.take_while(|_| note.overtaken > 0));
         for &id in heirs.iter().filter(|_| may_be_installed) {
-            self.note(id, |it| it.follows_an_unknown = true);
+            self.note(id, |it| it.follows_a_rollback = true);
         }
         if let Some(id) = self.id_of(switch, note.undoes) {
             self.set_back(id, &self.get(id).0.clone(), setback);
@@ -199,6 +199,7 @@ impl InstallTable {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
             self.set_back(id, &footprint.clone(), setback);
+            self.deny(id, setback);
             self.note(id, |it| it.is_overwritten = it.was_clear);
             if report.may_skip() && !report.is_an_agents_resync() {
                 self.end(id, Clearance::Denied(setback));

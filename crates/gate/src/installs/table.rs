@@ -220,11 +220,14 @@ impl InstallTable {
         }
     }
 
-    /// Denies every change whose verdict counted on this one, those of its own step too.
+    /// Denies every change whose verdict counted on this one, those of its own step too. A rollback was
+    /// recorded whatever its verdict, and to undo it would only set others back in turn.
     pub(super) fn set_back(&mut self, id: ChangeId, footprint: &Footprint, setback: Setback) {
         let later = ChangeId::first_at(id.position)..ChangeId::MAX;
         for overlapping in self.changes.all_overlapping(footprint, later) {
-            self.deny(overlapping, setback);
+            if !self.get(overlapping).1.facts.is_rollback {
+                self.deny(overlapping, setback);
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The judge knows nothing of footprints or of what is pending. At each install it traces packets with the
 //! from-scratch checker, and demands that those which the change bears on go just as in its verdict's cut.
+//! An inverse is installed whatever its verdict, so only later changes and the last cut are held against it.
 
 use hopcheck_model::{End, Name, SwitchId, json};
 use rand::seq::IndexedRandom;
@@ -10,8 +11,10 @@ use super::*;
 use crate::lines::via;
 
 /// The last are the ends of tunnels.
-const ADDRESSES: [&str; 6] = ["10.0.0.1", "10.0.1.1", "10.0.2.1", "10.0.3.1", "10.0.4.1", "10.0.5.1"];
-const EXPECT: &str = r#""expect": [{"kind": "loop"}, {"kind": "black_hole"}, {"kind": "inconsistent"}],"#;
+const ADDRESSES: [&str; 6] =
+    ["10.0.0.1", "10.0.1.1", "10.0.2.1", "10.0.3.1", "10.0.4.1", "10.0.5.1"];
+const EXPECT: &str =
+    r#""expect": [{"kind": "loop"}, {"kind": "black_hole"}, {"kind": "inconsistent"}],"#;
 const BUSY_TICKS: usize = 100 * SECOND;
 
 /// An address's paths from every switch.
@@ -21,9 +24,16 @@ enum Controller {
     Idle,
     Gating(usize),
     Waiting(Position, usize),
-    Installing { at: Position, ticks_left: usize },
+    Installing {
+        at: Position,
+        ticks_left: usize,
+    },
     /// It has confirmed the change, and will roll it back.
-    Regretting { at: Position, ticket: usize, ticks_left: usize },
+    Regretting {
+        at: Position,
+        ticket: usize,
+        ticks_left: usize,
+    },
     Undoing(Position, PendingEdit),
 }
 
@@ -52,7 +62,9 @@ fn paths_in(oracle: &Oracle) -> Vec<Paths> {
         let text = format!(r#"{{"dst": "{dst}"}}"#);
         let header = json::parse_header(oracle.network(), text.as_bytes()).unwrap();
         let paths = (0..4).flat_map(|it| oracle.trace(&header, (SwitchId(it), None), 9).0.paths);
-        paths.map(|it| (it.end, it.hops.into_iter().map(|it| (it.switch, it.out)).collect())).collect()
+        paths
+            .map(|it| (it.end, it.hops.into_iter().map(|it| (it.switch, it.out)).collect()))
+            .collect()
     };
     ADDRESSES.map(paths_of).into()
 }
@@ -63,9 +75,10 @@ impl Run<'_> {
         let (dst, id) = (ADDRESSES.choose(rng).unwrap(), rng.random_range(0..2));
         let port = ["left", "right", "host"].choose(rng).unwrap();
         match (rng.random_range(0..10), ADDRESSES[6 - self.ends..].choose(rng)) {
-            (0..3, Some(end)) => {
-                via(ADDRESSES[rng.random_range(0..3)], &format!(r#"{{"encap": {{"dst": "{end}"}}}}"#))
-            }
+            (0..3, Some(end)) => via(
+                ADDRESSES[rng.random_range(0..3)],
+                &format!(r#"{{"encap": {{"dst": "{end}"}}}}"#),
+            ),
             (3 | 4, _) => format!(r#"{{"op": "delete_filter", "id": "{id}"}}"#),
             (5 | 6, _) => format!(
                 r#"{{"op": "set_filter", "id": "{id}", "priority": {id},
@@ -105,8 +118,13 @@ impl Run<'_> {
         self.real.apply(&change.clone().into());
         let (before, after) = (&self.cuts[at.0 as usize - 1], &self.cuts[at.0 as usize]);
         for (index, real) in paths_in(&self.real).into_iter().enumerate() {
-            if real != real_before[index] || after[index] != before[index] {
-                assert_eq!(real, after[index], "seed {}, {}: {change:?}", self.seed, ADDRESSES[index]);
+            let bears_on_it = real != real_before[index] || after[index] != before[index];
+            if bears_on_it && change.meta.is_none() {
+                assert_eq!(
+                    real, after[index],
+                    "seed {}, {}: {change:?}",
+                    self.seed, ADDRESSES[index]
+                );
             }
         }
         self.tally.installs += 1;
@@ -138,14 +156,18 @@ impl Run<'_> {
                 }
                 Some(InstallAnswer::GateAgain(_)) => self.undo(at),
                 Some(_) => {
-                    assert!(self.change_at(at).1.meta.is_some(), "only an inverse needs no install");
+                    assert!(
+                        self.change_at(at).1.meta.is_some(),
+                        "only an inverse needs no install"
+                    );
                     Idle
                 }
             },
             Installing { at, ticks_left: left @ 1.. } => Installing { at, ticks_left: left - 1 },
             Installing { at, .. } if world.rng.random_ratio(1, 20) => self.undo(at),
             Installing { at, .. } => {
-                let (regrets, ticks_left) = (world.rng.random_ratio(1, 12), world.rng.random_range(0..50));
+                let (regrets, ticks_left) =
+                    (world.rng.random_ratio(1, 12), world.rng.random_range(0..50));
                 let ticket = self.install(at);
                 if regrets { Regretting { at, ticket, ticks_left } } else { Idle }
             }
@@ -203,5 +225,8 @@ fn packets_go_after_each_install_as_they_did_in_the_cut_of_its_verdict() {
     (0..seeds).for_each(|seed| try_seed(seed as u64, &mut tally));
     println!("{tally:?}");
     let Tally { installs, inverses, tunnels, stalls } = tally;
-    assert!(installs > 100 * seeds && inverses.min(tunnels) > seeds && 3 * stalls > seeds, "{tally:?}");
+    assert!(
+        installs > 100 * seeds && inverses.min(tunnels) > seeds && 3 * stalls > seeds,
+        "{tally:?}"
+    );
 }
