@@ -65,3 +65,16 @@ fn two_undos_that_are_read_side_by_side_take_both_changes_back() {
         world.ledger.switch_tables(SwitchId(1), Position(0)).unwrap()
     );
 }
+
+#[test]
+fn its_verdict_can_be_had_while_an_earlier_step_of_another_shard_has_none() {
+    let mut world = ring_world();
+    world.report("s1", 1, &[&out_of("10.0.63.1", "host")]);
+    world.stuck = Some(hopcheck_cluster::ShardId(world.leader.status().shards[0].id));
+    world.submit(world.change("s2", r#""seq": 1,"#, &[&out_of("10.0.0.1", "host")]));
+    let undo = begin(&mut world, 1);
+    world.run_until("it is judged", |it| it.leader.given_judgement(Position(3)).is_some());
+    assert!(matches!(undo.outcome(), Some(EditOutcome::Placed(Position(3)))));
+    let given = [1, 2, 3].map(|it| world.leader.given_judgement(Position(it)));
+    assert_eq!(given, [Some(None), None, Some(Some(Default::default()))]);
+}

@@ -37,7 +37,7 @@ pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
 
 async fn send_outcome(serving: &mut Serving<'_>, outcome: EditOutcome) -> Result<(), Stop> {
     match outcome {
-        EditOutcome::Placed(position) => watch::serve(serving, position, Some(position)).await,
+        EditOutcome::Placed(position) => watch::serve_step(serving, position).await,
         EditOutcome::NotRecorded(verdict) => serving.send(Reply::NotRecorded(verdict)).await,
     }
 }

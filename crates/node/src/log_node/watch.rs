@@ -1,4 +1,4 @@
-//! Follows stored verdicts and notices, from the ledger alone.
+//! Follows stored verdicts and notices, from the ledger alone. Also answers a call that has placed a step.
 
 use std::sync::Arc;
 
@@ -27,6 +27,18 @@ pub async fn serve(
     until: Option<Position>,
 ) -> Result<(), Stop> {
     follow(serving, (from, 0), until).await
+}
+
+/// Sends one step's verdict as soon as it has one.
+pub async fn serve_step(serving: &mut Serving<'_>, position: Position) -> Result<(), Stop> {
+    let given = serving.leadership.until(move |it| it.given_judgement(position)).await?;
+    let read = move |ledger: &Ledger| {
+        let placed = ledger.steps(Position(position.0 - 1)).next().ok_or(Error::Interrupted)??;
+        let judgement = given.or(ledger.verdict(position)?).ok_or(Error::Interrupted)?;
+        Ok(lines_of(&placed, judgement).collect())
+    };
+    let lines = serving.read(read).await?;
+    serving.send(Reply::Verdicts(lines)).await
 }
 
 /// Starts with whatever comes next, which may be a notice that stands at `latest`.

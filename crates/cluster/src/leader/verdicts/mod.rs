@@ -234,6 +234,17 @@ impl Verdicts {
         Some((stored, given.into_iter().map(verdict).collect()))
     }
 
+    /// See [`Leader::given_judgement`](super::Leader::given_judgement).
+    pub fn given_judgement(&self, position: Position) -> Option<Option<Judgement>> {
+        if position <= self.window.stored() {
+            return Some(None);
+        }
+        (position <= self.window.last()).then_some(())?;
+        let slot = self.window.span(Position(position.0 - 1), position).next()?;
+        (slot.needs == 0 && !slot.must_be_stored_first())
+            .then(|| Some(slot.judgement.as_deref().cloned().unwrap_or_default()))
+    }
+
     pub fn next_wake_us(&mut self) -> Option<u64> {
         let store_us = self.has_verdicts_to_store().then(|| self.store_due_us(false));
         store_us.into_iter().chain(self.acks.next_due_us()).min()

@@ -147,6 +147,7 @@ fn watches_leave_a_log_node_the_files_that_it_needs() {
     upkeep(&cluster, "log backup saved").exits(0);
     assert_eq!(cluster.submit(&changes(2..=2)).verdicts(), ["spine1 2 safe"]);
     assert_eq!(cluster.status()["position"], 2);
+    assert_eq!(cluster.run("undo", &["spine1", "2"], "").json()[0]["position"], 3);
     assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
 }
 
