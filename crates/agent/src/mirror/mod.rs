@@ -8,6 +8,7 @@
 //! of its own, so the filters' values all end together, when its rules next change.
 
 mod pending;
+mod shuts;
 mod used_ids;
 
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Change, Hook, Match, Name, Op, Seq, Tables, Unmodelled};
 
 use self::pending::{PendingValues, Value};
+use self::shuts::ExpectedShuts;
 use self::used_ids::UsedIds;
 use crate::doubts::Doubt;
 use crate::key::Key;
@@ -26,6 +28,7 @@ pub struct Mirror {
     pending: PendingValues,
     install_within_us: i64,
     used_ids: UsedIds,
+    pub shuts: ExpectedShuts,
     /// The ids of the doubts whose values have ended, until that is reported.
     ended_doubts: Vec<Name>,
 }
@@ -49,6 +52,7 @@ impl Mirror {
             pending: PendingValues::default(),
             install_within_us,
             used_ids: UsedIds::new(record),
+            shuts: ExpectedShuts::default(),
             ended_doubts: Vec::new(),
         }
     }
@@ -92,6 +96,7 @@ impl Mirror {
             }
             if !self.has_tables || self.own_value(&key) != *op {
                 self.pending.insert(key, op.clone(), change.seq, deadline_us);
+                self.shuts.handle_pending(op, change);
             }
         }
     }
@@ -143,6 +148,7 @@ impl Mirror {
     /// Takes what the router has done by this time, which may be nothing. `has_new_rules` says that
     /// its rules have changed, even if no filter has.
     pub fn handle_written(&mut self, ops: Vec<Op>, has_new_rules: bool, time_us: i64) -> Reports {
+        self.shuts.follow(&self.router, |it| self.pending.has(&Key::Port(it.clone())), time_us);
         ops.iter().for_each(|op| self.router.apply(op));
         let writes_filters = ops.iter().any(is_of_a_filter);
         // Lowered filters that are pending were worked out beside the router's earlier ones.

@@ -65,6 +65,10 @@ impl PendingValues {
         keys.map(|(key, seq)| (key, &self.changes[seq].values[key]))
     }
 
+    pub fn has(&self, key: &Key) -> bool {
+        self.writers.contains_key(key)
+    }
+
     pub fn is_in_doubt(&self, key: &Key) -> bool {
         self.writers.get(key).is_some_and(|seq| self.changes[seq].values[key].doubt.is_some())
     }

@@ -11,13 +11,17 @@ const PIECE_BYTES: usize = 8 << 20;
 /// A change with no more operations than this isn't weighed.
 const FEW_OPS: usize = 100;
 const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state of this switch"}"#;
-const NEVER_INSTALLED: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
+const NEVER_SEEN: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
+const NEVER_INSTALLED: &str =
+    r#"{"agent": "a recorded change never showed up on the switch", "never_installed": true}"#;
 
 #[derive(Clone, Copy, PartialEq)]
 enum ReportKind {
     Write,
-    /// It takes back a recorded change that never showed up.
-    Correction,
+    /// It takes back a recorded change that never showed up. One that `is_sure` can't have come and gone unseen.
+    Correction {
+        is_sure: bool,
+    },
     Resync,
 }
 
@@ -61,12 +65,13 @@ impl Reporter {
         for op in corrections.iter().filter(|it| !it.is_of_a_premise()) {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         }
-        if !ends_of_doubts.is_empty() {
+        let is_sure = ends_of_doubts.is_empty();
+        if !is_sure {
             self.send(ends_of_doubts, ReportKind::Write);
         }
         written.into_iter().for_each(|ops| self.send(ops, ReportKind::Write));
         if !corrections.is_empty() {
-            self.send(corrections, ReportKind::Correction);
+            self.send(corrections, ReportKind::Correction { is_sure });
         }
         if !self.under_way.is_empty() {
             self.installed_with.insert(self.last_id, self.installed_on_router());
@@ -111,18 +116,23 @@ impl Reporter {
         let is_of =
             |doubt: Doubt| matches!(&ops[..], [op] if op.written() == doubt.end().written());
         let is_gap = is_of(Doubt::Unseen) || is_of(Doubt::Reading);
-        let is_flagged = kind == ReportKind::Correction;
-        let meta = is_gap.then_some(UNCHECKED_META).or(is_flagged.then_some(NEVER_INSTALLED));
+        let meta = match kind {
+            _ if is_gap => Some(UNCHECKED_META),
+            ReportKind::Correction { is_sure: true } => Some(NEVER_INSTALLED),
+            ReportKind::Correction { is_sure: false } => Some(NEVER_SEEN),
+            _ => None,
+        };
         let meta = meta.map(|it| Meta::parse(it).expect("it is JSON"));
         // A progress report has already covered the last time that was observed.
         self.time_us = self.time_us.map(|time_us| time_us + 1);
         // The change that takes a link's subnet away also ends its declaration.
         let ending = Tables { local: self.ending_local.clone(), ..Tables::default() };
+        let links = [self.mirror.router(), &ending].map(|it| it.link_expectations(&ops));
         self.enqueue(Change {
             resync: kind == ReportKind::Resync,
             meta,
             time_us: self.time_us,
-            expect: [self.mirror.router(), &ending].map(|it| it.link_expectations(&ops)).concat(),
+            expect: [links.concat(), self.mirror.shuts.expectations(&ops)].concat(),
             ..Change::new(self.switch, Seq::default(), ops)
         });
     }

@@ -275,3 +275,37 @@ fn a_proposal_that_alters_no_filter_is_pending_until_the_rules_change() {
     scene.settle();
     assert!(scene.reporter.installed() > seq && scene.record() == scene.router);
 }
+
+#[test]
+fn the_addresses_that_go_with_a_shut_port_are_expected_as_the_shut_was_and_nothing_else_is() {
+    use hopcheck_model::{Expect, Kind, Match, VrfId};
+
+    let mut scene = Scene::new();
+    let interfaces =
+        serde_json::from_str(r#"[{"name": "p", "addresses": ["0.0.0.9/29"]}]"#).unwrap();
+    scene.write(Op::SetInterfaces(interfaces));
+    [9, 10, 11, 20].into_iter().for_each(|it| scene.write(added(it)));
+    scene.settle();
+    let expect = |matching| Expect { kind: Kind::BlackHole, matching, intent: None };
+    scene.gate(&[port(false)]);
+    scene.log.last_mut().unwrap().expect.push(expect(Match::ANY));
+    let before = scene.log.len();
+    [deleted(9), port(false), deleted(10), deleted(20)].into_iter().for_each(|it| scene.write(it));
+    scene.wait();
+    scene.write(deleted(11));
+    scene.settle();
+    let expected = Vec::from_iter(scene.log[before..].iter().flat_map(|it| it.expect.clone()));
+    assert_eq!(expected, [9, 10].map(|it| expect(Match::route(VrfId(0), prefix(it)))));
+}
+
+#[test]
+fn only_a_value_that_the_agent_has_watched_throughout_is_said_to_be_never_installed() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        scene.gate(&[added(1)]);
+        _ = if restarts { scene.restart() } else { scene.settle() };
+        scene.wait();
+        let meta = scene.log.last().unwrap().meta.clone().unwrap();
+        assert_eq!(meta.json().contains("never_installed"), !restarts);
+    }
+}
