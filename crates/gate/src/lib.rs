@@ -69,7 +69,10 @@ mod walks;
 pub use blind::{BlindSpots, Repeat};
 pub use blobs::{Blob, Blobs};
 pub use gate::{Gate, attempt_of_step};
-pub use installs::{InheritedInstalls, InstallOutput, InstallTable, Installs};
+pub use installs::{
+    InheritedInstalls, InstallOutput, InstallTable, Installs, TimedReport, Uninstalled,
+    UninstalledChange,
+};
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
 pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Sequel, Undoing};
 pub use memory::Memory;

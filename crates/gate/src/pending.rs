@@ -210,6 +210,16 @@ impl Pending {
         }
     }
 
+    pub(crate) fn has_any(&self) -> bool {
+        !self.routers.is_empty()
+    }
+
+    /// Whether an agent will tell what has become of the switch's changes.
+    pub(crate) fn confirms<T>(&self, switch: SwitchId, view: &View<T>) -> bool {
+        self.router(switch, view).is_some_and(|it| it.agent != Agent::Old)
+            && view.sequencer.reports_progress(switch)
+    }
+
     pub(crate) fn has_had_an_agent(&self, switch: SwitchId) -> bool {
         self.routers.contains_key(&switch)
     }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_gate::{Gate, InstallOutput};
+use hopcheck_gate::{Gate, InstallOutput, TimedReport, Uninstalled};
 use hopcheck_ledger::{Entry, Placed};
-use hopcheck_model::{Footprint, Seq, SwitchId};
+use hopcheck_model::{Footprint, Notice, Op, Position, Seq, SwitchId, Written};
+use hopcheck_order::Stamp;
 
 use super::batches::Proposed;
 use super::gating::{MOST_LISTED, Reply, entry_of};
@@ -12,6 +13,8 @@ use super::{Leader, LinkId, Output, Tag};
 use crate::message::{InstallAnswer, InstallRequest, Status, Ticket, ToGateway};
 
 const ANSWERS_PER_MESSAGE: usize = 16 << 10;
+/// At a time. The last counts the others.
+const MOST_NOTICES: usize = 16;
 
 impl Leader {
     pub(super) fn take_installs(&mut self, link: LinkId, requests: Vec<(Ticket, InstallRequest)>) {
@@ -28,9 +31,22 @@ impl Leader {
         narrowed: Option<Footprint>,
         is_gated: bool,
     ) {
-        let Gate { installs, pending, .. } = &mut self.gating.gate;
+        // A step that only declares something, or casts doubt, alters no path.
+        if let [change] = &placed.step.changes[..]
+            && change.ops.iter().any(is_installed)
+        {
+            let footprint = || narrowed.clone().unwrap_or_else(|| placed.step.footprint());
+            self.note_if_timed(
+                (placed.position, placed.stamp),
+                (change.switch, change.seq),
+                footprint,
+            );
+        }
         let step = (placed.position, placed.step.clone());
-        for blob in installs.handle_placed(step, narrowed, is_gated, pending) {
+        let blobs = self.with_gate(|gate, view| {
+            gate.installs.handle_placed(step, narrowed, is_gated, &gate.pending, view)
+        });
+        for blob in blobs {
             self.propose(entry_of(blob).encode(), Proposed::Other);
         }
     }
@@ -46,9 +62,50 @@ impl Leader {
         (status.overdue_count, status.overdue) = (count as u64, named.take(MOST_LISTED).collect());
     }
 
+    /// For a change that is being placed. `footprint` is its step's.
+    pub(super) fn note_if_timed(
+        &mut self,
+        (position, stamp): (Position, Option<Stamp>),
+        (switch, seq): (SwitchId, Seq),
+        footprint: impl FnOnce() -> Footprint,
+    ) {
+        if let Some(Stamp { at_us, .. }) = stamp.filter(|it| it.is_timed() && !it.unchecked) {
+            let Gate { installs, pending, .. } = &mut self.gating.gate;
+            installs.handle_timed(TimedReport { position, switch, seq, at_us }, footprint, pending);
+        }
+    }
+
+    /// As [`Installs::retractions`](hopcheck_gate::Installs::retractions).
+    pub fn retractions(&self) -> Vec<Position> {
+        self.gating.gate.installs.retractions()
+    }
+
+    /// As [`Installs::uninstalled`](hopcheck_gate::Installs::uninstalled).
+    pub fn uninstalled(&mut self, known: Position, at: Position) -> Option<Uninstalled> {
+        self.with_gate(|gate, view| gate.installs.uninstalled(known, at, &gate.pending, view))
+    }
+
+    /// Like any notice, each waits for its change's verdict to be stored.
+    fn publish_unchecked(&mut self) {
+        let reports = self.gating.gate.installs.take_unchecked(self.verdicts.stored());
+        let mut notices = Vec::from_iter(reports.iter().take(MOST_NOTICES).map(|it| Notice {
+            position: self.sequencer.position(),
+            switch: self.network.switch_name(it.switch).clone(),
+            seq: it.seq,
+            unchecked: true,
+            ..Notice::default()
+        }));
+        if let Some(last) = notices.last_mut() {
+            last.others = reports.len().saturating_sub(MOST_NOTICES);
+            self.log(&Entry::Notices(notices));
+        }
+    }
+
     pub(super) fn advance_installs(&mut self) {
+        self.publish_unchecked();
+        let last = self.last_placed();
         let InstallOutput { blobs, answers, lookup } =
-            self.gating.gate.installs.advance(self.last_placed(), &self.network, self.now_us);
+            self.with_gate(|gate, view| gate.installs.advance(last, &gate.pending, view));
         if !blobs.is_empty() {
             self.log(&Entry::Together(blobs.into_iter().map(entry_of).collect()));
         }
@@ -69,4 +126,9 @@ impl Leader {
             }
         }
     }
+}
+
+fn is_installed(op: &Op) -> bool {
+    use Written::{Interfaces, Local, Premise, Unmodelled};
+    !matches!(op.written(), Some(Interfaces | Local(_) | Premise(_) | Unmodelled(_)))
 }

@@ -381,6 +381,56 @@ fn a_gated_change_does_not_push_back_the_date_of_a_report_that_is_held_up() {
 }
 
 #[test]
+fn a_report_that_was_installed_before_a_change_in_its_cut_is_unchecked() {
+    for (dst, is_installed, is_unchecked) in [(A, false, true), (A, true, false), (B, false, false)]
+    {
+        let mut lab = Lab::new();
+        assert!(lab.gates("s1", &out_of(A, "host")));
+        lab.says.last_seq = Seq(2);
+        // The agent's word comes only after the report's verdict.
+        lab.stalled_at_us = Some(lab.world.leader.now_us());
+        let report = lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(dst)]));
+        lab.s2_says.last_seq = Seq(1);
+        lab.wait_for(report);
+        is_installed.then(|| lab.confirm(2));
+        lab.stalled_at_us = None;
+        lab.ticks(SECOND);
+        let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+        let named = notices.map(|it| (it.notice.switch, it.notice.seq, it.notice.unchecked));
+        assert_eq!(
+            Vec::from_iter(named),
+            Vec::from_iter(is_unchecked.then(|| ("s2".into(), Seq(1), true)))
+        );
+    }
+}
+
+#[test]
+fn only_what_takes_back_a_change_that_was_never_installed_is_a_retraction() {
+    let delete = r#"{"op": "delete_route", "dst": "10.0.8.1"}"#;
+    for (meta, is_installed, retracts) in [
+        (r#"{"never_installed": true}"#, false, true),
+        (r#"{"undoes": 2}"#, false, true),
+        (r#"{"undoes": 2}"#, true, false),
+        ("{}", false, false),
+    ] {
+        let mut lab = Lab::new();
+        assert!(lab.gates("s1", &out_of(A, "host")));
+        is_installed.then(|| lab.confirm(2));
+        // Time doesn't end a change that an agent watches.
+        lab.ticks(35 * SECOND);
+        let more = format!(r#""seq": 3, "meta": {meta},"#);
+        let report = lab.report(lab.world.change("s1", &more, &[delete]));
+        lab.confirm(3);
+        lab.wait_for(report);
+        lab.ticks(2);
+        let [before, after] =
+            [2, 3].map(|at| lab.world.leader.uninstalled(Position(0), Position(at)).unwrap());
+        assert_eq!([before.changes.len(), after.changes.len()], [usize::from(retracts), 0]);
+        assert_eq!(after.retractions, Vec::from_iter(retracts.then_some(Position(3))), "{meta}");
+    }
+}
+
+#[test]
 fn an_undo_takes_no_seq_amid_a_burst() {
     let mut lab = Lab::new();
     assert!(lab.gates("s1", &forked(B)));

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hopcheck_cluster::UninstalledChange;
 use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
@@ -106,6 +107,17 @@ impl Outage {
             false => it.prefix?.covers(host).then_some(host),
         });
         all.map(|dst| KeyRange::of(header.vrf, dst)).collect()
+    }
+
+    /// Whether what has mended it may be in the record alone. Later changes can't be, so it isn't kept for ever.
+    fn awaits_an_install(&self, changes: &[UninstalledChange], network: &Network) -> bool {
+        let Some(mended_at) = self.mended_at else { return false };
+        let own = union([&self.sample.part, &self.watch(network)]);
+        changes.iter().any(|it| {
+            it.is_watched
+                && (self.sample.opened.position.next()..=mended_at).contains(&it.position)
+                && it.footprint.touches(&own)
+        })
     }
 
     /// Those of its debts and root causes that still stand.
@@ -240,8 +252,14 @@ impl Pages {
             self.share_out_the_unnamed(&mut shares, listing, (broken, earlier), network);
         let mut goes_on = Vec::new();
         for ((outage, shares), lookbacks) in self.outages.iter_mut().zip(&shares).zip(lookbacks) {
-            let Sample { seen, fault, steps, probe, .. } = &mut outage.sample;
-            let is_unswept = *seen > self.debts.swept();
+            let is_unswept = outage.sample.seen > self.debts.swept();
+            outage.mended_at = (shares.is_empty() && !is_unswept)
+                .then(|| outage.mended_at.unwrap_or(self.debts.swept()));
+            let awaits_an_install = outage.awaits_an_install(&self.uninstalled, network);
+            // A confirmation takes no position, so nothing else would call for the next sweep.
+            self.is_stale |= awaits_an_install;
+            let is_unswept = is_unswept || awaits_an_install;
+            let Sample { fault, steps, probe, .. } = &mut outage.sample;
             let may_stand = self.too_complex.iter().any(|it| may_stand_in(fault, it));
             let stands = is_unswept || may_stand || !shares.is_empty();
             outage.lookbacks = if stands { Vec::new() } else { lookbacks };

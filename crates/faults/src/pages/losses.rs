@@ -131,7 +131,7 @@ impl Pages {
                 debtors.extend(step.changes.iter().map(|it| it.switch));
             }
         }
-        self.ahead = debts_ahead(ledger, swept, &debtors, now_ms)?;
+        self.ahead = debts_ahead(ledger, swept, &debtors, &self.retractions, now_ms)?;
         Ok(())
     }
 

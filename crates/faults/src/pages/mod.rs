@@ -1,7 +1,7 @@
 //! Decides which faults page.
 //!
 //! - Only a [`Sample`] begins an alert: a witness whose finding has stood for the time that alerts ask.
-//! - Only a sweep ends one, by not listing it.
+//! - Only a sweep ends one, by not listing it, and not while its repair may be in the record alone.
 //! - Each sweep samples whatever it lists that doesn't page yet. So any sample may be dropped, in a
 //!   storm or in doubt, at the cost of a later page.
 //!
@@ -19,8 +19,9 @@ mod verdicts;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::message::Restore;
+use hopcheck_cluster::{Uninstalled, UninstalledChange};
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Fault, Name, Position, Scope, Waiver};
+use hopcheck_model::{Fault, Footprint, KeyRange, Name, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
 use self::losses::Inherited;
@@ -64,6 +65,11 @@ pub struct Pages {
     too_complex: Vec<String>,
     /// When a sweep last found that retention had dropped steps which none had read.
     gap_ms: Option<u64>,
+    /// The steps, unswept or unsampled, that only took back changes which were never installed.
+    retractions: BTreeSet<Position>,
+    /// Those in the cut of the sweep that is being taken in.
+    #[serde(skip)]
+    uninstalled: Vec<UninstalledChange>,
     /// The sweep that is under way, and the last that this leader has taken in.
     #[serde(skip)]
     asked: Option<Asked>,
@@ -94,6 +100,8 @@ pub struct Conditions {
     pub restore: Option<Restore>,
     /// Some switch has yet to send its tables again after a restore.
     pub awaits_a_resync: bool,
+    /// At least the unswept steps that only took back changes which were never installed.
+    pub retractions: Vec<Position>,
     pub now_ms: u64,
 }
 
@@ -116,15 +124,27 @@ pub struct Errand {
     debts: Debts,
     retiring: Vec<Waiver>,
     lookbacks: Vec<Lookback>,
+    retractions: BTreeSet<Position>,
 }
 
 impl Errand {
+    /// Where the last sweep was made.
+    pub fn swept(&self) -> Position {
+        self.debts.swept()
+    }
+
     /// All verdicts through `at` must be stored, and no later one was when the errand was made.
-    pub fn into_sweep(self, ledger: &Ledger, at: Position) -> Result<Sweep, Error> {
+    pub fn into_sweep(
+        self,
+        ledger: &Ledger,
+        at: Position,
+        uninstalled: &Uninstalled,
+    ) -> Result<Sweep, Error> {
         let mut sweep = Sweep::up_to(at, ledger, self.debts, self.asked.now_ms)?;
         sweep.waivers = self.asked.in_force.into_iter().map(|it| it.expect).collect();
         (sweep.retiring, sweep.watches) = (self.retiring, self.asked.watches);
-        sweep.lookbacks = self.lookbacks;
+        (sweep.lookbacks, sweep.retractions) = (self.lookbacks, self.retractions);
+        sweep.retractions.extend(&uninstalled.retractions);
         Ok(sweep)
     }
 }
@@ -157,7 +177,7 @@ impl Pages {
             let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
             let doubts = (&own.too_complex, own.gap_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
-            (own.base, firing, &own.weighed, inherited, doubts)
+            (own.base, firing, &own.weighed, inherited, doubts, &own.retractions)
         }
         brief(self) != brief(older)
             || self.debts.has_news_for(&older.debts)
@@ -183,6 +203,9 @@ impl Pages {
             self.reading = Reading::at(self.debts.swept().min(head.stored), head);
             self.samples.extend(self.outages.drain(..).map(Outage::into_sample));
         }
+        let read = self.reading.through.min(self.debts.swept());
+        self.retractions.extend(&conditions.retractions);
+        self.retractions = self.retractions.split_off(&read.next());
         self.reading.mark(head, conditions.now_ms);
     }
 
@@ -207,7 +230,9 @@ impl Pages {
         let Some(after_ms) = conditions.after_ms else { return Ok(()) };
         let (_held, network) = (ledger.hold_history(), network_of(ledger)?);
         let (old_ms, waivers) = (conditions.now_ms.saturating_sub(after_ms), conditions.in_force());
-        self.samples.extend(self.reading.take(ledger, old_ms, &waivers)?);
+        // Only a sweep can tell whether a retraction's finding is an outage that stood before.
+        let sampled = self.reading.take(ledger, old_ms, &waivers)?.into_iter();
+        self.samples.extend(sampled.filter(|it| !self.retractions.contains(&it.opened.position)));
         self.drop_spare_samples();
 
         let mut due = Vec::from_iter(0..self.samples.len());
@@ -279,12 +304,17 @@ impl Pages {
         };
         (self.is_stale, self.asked) = (false, Some(asked.clone()));
         let lookbacks = self.outages.iter().flat_map(|it| &it.lookbacks).cloned().collect();
-        Errand { asked, debts, retiring, lookbacks }
+        Errand { asked, debts, retiring, lookbacks, retractions: self.retractions.clone() }
     }
 
     /// Takes in the answer to the sweep that is under way. [Look](Self::look) before telling anyone,
     /// so that an outage which has only changed its root cause has an alert throughout.
-    pub fn handle_swept(&mut self, ledger: &Ledger, swept: Swept) -> Result<(), Error> {
+    pub fn handle_swept(
+        &mut self,
+        ledger: &Ledger,
+        swept: Swept,
+        uninstalled: Uninstalled,
+    ) -> Result<(), Error> {
         let network = network_of(ledger)?;
         let Some(asked) = self.asked.take().filter(|it| it.base == self.base) else {
             return Ok(());
@@ -302,7 +332,10 @@ impl Pages {
         }
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
+        self.debts.repaid = touched_by(&uninstalled.changes, &self.debts.repaid);
+        self.uninstalled = uninstalled.changes;
         self.take_listing((found, watched), &asked, (&broken, earlier), &network);
+        self.uninstalled = Vec::new();
         self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();
         self.answered = Some(asked);
@@ -335,4 +368,14 @@ impl Pages {
         kept.truncate(MOST_KEPT);
         self.samples = kept.into_iter().rev().collect();
     }
+}
+
+/// The part of a scope that these changes may bear on.
+fn touched_by(changes: &[UninstalledChange], scope: &Scope) -> Scope {
+    let mut parts = Vec::new();
+    for change in changes {
+        let Footprint::Routes(routes) = &change.footprint else { return scope.clone() };
+        parts.extend(routes.iter().flat_map(|&(vrf, dst)| scope.within(KeyRange::of(vrf, dst))));
+    }
+    parts.into_iter().collect()
 }

@@ -38,13 +38,16 @@ pub(super) struct Outage {
     /// All that it named is mended. It ends with the next sweep, unless one of these finds a fault.
     #[serde(skip)]
     pub lookbacks: Vec<Lookback>,
+    /// Sweeps have found it mended since this cut, but perhaps only by a change that isn't installed.
+    #[serde(skip)]
+    pub mended_at: Option<Position>,
 }
 
 impl Outage {
     pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
         let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
-        let (joined, names_all, lookbacks) = Default::default();
-        Self { sample, id, apart, causes, fired, finding, joined, names_all, lookbacks }
+        let (joined, names_all, lookbacks, mended_at) = Default::default();
+        Self { sample, id, apart, causes, fired, finding, joined, names_all, lookbacks, mended_at }
     }
 
     pub fn tracked(&self) -> TrackedFault {

@@ -20,6 +20,7 @@ pub(crate) fn debts_ahead(
     ledger: &Ledger,
     swept: Position,
     debtors: &BTreeSet<SwitchId>,
+    retractions: &BTreeSet<Position>,
     now_ms: u64,
 ) -> Result<Debts, Error> {
     let _held = ledger.hold_history();
@@ -34,6 +35,7 @@ pub(crate) fn debts_ahead(
             moment: moment_of(placed, &switches.network, now_ms).into(),
             step,
             expects: &expects,
+            is_a_retraction: retractions.contains(position),
             may_have_lost: sweep.verdicts.may_have_lost(*position),
             witness: sweep.verdicts.loss_at(*position),
             network: &switches.network,

@@ -27,6 +27,9 @@ pub struct Debts {
     /// By id, since a restored log may number them otherwise.
     pub(super) vrfs: Vec<Name>,
     pub(super) owed: Vec<Owed>,
+    /// What is or has been owed, and may have been paid only by a change that isn't installed.
+    #[serde(with = "as_prefixes")]
+    pub(crate) repaid: Scope,
     /// By switch, what it claimed until an unmodelled route took over.
     pub(super) hidden: BTreeMap<Name, Vec<Part>>,
     /// By switch, what it didn't claim until then, and no switch has rerouted since.
@@ -440,6 +443,7 @@ impl Debts {
         self.lapsed.extend(other.lapsed);
         self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));
         self.losing = union([&self.losing, &other.losing]);
+        self.repaid = union([&self.repaid, &other.repaid]);
         self.denied.extend(other.denied);
     }
 }

@@ -44,7 +44,7 @@ mod stand_in;
 mod supply;
 mod trail;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 
 use futures::FutureExt;
@@ -93,6 +93,9 @@ pub struct Sweep {
     /// The caller wants to know what stands in each of these.
     pub watches: Vec<Scope>,
     pub lookbacks: Vec<Lookback>,
+    /// The steps that only took back changes which were never installed.
+    #[serde(default)]
+    pub retractions: BTreeSet<Position>,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
@@ -220,6 +223,7 @@ impl Sweep {
             retiring,
             watches,
             lookbacks: Vec::new(),
+            retractions: BTreeSet::new(),
             targets,
             granted,
             verdicts,

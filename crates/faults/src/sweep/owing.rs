@@ -53,6 +53,8 @@ pub(super) struct Occasion<'a> {
     pub step: &'a Step,
     /// Its own, without the waivers.
     pub expects: &'a [Expect],
+    /// It takes back a change that was never installed, so it loses only what was lost before that.
+    pub is_a_retraction: bool,
     /// What its verdict says of black holes.
     pub may_have_lost: bool,
     pub witness: Option<&'a Witnessed>,
@@ -67,6 +69,7 @@ pub(super) struct Account {
     debts: BTreeMap<Demand, RangeMap<Debt>>,
     /// What a lost log owed. A resync that shows the same loss is no news.
     inherited: BTreeMap<Demand, Scope>,
+    repaid: Scope,
     pub since_restore: Option<SinceRestore>,
     pub hidden: Hidden,
 }
@@ -78,6 +81,7 @@ impl Account {
         let mut account = Self {
             since_restore: notes.map(|it| it.within(scope)),
             hidden: Hidden::open(debts, scope),
+            repaid: intersection(&debts.repaid, scope),
             ..Self::default()
         };
         for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
@@ -154,6 +158,12 @@ impl Account {
         all.into_values().collect()
     }
 
+    pub fn owed_or_repaid(&self, range: KeyRange) -> Scope {
+        let debts = self.debts.values().flat_map(|it| it.within(range));
+        let due = debts.filter(|(_, debt)| debt.retired_by.is_empty()).map(|(part, _)| part);
+        due.chain(self.repaid.within(range)).collect()
+    }
+
     fn owe(&mut self, demand: &Demand, range: KeyRange, debt: &Debt) {
         if *demand == WHOLE {
             self.forget(range, |_| true);
@@ -199,7 +209,16 @@ impl Account {
             notes.losing_resyncs.insert(occasion.moment.position);
         }
         let known = if is_a_first_resync { self.inherited.clone() } else { BTreeMap::new() };
+        let lost_before = occasion.is_a_retraction.then(|| {
+            let witnessed = occasion.witness.map(|it| host_of(&it.header));
+            let filtered = (!moves.filters.is_empty()).then_some(KeyRange::ALL);
+            let ranges = routes.iter().map(|it| it.range).chain(witnessed).chain(filtered);
+            union(&Vec::from_iter(ranges.map(|it| self.owed_or_repaid(it))))
+        });
         let news = |demand: &Demand, range: KeyRange| {
+            if let Some(lost) = &lost_before {
+                return lost.within(range).collect();
+            }
             let known = [&WHOLE, demand].into_iter().filter_map(|it| known.get(it));
             outside(range, &known.flat_map(|it| it.within(range)).collect())
         };

@@ -60,6 +60,7 @@ pub(super) async fn sweep(
     let summaries = unused.values().flatten().map(hidden::route_over);
     let asked = past.account.claims_to_read(summaries, &claimed);
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
+    let repaid = past.account.owed_or_repaid(KeyRange::ALL);
     past.account.settle(&claimed, &all_claimed, &scope);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
@@ -134,6 +135,7 @@ pub(super) async fn sweep(
             swept_ms: sweep.now_ms,
             vrfs: vrfs.collect(),
             owed,
+            repaid,
             hidden,
             unused,
             accepted,
@@ -194,6 +196,7 @@ impl Past {
                 moment: moment_of(&placed, &switches.network, sweep.now_ms).into(),
                 step,
                 expects: &expects,
+                is_a_retraction: sweep.retractions.contains(&position),
                 may_have_lost: sweep.verdicts.may_have_lost(position),
                 witness: sweep.verdicts.loss_at(position),
                 network: &switches.network,

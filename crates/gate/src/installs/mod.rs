@@ -10,27 +10,32 @@
 
 mod change;
 mod overlaps;
+mod overtaking;
 mod steps;
 mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
+mod uninstalled;
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_messages::{InstallAnswer, InstallRequest, InstallStage};
 use hopcheck_model::{Footprint, Name, Network, Position, Seq, Step, SwitchId};
-use hopcheck_order::Sequencer;
+use hopcheck_order::{Progress, Sequencer};
 use smallvec::SmallVec;
 
 use self::overlaps::ChangeId;
+use self::overtaking::Overtaking;
+pub use self::overtaking::TimedReport;
 use self::steps::{StepKind, untimed_inverses};
 use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
-use crate::{Blob, Blobs, Lookup, Memory, Pending};
+pub use self::uninstalled::{Uninstalled, UninstalledChange};
+use crate::{Blob, Blobs, Lookup, Memory, Pending, View};
 
 /// How often a checkpoint is taken while a sender waits for one, and otherwise.
 const AWAITED_CHECKPOINT_US: u64 = 20_000;
@@ -42,6 +47,7 @@ const LONGEST_TICK_US: u64 = 1_000_000;
 
 pub struct Installs<T> {
     table: InstallTable,
+    overtaking: Overtaking,
     /// Until it is asked for.
     inherited: Option<InheritedInstalls>,
     /// What has happened while the table is being read from the ledger.
@@ -87,6 +93,7 @@ impl<T> Installs<T> {
         let inherited = InheritedInstalls::read(blobs, memory, last);
         Self {
             table: InstallTable::default(),
+            overtaking: Overtaking::default(),
             backlog: inherited.is_some().then(Vec::new),
             inherited,
             waiting: HashMap::default(),
@@ -142,10 +149,11 @@ impl<T> Installs<T> {
         narrowed: Option<Footprint>,
         is_gated: bool,
         agents: &Pending,
+        view: &View<T>,
     ) -> Vec<Blob> {
-        let (mut blobs, mut has_agent) = (Vec::new(), false);
+        let mut blobs = Vec::new();
+        let has_agent = step.changes.iter().any(|it| agents.confirms(it.switch, view));
         if !is_gated && untimed_inverses(&step).next().is_some() {
-            has_agent = step.changes.iter().any(|it| agents.has_had_an_agent(it.switch));
             // While the table is being read, every inverse looks like a rollback.
             if self.table.kind_of(&step, has_agent) == StepKind::Rollback {
                 blobs.extend(self.first_checkpoint(Position(0)).into_iter().flatten());
@@ -175,8 +183,9 @@ impl<T> Installs<T> {
     }
 
     /// An agent awaits the install of no change up to `seq`. It keeps saying so, so no backlog has this.
-    pub(crate) fn handle_installed(&mut self, switch: SwitchId, seq: Seq) {
-        self.table.confirm_through(switch, seq);
+    pub(crate) fn handle_installed(&mut self, progress: &Progress, seq: Seq) {
+        self.overtaking.handle_progress(progress, seq);
+        self.table.confirm_through(progress.switch, seq);
     }
 
     pub(crate) fn handle_rebuilt(&mut self, table: InstallTable) {
@@ -195,9 +204,15 @@ impl<T> Installs<T> {
     }
 
     /// `last` is the last position given out.
-    pub fn advance(&mut self, last: Position, network: &Network, now_us: u64) -> InstallOutput<T> {
+    pub fn advance(
+        &mut self,
+        last: Position,
+        agents: &Pending,
+        view: &View<T>,
+    ) -> InstallOutput<T> {
+        let (network, now_us) = (view.network, view.now_us);
         let elapsed_us = now_us - std::mem::replace(&mut self.now_us, now_us);
-        self.table.handle_elapsed(elapsed_us.min(LONGEST_TICK_US));
+        self.table.handle_elapsed(elapsed_us.min(LONGEST_TICK_US), |it| agents.confirms(it, view));
         for (id, clearance) in self.table.ended_waits.drain(..) {
             let answer = match clearance {
                 Clearance::Clear => InstallAnswer::Clear,
@@ -225,6 +240,9 @@ impl<T> Installs<T> {
             Event::Placed { position, step, narrowed, is_gated, has_agent } => {
                 let kind =
                     if is_gated { StepKind::Gated } else { self.table.kind_of(&step, has_agent) };
+                if !is_gated {
+                    self.table.note_retraction(position, &step, has_agent);
+                }
                 self.table.handle_step(position, &step, narrowed.as_ref(), kind);
             }
             Event::LoggedAsRollback(position) => {

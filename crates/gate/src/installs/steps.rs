@@ -18,7 +18,7 @@ pub enum StepKind {
     Report,
 }
 
-fn note_of(change: &Change) -> Option<UndoNote> {
+pub fn note_of(change: &Change) -> Option<UndoNote> {
     change.meta.as_ref().and_then(UndoNote::of).filter(|it| it.undoes < change.seq)
 }
 
@@ -32,18 +32,22 @@ impl InstallTable {
     /// For a step that isn't gated.
     pub(super) fn kind_of(&self, step: &Step, has_agent: bool) -> StepKind {
         let may_be_installed = |(inverse, seq): (&Change, _)| {
-            let Some(id) = self.id_of(inverse.switch, seq) else { return true };
-            let undone = &self.get(id).1;
-            // A sender confirms what it has installed, unless it leaves that to an agent. So to undo
-            // its change in time, and in place of that, is its word that the install failed.
-            let is_disowned =
-                undone.has_the_sender_of(inverse) && !has_agent && self.overdue.get(id).is_none();
-            undone.facts.needs_its_inverse() || !undone.facts.was_held_back() && !is_disowned
+            self.id_of(inverse.switch, seq)
+                .is_none_or(|id| self.may_be_installed(id, inverse, has_agent))
         };
         match untimed_inverses(step).any(may_be_installed) {
             true => StepKind::Rollback,
             false => StepKind::Report,
         }
+    }
+
+    pub(super) fn may_be_installed(&self, id: ChangeId, inverse: &Change, has_agent: bool) -> bool {
+        let undone = &self.get(id).1;
+        // A sender confirms what it has installed, unless it leaves that to an agent. So to undo
+        // its change in time, and in place of that, is its word that the install failed.
+        let is_disowned =
+            undone.has_the_sender_of(inverse) && !has_agent && self.overdue.get(id).is_none();
+        undone.facts.needs_its_inverse() || !undone.facts.was_held_back() && !is_disowned
     }
 
     pub(super) fn handle_step(

@@ -82,9 +82,9 @@ impl Unstored {
         self.new_facts.insert(id.position.0 / FACTS_POSITIONS);
     }
 
-    pub fn note_end(&mut self, id: ChangeId, facts: Facts) {
+    pub fn note_end(&mut self, id: ChangeId, had_facts: bool) {
         self.note_place(id);
-        if facts != Facts::default() {
+        if had_facts {
             self.ended_facts.insert(id.position.0 / FACTS_POSITIONS);
         }
     }
@@ -142,7 +142,8 @@ fn write_page(table: &InstallTable, number: u64) -> Blob {
 
 fn write_facts(table: &InstallTable, number: u64) -> Blob {
     let changes = table.changes.range(ids_of_page(number, FACTS_POSITIONS));
-    let changes = changes.filter(|it| it.1.facts != Facts::default());
+    let changes =
+        changes.filter(|it| it.1.facts != Facts::default() || table.overdue.get(it.0).is_some());
     let all = Vec::from_iter(changes.map(|(id, change)| StoredFacts {
         position: id.position,
         index: id.index,

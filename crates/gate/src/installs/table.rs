@@ -2,10 +2,11 @@
 //!
 //! Nothing is worked out for a change until its sender waits for it. It then waits for one earlier
 //! change at a time, the latest that overlaps it. Time alone ends only a change that nobody has waited
-//! for. Any other becomes **overdue**, and nothing that overlaps it is clear until it has ended.
+//! for, and that no agent watches. Any other becomes **overdue**, and nothing that overlaps it is
+//! clear until it has ended.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
 
 use hopcheck_model::{Footprint, Name, Position, Seq, SwitchId};
@@ -13,6 +14,7 @@ use hopcheck_model::{Footprint, Name, Position, Seq, SwitchId};
 use super::change::{Facts, PendingInstall, Setback, shutting};
 use super::overlaps::{ChangeId, OverlapMap};
 use super::stored::Unstored;
+use super::uninstalled::UninstalledChange;
 
 /// How long a change has to be installed, once nobody waits for it.
 pub const INSTALL_WITHIN_US: u64 = 30_000_000;
@@ -38,6 +40,8 @@ pub struct InstallTable {
     incomplete_until_us: Option<u64>,
     pub(super) ended_waits: Vec<(ChangeId, Clearance)>,
     pub(super) unstored: Unstored,
+    /// The changes that were taken back uninstalled, each after the position of the step that did it.
+    pub(super) retractions: VecDeque<(Position, UninstalledChange)>,
 }
 
 /// How a wait ends.
@@ -87,7 +91,8 @@ impl InstallTable {
         self.incomplete_until_us = Some(self.now_us + INSTALL_WITHIN_US);
     }
 
-    pub(super) fn handle_elapsed(&mut self, elapsed_us: u64) {
+    /// `has_agent` says whether one will tell what a switch has.
+    pub(super) fn handle_elapsed(&mut self, elapsed_us: u64, has_agent: impl Fn(SwitchId) -> bool) {
         self.now_us += elapsed_us;
         self.incomplete_until_us.take_if(|it| *it <= self.now_us);
         while let Some(&Reverse((due_us, id))) = self.deadlines.peek()
@@ -99,7 +104,7 @@ impl InstallTable {
             }
             match self.changes.get(id).map(|(_, change)| change.deadline_us) {
                 Some(due_us) if due_us > self.now_us => self.deadlines.push(Reverse((due_us, id))),
-                Some(_) => self.expire(id),
+                Some(_) => self.expire(id, has_agent(self.get(id).1.switch)),
                 None => {}
             }
         }
@@ -176,11 +181,11 @@ impl InstallTable {
     pub(super) fn end(&mut self, id: ChangeId, clearance: Clearance) {
         self.end_wait(id, clearance);
         let (_, change) = self.changes.remove(id).expect("it is pending");
-        self.overdue.remove(id);
+        let was_overdue = self.overdue.remove(id).is_some();
         self.ops -= change.writes.len().max(1);
         self.ids.remove(&(change.switch, change.seq));
         change.writes.iter().for_each(|it| _ = self.writers.remove(&(it.rule, id)));
-        self.unstored.note_end(id, change.facts);
+        self.unstored.note_end(id, was_overdue || change.facts != Facts::default());
         self.wake_behind(id);
     }
 
@@ -202,20 +207,20 @@ impl InstallTable {
         }
     }
 
-    fn expire(&mut self, id: ChangeId) {
+    fn expire(&mut self, id: ChangeId, has_agent: bool) {
         let (footprint, change) = self.changes.get(id).expect("it is pending");
         let setback = Setback::OutOfTime { switch: change.switch, seq: change.seq };
         let later = ChangeId::first_at(id.position)..ChangeId::MAX;
         let behind =
             (!self.waiting.is_empty()).then(|| self.waiting.all_overlapping(footprint, later));
-        let is_awaited = change.facts.is_awaited;
-        if is_awaited {
+        let is_watched = change.facts.is_awaited || has_agent;
+        if is_watched {
             self.overdue.insert(id, footprint.clone(), ());
             self.unstored.note_facts(id);
             self.unstored.note_place(id);
         }
         behind.into_iter().flatten().for_each(|it| self.deny(it, setback));
-        if !is_awaited {
+        if !is_watched {
             self.end(id, Clearance::Overdue);
         }
     }

@@ -19,7 +19,7 @@ fn a_wave_that_nobody_confirms_keeps_thirty_seconds_of_changes_and_logs_little()
     const RATE: u64 = 20_000;
     let (mut table, mut logged) = (InstallTable::default(), 0);
     for at in 1..=35 * RATE {
-        table.handle_elapsed(1_000_000 / RATE);
+        table.handle_elapsed(1_000_000 / RATE, |_| false);
         gate(&mut table, at, at..at + 1);
         if at % (RATE / 5) == 0 {
             let (_, blobs) = Checkpoint::take(&mut table, Position(at));
@@ -38,7 +38,7 @@ fn nothing_is_clear_while_a_change_that_had_no_room_may_be_pending() {
     let during = gate(&mut table, 3, 1..2);
     [before, during].into_iter().for_each(|it| table.wait_for(it));
     table.confirm(during);
-    table.handle_elapsed(INSTALL_WITHIN_US);
+    table.handle_elapsed(INSTALL_WITHIN_US, |_| false);
     let after = gate(&mut table, 4, 1..2);
     table.wait_for(after);
     let denied = Clearance::Denied(Setback::Untracked);

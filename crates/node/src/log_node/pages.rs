@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
-use hopcheck_cluster::{Responses, has_base};
+use hopcheck_cluster::{Responses, Uninstalled, has_base};
 use hopcheck_faults::sweep::Swept;
 use hopcheck_faults::{Conditions, Errand, Loss, Pages, Paging, awaits_a_resync};
 use hopcheck_ledger::{Base, Entry, Head};
@@ -180,7 +180,7 @@ pub async fn follow(serving: &Background<'_>) {
 }
 
 /// A sweep's answer, and how long the shards were at it.
-type Answer = Result<(Swept, Duration), Stop>;
+type Answer = Result<((Swept, Uninstalled), Duration), Stop>;
 
 struct Driver<'a> {
     /// It is lent to a thread for each look.
@@ -248,7 +248,7 @@ impl<'a> Driver<'a> {
         &mut self,
         serving: &Background<'_>,
         conditions: &Conditions,
-        swept: Option<Swept>,
+        swept: Option<(Swept, Uninstalled)>,
     ) -> Result<(), Stop> {
         let (ledger, started) = (serving.node.ledger.clone(), Instant::now());
         let has_work = {
@@ -266,7 +266,7 @@ impl<'a> Driver<'a> {
         // It holds history while it runs, so it gives way by its pauses, and not by priority.
         let looked = on_own_thread("pages".into(), STACK_BYTES, async move {
             let mut pages = pages.lock();
-            swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it))?;
+            swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it.0, it.1))?;
             let start = thread_time();
             pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK)?;
             // This is done once for each page, and mustn't put off the next.
@@ -335,10 +335,15 @@ async fn sweep(serving: &Background<'_>, errand: Errand) -> Answer {
         let mut progress = serving.node.ledger.progress();
         progress.wait_for(|it| it.stored >= at).await.map(drop).map_err(|_| Stop::Retry)?;
         let stored_at = Instant::now();
-        let question = serving.read(move |it| Ok(errand.into_sweep(it, at)?.question())).await?;
+        let swept = errand.swept();
+        let uninstalled = serving.leadership.until(move |it| it.uninstalled(swept, at)).await?;
+        let (question, uninstalled) = serving
+            .read(move |it| Ok((errand.into_sweep(it, at, &uninstalled)?.question(), uninstalled)))
+            .await?;
         let reading = stored_at.elapsed();
         let Responses { parts, took, .. } = serving.ask(question).await?;
-        Ok((serving.read(|_| Ok(Swept::merge(parts))).await??, reading + took))
+        let swept = serving.read(|_| Ok(Swept::merge(parts))).await??;
+        Ok(((swept, uninstalled), reading + took))
     };
     let answer = answer.await;
     if answer.is_err() {
@@ -358,6 +363,7 @@ async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
         after_ms,
         restore,
         awaits_a_resync: is_restored && awaits_a_resync(&leader.blind_statuses()),
+        retractions: leader.retractions(),
         now_ms: leader.now_us() / 1000,
     });
     Ok(conditions.await?)

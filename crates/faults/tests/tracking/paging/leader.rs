@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::message::Restore;
-use hopcheck_cluster::reads;
+use hopcheck_cluster::{Uninstalled, reads};
 use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
@@ -36,6 +36,7 @@ pub struct Leader {
     /// The last restore, and whether some switch has yet to resync after it.
     pub restore: Option<Restore>,
     pub awaits_a_resync: bool,
+    pub uninstalled: Uninstalled,
 }
 
 impl Leader {
@@ -56,6 +57,7 @@ impl Leader {
             after_ms: AFTER_MS,
             restore: None,
             awaits_a_resync: false,
+            uninstalled: Uninstalled::default(),
         }
     }
 
@@ -163,7 +165,10 @@ impl Leader {
         self.sweep(ledger, waivers, now_ms);
         let conditions = self.conditions(waivers, now_ms);
         self.pages.handle_progress(&ledger.head(), &conditions);
-        self.swept.take().into_iter().for_each(|it| self.pages.handle_swept(ledger, it).unwrap());
+        self.swept
+            .take()
+            .into_iter()
+            .for_each(|it| self.pages.handle_swept(ledger, it, self.uninstalled.clone()).unwrap());
         self.pages.look(ledger, &conditions, &|| false).unwrap();
         self.pages.account_ahead(ledger, now_ms).unwrap();
         // The node stores it a few seconds after a sweep, even with no news.
@@ -180,8 +185,11 @@ impl Leader {
             && !self.is_overtaxed
             && self.pages.needs_a_sweep(&head, &conditions)
         {
-            let sweep =
-                self.pages.begin_sweep(&head, &conditions).into_sweep(ledger, head.stored).unwrap();
+            let sweep = self
+                .pages
+                .begin_sweep(&head, &conditions)
+                .into_sweep(ledger, head.stored, &self.uninstalled)
+                .unwrap();
             let swept = sweep.run_on(ledger, &self.cuts).unwrap();
             for Found { fault, origin, .. } in &swept.found {
                 let (addresses, header) = (&fault.witness.addresses, fault.witness.header.dst);
@@ -253,6 +261,7 @@ impl Leader {
             after_ms,
             restore: self.restore,
             awaits_a_resync: self.awaits_a_resync,
+            retractions: self.uninstalled.retractions.clone(),
             now_ms,
         }
     }

@@ -24,6 +24,7 @@ mod retirements;
 mod stops;
 mod sweeps;
 mod unheard;
+mod uninstalled;
 mod unmodelled;
 mod unswept;
 mod upgrades;
