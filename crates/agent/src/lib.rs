@@ -203,7 +203,7 @@ async fn report(
     let look_every = neighbours::pause_in(&network).min(MOST_BETWEEN_LOOKS);
     let look = |pause, had| Box::pin(look_later(client, &settings.switch, pause, had));
     let (mut fetch, mut measurement, mut looking) = (None, measure(), look(look_every, last_seq));
-    let (mut held, mut lookup) = (None, None);
+    let (mut held, mut lookup, mut installer) = (None, None, None);
     let mut first_comparison = Some(Box::pin(tokio::time::sleep(FIRST_COMPARISON)));
     loop {
         tokio::select! {
@@ -300,6 +300,11 @@ async fn report(
         }
         while let Some((id, change)) = reporter.poll_change() {
             session.send(id, Json(&network, change).to_string().into());
+        }
+        for seq in reporter.poll_confirmations() {
+            drop(
+                installer.get_or_insert_with(|| client.installer()).confirm(&settings.switch, seq),
+            );
         }
         if let Some(id) = reporter.poll_lookup() {
             let (received, answer) = (session.sync(), client.changes(&settings.switch, None));

@@ -64,7 +64,8 @@ pub async fn propose(
         anyhow::Ok(router.tables(device, around).0)
     };
     let now = lower(&router)?;
-    let (names, rules) = (dumps.table_names()?, router.interfaces().listed_rules());
+    let names = dumps.table_names()?;
+    let is_edited = edited.iter().any(|(name, text)| !are_alike(text, text_of(&dumps, name)));
     for (name, text) in edited {
         replace(&mut dumps, (name, text), &names)
             .with_context(|| dir.join(name).display().to_string())?;
@@ -78,7 +79,9 @@ pub async fn propose(
     }
     // With no agent the record may just be old, which a proposal mends.
     let own = (settings.switch.as_str(), network.clone());
-    let writes_filters = |it: &Change| !it.resync && it.ops.iter().any(is_of_the_filters);
+    let writes_filters = |it: &Change| {
+        !it.resync && it.ops.iter().any(|op| is_of_the_filters(op) || *op == placeholder())
+    };
     if has_agent
         || record::latest_changes(client, own, last_seq, settings.install_within)
             .await
@@ -91,13 +94,17 @@ pub async fn propose(
         tracing::warn!("these dumps would alter nothing that hopcheck models of this router");
     }
     let mut ops = difference(&recorded, &now, next);
-    if has_agent
-        && rules != router.interfaces().listed_rules()
-        && !ops.iter().any(is_of_the_filters)
-    {
+    if is_edited && !ops.iter().any(is_of_the_filters) {
         ops.push(placeholder());
     }
     Ok(to_raw_value(&Json(&network, &Change::new(switch, last_seq.next(), ops)))?)
+}
+
+fn are_alike(a: &str, b: &str) -> bool {
+    match (a.parse::<Value>(), b.parse::<Value>()) {
+        (Ok(a), Ok(b)) => a == b,
+        _ => tables_of(a) == tables_of(b),
+    }
 }
 
 fn is_of_the_filters(op: &Op) -> bool {

@@ -36,6 +36,8 @@ pub struct Mirror {
 /// One report each, in this order, so that a write gets a verdict of its own that no doubt blurs.
 #[derive(Default)]
 pub struct Reports {
+    /// The router has had a part of a pending change, which the record has only whole.
+    pub has_gap: bool,
     pub ends_of_doubts: Vec<Op>,
     /// A change of the rules takes a `seq` even with no operations, so that no earlier proposal passes.
     pub written: Option<Vec<Op>>,
@@ -101,6 +103,11 @@ impl Mirror {
         }
     }
 
+    /// The changes that the router has shown whole while an earlier one was pending.
+    pub fn take_shown_early(&mut self) -> Vec<Seq> {
+        std::mem::take(&mut self.pending.shown_early)
+    }
+
     /// Whether only the cluster's word is lacking for some value to have run out by this time.
     pub fn is_in_question(&self, time_us: i64) -> bool {
         self.pending.is_in_question(time_us)
@@ -142,7 +149,9 @@ impl Mirror {
     /// Whether there may be something to report at this time, although the router has done nothing.
     pub fn is_due(&self, time_us: i64) -> bool {
         let mut ending = self.pending.overdue(time_us).chain(self.pending.lone_premises());
-        !self.ended_doubts.is_empty() || ending.next().is_some()
+        !self.ended_doubts.is_empty()
+            || ending.next().is_some()
+            || self.pending.has_a_torn_change(time_us)
     }
 
     /// Takes what the router has done by this time, which may be nothing. `has_new_rules` says that
@@ -159,10 +168,14 @@ impl Mirror {
             || self.pending.overdue(time_us).any(is_unseen)
             || writes_filters && self.pending.of_filters().any(|it| is_lowered(&it.1.op));
 
+        let has_gap = self.pending.take_torn_changes(time_us);
         let mut written = ops;
         if !self.pending.is_empty() {
             written.retain(|op| {
-                let pending = Key::of(op).and_then(|key| self.end_at(&key, time_us));
+                let pending = Key::of(op).and_then(|key| {
+                    self.pending.note_written(&key, op, time_us);
+                    self.end_at(&key, time_us)
+                });
                 pending.is_none_or(|it| it.op != *op)
             });
         }
@@ -180,7 +193,7 @@ impl Mirror {
         }
         let ends = self.ended_doubts.drain(..).map(|id| Op::DeleteUnmodelled { id });
         let written = (has_new_rules || !written.is_empty()).then_some(written);
-        Reports { ends_of_doubts: ends.collect(), written, corrections }
+        Reports { has_gap, ends_of_doubts: ends.collect(), written, corrections }
     }
 
     /// What the record has for a key with no pending value.

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Op, Seq, Unmodelled};
+use hopcheck_model::{KeyRange, Op, Seq, Unmodelled};
 
 use crate::key::Key;
 use crate::propose::placeholder;
 
+/// Values that show within this long of each other are installed at once, as far as clocks can tell.
+const AT_ONCE_US: i64 = 2_000;
 /// How soon the cluster is asked again about a change whose sender still has time.
 const ASK_AGAIN_US: i64 = 1_000_000;
 
@@ -19,12 +21,19 @@ pub struct PendingValues {
     changes: BTreeMap<Seq, PendingChange>,
     /// Which of those has each key.
     writers: BTreeMap<Key, Seq>,
+    /// Those that the router has shown whole while an earlier one was pending.
+    pub shown_early: Vec<Seq>,
 }
 
 struct PendingChange {
     values: BTreeMap<Key, Value>,
     deadline_us: i64,
     has_run_out: bool,
+    /// How many values it has had, and how many of those the router has shown.
+    count: usize,
+    shown: usize,
+    /// When the first showed, if some are for the same packets.
+    torn_us: Option<i64>,
 }
 
 pub struct Value {
@@ -34,6 +43,20 @@ pub struct Value {
 }
 
 impl PendingChange {
+    /// If the two parts are for different packets, each packet is as before the change or as after it.
+    fn is_torn(&self, time_us: i64) -> bool {
+        self.torn_us.is_some_and(|it| it + AT_ONCE_US < time_us) && !self.has_only_premises()
+    }
+
+    fn has_overlapping_values(&self) -> bool {
+        let ranges = self.values.keys().filter_map(|key| match *key {
+            Key::Route(vrf, dst) => Some(KeyRange::of(vrf, dst)),
+            Key::Premise(_) => None,
+            _ => Some(KeyRange::ALL),
+        });
+        !ranges.is_sorted_by(|a, b| a.last < b.first)
+    }
+
     /// Nobody installs a premise. It stays for as long as a rule that came with it, unless it
     /// stands for such a rule itself.
     fn has_only_premises(&self) -> bool {
@@ -77,8 +100,39 @@ impl PendingValues {
     pub fn insert(&mut self, key: Key, op: Op, seq: Seq, deadline_us: i64) {
         let earlier = self.writers.insert(key.clone(), seq);
         assert!(earlier.is_none(), "a key has one pending value at most");
-        let new = || PendingChange { values: BTreeMap::new(), deadline_us, has_run_out: false };
-        self.changes.entry(seq).or_insert_with(new).values.insert(key, Value { op, doubt: None });
+        let new = || PendingChange {
+            values: BTreeMap::new(),
+            deadline_us,
+            has_run_out: false,
+            shown: 0,
+            torn_us: None,
+            count: 0,
+        };
+        let change = self.changes.entry(seq).or_insert_with(new);
+        change.count += 1;
+        change.values.insert(key, Value { op, doubt: None });
+    }
+
+    /// Call this for each of the router's writes, before its key's value is removed.
+    pub fn note_written(&mut self, key: &Key, op: &Op, time_us: i64) {
+        let change = self.writers.get(key).and_then(|seq| self.changes.get_mut(seq));
+        if let Some(change) = change.filter(|it| it.values[key].op == *op) {
+            if change.shown == 0 && change.has_overlapping_values() {
+                change.torn_us = Some(time_us);
+            }
+            change.shown += 1;
+        }
+    }
+
+    /// Whether the router has by now dwelt on a part of a change, in a state that nobody has judged.
+    pub fn has_a_torn_change(&self, time_us: i64) -> bool {
+        self.changes.values().any(|it| it.is_torn(time_us))
+    }
+
+    /// The same, once for each change.
+    pub fn take_torn_changes(&mut self, time_us: i64) -> bool {
+        let torn = self.changes.values_mut().filter(|it| it.is_torn(time_us));
+        torn.filter_map(|it| it.torn_us.take()).count() > 0
     }
 
     pub fn remove(&mut self, key: &Key) -> Option<Value> {
@@ -86,6 +140,8 @@ impl PendingValues {
         let change = self.changes.get_mut(&seq).expect("a writer has a value");
         let value = change.values.remove(key);
         if change.values.is_empty() {
+            let is_shown = change.shown == change.count;
+            self.shown_early.extend((is_shown && self.first_seq() < Some(seq)).then_some(seq));
             self.changes.remove(&seq);
         }
         value

@@ -61,7 +61,10 @@ impl Reporter {
     }
 
     pub(super) fn send_reports(&mut self, reports: Reports) {
-        let Reports { ends_of_doubts, written, corrections } = reports;
+        let Reports { has_gap, ends_of_doubts, written, corrections } = reports;
+        if let Some(time_us) = self.time_us.filter(|_| has_gap) {
+            self.send_gap(time_us + 1);
+        }
         for op in corrections.iter().filter(|it| !it.is_of_a_premise()) {
             tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
         }
@@ -76,6 +79,12 @@ impl Reporter {
         if !self.under_way.is_empty() {
             self.installed_with.insert(self.last_id, self.installed_on_router());
         }
+    }
+
+    /// The changes to confirm one by one, since an earlier one keeps [`Self::installed`] back.
+    pub fn poll_confirmations(&mut self) -> Vec<Seq> {
+        let is_level = self.is_synced && self.under_way.is_empty();
+        if is_level { self.mirror.take_shown_early() } else { Vec::new() }
     }
 
     /// Only their `seq`s change, since the cluster knows a refused report again by the rest.

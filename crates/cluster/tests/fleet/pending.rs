@@ -431,6 +431,19 @@ fn only_what_takes_back_a_change_that_was_never_installed_is_a_retraction() {
 }
 
 #[test]
+fn an_agent_confirms_a_change_that_its_router_came_to_by_way_of_another_value() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &out_of("10.0.9.9", "host")));
+    lab.world.wait("s1", 2);
+    lab.ticks(SECOND);
+    lab.report(lab.world.change("s1", r#""seq": 3,"#, &[&forked("10.0.9.9")]));
+    lab.report_route(4);
+    lab.confirm(4);
+    lab.ticks(SECOND);
+    assert_eq!(lab.world.leader.awaited_installs(SwitchId(1)), Some(Vec::new()));
+}
+
+#[test]
 fn an_undo_takes_no_seq_amid_a_burst() {
     let mut lab = Lab::new();
     assert!(lab.gates("s1", &forked(B)));

@@ -12,7 +12,7 @@ pub struct PendingInstall {
     pub switch: SwitchId,
     pub seq: Seq,
     /// The hash of its sender's name.
-    sender: u64,
+    pub sender: u64,
     pub writes: SmallVec<[Write; 1]>,
     pub deadline_us: u64,
     pub setback: Option<Box<Setback>>,
@@ -24,15 +24,17 @@ pub struct PendingInstall {
 pub struct Write {
     pub rule: u64,
     pub value: u64,
+    /// The latest report of that rule has another value.
+    pub is_replaced: bool,
 }
 
-/// What has happened to a change since it was recorded. None ever becomes false. This is a stored format.
+/// What has happened to a change since it was recorded. This is a stored format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
     /// Its sender has begun to wait for it.
     pub is_awaited: bool,
     pub was_clear: bool,
-    /// A report has written one of its rules since it was clear.
+    /// A report has given one of its rules another value since it was clear.
     pub is_overwritten: bool,
     pub is_rollback: bool,
     /// A rollback has left it some rules. So its own inverse has to take that change back too.
@@ -68,7 +70,7 @@ impl PendingInstall {
     pub fn of(change: &Change) -> Self {
         let shut = change.ops.iter().filter_map(|op| match op {
             Op::SetPort { port, up: false } => {
-                Some(Write { rule: shutting(change.switch, port), value: 0 })
+                Some(Write { rule: shutting(change.switch, port), value: 0, is_replaced: false })
             }
             _ => None,
         });
@@ -92,6 +94,11 @@ impl Facts {
         self.is_rollback || self.follows_a_rollback
     }
 
+    /// Nobody may expect to have to install a rollback that finishes an earlier one.
+    pub fn needs_evidence(self) -> bool {
+        self.is_awaited || self.is_rollback && self.follows_a_rollback
+    }
+
     /// Whether its sender has leave to install values that the record no longer has.
     pub fn may_land_unrecorded(self) -> bool {
         self.was_clear && self.is_overwritten
@@ -103,7 +110,11 @@ fn hash(value: impl std::hash::Hash) -> u64 {
 }
 
 pub fn writes_of(change: &Change) -> impl Iterator<Item = Write> {
-    change.ops.iter().map(|op| Write { rule: hash((change.switch, op.written())), value: hash(op) })
+    change.ops.iter().map(|op| Write {
+        rule: hash((change.switch, op.written())),
+        value: hash(op),
+        is_replaced: false,
+    })
 }
 
 pub fn shutting(switch: SwitchId, port: &Name) -> u64 {

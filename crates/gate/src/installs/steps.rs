@@ -1,7 +1,7 @@
 //! What a step that gets a position does to the pending changes: it adds to them, widens them, undoes
 //! them or overwrites them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Change, Footprint, Position, Seq, Step, SwitchId, Target, Targets, UndoNote};
 
@@ -62,11 +62,16 @@ impl InstallTable {
             let note = note_of(change);
             let footprint = (kind == StepKind::Gated || note.is_some())
                 .then(|| self.footprint_of(change, step, narrowed));
+            let undone = note.and_then(|it| self.id_of(change.switch, it.undoes));
+            let mut follows_a_rollback =
+                undone.is_some_and(|id| self.get(id).1.facts.follows_a_rollback);
             if let Some((note, footprint)) = note.zip(footprint.as_ref()) {
                 self.undo(change.switch, note, footprint, kind != StepKind::Report);
             }
             if kind == StepKind::Report {
                 self.handle_report(change, note);
+            } else if kind == StepKind::Gated {
+                follows_a_rollback |= self.take_over_rollback(change);
             }
             let is_pending =
                 kind == StepKind::Gated || kind == StepKind::Rollback && !change.ops.is_empty();
@@ -74,6 +79,7 @@ impl InstallTable {
                 let id = ChangeId { position, index };
                 self.add_unless_known(id, footprint, change);
                 self.note(id, |it| it.is_rollback = kind == StepKind::Rollback);
+                self.note(id, |it| it.follows_a_rollback |= follows_a_rollback);
             }
         }
     }
@@ -144,6 +150,41 @@ impl InstallTable {
         reached.into_iter().for_each(|id| self.widen(id));
     }
 
+    /// Ends a rollback that nobody waits for, if this change writes all its rules, as one does that is
+    /// gated again. Says whether there was one.
+    fn take_over_rollback(&mut self, change: &Change) -> bool {
+        let Some(id) =
+            writes_of(change).find_map(|it| Some(self.writers_of(it.rule).next_back()?.0))
+        else {
+            return false;
+        };
+        let (footprint, last) = self.get(id);
+        let is_covered = last.facts.is_rollback && !last.facts.is_awaited && {
+            let rules = BTreeSet::from_iter(writes_of(change).map(|it| it.rule));
+            last.writes.iter().all(|it| rules.contains(&it.rule))
+        };
+        if is_covered {
+            let setback = Setback::Undone { switch: last.switch, seq: last.seq };
+            self.set_back(id, &footprint.clone(), setback);
+            self.end(id, Clearance::Denied(setback));
+        }
+        is_covered
+    }
+
+    /// Notes whether the record has all of a change's values after a report that writes some.
+    fn compare(&mut self, id: ChangeId, values: &BTreeMap<u64, u64>, is_whole: bool) {
+        let change = self.changes.get_mut(id).expect("it is pending");
+        // A new leader doesn't know which were replaced.
+        let were_all =
+            change.facts.is_overwritten && !change.writes.iter().any(|it| it.is_replaced);
+        for write in &mut change.writes {
+            let is_replaced = values.get(&write.rule).map(|&it| it != write.value);
+            write.is_replaced = is_replaced.unwrap_or(write.is_replaced || is_whole || were_all);
+        }
+        let differs = change.writes.is_empty() || change.writes.iter().any(|it| it.is_replaced);
+        self.note(id, |it| it.is_overwritten = it.was_clear && differs);
+    }
+
     /// Ends the undone change, and sets back those that counted on it. `inverse` is its inverse's footprint.
     fn undo(
         &mut self,
@@ -188,23 +229,26 @@ impl InstallTable {
             return;
         }
         // An inverse that brings back an earlier change's value leaves all up to that one as they were.
-        let overwritten_by = |Write { rule, value }| {
+        let overwritten_by = |Write { rule, value, .. }| {
             let table = &*self;
             let is_restored = move |&(id, own): &_| {
                 own == value && note.is_some_and(|it| table.get(id).1.seq < it.undoes)
             };
             table.writers_of(rule).rev().take_while(move |it| !is_restored(it)).map(|it| it.0)
         };
-        let overwritten: BTreeSet<_> = match report.ops.iter().any(|op| op.written().is_none()) {
+        let is_whole = report.ops.iter().any(|op| op.written().is_none());
+        let overwritten: BTreeSet<_> = match is_whole {
             true => earlier().collect(),
             false => writes_of(report).flat_map(overwritten_by).collect(),
         };
+        let values = writes_of(report).take_while(|_| !overwritten.is_empty());
+        let values = values.map(|it| (it.rule, it.value)).collect();
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
             self.set_back(id, &footprint.clone(), setback);
             self.deny(id, setback);
-            self.note(id, |it| it.is_overwritten = it.was_clear);
+            self.compare(id, &values, is_whole);
             if report.may_skip() && !report.is_an_agents_resync() {
                 self.end(id, Clearance::Denied(setback));
             }

@@ -25,7 +25,9 @@ const CHECKPOINT: &str = "gate.installs";
 const PAGES: &str = "gate.installs.";
 const PAGE_POSITIONS: u64 = 4096;
 const FACTS: &str = "gate.install-facts.";
-const FACTS_POSITIONS: u64 = 128;
+const FACTS_A_PAGE: u64 = 128;
+/// An overdue change with more routes is stored as overlapping everything, since its page is often rewritten.
+const MOST_STORED_ROUTES: usize = 32;
 const ROLLBACKS: &str = "gate.rollbacks.";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,12 +59,12 @@ struct StoredFacts {
     overdue: Option<(SwitchId, Seq, Footprint)>,
 }
 
-/// Where the log differs from the table. The sets hold the numbers of pages.
+/// Where the log differs from the table. The sets name pages.
 #[derive(Debug, Default)]
 pub struct Unstored {
     places: BTreeSet<u64>,
-    new_facts: BTreeSet<u64>,
-    ended_facts: BTreeSet<u64>,
+    new_facts: BTreeSet<ChangeId>,
+    ended_facts: BTreeSet<ChangeId>,
     /// The positions of those that the next checkpoint makes needless.
     pub rollbacks: Vec<u64>,
     /// A confirmation has set changes back, which no later leader could tell from the facts alone.
@@ -79,13 +81,13 @@ impl Unstored {
     }
 
     pub fn note_facts(&mut self, id: ChangeId) {
-        self.new_facts.insert(id.position.0 / FACTS_POSITIONS);
+        self.new_facts.insert(facts_page_of(id));
     }
 
     pub fn note_end(&mut self, id: ChangeId, had_facts: bool) {
         self.note_place(id);
         if had_facts {
-            self.ended_facts.insert(id.position.0 / FACTS_POSITIONS);
+            self.ended_facts.insert(facts_page_of(id));
         }
     }
 }
@@ -101,7 +103,7 @@ impl Checkpoint {
         let unstored = std::mem::take(&mut table.unstored);
         let pages = unstored.places.iter().map(|&number| write_page(table, number));
         let facts = unstored.new_facts.union(&unstored.ended_facts);
-        let facts = facts.map(|&number| write_facts(table, number));
+        let facts = facts.map(|&page| write_facts(table, page));
         let rollbacks =
             unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
         let own = blobs::write(CHECKPOINT, &checkpoint);
@@ -115,7 +117,7 @@ pub fn write_rollback(position: Position) -> Blob {
 
 pub fn take_new_facts(table: &mut InstallTable) -> Vec<Blob> {
     let pages = std::mem::take(&mut table.unstored.new_facts);
-    pages.into_iter().map(|number| write_facts(table, number)).collect()
+    pages.into_iter().map(|page| write_facts(table, page)).collect()
 }
 
 fn ids_of_page(number: u64, positions: u64) -> Range<ChangeId> {
@@ -127,7 +129,7 @@ fn write_page(table: &InstallTable, number: u64) -> Blob {
     let ids = ids_of_page(number, PAGE_POSITIONS);
     let first = ids.start.position;
     let mut last = first;
-    let changes = table.changes.range(ids).filter(|it| table.overdue.get(it.0).is_none());
+    let changes = table.changes.range(ids);
     let changes = Vec::from_iter(changes.map(|(id, change)| StoredInstall {
         distance: id.position.0 - std::mem::replace(&mut last, id.position).0,
         index: id.index,
@@ -140,17 +142,34 @@ fn write_page(table: &InstallTable, number: u64) -> Blob {
     }
 }
 
-fn write_facts(table: &InstallTable, number: u64) -> Blob {
-    let changes = table.changes.range(ids_of_page(number, FACTS_POSITIONS));
+/// The first id of its page. A step's later changes have pages of their own, since they may be very many.
+fn facts_page_of(ChangeId { position, index }: ChangeId) -> ChangeId {
+    match index {
+        0 => ChangeId::first_at(Position(position.0 - position.0 % FACTS_A_PAGE)),
+        _ => ChangeId { position, index: index - (index - 1) % FACTS_A_PAGE as u32 },
+    }
+}
+
+fn write_facts(table: &InstallTable, ChangeId { position, index }: ChangeId) -> Blob {
+    let ids = (0..FACTS_A_PAGE).map(|offset| match index {
+        0 => ChangeId::first_at(Position(position.0 + offset)),
+        _ => ChangeId { position, index: index + offset as u32 },
+    });
+    let changes = ids.filter_map(|id| Some((id, &table.changes.get(id)?.1)));
     let changes =
         changes.filter(|it| it.1.facts != Facts::default() || table.overdue.get(it.0).is_some());
     let all = Vec::from_iter(changes.map(|(id, change)| StoredFacts {
         position: id.position,
         index: id.index,
         facts: change.facts,
-        overdue: table.overdue.get(id).map(|it| (change.switch, change.seq, it.0.clone())),
+        overdue: table.overdue.get(id).map(|(footprint, ())| match footprint {
+            Footprint::Routes(all) if all.len() <= MOST_STORED_ROUTES => {
+                (change.switch, change.seq, footprint.clone())
+            }
+            _ => (change.switch, change.seq, Footprint::Everything),
+        }),
     }));
-    let name = format!("{FACTS}{number}");
+    let name = format!("{FACTS}{}.{index}", position.0);
     if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &all) }
 }
 
@@ -165,7 +184,7 @@ fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
 pub struct InheritedInstalls {
     checkpoint: Checkpoint,
     pages: BTreeMap<u64, Bytes>,
-    facts: BTreeMap<u64, Bytes>,
+    facts: Vec<Bytes>,
     /// The steps after the checkpoint that were gated.
     gated_since: BTreeSet<Position>,
     /// Some may be of steps that were never committed.
@@ -179,11 +198,12 @@ impl InheritedInstalls {
         let mut checkpoint = Checkpoint::read(blobs)?;
         let (gated_since, are_all) = memory.gated_after(checkpoint.through);
         checkpoint.is_incomplete |= !are_all;
-        let stored = [PAGES, FACTS, ROLLBACKS].map(|it| numbered(blobs, it));
+        let [pages, rollbacks] = [PAGES, ROLLBACKS].map(|it| numbered(blobs, it));
+        let facts = Vec::from_iter(
+            blobs.iter().filter(|it| it.0.starts_with(FACTS)).map(|it| it.1.clone()),
+        );
         let has_any = checkpoint.is_incomplete
-            || stored.iter().any(|it| !it.is_empty())
-            || !gated_since.is_empty();
-        let [pages, facts, rollbacks] = stored;
+            || pages.len() + rollbacks.len() + facts.len() + gated_since.len() > 0;
         let rollbacks = rollbacks.into_keys().map(Position).collect();
         has_any.then_some(Self { checkpoint, pages, facts, gated_since, rollbacks, last })
     }
@@ -193,19 +213,25 @@ impl InheritedInstalls {
         self,
         read: impl FnOnce(RangeInclusive<Position>, &mut dyn FnMut(Position, &Step)) -> Result<bool, E>,
     ) -> Result<InstallTable, E> {
-        let (mut table, stored) = (InstallTable::default(), self.stored());
+        let (mut table, mut stored) = (InstallTable::default(), self.stored());
         let through = self.checkpoint.through;
         let mut in_time = BTreeMap::new();
         let pages = self.facts.values().map(|page| blobs::decode::<Vec<_>>(FACTS, page));
         for StoredFacts { position, index, facts, overdue } in pages.flatten() {
             let id = ChangeId { position, index };
+            table.unstored.ended_facts.insert(facts_page_of(id));
             let Some((switch, seq, footprint)) = overdue else {
                 in_time.insert(id, facts);
                 continue;
             };
-            table.add_overdue(id, footprint, PendingInstall::named(switch, seq));
-            // With its rules unknown, no report can be seen to spare it.
-            table.note(id, |it| *it = Facts { is_overwritten: facts.was_clear, ..facts });
+            // A leader of 0.7.0 ends a change without touching its facts.
+            if stored.remove(&id).is_some() || position > through {
+                table.add_overdue(
+                    id,
+                    footprint,
+                    PendingInstall { facts, ..PendingInstall::named(switch, seq) },
+                );
+            }
         }
         let firsts = [
             stored.keys().next().map(|id| id.position),
@@ -240,7 +266,6 @@ impl InheritedInstalls {
         }
         // Those that have lost all their changes are to be deleted.
         table.unstored.places.extend(self.pages.keys());
-        table.unstored.ended_facts.extend(self.facts.keys());
         table.unstored.rollbacks.extend(self.rollbacks.iter().map(|it| it.0));
         Ok(table)
     }

@@ -213,11 +213,10 @@ impl InstallTable {
         let later = ChangeId::first_at(id.position)..ChangeId::MAX;
         let behind =
             (!self.waiting.is_empty()).then(|| self.waiting.all_overlapping(footprint, later));
-        let is_watched = change.facts.is_awaited || has_agent;
+        let is_watched = change.facts.needs_evidence() || has_agent;
         if is_watched {
             self.overdue.insert(id, footprint.clone(), ());
             self.unstored.note_facts(id);
-            self.unstored.note_place(id);
         }
         behind.into_iter().flatten().for_each(|it| self.deny(it, setback));
         if !is_watched {

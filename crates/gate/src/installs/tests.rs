@@ -1,9 +1,9 @@
-use hopcheck_model::{Change, Family, Op, Position, Prefix, Seq, SwitchId, VrfId};
+use hopcheck_model::{Change, Family, Op, Position, Prefix, Seq, Step, SwitchId, VrfId};
 
 use super::change::Setback;
 use super::overlaps::ChangeId;
 use super::steps::StepKind;
-use super::stored::Checkpoint;
+use super::stored::{Checkpoint, take_new_facts};
 use super::table::{Clearance, INSTALL_WITHIN_US, InstallTable, MOST_OPS};
 
 fn gate(table: &mut InstallTable, at: u64, hosts: std::ops::Range<u64>) -> ChangeId {
@@ -44,4 +44,40 @@ fn nothing_is_clear_while_a_change_that_had_no_room_may_be_pending() {
     let denied = Clearance::Denied(Setback::Untracked);
     let clear = Clearance::Clear;
     assert_eq!(table.ended_waits, [(before, clear), (during, denied), (after, clear)]);
+}
+
+#[test]
+fn a_wait_logs_little_beside_a_large_step_or_a_large_overdue_change() {
+    let mut table = InstallTable::default();
+    let large = gate(&mut table, 1, 0..10_000);
+    table.wait_for(large);
+    table.handle_elapsed(INSTALL_WITHIN_US, |_| false);
+    let changes = (1..=5000).map(|seq| Change::new(SwitchId(9), Seq(seq), Vec::new())).collect();
+    table.handle_step(Position(2), &Step { changes, ..Step::default() }, None, StepKind::Gated);
+    for index in 0..5000 {
+        table.wait_for(ChangeId { position: Position(2), index });
+        let logged: usize =
+            take_new_facts(&mut table).iter().flat_map(|it| &it.1).map(|it| it.len()).sum();
+        assert!((1..2000).contains(&logged), "{logged} bytes");
+    }
+}
+
+#[test]
+fn an_overdue_change_outlasts_its_step_but_not_its_place_in_the_pages() {
+    let mut table = InstallTable::default();
+    let id = gate(&mut table, 1, 0..1);
+    table.wait_for(id);
+    table.handle_elapsed(INSTALL_WITHIN_US, |_| false);
+    let logged = Checkpoint::take(&mut table, Position(9)).1.into_iter();
+    let mut blobs = crate::Blobs::from_iter(logged.filter_map(|(name, it)| Some((name, it?))));
+    for overdue in [1, 0] {
+        let memory = crate::Memory::new(&blobs, Position(9), 0);
+        let inherited = super::InheritedInstalls::read(&blobs, &memory, Position(9)).unwrap();
+        assert_eq!(
+            inherited.rebuild(|_, _| Err("no step is retained")).unwrap().overdue.len(),
+            overdue
+        );
+        // That is all that a leader of 0.7.0 does for a confirmation.
+        blobs.remove("gate.installs.0");
+    }
 }

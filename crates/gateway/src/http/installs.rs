@@ -25,6 +25,9 @@ const RENEW_AFTER: Duration = Duration::from_secs(5);
 /// An older one than this is also asked for again before the call answers.
 const FRESH: Duration = Duration::from_millis(100);
 
+/// A line is kept clear and untold for this long at most. Two calls may each wait for a line of the other's.
+const MOST_WITHHELD: Duration = Duration::from_secs(45);
+
 /// Other fields are passed over, so that a verdict will do.
 #[derive(Deserialize)]
 struct NamedChange {
@@ -89,7 +92,8 @@ async fn wait_for_all<S: Stream<Item = Result<Vec<InstallResult>, Status>>>(
         Vec::from_iter(clear.map(|it| named[it.id as usize].clone()))
     };
     let (mut first_states, mut oldest) = (std::pin::pin!(wait(named.to_vec())), None);
-    loop {
+    let mut withheld_since = None;
+    while withheld_since.is_none_or(|it: Instant| it.elapsed() < MOST_WITHHELD) {
         let states = tokio::select! {
             states = first_states.try_next() => states?,
             () = sleep_until(oldest.unwrap_or_else(Instant::now) + RENEW_AFTER) => {
@@ -100,6 +104,16 @@ async fn wait_for_all<S: Stream<Item = Result<Vec<InstallResult>, Status>>>(
         let Some(states) = states else { break };
         results.extend(states.into_iter().map(|it| (it.id, it)));
         oldest = oldest.or((!results.is_empty()).then(Instant::now));
+        withheld_since = withheld_since.or(oldest);
+    }
+    for &Install { id, .. } in named {
+        let detail =
+            || "it was still waiting when the call's other lines had to be answered".into();
+        results.entry(id).or_insert_with(|| InstallResult {
+            id,
+            state: InstallState::GateAgain.into(),
+            detail: detail(),
+        });
     }
     if oldest.is_some_and(|it| it.elapsed() > FRESH) {
         let states = wait(clear_among(&results)).try_concat().await?;
@@ -159,5 +173,22 @@ mod tests {
         let states = Vec::from_iter(results.iter().map(InstallResult::state));
         assert_eq!(states, [InstallState::GateAgain, InstallState::Clear]);
         assert!(asked_at.borrow().is_sorted_by(|a, b| b - a < 15), "{asked_at:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_never_has_a_state_does_not_keep_the_others_pending_for_ever() {
+        let state_of = async |Install { id, .. }| match id {
+            0 => Ok(vec![InstallResult {
+                id,
+                state: InstallState::Clear.into(),
+                ..Default::default()
+            }]),
+            _ => std::future::pending().await,
+        };
+        let named = [0, 1].map(|id| Install { id, ..Default::default() });
+        let call = wait_for_all(&named, |waits| stream::iter(waits).then(state_of));
+        let results = tokio::time::timeout(Duration::from_secs(60), call).await.unwrap().unwrap();
+        let states = Vec::from_iter(results.iter().map(InstallResult::state));
+        assert_eq!(states, [InstallState::Clear, InstallState::GateAgain]);
     }
 }

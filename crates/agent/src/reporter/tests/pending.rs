@@ -309,3 +309,26 @@ fn only_a_value_that_the_agent_has_watched_throughout_is_said_to_be_never_instal
         assert_eq!(meta.json().contains("never_installed"), !restarts);
     }
 }
+
+#[test]
+fn a_change_that_is_installed_ahead_of_an_earlier_one_is_confirmed_by_itself() {
+    let mut scene = Scene::new();
+    let [_, installed, _] = [1, 2, 3].map(|it| scene.gate(&[added(it)]));
+    [added(2), null(3)].into_iter().for_each(|it| scene.write(it));
+    scene.settle();
+    assert_eq!(scene.reporter.poll_confirmations(), [installed]);
+}
+
+#[test]
+fn a_pause_between_the_pieces_of_a_change_is_unchecked_if_they_are_for_the_same_packets() {
+    for (second, pause_us, has_gap) in
+        [(port(false), 9000, true), (port(false), 0, false), (added(2), 9000, false)]
+    {
+        let mut scene = Scene::new();
+        scene.gate(&[added(1), second.clone()]);
+        scene.write(added(1));
+        scene.now_us += pause_us;
+        scene.write(second);
+        assert_eq!(scene.settle(), if has_gap { unchecked().into() } else { Vec::new() });
+    }
+}

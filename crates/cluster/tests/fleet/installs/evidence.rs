@@ -154,3 +154,50 @@ fn a_change_that_is_installed_after_a_report_replaced_it_sets_back_those_judged_
     let behind = world.wait("s2", 1);
     assert!(matches!(world.told(behind), InstallAnswer::GateAgain(_)));
 }
+
+#[test]
+fn a_rollback_that_finishes_an_earlier_one_is_not_ended_by_time() {
+    let mut world = ring_world();
+    world.pass("s1", A);
+    world.confirm("s1", 1);
+    let second = world.gate("s1", "", &[r#"{"op": "delete_route", "dst": "10.0.8.1"}"#]);
+    world.fate(second).unwrap();
+    [1, 2].into_iter().for_each(|seq| world.take_back("s1", seq));
+    world.ticks(31 * SECOND);
+    assert_eq!(world.leader.status().overdue, [("s1".into(), Seq(4))]);
+}
+
+#[test]
+fn a_change_that_is_gated_again_takes_the_place_of_its_own_inverse() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    world.ticks(31 * SECOND);
+    world.take_back("s0", 1);
+    world.pass("s0", A);
+    world.must_be_clear("s0", 3);
+    world.take_back("s0", 3);
+    world.must_hold_up_others("s0", 4);
+}
+
+#[test]
+fn a_new_leader_takes_the_confirmation_of_an_overdue_change_at_its_word() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    world.must_be_clear("s0", 1);
+    world.ticks(31 * SECOND);
+    world.replace_leader();
+    world.pass("s1", A);
+    world.confirm("s0", 1);
+    world.must_be_clear("s1", 1);
+}
+
+#[test]
+#[should_panic(expected = "the record lacks it")]
+fn known_issue_a_change_that_lands_after_a_report_replaced_it_leaves_its_switch_blind() {
+    let mut world = ring_world();
+    world.pass("s1", A);
+    world.must_be_clear("s1", 1);
+    world.report("s1", 2, &[&out_of(A, "right")]);
+    world.confirm("s1", 1);
+    assert!(!world.leader.status().blind_spots.is_empty(), "the record lacks it");
+}

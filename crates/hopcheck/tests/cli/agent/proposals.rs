@@ -161,10 +161,10 @@ fn the_gate_turns_down_an_ip_rule_that_would_lose_packets_with_no_agent_running(
 #[needs("root", "nft", "ping")]
 #[test]
 fn no_proposal_is_made_beside_one_that_is_yet_to_be_installed() {
-    for [first, second] in [[2, 3], [3, 2]] {
+    for (first, second, has_agent) in [(2, 3, true), (3, 2, true), (3, 2, false)] {
         let drop = format!("nft add rule inet t c ip daddr {H2}");
         let mut pair = Pair::imported(&format!("{CHAIN}; {drop} drop; {drop} tcp dport 22 drop"));
-        pair.start_agent(PATIENT);
+        has_agent.then(|| pair.start_agent(PATIENT));
         pair.until_traced(H2, "denied");
         let (verdict, _) = gated(&pair, ("nft.json", &without_handle(&pair, first)));
         assert_eq!(verdict["recorded"], true, "{verdict}");
