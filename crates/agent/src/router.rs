@@ -85,12 +85,15 @@ impl Router {
             .any(|it| it == *next_hop)
     }
 
-    /// Says whether the difference is for the next hop of any route.
-    pub fn replace_gateways(&mut self, gateways: Gateways) -> bool {
+    /// Says whether the difference is for the next hop of any route, or for a neighbour over a link.
+    pub fn replace_gateways(&mut self, gateways: Gateways, around: Option<&Surroundings>) -> bool {
         let old = std::mem::replace(&mut self.gateways, gateways);
+        let listed = old.resolutions.keys().chain(self.gateways.resolutions.keys()).copied();
+        let linked =
+            listed.filter(|it| around.is_some_and(|around| around.has_a_neighbour_at(it.1)));
         old.differ_for(
             &self.gateways,
-            self.next_hops(),
+            self.next_hops().chain(linked),
             &self.on_damaged_bridges(self.interfaces()),
         )
     }
@@ -154,13 +157,14 @@ impl Router {
 
     /// Whether [`Self::route_tables`] shows all that comes of these events.
     pub fn can_lower_apart(&self, events: &[RouteEvent], around: &Surroundings) -> bool {
-        // The router declares whether an unnumbered port sends ARP requests.
+        // The router declares whether an unnumbered port sends ARP requests, and claims the ports in reserve.
         let asks = |dst, route: &KernelRoute| {
             let route = route.describe(dst, &self.names);
-            route.arp_ports().any(|it| {
-                self.interfaces().routes_decide_arp(it)
-                    || self.daemon_hops.borrow().get(it) == Some(&0)
-            })
+            route.ports_in_reserve().next().is_some()
+                || route.arp_ports().any(|it| {
+                    self.interfaces().routes_decide_arp(it)
+                        || self.daemon_hops.borrow().get(it) == Some(&0)
+                })
         };
         let is_plain = |it: &RouteEvent| {
             self.configuration.is_plain(&it.route.describe(it.dst, &self.names))

@@ -27,5 +27,5 @@ pub use import::{Format, Import, import};
 pub use listed::ListedRules;
 pub use local::local_id;
 pub use lower::{DamagedBridges, Directory, Lowered, Surroundings};
-pub use lower::{claim_filters, keep_used_ids};
+pub use lower::{claim_filters, is_of_a_backup, keep_used_ids};
 pub use special_addresses::is_forwarded;

@@ -261,7 +261,8 @@ impl Observer {
                 }
             }
             ObservedEvent::Other(Input::Gateways(gateways)) => {
-                if self.router.replace_gateways(gateways) {
+                let around = self.listener.as_ref().and_then(|it| it.0.surroundings());
+                if self.router.replace_gateways(gateways, around) {
                     self.tell_everything(at)?;
                 }
                 self.forget_departed_hosts();
@@ -302,6 +303,11 @@ impl Observer {
                 ObservationGap::OfRoutes,
                 "one of several routes with the same metric changed",
             ),
+            Some((_, after))
+                if after.premises.by_id().values().any(|it| hopcheck_feeds::is_of_a_backup(it)) =>
+            {
+                self.tell_everything(at)?
+            }
             // The filters make way for an unmodelled route.
             Some((before, after))
                 if before.unmodelled == after.unmodelled || self.tables.filters.is_empty() =>

@@ -317,7 +317,7 @@ fn an_agent_confirms_what_its_router_installs_and_not_what_it_gives_up() {
 #[test]
 fn an_agent_that_gives_up_a_value_does_not_end_a_change_whose_sender_may_yet_install_it() {
     for fails_over in [false, true] {
-        let (mut lab, op) = (Lab::new(), out_of("10.0.9.9", "host"));
+        let (mut lab, op) = (Lab::new(), forked("10.0.9.9"));
         assert!(lab.gates("s1", &op));
         let own = lab.world.wait("s1", 2);
         lab.ticks(SECOND);

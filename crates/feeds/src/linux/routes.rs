@@ -64,6 +64,12 @@ impl IpRoute {
         hops.filter(|it| needs_arp(it.gateway)).filter_map(|it| it.dev.as_ref())
     }
 
+    /// The ports of the next hops that the kernel passes over, and will use again once they have a carrier.
+    pub fn ports_in_reserve(&self) -> impl Iterator<Item = &Name> {
+        let is_kept = self.protocol != "kernel" && !self.is_mended();
+        self.hops.iter().filter(move |it| is_kept && it.is_dead).filter_map(|it| it.dev.as_ref())
+    }
+
     /// With no next hop yet.
     pub fn to(dst: Prefix) -> IpRoute {
         let [kind, table, protocol] = ["unicast", "main", "boot"].map(String::from);
@@ -87,6 +93,8 @@ impl IpRoute {
 pub fn add_route(device: &mut Device, links: &IpLinks, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
     device.has_mended_routes |= route.is_mended();
+    let in_reserve = route.ports_in_reserve().filter(|it| !device.is_up(it));
+    device.watched_ports.extend(Vec::from_iter(in_reserve.cloned()));
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
     for port in asked.filter_map(|it| it.dev.clone()) {
         *device.daemon_hops.entry(port).or_default() += usize::from(!route.is_static());

@@ -31,7 +31,9 @@ pub fn add_rules(
     };
     let rules =
         dumped.into_iter().filter_map(|fields| read(&RuleFields(fields), links, device, family));
-    let rules = rules.collect();
+    let mut rules = Vec::from_iter(rules);
+    // The kernel lists them so, but an edited dump may not.
+    rules.sort_by_key(|it| it.priority);
     device.route_rules.insert(family, rules);
     Ok(())
 }

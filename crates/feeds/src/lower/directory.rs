@@ -223,6 +223,10 @@ impl Surroundings {
             || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
     }
 
+    pub fn has_a_neighbour_at(&self, address: IpAddr) -> bool {
+        self.peers.values().any(|it| it.addresses.contains(&address))
+    }
+
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
     pub fn place(&self, device: &mut Device) {
         self.add_lost_ports(device);

@@ -55,14 +55,13 @@ pub(super) struct Fib {
     pub routes: BTreeMap<Prefix, FibEntry>,
     /// Each route that takes only some of its prefix's packets: those, unless they have a route longer than this.
     pub selective: Vec<(Prefix, Match, u8)>,
+    /// The routes that hide one of their own prefix which does something else.
+    pub primaries: BTreeSet<Prefix>,
 }
 
 impl Fib {
     fn of_all(family: Family, effect: RouteEffect, exits: Exits) -> Fib {
-        Fib {
-            routes: [(Prefix::all(family), FibEntry { effect, exits })].into(),
-            selective: Vec::new(),
-        }
+        Fib { routes: [(Prefix::all(family), FibEntry { effect, exits })].into(), ..Fib::default() }
     }
 
     /// Finds the longest route that holds a prefix.
@@ -123,7 +122,8 @@ impl Fib {
         let mut routes = self.routes;
         routes.extend(caught.into_iter().flatten());
         rest.routes.append(&mut routes);
-        Fib { routes: rest.routes, selective }
+        rest.primaries.extend(self.primaries);
+        Fib { selective, ..rest }
     }
 }
 
@@ -254,6 +254,10 @@ impl<'a> Fibs<'a> {
                 vacant.insert(next_hops.entry(route));
                 neighbours
                     .extend(next_hops.neighbours(route).into_iter().map(|it| (route.dst, it)));
+            } else if route.target != RouteTarget::Missing
+                && next_hops.entry(route).effect != fib.routes[&route.dst].effect
+            {
+                fib.primaries.insert(route.dst);
             }
         }
         // With a source-specific route beside it, some kernels pass over a plain IPv6 route.

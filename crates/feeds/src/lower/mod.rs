@@ -33,7 +33,7 @@ pub(crate) use self::decap::DECAP_LINK;
 use self::directory::LinkPeer;
 pub use self::directory::{Directory, Surroundings};
 use self::fib::{Fibs, RouteEffect};
-pub use self::premises::{claim_filters, keep_used_ids};
+pub use self::premises::{claim_filters, is_of_a_backup, keep_used_ids};
 pub(crate) use self::premises::{
     end_premises_of_repaired_ports, restate_inner_premises, restate_lowered, watch_far_ends,
 };
@@ -78,13 +78,14 @@ impl Device {
         let all = self.interfaces.iter();
         let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
-        premises::of_management(self, around, &fibs, &mut tables);
+        premises::of_exits(self, around, &fibs, &mut tables);
         premises::of_arp_filters(self, around, &fibs, &mut tables);
         premises::of_ports(self, around, &mut tables);
         premises::of_multipath(self, around, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_exits
             || tables.premises.bear_on_sources()
+            || tables.premises.by_id().values().any(|it| is_of_a_backup(it))
             || fibs.is_layered()
             || has_unmodelled_routes && !tables.filters.is_empty();
         Lowered { tables, is_interdependent, filters_follow_routes, daemon_hops }
@@ -99,7 +100,7 @@ impl Device {
     pub fn route_tables(&self, around: &Surroundings) -> Tables {
         let fibs = Fibs::new(self, around);
         let mut tables = self.routes_of(&fibs, around);
-        premises::of_management(self, around, &fibs, &mut tables);
+        premises::of_exits(self, around, &fibs, &mut tables);
         tables
     }
 

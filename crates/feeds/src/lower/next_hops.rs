@@ -172,6 +172,33 @@ impl<'a> NextHops<'a> {
         all
     }
 
+    /// The links over which a route of this family would be in doubt, since the neighbour may not answer.
+    pub fn unanswered_links(&self, family: Family) -> Vec<&'a Name> {
+        let is_unanswered = |&(port, peer): &(&Name, &LinkPeer)| {
+            let interface =
+                self.device.interfaces.get(port).and_then(|it| it.part_of.as_ref()).unwrap_or(port);
+            let own = self.device.interfaces.get(interface);
+            let Some(own) = own
+                .filter(|it| !it.is_down && it.kind == InterfaceKind::Port && it.master.is_none())
+            else {
+                return false;
+            };
+            // An IPv4 route over an unnumbered link has an IPv6 gateway.
+            let is_ipv4 = family == Family::V4 && peer.addresses.iter().any(IpAddr::is_ipv4);
+            let gateways =
+                Vec::from_iter(peer.addresses.iter().filter(|it| it.is_ipv4() == is_ipv4));
+            let is_in_doubt = |&&gateway: &&IpAddr| {
+                let hop = NextHop { interface: interface.clone(), gateway: Some(gateway) };
+                self.must_discover(Prefix::all(family), &hop)
+                    .and_then(|()| self.port(&hop))
+                    .is_err()
+            };
+            gateways.iter().any(|it| own.resolutions.get(it) == Some(&Resolution::Failed))
+                || !gateways.is_empty() && gateways.iter().all(is_in_doubt)
+        };
+        self.around.peers.iter().filter(is_unanswered).map(|it| it.0).collect()
+    }
+
     fn is_inside(&self, interface: &str) -> bool {
         matches!(self.device.kind_of(interface), InterfaceKind::Loopback | InterfaceKind::Vrf)
     }

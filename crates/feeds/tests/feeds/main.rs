@@ -21,6 +21,7 @@ mod packets;
 mod patience;
 mod ports;
 mod reports;
+mod reserves;
 mod settings;
 mod sonic;
 mod tunnels;

@@ -216,7 +216,7 @@ impl InheritedInstalls {
         let (mut table, mut stored) = (InstallTable::default(), self.stored());
         let through = self.checkpoint.through;
         let mut in_time = BTreeMap::new();
-        let pages = self.facts.values().map(|page| blobs::decode::<Vec<_>>(FACTS, page));
+        let pages = self.facts.iter().map(|page| blobs::decode::<Vec<_>>(FACTS, page));
         for StoredFacts { position, index, facts, overdue } in pages.flatten() {
             let id = ChangeId { position, index };
             table.unstored.ended_facts.insert(facts_page_of(id));

@@ -112,9 +112,26 @@ struct Ruleset<'a> {
 /// The tables, chains, rules and sets of a listing.
 pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
     match files::json::<Value>(text)?.get_mut("nftables").map(Value::take) {
-        Some(Value::Array(objects)) => Ok(objects),
+        Some(Value::Array(objects)) => {
+            objects.iter().try_for_each(must_be_listed).map(|()| objects)
+        }
         _ => anyhow::bail!("it is not `nft -j list ruleset`"),
     }
+}
+
+/// Refuses what `nft -j -f` would obey, but no listing has.
+fn must_be_listed(object: &Value) -> anyhow::Result<()> {
+    const COMMANDS: [&str; 9] =
+        ["add", "create", "insert", "replace", "delete", "destroy", "flush", "rename", "element"];
+    if let Some(name) = COMMANDS.into_iter().find(|it| object.get(it).is_some()) {
+        anyhow::bail!("a listing has no `{name}`; edit its rules, and its sets' `elem`, in place");
+    }
+    if let Some(name) =
+        ["index", "position"].into_iter().find(|it| object["rule"].get(it).is_some())
+    {
+        anyhow::bail!("a listed rule has no `{name}`; put the rule in its place among the others");
+    }
+    Ok(())
 }
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {

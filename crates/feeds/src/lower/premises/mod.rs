@@ -2,6 +2,7 @@
 //!
 //! Each premise is as loose as it can be: it tells ports apart only where some rule does.
 
+mod exits;
 mod filters;
 mod leaving;
 mod multipath;
@@ -9,18 +10,19 @@ mod routes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
-use hopcheck_model::{Subject, Tables, Target};
+use hopcheck_model::{Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
+use hopcheck_model::{Subject, Tables};
 
+pub use self::exits::is_of_a_backup;
+pub(super) use self::exits::of_exits;
 pub(crate) use self::filters::restate_lowered;
 pub use self::filters::{claim_filters, keep_used_ids};
 pub(super) use self::leaving::Leaving;
 pub(super) use self::multipath::of_multipath;
 use self::routes::{AtStake, each_table};
 use super::fib::Fibs;
-use super::next_hops::has_data_ports;
 use super::{Surroundings, arp};
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, LinkEnd, ReversePath, host};
+use crate::device::{DEFAULT_VRF, Device, LinkEnd, ReversePath, host};
 
 /// For the filters that were worked out from the routes.
 pub(super) fn of_filters(
@@ -54,40 +56,6 @@ pub(super) fn of_filters(
         }
         if routes.family == Family::V4 {
             routes.declare_reverse_paths(tables);
-        }
-    }
-}
-
-/// A management port is an edge port, but delivers only what the dumps route or steer to it.
-pub(super) fn of_management(
-    device: &Device,
-    around: &Surroundings,
-    fibs: &Fibs,
-    tables: &mut Tables,
-) {
-    let managing = device.ports().filter(|it| it.1.kind == InterfaceKind::Management);
-    let never = PortSet::from_iter(managing.map(|it| it.0));
-    for routes in each_table(device, around, fibs) {
-        if never.is_empty() || !has_data_ports(device, routes.name) {
-            continue;
-        }
-        let is_own = |action: &Action| matches!(action, Action::Ports(ports) if ports.iter().any(|it| never.contains(it)));
-        let filters = tables.filters.values().filter(|it| is_own(it.action.forwarding()));
-        let steered = filters.flat_map(|it| Target::around(&it.matching)).filter(|it| {
-            it.vrf.is_none_or(|it| it == routes.vrf) && it.dst.family() == routes.family
-        });
-        let own = routes.of(tables).filter(|it| is_own(it.1)).map(|it| it.0);
-        let own = own.chain(steered.map(|it| it.dst)).map(|it| (it, PortSet::default()));
-        let root = (Prefix::all(routes.family), never.clone());
-        for (dst, never) in Vec::from_iter([root].into_iter().chain(own)) {
-            let leads = Leads::By { each: Vec::new(), never, unrouted: true };
-            let why = "its route leaves by a management port, which reaches only its own subnet";
-            routes.add(
-                dst,
-                leads,
-                &AtStake { subject: Subject::Route, arrivals: None, why },
-                tables,
-            );
         }
     }
 }
@@ -180,7 +148,7 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
             () if device.is_openflow => "its groups were worked out for another state of this port",
             () if up => "a route's backup may take over once this port is down",
             () => {
-                "a static multipath route uses this link even with no carrier, and was read for another state of it"
+                "a static route keeps this link even with no carrier, and was read for another state of it"
             }
         };
         let claim = Claim::Port { port: port.clone(), up };

@@ -18,7 +18,7 @@ pub(super) struct VrfRoutes<'a> {
     pub name: &'a Name,
     pub vrf: VrfId,
     pub family: Family,
-    fib: &'a Fib,
+    pub fib: &'a Fib,
 }
 
 pub(super) fn each_table<'a>(

@@ -1,0 +1,101 @@
+//! What a dump doesn't use, and a change by hand or an edit of the dump would bring into use.
+
+use hopcheck_feeds::{Format, import};
+use hopcheck_model::{Op, VrfId};
+use serde_json::json;
+
+use crate::by_hand::via;
+use crate::gateways::{edited, edited_dumps};
+
+const ACROSS: &str = "a 10.9.2.7";
+const WAN: [&str; 3] =
+    ["a/interfaces.txt", "2: up", "3: wan: <UP,LOWER_UP>\n inet 10.4.0.1/24\n2: up"];
+
+fn port(name: &str, up: bool) -> [Op; 1] {
+    [Op::SetPort { port: name.into(), up }]
+}
+
+#[test]
+fn opening_a_link_is_in_doubt_if_it_revives_a_static_next_hop() {
+    for (protocol, wanted) in [("static", "unknown"), ("bgp", "delivered a:wan")] {
+        let spread = format!("/16 proto {protocol} nexthop via 10.4.0.9 dev wan nexthop via");
+        let dumped = edited(
+            &[
+                WAN,
+                ["a/interfaces.txt", "up: <UP,LOWER_UP>", "up: <BROADCAST>"],
+                ["a/routes.txt", "/16 via", &spread],
+                ["a/routes.txt", "onlink", "onlink dead linkdown"],
+            ],
+            &[("a/sysctl4.txt", "net.ipv4.conf.all.ignore_routes_with_linkdown = 1")],
+        );
+        dumped.expect(&[(ACROSS, "delivered a:wan")]);
+        dumped.after_on("a", &port("up", true)).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn deleting_a_route_is_in_doubt_if_it_hides_a_different_one() {
+    let delete = [Op::DeleteRoute { vrf: VrfId(0), dst: "10.9.2.0/24".parse().unwrap() }];
+    for (backup, wanted) in
+        [("blackhole 10.9.2.0/24 metric 9\n", "unknown"), ("", "delivered b:lan")]
+    {
+        let routes = format!(
+            "10.9.2.0/24 via 10.4.0.9 dev wan\n{backup}10.9.2.64/26 via 10.4.0.9 dev wan\n10.9.0.0/16"
+        );
+        let dumped = edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[]);
+        let moved = dumped.after_on("a", &[via("10.9.2.64/26", &["up"])]);
+        moved.expect(&[(ACROSS, "delivered a:wan"), ("a 10.9.2.65", "delivered b:lan")]);
+        moved.after_on("a", &delete).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no_live_port")]
+fn known_issue_a_shut_takes_its_ports_routes_away_and_their_packets_fall_to_a_shorter_one() {
+    let default = ["b/routes.txt", "blackhole 10.9.0.0/16", "default via 10.2.0.1 dev up"];
+    edited(&[default], &[]).after_on("b", &port("lan", false)).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+fn a_route_by_hand_over_a_link_is_in_doubt_if_a_dumped_one_would_be() {
+    let entry = |state| json!([{"dst": "10.2.0.2", "dev": "up", "state": [state]}]).to_string();
+    for (name, text, wanted) in [
+        ("a/neigh.json", entry("STALE"), "delivered b:lan"),
+        ("a/neigh.json", entry("FAILED"), "unknown"),
+        ("b/sysctl4.txt", "net.ipv4.conf.up.arp_ignore = 8".into(), "unknown"),
+    ] {
+        let drained = ["a/routes.txt", "10.2.0.2 dev up", "10.4.0.9 dev wan"];
+        let dumped = edited(&[WAN, drained], &[(name, &text)]);
+        dumped.expect(&[(ACROSS, "delivered a:wan")]);
+        dumped.after_on("a", &[via("10.9.0.0/16", &["up"])]).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn ip_rules_count_in_the_order_of_their_priorities() {
+    let rules = json!([
+        {"priority": 0, "src": "all", "table": "local"},
+        {"priority": 32766, "src": "all", "table": "main"},
+        {"priority": 100, "src": "all", "table": "7"},
+    ]);
+    let other =
+        ["a/routes.txt", "10.9.0.0/16", "10.9.0.0/16 via 10.4.0.9 dev wan table 7\n10.9.0.0/16"];
+    edited(&[WAN, other], &[("a/rule4.json", &rules.to_string())])
+        .expect(&[(ACROSS, "delivered a:wan")]);
+}
+
+#[test]
+fn what_nft_would_obey_and_no_listing_has_is_refused() {
+    let chain = json!({"chain": {"family": "inet", "table": "t", "name": "c"}});
+    let rule = json!({"family": "inet", "table": "t", "chain": "c", "expr": [], "index": 0});
+    for (object, is_refused) in [
+        (json!({"insert": {"rule": {}}}), true),
+        (json!({"element": {}}), true),
+        (json!({"rule": rule}), true),
+        (json!({"counter": {}}), false),
+    ] {
+        let listing = json!({"nftables": [chain, object]}).to_string();
+        let dumps = edited_dumps(&[], &[("a/nft.json", &listing)]);
+        assert_eq!(import(Format::Linux, &[dumps.path()]).is_err(), is_refused, "{object}");
+    }
+}
