@@ -77,19 +77,24 @@ pub async fn propose(
     {
         bail!("{}: {}", dir.display(), rule.why);
     }
-    // With no agent the record may just be old, which a proposal mends.
-    let own = (settings.switch.as_str(), network.clone());
-    let writes_filters = |it: &Change| {
-        !it.resync && it.ops.iter().any(|op| is_of_the_filters(op) || *op == placeholder())
-    };
-    if has_agent
-        || record::latest_changes(client, own, last_seq, settings.install_within)
-            .await
-            .iter()
-            .any(writes_filters)
-    {
-        must_be_as_recorded(&now, &recorded)?;
+    // A proposal sets all the filters. So beside one that is yet to be installed, it would take that back
+    // in the record, and be judged on rules that the router will never have.
+    let mut is_one_pending = !is_as_recorded(&now, &recorded);
+    if !has_agent {
+        // The record may just be old, which a proposal mends. But no install will take a `seq` either.
+        let own = (settings.switch.as_str(), network.clone());
+        let latest = record::latest_changes(client, own, last_seq, settings.install_within).await;
+        let awaited = client.changes_and_claim(&settings.switch, Some(last_seq)).await?.awaited;
+        let writes_filters = |op: &Op| is_of_the_filters(op) || *op == placeholder();
+        let mut writers =
+            latest.iter().filter(|it| !it.resync && it.ops.iter().any(writes_filters));
+        is_one_pending = writers.any(|it| is_one_pending || awaited.contains(&it.seq.0));
     }
+    ensure!(
+        !is_one_pending,
+        "the recorded filters may not be this router's, since a change of them is pending; install or \
+         undo that, and propose again from fresh dumps"
+    );
     if next == now {
         tracing::warn!("these dumps would alter nothing that hopcheck models of this router");
     }
@@ -117,9 +122,7 @@ pub(crate) fn placeholder() -> Op {
     Op::SetPremise(Premise { id: PLACEHOLDER, claim: Claim::Lowered, why }.into())
 }
 
-/// A proposal sets all the filters. So beside one that is yet to be installed, it would take that back in
-/// the record, and be judged on rules that the router will never have.
-fn must_be_as_recorded(router: &Tables, recorded: &Tables) -> anyhow::Result<()> {
+fn is_as_recorded(router: &Tables, recorded: &Tables) -> bool {
     let mut own = router.clone();
     hopcheck_feeds::claim_filters(&mut own);
     hopcheck_feeds::keep_used_ids(&mut own, recorded);
@@ -128,12 +131,7 @@ fn must_be_as_recorded(router: &Tables, recorded: &Tables) -> anyhow::Result<()>
         let all = tables.filters.values();
         HashSet::<_>::from_iter(all.map(|it| Filter { id: Name::default(), ..Filter::clone(it) }))
     };
-    ensure!(
-        unnamed(&own) == unnamed(recorded) && !recorded.premises.by_id().contains_key(&PLACEHOLDER),
-        "the recorded filters aren't this router's, so a change of them is pending; install or undo \
-         that, and propose again from fresh dumps"
-    );
-    Ok(())
+    unnamed(&own) == unnamed(recorded) && !recorded.premises.by_id().contains_key(&PLACEHOLDER)
 }
 
 fn read_edited(dir: &Path) -> anyhow::Result<Vec<(&'static str, String)>> {

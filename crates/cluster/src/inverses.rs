@@ -11,10 +11,12 @@ use crate::lookups::search_all;
 pub fn next_inverse(
     ledger: &Ledger,
     (switch, seq): (SwitchId, Seq),
+    is_whole: bool,
 ) -> Result<Result<(Change, u64), String>, Error> {
     let (head, seqs) = ledger.head_and_cut();
     let network = &head.setup.ok_or(Error::NoNetwork)?.network;
-    let inverse = inverse(ledger, (switch, seq), head.position)?;
+    let mut inverse = inverse(ledger, (switch, seq), head.position)?;
+    inverse.iter_mut().for_each(|it| it.is_whole = is_whole);
     let change = inverse.map(|it| inverse_change(it, seqs[switch.index()].next(), network));
     Ok(change.ok_or_else(|| not_recorded(network.switch_name(switch), seq)))
 }

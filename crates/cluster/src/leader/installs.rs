@@ -56,6 +56,11 @@ impl Leader {
         self.gating.gate.installs.awaited(switch)
     }
 
+    /// As [`Installs::needs_whole_inverse`](hopcheck_gate::Installs::needs_whole_inverse).
+    pub fn needs_whole_inverse(&self, switch: SwitchId, seq: Seq) -> Option<bool> {
+        self.gating.gate.installs.needs_whole_inverse(switch, seq)
+    }
+
     pub(super) fn fill_install_status(&self, status: &mut Status) {
         let (count, overdue) = self.gating.gate.installs.overdue();
         let named = overdue.map(|(switch, seq)| (self.network.switch_name(switch).clone(), seq));

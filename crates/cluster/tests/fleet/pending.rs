@@ -317,12 +317,13 @@ fn an_agent_confirms_what_its_router_installs_and_not_what_it_gives_up() {
 #[test]
 fn an_agent_that_gives_up_a_value_does_not_end_a_change_whose_sender_may_yet_install_it() {
     for fails_over in [false, true] {
-        let (mut lab, op) = (Lab::new(), forked("10.0.9.9"));
+        let (mut lab, op) = (Lab::new(), out_of("10.0.9.9", "host"));
         assert!(lab.gates("s1", &op));
         let own = lab.world.wait("s1", 2);
         lab.ticks(SECOND);
         assert_eq!(lab.world.installs[own].1, Some(InstallAnswer::Clear));
-        lab.report_route(3);
+        let delete = r#"{"op": "delete_route", "dst": "10.0.9.9"}"#;
+        lab.report(lab.world.change("s1", r#""seq": 3,"#, &[delete]));
         lab.confirm(3);
         lab.ticks(SECOND);
         if fails_over {

@@ -127,7 +127,7 @@ impl<T> Installs<T> {
 
     /// Whether the change's inverse must write all its rules, even those whose recorded values stay.
     /// `None` while a new leader is finding out.
-    pub(crate) fn needs_whole_inverse(&self, switch: SwitchId, seq: Seq) -> Option<bool> {
+    pub fn needs_whole_inverse(&self, switch: SwitchId, seq: Seq) -> Option<bool> {
         let facts = self.table.id_of(switch, seq).map(|id| self.table.get(id).1.facts);
         self.backlog.is_none().then(|| facts.is_some_and(|it| it.needs_its_inverse()))
     }

@@ -44,8 +44,9 @@ async fn send_outcome(serving: &mut Serving<'_>, outcome: EditOutcome) -> Result
 
 pub async fn inverse(serving: &mut Serving<'_>, name: &str, seq: Seq) -> Result<(), Stop> {
     let switch = find_switch(serving, name)?;
+    let is_whole = serving.leadership.until(move |it| it.needs_whole_inverse(switch, seq)).await?;
     let (change, overtaken) =
-        serving.read(move |it| reads::next_inverse(it, (switch, seq))).await??;
+        serving.read(move |it| reads::next_inverse(it, (switch, seq), is_whole)).await??;
     serving.send(Reply::Inverse { change: change.into(), overtaken }).await
 }
 
