@@ -201,3 +201,18 @@ fn known_issue_a_change_that_lands_after_a_report_replaced_it_leaves_its_switch_
     world.confirm("s1", 1);
     assert!(!world.leader.status().blind_spots.is_empty(), "the record lacks it");
 }
+
+/// Over HTTP its sender has no verdict until every line has one.
+#[test]
+#[should_panic(expected = "it counts as installed")]
+fn known_issue_a_change_stays_pending_while_another_line_of_its_call_is_held() {
+    let mut world = ring_world();
+    let lines = [("s0", ""), ("s3", r#""seq": 2,"#)];
+    for (line, (switch, more)) in (1..).zip(lines) {
+        world.submit_under(1, line, world.change(switch, more, &[&out_of(A, "host")]));
+    }
+    world.ticks(32 * SECOND);
+    world.pass("s1", A);
+    let behind = world.wait("s1", 1);
+    assert!(world.still_waits(behind), "it counts as installed");
+}
