@@ -64,7 +64,8 @@ pub async fn propose(
         anyhow::Ok(router.tables(device, around).0)
     };
     let now = lower(&router)?;
-    let (names, rules) = (dumps.table_names()?, router.interfaces().listed_rules());
+    let names = dumps.table_names()?;
+    let is_edited = edited.iter().any(|(name, text)| !are_alike(text, text_of(&dumps, name)));
     for (name, text) in edited {
         replace(&mut dumps, (name, text), &names)
             .with_context(|| dir.join(name).display().to_string())?;
@@ -76,28 +77,39 @@ pub async fn propose(
     {
         bail!("{}: {}", dir.display(), rule.why);
     }
-    // With no agent the record may just be old, which a proposal mends.
-    let own = (settings.switch.as_str(), network.clone());
-    let writes_filters = |it: &Change| !it.resync && it.ops.iter().any(is_of_the_filters);
-    if has_agent
-        || record::latest_changes(client, own, last_seq, settings.install_within)
-            .await
-            .iter()
-            .any(writes_filters)
-    {
-        must_be_as_recorded(&now, &recorded)?;
+    // A proposal sets all the filters. So beside one that is yet to be installed, it would take that back
+    // in the record, and be judged on rules that the router will never have.
+    let mut is_one_pending = !is_as_recorded(&now, &recorded);
+    if !has_agent {
+        // The record may just be old, which a proposal mends. But no install will take a `seq` either.
+        let own = (settings.switch.as_str(), network.clone());
+        let latest = record::latest_changes(client, own, last_seq, settings.install_within).await;
+        let awaited = client.changes_and_claim(&settings.switch, Some(last_seq)).await?.awaited;
+        let writes_filters = |op: &Op| is_of_the_filters(op) || *op == placeholder();
+        let mut writers =
+            latest.iter().filter(|it| !it.resync && it.ops.iter().any(writes_filters));
+        is_one_pending = writers.any(|it| is_one_pending || awaited.contains(&it.seq.0));
     }
+    ensure!(
+        !is_one_pending,
+        "the recorded filters may not be this router's, since a change of them is pending; install or \
+         undo that, and propose again from fresh dumps"
+    );
     if next == now {
         tracing::warn!("these dumps would alter nothing that hopcheck models of this router");
     }
     let mut ops = difference(&recorded, &now, next);
-    if has_agent
-        && rules != router.interfaces().listed_rules()
-        && !ops.iter().any(is_of_the_filters)
-    {
+    if is_edited && !ops.iter().any(is_of_the_filters) {
         ops.push(placeholder());
     }
     Ok(to_raw_value(&Json(&network, &Change::new(switch, last_seq.next(), ops)))?)
+}
+
+fn are_alike(a: &str, b: &str) -> bool {
+    match (a.parse::<Value>(), b.parse::<Value>()) {
+        (Ok(a), Ok(b)) => a == b,
+        _ => tables_of(a) == tables_of(b),
+    }
 }
 
 fn is_of_the_filters(op: &Op) -> bool {
@@ -110,9 +122,7 @@ pub(crate) fn placeholder() -> Op {
     Op::SetPremise(Premise { id: PLACEHOLDER, claim: Claim::Lowered, why }.into())
 }
 
-/// A proposal sets all the filters. So beside one that is yet to be installed, it would take that back in
-/// the record, and be judged on rules that the router will never have.
-fn must_be_as_recorded(router: &Tables, recorded: &Tables) -> anyhow::Result<()> {
+fn is_as_recorded(router: &Tables, recorded: &Tables) -> bool {
     let mut own = router.clone();
     hopcheck_feeds::claim_filters(&mut own);
     hopcheck_feeds::keep_used_ids(&mut own, recorded);
@@ -121,12 +131,7 @@ fn must_be_as_recorded(router: &Tables, recorded: &Tables) -> anyhow::Result<()>
         let all = tables.filters.values();
         HashSet::<_>::from_iter(all.map(|it| Filter { id: Name::default(), ..Filter::clone(it) }))
     };
-    ensure!(
-        unnamed(&own) == unnamed(recorded) && !recorded.premises.by_id().contains_key(&PLACEHOLDER),
-        "the recorded filters aren't this router's, so a change of them is pending; install or undo \
-         that, and propose again from fresh dumps"
-    );
-    Ok(())
+    unnamed(&own) == unnamed(recorded) && !recorded.premises.by_id().contains_key(&PLACEHOLDER)
 }
 
 fn read_edited(dir: &Path) -> anyhow::Result<Vec<(&'static str, String)>> {
