@@ -158,6 +158,8 @@ def test_forwarding_tables_follow_gnmi_with_a_login(cluster: Cluster, client: Cl
 
     def subscribe(requests: Any, context: Any) -> Iterator[bytes]:
         assert {("username", "ann"), ("password", "secret")} <= set(context.invocation_metadata())
+        if b"global-decap-policy" in next(requests):
+            context.abort(grpc.StatusCode.UNIMPLEMENTED, "this switch's model is older")
         for prefix, leaf, value in entries:
             update = gnmi.Update(path=finsy.GNMIPath(leaf).path, val=gnmi.TypedValue(**value))
             told = gnmi.Notification(

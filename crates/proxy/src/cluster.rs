@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use hopcheck_api::Numbered;
-use hopcheck_client::{Client, ClusterClock, Event, Installer, Mark, Session, SessionOptions};
-use hopcheck_model::{Name, Network, Outcome, Position, Seq, Verdict, json};
+use hopcheck_api::{Destination, Numbered, TablesRequest, TablesResponse};
+use hopcheck_client::{
+    Client, ClusterClock, Error, Event, Installer, Mark, Session, SessionOptions,
+};
+use hopcheck_model::{Name, Network, Outcome, Position, Seq, Tables, Verdict, json};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::{Semaphore, watch};
@@ -30,12 +32,13 @@ const EDITS_EVERY: Duration = Duration::from_millis(100);
 type OnAnswer = Box<dyn FnOnce(Option<Verdict>) + Send>;
 
 pub struct Cluster {
-    client: Client,
+    pub client: Client,
     questions: Semaphore,
     pub installer: Installer,
     pub describe: fn(&Verdict) -> String,
     /// Each change then says so, and another simulation may replace it.
     pub is_simulated: bool,
+    /// It is empty until [`Self::fetch_network`].
     network: watch::Sender<Arc<Network>>,
     reports: Session,
     gate: Session,
@@ -62,13 +65,11 @@ struct BlindSpot {
 
 impl Cluster {
     /// The future ends if the cluster turns the proxy away.
-    pub async fn connect(
+    pub fn new(
         client: Client,
         is_simulated: bool,
         Console { verdicts, describe }: Console,
-    ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Result<()>>)> {
-        client.working().await?;
-        let network = watch::Sender::new(read_network(&client).await?);
+    ) -> (Arc<Self>, impl Future<Output = anyhow::Result<()>>) {
         let (unanswered, mut drivers) =
             (Arc::<Mutex<Numbered<OnAnswer>>>::default(), JoinSet::new());
         let [reports, gate] = [false, true].map(|if_safe| {
@@ -95,16 +96,61 @@ impl Cluster {
         let installer = client.installer();
         let cluster = Self {
             client,
-            questions: Semaphore::new(QUESTIONS_AT_ONCE),
+            questions: Semaphore::new(0),
             installer,
             describe,
             is_simulated,
-            network,
+            network: watch::Sender::default(),
             reports,
             gate,
             unanswered,
         };
-        Ok((cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) }))
+        (cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) })
+    }
+
+    /// Waits through any outage.
+    pub async fn fetch_network(&self) -> anyhow::Result<()> {
+        let text = self.persist(async || self.client.network().await).await?;
+        self.network.send_replace(json::parse_network(text.as_bytes())?.into());
+        Ok(())
+    }
+
+    /// No record can be settled before this, so no switch is read.
+    pub fn allow_questions(&self) {
+        self.questions.add_permits(QUESTIONS_AT_ONCE);
+    }
+
+    /// A question gives up on a cluster that is out of reach.
+    async fn persist<T>(&self, ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        loop {
+            self.client.working().await?;
+            match ask().await {
+                Err(Error::Unreachable(_)) => {}
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Whether the switch's record has an unmodelled rule with this id.
+    pub async fn has_unmodelled(&self, switch: &str, id: &str) -> anyhow::Result<bool> {
+        let _turn = self.questions.acquire().await;
+        let within = vec![Destination { vrf: String::new(), prefix: "0.0.0.0/32".into() }];
+        let request = TablesRequest { switch: switch.into(), within, ..Default::default() };
+        let mut ops = Vec::new();
+        for line in self.persist(async || self.base_lines(request.clone()).await).await? {
+            ops.extend(json::parse_base_line(&self.network(), line.as_bytes())?.ops);
+        }
+        Ok(Tables::from_iter(&ops).unmodelled.contains_key(id))
+    }
+
+    pub async fn base_lines(&self, request: TablesRequest) -> Result<Vec<String>, Error> {
+        let mut lines = Vec::new();
+        let take = |response: TablesResponse| {
+            lines.extend(response.base);
+            Ok(())
+        };
+        self.client.tables(request, take).await?;
+        Ok(lines)
     }
 
     pub fn network(&self) -> Arc<Network> {
@@ -132,7 +178,8 @@ impl Cluster {
 
     /// Tells the cluster, again and again, up to when each record is complete.
     pub async fn report_progress(&self, records: &[Arc<Record>]) -> anyhow::Result<()> {
-        let clock = Mutex::new(ClusterClock::measure(&self.client).await?);
+        let clock =
+            Mutex::new(self.persist(async || ClusterClock::measure(&self.client).await).await?);
         let measure = async {
             loop {
                 tokio::time::sleep(ClusterClock::MEASURE_EVERY).await;
@@ -190,16 +237,13 @@ impl Cluster {
             tokio::time::sleep(EDITS_EVERY).await;
             let Ok((news, _)) = self.client.interfaces(&cursor).await else { continue };
             if news.whole || news.edited {
-                let Ok(network) = read_network(&self.client).await else { continue };
-                if !self.network.send_replace(network.clone()).vrfs().eq(network.vrfs()) {
+                let last = self.network();
+                let Ok(()) = self.fetch_network().await else { continue };
+                if !self.network().vrfs().eq(last.vrfs()) {
                     records.iter().for_each(|it| it.note_outdated());
                 }
             }
             cursor = news.next;
         }
     }
-}
-
-async fn read_network(client: &Client) -> anyhow::Result<Arc<Network>> {
-    Ok(json::parse_network(client.network().await?.as_bytes())?.into())
 }

@@ -6,16 +6,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::aft::Aft;
 use crate::config::{Aliases, Config};
 use crate::gnmi::{SubscribeResponse, Target};
-use crate::grpc::decode;
+use crate::grpc::{Messages, decode};
 use crate::names::Names;
-use crate::record::Record;
+use crate::record::{Record, UNREAD};
 
 const RESUBSCRIBE_AFTER: Duration = Duration::from_secs(1);
 const LEAST_PAUSE: Duration = Duration::from_millis(1);
@@ -52,6 +53,7 @@ impl Collector {
                 && let Some(reading) = record.begin_reading()
                 && record.fail_reading(
                     reading,
+                    UNREAD,
                     format!("the proxy can't follow the switch ({:?})", failure.code()),
                 )
             {
@@ -67,7 +69,10 @@ impl Collector {
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
         let names = Names { network: record.cluster.network(), vrfs, ports };
         let aft = Aft::new(record.switch.clone(), names, self.config.gnmi_ignored.clone());
-        let mut responses = self.target.subscribe(&aft.paths()).await?;
+        let mut responses = match self.open(&aft.paths(true)).await {
+            Err(refusal) if is_about_a_path(&refusal) => self.open(&aft.paths(false)).await,
+            opened => opened,
+        }?;
         let mut told =
             Told { aft, is_synced: false, has_gap: true, unreported_since: None, time_us: 0 };
         let alive_at = Mutex::new(Instant::now());
@@ -84,7 +89,7 @@ impl Collector {
             while told.aft.names.follow(&record.switch, record.cluster.network()) {
                 // What waits to be read may be of any age, so only a pause shows that nothing older is left.
                 let pause = if heard_until.is_some() { LOOK_EVERY } else { LEAST_PAUSE };
-                heard_until = match timeout(pause, responses.message()).await {
+                heard_until = match timeout(pause, responses.try_next()).await {
                     Ok(response) => {
                         let ended = || Status::unavailable("the switch has ended it");
                         told.handle(decode(&response?.ok_or_else(ended)?)?)?;
@@ -106,6 +111,13 @@ impl Collector {
             ended = probe => ended,
             ended = listen => ended,
         }
+    }
+
+    /// A switch may send its refusal in place of the first response.
+    async fn open(&self, paths: &[&str]) -> Result<Messages, Status> {
+        let mut responses = self.target.subscribe(paths).await?;
+        let first = responses.message().await?;
+        Ok(stream::iter(first.map(Ok)).chain(responses).boxed())
     }
 
     async fn report(&self, told: &mut Told) {
@@ -133,6 +145,10 @@ impl Collector {
             record.report_at(time_us, network, &ops);
         }
     }
+}
+
+fn is_about_a_path(refusal: &Status) -> bool {
+    matches!(refusal.code(), Code::Unimplemented | Code::NotFound | Code::InvalidArgument)
 }
 
 impl Told {

@@ -17,6 +17,7 @@ mod mapping;
 mod mirror;
 mod names;
 pub mod p4;
+mod parts;
 mod pipeline;
 mod ports;
 mod profiles;
@@ -30,7 +31,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use futures::FutureExt;
 use futures::future::try_join_all;
 use hopcheck_client::Client;
 use hopcheck_model::Verdict;
@@ -54,7 +54,7 @@ pub struct Console {
     pub describe: fn(&Verdict) -> String,
 }
 
-/// Returns once it listens. The future does the work, and ends only with a failure.
+/// Returns once it listens, whether or not the cluster answers. The future does the work, and ends only with a failure.
 pub async fn start(
     client: Client,
     config: Config,
@@ -62,16 +62,14 @@ pub async fn start(
 ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
     if config.is_simulated {
         simulated::serve_for(&config)?;
-        trial::check_records(&client, &config).await?;
     }
-    let (cluster, sessions) = Cluster::connect(client, config.is_simulated, console).await?;
+    let (cluster, sessions) = Cluster::new(client, config.is_simulated, console);
     let config = Arc::new(config);
-    let (mut relays, mut records, mut tasks) =
-        (BTreeMap::<_, Relay>::new(), Vec::new(), Vec::new());
+    let mut relays = BTreeMap::<_, Relay>::new();
+    let (mut records, mut collectors, mut switches) = (Vec::new(), Vec::new(), Vec::new());
     let shared = Arc::new(switch::Shared::new(config.clone()));
     for own in &config.switches {
-        let (name, network, ports) = (&own.name, cluster.network(), own.ports.clone());
-        ensure!(network.switch_id(name).is_some(), "the cluster's network has no switch {name:?}");
+        let (name, ports) = (&own.name, own.ports.clone());
         let (record, target) =
             (Record::new(name.clone(), cluster.clone()), gnmi::Target::of(own, &config)?);
         records.push(record.clone());
@@ -82,30 +80,51 @@ pub async fn start(
             );
             let target =
                 target.with_context(|| format!("{name:?} needs an `address` or a `gnmi`"))?;
-            tasks
-                .push(Collector { record, target, ports, config: config.clone() }.follow().boxed());
+            collectors.push(Collector { record, target, ports, config: config.clone() });
             continue;
         };
         let listen =
             own.listen.or(config.listen).with_context(|| format!("{name:?} needs a `listen`"))?;
         let switch = Arc::new(Switch::new(own, address, shared.clone(), record.clone())?);
         relays.entry(listen).or_default().add(switch.clone())?;
-        let names = Names { network, vrfs: config.vrfs.clone(), ports };
-        tasks.extend(target.map(|it| ports::follow(it, record, names).boxed()));
-        tasks.push(switch.follow().boxed());
+        let names = Names { network: cluster.network(), vrfs: config.vrfs.clone(), ports };
+        switches.push((switch, target.map(|it| (it, names))));
     }
     let listen = |(address, relay)| {
         grpc::serve(grpc::listen(address)?, config.controller_tls.as_ref(), Arc::new(relay))
     };
     let servers: Vec<_> = relays.into_iter().map(listen).collect::<anyhow::Result<_>>()?;
-    Ok(async move {
-        let _following = JoinSet::from_iter(tasks);
+    let follow = async move {
+        cluster.fetch_network().await?;
+        for name in records.iter().map(|it| &it.switch) {
+            let is_known = cluster.network().switch_id(name).is_some();
+            ensure!(is_known, "the cluster's network has no switch {name:?}");
+        }
+        if config.is_simulated {
+            trial::check_records(&cluster, &config).await?;
+        }
+        let mut following = JoinSet::from_iter(collectors.into_iter().map(Collector::follow));
+        let mut recalls = Vec::new();
+        for (switch, gnmi) in switches {
+            if let Some((target, names)) = gnmi {
+                following.spawn(ports::follow(target, switch.record.clone(), names));
+            }
+            following.spawn(switch.clone().follow());
+            recalls.push(async move { switch.recall_staging().await });
+        }
+        cluster.allow_questions();
         tokio::select! {
-            ended = sessions => ended,
-            Err(error) = try_join_all(servers) => Err(error),
+            Err(error) = try_join_all(recalls) => Err(error),
             ended = cluster.report_progress(&records) => ended,
             () = cluster.find_outdated(&records) => Ok(()),
             () = cluster.follow_edits(&records) => Ok(()),
+        }
+    };
+    Ok(async move {
+        tokio::select! {
+            ended = sessions => ended,
+            Err(error) = try_join_all(servers) => Err(error),
+            ended = follow => ended,
         }
     })
 }

@@ -4,8 +4,8 @@
 //! report. That time moves on only while [the record is complete](State::is_complete). So whatever keeps
 //! a change from the cluster, the proxy's own death included, makes the switch a blind spot.
 //!
-//! The gate numbers gated changes, and a report takes the next number. So the two are never under way
-//! together. Nobody waits for a report: one that fails leaves the record outdated, until a resync.
+//! The gate numbers gated changes, and a report takes the next number. So the two aren't under way
+//! together, unless a port's change has waited too long. Nobody waits for a report: one that fails leaves the record outdated, until a resync.
 //!
 //! So does a number that another sender has taken. The gate may pass a dead proxy's change after its
 //! successor's resync. That is pending for 30 s, in which it has to be noticed.
@@ -20,17 +20,21 @@ use hopcheck_client::Error;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Match, Name, Network, Op, Outcome, Seq, Unmodelled, Verdict};
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use tokio::sync::{Notify, oneshot};
 
 use crate::cluster::Cluster;
-use crate::ports;
+use crate::{parts, ports};
 
 /// In a longer outage, one resync takes the place of all further reports.
 const MOST_UNANSWERED: usize = 1000;
 /// After 30 s the cluster may take a gated change to be installed, though nobody has confirmed it.
 const SURELY_PENDING: Duration = Duration::from_secs(25);
+/// A port's change waits so long for the open proposals, whose verdicts may be waiting for it.
+const PORTS_WAIT: Duration = Duration::from_millis(500);
+/// The id of the unmodelled rule of a switch that can't be read.
+pub const UNREAD: &str = "unread";
 
 pub struct Record {
     pub switch: Name,
@@ -46,8 +50,8 @@ struct State {
     is_seq_checked: bool,
     /// The cluster may lack what it was sent, or have more.
     is_outdated: bool,
-    /// It says only that the switch can't be read, which is true whatever the switch does.
-    is_unmodelled: bool,
+    /// It says only that the switch can't be read, which is true whatever the switch does. With that rule's id.
+    unmodelled: Option<&'static str>,
     open_reports: usize,
     open_proposals: usize,
     /// These wait for the open reports.
@@ -57,8 +61,10 @@ struct State {
     /// Likewise of those that will never be installed. They stay pending until a resync.
     abandoned_gated_at: Option<Instant>,
     ports: Vec<Op>,
-    /// Newer than `ports`. They wait for the open proposals.
-    unsent_ports: Option<Vec<Op>>,
+    /// Newer than `ports`, and since when they have waited for the open proposals.
+    unsent_ports: Option<(Vec<Op>, Instant)>,
+    /// The gate may have taken an open report's number.
+    is_seq_contested: bool,
     /// The [`Lapse`]s that last.
     lapses: usize,
     /// How often the switch may have changed unseen, and how many of those came before the last reading.
@@ -85,7 +91,7 @@ pub struct Origin {
     pub expect: Option<Box<RawValue>>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 struct Line<'a> {
     switch: &'a str,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -94,13 +100,14 @@ struct Line<'a> {
     resync: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     time_us: Option<i64>,
-    ops: Vec<Json<'a, Op>>,
+    #[serde(serialize_with = "serialize_ops")]
+    ops: (&'a Network, &'a [Op]),
     #[serde(skip_serializing_if = "Option::is_none")]
     expect: Option<&'a RawValue>,
     meta: Meta,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 struct Meta {
     #[serde(flatten)]
     note: Note,
@@ -108,7 +115,7 @@ struct Meta {
     simulated: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Note {
     Controller(Option<SocketAddr>),
@@ -123,12 +130,15 @@ impl State {
         let has_the_tables = self.lapses == 0
             && self.doubts_read == self.doubts
             && gated_at.all(|it| now < it + SURELY_PENDING);
-        !self.is_outdated && self.unsent_ports.is_none() && (has_the_tables || self.is_unmodelled)
+        !self.is_outdated
+            && !self.is_seq_contested
+            && self.unsent_ports.is_none()
+            && (has_the_tables || self.unmodelled.is_some())
     }
 
     fn make_progress(&mut self, now: Instant) {
         if self.is_complete(now) {
-            let horizon = self.horizon.filter(|_| !self.is_unmodelled);
+            let horizon = self.horizon.filter(|_| self.unmodelled.is_none());
             self.progress = Some((horizon.unwrap_or(now), self.last_seq));
         }
     }
@@ -142,7 +152,11 @@ impl State {
     }
 
     fn can_report(&self) -> bool {
-        self.is_seq_checked && self.open_proposals == 0 && self.open_reports < MOST_UNANSWERED
+        self.can_send() && self.open_proposals == 0
+    }
+
+    fn can_send(&self) -> bool {
+        self.is_seq_checked && self.open_reports < MOST_UNANSWERED
     }
 
     fn note_outdated(&mut self) {
@@ -157,8 +171,9 @@ impl Record {
     }
 
     /// For a progress report: a moment, and the `seq` that the switch had come to by then.
-    pub fn poll_progress(&self) -> Option<(Instant, Seq)> {
+    pub fn poll_progress(self: &Arc<Self>) -> Option<(Instant, Seq)> {
         let mut state = self.state.lock();
+        self.send_what_waits(&mut state);
         state.make_progress(Instant::now());
         state.progress.take()
     }
@@ -173,7 +188,7 @@ impl Record {
     }
 
     pub async fn lapses_over(&self) {
-        self.until(|it| it.lapses == 0 || it.is_unmodelled).await;
+        self.until(|it| it.lapses == 0 || it.unmodelled.is_some()).await;
     }
 
     /// The switch may have changed unseen, so it has to be read.
@@ -243,7 +258,10 @@ impl Record {
 
     /// Takes the rules that say which ports are up. They are reported as soon as they can be.
     pub fn set_ports(self: &Arc<Self>, rules: Vec<Op>) {
-        self.update(|it| it.unsent_ports = Some(rules).filter(|rules| *rules != it.ports));
+        self.update(|state| {
+            let since = state.unsent_ports.take().map_or_else(Instant::now, |(_, since)| since);
+            state.unsent_ports = (rules != state.ports).then_some((rules, since));
+        });
     }
 
     /// `None` if its outcome couldn't be reported.
@@ -265,16 +283,16 @@ impl Record {
             if state.needs_resync() || !are_as_reported {
                 self.resync(state, network, rules);
             }
-            (state.doubts_read, state.is_unmodelled) = (reading.doubts, false);
+            (state.doubts_read, state.unmodelled) = (reading.doubts, None);
         });
     }
 
     /// Records that nothing is known of the switch, and says whether that is news.
-    pub fn fail_reading(self: &Arc<Self>, _: Reading, why: String) -> bool {
+    pub fn fail_reading(self: &Arc<Self>, _: Reading, id: &'static str, why: String) -> bool {
         self.update(|state| {
-            let is_news = !std::mem::replace(&mut state.is_unmodelled, true);
+            let is_news = state.unmodelled.replace(id) != Some(id);
             if is_news || state.needs_resync() {
-                let all = Unmodelled { id: "unread".into(), matching: Match::ANY, hook: None, why };
+                let all = Unmodelled { id: id.into(), matching: Match::ANY, hook: None, why };
                 self.resync(state, &self.cluster.network(), [Op::SetUnmodelled(all.into())].iter());
             }
             is_news
@@ -344,14 +362,18 @@ impl Record {
     }
 
     fn send_what_waits(self: &Arc<Self>, state: &mut State) {
-        if state.can_report()
+        let is_due = |(_, since): &mut (_, Instant)| {
+            state.open_proposals == 0 || since.elapsed() > PORTS_WAIT
+        };
+        if state.can_send()
             && !state.is_outdated
-            && let Some(ports) = state.unsent_ports.take()
+            && let Some((ports, _)) = state.unsent_ports.take_if(is_due)
         {
             let ops = ports::change(&state.ports, &ports);
             state.ports = ports;
             if !ops.is_empty() {
                 let network = self.cluster.network();
+                state.is_seq_contested |= state.open_proposals > 0;
                 self.send_report(state, self.line(&network, &ops, Note::Proxy("gNMI")));
             }
         }
@@ -368,7 +390,7 @@ impl Record {
         network: &Network,
         rules: impl Iterator<Item = &'a Op>,
     ) {
-        state.unsent_ports.take().into_iter().for_each(|it| state.ports = it);
+        state.unsent_ports.take().into_iter().for_each(|(rules, _)| state.ports = rules);
         let rules = rules.cloned().chain(state.ports.iter().cloned());
         let ops = Vec::from_iter([Op::Clear].into_iter().chain(rules));
         state.abandoned_gated_at = None;
@@ -381,11 +403,20 @@ impl Record {
     }
 
     fn send_report(self: &Arc<Self>, state: &mut State, line: Line) {
+        let (network, ops) = line.ops;
+        for (index, part) in parts::split(network, ops).iter().enumerate() {
+            let resync = line.resync && index == 0;
+            self.send_part(state, Line { ops: (network, part), resync, ..line });
+        }
+    }
+
+    fn send_part(self: &Arc<Self>, state: &mut State, line: Line) {
         (state.last_seq, state.open_reports) = (state.last_seq.next(), state.open_reports + 1);
         let (record, line) = (self.clone(), Line { seq: Some(state.last_seq), ..line });
         self.cluster.send(false, line.encode(), move |verdict| {
             record.update(|state| {
                 state.open_reports -= 1;
+                state.is_seq_contested &= state.open_reports > 0;
                 if verdict.is_none_or(|it| it.result == Outcome::Refused) {
                     state.note_outdated();
                 }
@@ -411,13 +442,12 @@ impl Record {
     }
 
     fn line<'a>(&'a self, network: &'a Network, ops: &'a [Op], note: Note) -> Line<'a> {
-        let ops = ops.iter().map(|op| Json(network, op)).collect();
         Line {
             switch: &self.switch,
             seq: None,
             resync: false,
             time_us: None,
-            ops,
+            ops: (network, ops),
             expect: None,
             meta: Meta { note, simulated: self.cluster.is_simulated },
         }
@@ -451,4 +481,11 @@ impl Line<'_> {
     fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("a change is plain data").into()
     }
+}
+
+fn serialize_ops<S: Serializer>(
+    &(network, ops): &(&Network, &[Op]),
+    out: S,
+) -> Result<S::Ok, S::Error> {
+    out.collect_seq(ops.iter().map(|op| Json(network, op)))
 }

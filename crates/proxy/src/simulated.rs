@@ -226,10 +226,12 @@ impl Switches {
                 request.election_id,
             )?;
             match request.action() {
-                PipelineAction::Verify => return Ok(Bytes::new()),
-                PipelineAction::VerifyAndCommit => device.entries.clear(),
+                PipelineAction::Verify | PipelineAction::Commit => return Ok(Bytes::new()),
+                PipelineAction::VerifyAndCommit | PipelineAction::VerifyAndSave => {
+                    device.entries.clear()
+                }
                 PipelineAction::ReconcileAndCommit => {}
-                _ => return Err(Status::unimplemented("a simulated switch saves no pipeline")),
+                PipelineAction::Unspecified => return Err(Status::invalid_argument("no action")),
             }
             device.pipeline = request.config.clone();
             (self.on_change)(request.device_id, &mut device.entries.values());

@@ -7,13 +7,15 @@ use hopcheck_model::Seq;
 use serde_json::Value;
 
 use crate::Config;
+use crate::cluster::Cluster;
 
 /// Fails unless each switch has no rules in the cluster, or those that a simulation left.
-pub async fn check_records(client: &Client, config: &Config) -> anyhow::Result<()> {
-    client.working().await?;
+pub async fn check_records(cluster: &Cluster, config: &Config) -> anyhow::Result<()> {
     for name in config.switches.iter().map(|it| &it.name) {
+        let own = TablesRequest { switch: name.to_string(), ..Default::default() };
         ensure!(
-            is_last_change_simulated(client, name).await? || !has_rules(client, name).await?,
+            is_last_change_simulated(&cluster.client, name).await?
+                || cluster.base_lines(own).await?.is_empty(),
             "the cluster has rules for {name:?} that no simulation wrote, and a simulated switch \
              would replace them; use a trial cluster whose base has none for it"
         );
@@ -26,15 +28,4 @@ async fn is_last_change_simulated(client: &Client, switch: &str) -> anyhow::Resu
     let (_, changes) = client.changes(switch, Some(Seq(last.saturating_sub(1)))).await?;
     let Some(line) = changes.unwrap_or_default().pop() else { return Ok(false) };
     Ok(serde_json::from_str::<Value>(&line)?["meta"]["simulated"] == true)
-}
-
-async fn has_rules(client: &Client, switch: &str) -> anyhow::Result<bool> {
-    let (request, mut has_any) =
-        (TablesRequest { switch: switch.into(), ..Default::default() }, false);
-    let note = |response: hopcheck_api::TablesResponse| {
-        has_any |= !response.base.is_empty();
-        Ok(())
-    };
-    client.tables(request, note).await?;
-    Ok(has_any)
 }

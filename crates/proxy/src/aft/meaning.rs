@@ -80,6 +80,7 @@ impl Key {
             Kind::IngressAcl => "ingress ACL",
             Kind::EgressAcl => "egress ACL",
             Kind::InterfacePolicy => "policy on",
+            Kind::InstancePolicy => "policy",
             Kind::Synced | Kind::OtherTable => "table",
         };
         format!("{} {what} {}", self.owner, self.id).trim_end().into()
@@ -236,6 +237,7 @@ impl Meaning<'_> {
                 Kind::InterfacePolicy => {
                     (Some((Stage::In, &key.id)), "policies aren't read by gNMI")
                 }
+                Kind::InstancePolicy => (None, "policies aren't read by gNMI"),
                 _ => (None, "the proxy can't model this table"),
             };
             // An interface that is no port, such as a VLAN's, may stand for any.

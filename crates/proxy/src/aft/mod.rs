@@ -28,6 +28,11 @@ const BINDINGS: [(&str, &str); 3] = [
         "network-instances/network-instance[name=*]/policy-forwarding/interfaces",
     ),
 ];
+/// Older models lack it, and a switch may refuse a whole subscription for that.
+const INSTANCE_POLICY: (&str, &str) = (
+    "policy-forwarding",
+    "network-instances/network-instance[name=*]/policy-forwarding/state/global-decap-policy",
+);
 
 pub struct Aft {
     pub names: Names,
@@ -75,8 +80,9 @@ impl Aft {
         }
     }
 
-    pub fn paths(&self) -> Vec<&'static str> {
-        let bindings = BINDINGS.iter().filter(|(name, _)| !self.ignored.contains(*name));
+    pub fn paths(&self, has_instance_policy: bool) -> Vec<&'static str> {
+        let bindings = BINDINGS.iter().chain(has_instance_policy.then_some(&INSTANCE_POLICY));
+        let bindings = bindings.filter(|(name, _)| !self.ignored.contains(*name));
         bindings.map(|&(_, path)| path).chain([TABLES, OPER_STATUS]).collect()
     }
 

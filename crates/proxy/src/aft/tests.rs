@@ -131,6 +131,14 @@ fn each_feature_is_modelled_as_specified_or_not_at_all() {
         ),
         ("unmodelled", vec![table("state-synced", ("state/ipv4-unicast", "false"))]),
         ("a", vec![table("state-synced", ("state/ipv4-unicast", "true"))]),
+        ("a", vec![table("aft-summaries/ipv4-unicast", ("state/origin-protocol", "BGP"))]),
+        (
+            "unmodelled",
+            vec![Notification::of(
+                &AFTS.replace("afts", "policy-forwarding"),
+                &[("state/global-decap-policy", "gre")],
+            )],
+        ),
         ("unmodelled", vec![table("global-filter", ("state/ipv4-policy", "some"))]),
         (
             "unmodelled",

@@ -9,7 +9,7 @@ use crate::gnmi::{Edit, Path, PathElem};
 const MOST_ENTRIES: usize = 4_000_000;
 const MOST_LEAVES: usize = 4096;
 /// Under `afts`, these alter no IP packet's path. One gets a label only from a next hop, which is unmodelled.
-const HARMLESS_TABLES: [&str; 3] = ["counters", "ethernet", "mpls"];
+const HARMLESS_TABLES: [&str; 4] = ["aft-summaries", "counters", "ethernet", "mpls"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -23,11 +23,12 @@ pub enum Kind {
     IngressAcl,
     EgressAcl,
     InterfacePolicy,
+    InstancePolicy,
     OtherTable,
 }
 
 /// Where each kind is. A `[]` marks a list, and `*` is any table that no earlier line has.
-const PLACES: [(Kind, &str); 10] = [
+const PLACES: [(Kind, &str); 11] = [
     (Kind::Route4, "network-instances/network-instance[]/afts/ipv4-unicast/ipv4-entry[]"),
     (Kind::Route6, "network-instances/network-instance[]/afts/ipv6-unicast/ipv6-entry[]"),
     (Kind::NextHop, "network-instances/network-instance[]/afts/next-hops/next-hop[]"),
@@ -41,6 +42,10 @@ const PLACES: [(Kind, &str); 10] = [
     (
         Kind::InterfacePolicy,
         "network-instances/network-instance[]/policy-forwarding/interfaces/interface[]",
+    ),
+    (
+        Kind::InstancePolicy,
+        "network-instances/network-instance[]/policy-forwarding/state/global-decap-policy",
     ),
     (Kind::IngressAcl, "acl/interfaces/interface[]/ingress-acl-sets/ingress-acl-set[]"),
     (Kind::EgressAcl, "acl/interfaces/interface[]/egress-acl-sets/egress-acl-set[]"),

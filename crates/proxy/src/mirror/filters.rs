@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Match, Op, Rewrite, Stage, Unmodelled};
+use hopcheck_model::{Action, Filter, Match, Op, Rewrite, Stage, Unmodelled, VrfId};
 
 use super::Mirror;
 use super::packets::Packets;
@@ -38,6 +38,10 @@ impl Mirror {
                 let all = Unmodelled { id: "ACLs".into(), matching: Match::ANY, hook: None, why };
                 return vec![Op::SetUnmodelled(all.into())];
             };
+            if let Some(vrf) = self.first_vrf().filter(|_| stage == Stage::In) {
+                let passed = rules.iter_mut().filter(|it| it.action == Action::Permit);
+                passed.for_each(|it| it.action = self.lookup(vrf));
+            }
             while rules.pop_if(|it| it.action == Action::Permit).is_some() {}
             ops.extend(rules.into_iter().rev().zip(1..).map(|(rule, priority)| {
                 let AclRule { key, packets: Packets { matching, port }, action } = rule;
@@ -47,6 +51,24 @@ impl Mirror {
             }));
         }
         ops
+    }
+
+    /// That of a packet which no table gives one, since a VRF doesn't cross a link. `None` if routes have
+    /// VRFs that are chosen by something the mapping leaves out, such as a VLAN.
+    fn first_vrf(&self) -> Option<VrfId> {
+        let kinds = || self.pipeline.tables.values().filter_map(|it| it.kind.as_ref());
+        let has_routes = |with_vrfs| {
+            kinds()
+                .any(|it| matches!(it, TableKind::Routes { vrf, .. } if vrf.is_some() == with_vrfs))
+        };
+        let chooses = kinds().any(|it| matches!(it, TableKind::Vrfs { .. }));
+        self.names.default_vrf().filter(|_| chooses || has_routes(false) && !has_routes(true))
+    }
+
+    /// One in the only VRF changes nothing, and would make every route overlap every other.
+    fn lookup(&self, vrf: VrfId) -> Action {
+        let is_the_only = self.names.network.vrfs().count() == 1;
+        if is_the_only { Action::Permit } else { Rewrite::lookup(vrf).into() }
     }
 
     /// The first that matches a packet acts.
@@ -170,10 +192,7 @@ impl Mirror {
             Some(Effect::Discard) => Ok(Action::Discard),
             Some(Effect::Vrf(param)) if chooses_vrfs => {
                 let own = self.pipeline.text_of(action, param)?;
-                let vrf = self.names.vrf(&own).ok_or_else(|| lacks_vrf(&own))?;
-                // A lookup in the only VRF changes nothing, and would make every route overlap every other.
-                let is_the_only = self.names.network.vrfs().count() == 1;
-                Ok(if is_the_only { Action::Permit } else { Rewrite::lookup(vrf).into() })
+                Ok(self.lookup(self.names.vrf(&own).ok_or_else(|| lacks_vrf(&own))?))
             }
             _ => Err(self.pipeline.unknown_action(action)),
         }

@@ -232,7 +232,7 @@ impl Turn<'_> {
         let prepare = async {
             loop {
                 record.lapses_over().await;
-                record.settle().await.map_err(|it| it.to_string())?;
+                self.switch.settle().await.map_err(|it| it.to_string())?;
                 if self.known.mirror.is_some() && !record.needs_reading() {
                     return Ok(());
                 }

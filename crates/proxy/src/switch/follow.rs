@@ -17,9 +17,12 @@ use crate::p4::{
 };
 use crate::pipeline::Pipeline;
 use crate::profiles;
+use crate::record::{Record, UNREAD};
 
 /// Finds what was written past the proxy.
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
+/// The id of the unmodelled rule of a switch whose pipeline is saved and not committed.
+const STAGED: &str = "staged";
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(4);
 
 impl Switch {
@@ -42,7 +45,7 @@ impl Switch {
     async fn keep_reading(&self) {
         let mut pause = PAUSES.start;
         loop {
-            let is_settled = self.record.settle().await.is_ok();
+            let is_settled = self.settle().await.is_ok();
             // The cluster's refusal of a resync comes after the reading.
             let has_worked = is_settled
                 && self.turn().await.read_again().await.is_ok()
@@ -55,6 +58,21 @@ impl Switch {
             pause = if has_worked { PAUSES.start } else { PAUSES.end.min(2 * pause) };
             sleep(pause).await;
         }
+    }
+
+    /// No reading shows that a pipeline is staged, so that is learnt from the record, through any outage.
+    pub async fn recall_staging(&self) -> anyhow::Result<()> {
+        let Record { cluster, switch, .. } = &*self.record;
+        let was_staged = cluster.last_seq(switch).await? > Seq(0)
+            && cluster.has_unmodelled(switch, STAGED).await?;
+        self.is_staged.send_modify(|it| _ = it.get_or_insert(was_staged));
+        Ok(())
+    }
+
+    /// Waits until a reading could be reported.
+    pub(super) async fn settle(&self) -> Result<Seq, hopcheck_client::Error> {
+        drop(self.is_staged.subscribe().wait_for(Option::is_some).await);
+        self.record.settle().await
     }
 
     /// A switch with no connection may restart unseen.
@@ -159,10 +177,11 @@ impl Turn<'_> {
     async fn read_again(&mut self) -> Result<(), Status> {
         let record = &self.switch.record;
         let last = self.known.mirror.take();
-        let Some(reading) = record.begin_reading() else {
+        let is_staged = *self.switch.is_staged.borrow();
+        let Some((reading, is_staged)) = record.begin_reading().zip(is_staged) else {
             return Err(Status::unavailable("hopcheck's cluster doesn't answer"));
         };
-        let read = match self.known.is_staged {
+        let read = match is_staged {
             true => Err(Status::unavailable("a pipeline is saved, and not yet committed")),
             false => {
                 timeout(PATIENCE, self.switch.read()).await.unwrap_or_else(|_| Err(too_slow()))
@@ -175,7 +194,7 @@ impl Turn<'_> {
             }
             Err(failure) => {
                 let why = format!("the proxy can't read the switch ({:?})", failure.code());
-                if record.fail_reading(reading, why) {
+                if record.fail_reading(reading, if is_staged { STAGED } else { UNREAD }, why) {
                     tracing::warn!(switch = %record.switch, problem = failure.message(), "can't read the switch");
                 }
             }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::FutureExt;
 use serde_json::value::RawValue;
-use tokio::sync::{Mutex, MutexGuard, Semaphore};
+use tokio::sync::{Mutex, MutexGuard, Semaphore, watch};
 use tonic::metadata::MetadataMap;
 use tonic::{Code, Status};
 
@@ -53,6 +53,9 @@ pub struct Switch {
     ports: Aliases,
     shared: Arc<Shared>,
     known: Mutex<Known>,
+    /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
+    /// `None` until this proxy has seen one set, or the record has told what an earlier proxy saw.
+    is_staged: watch::Sender<Option<bool>>,
     waiting: Semaphore,
 }
 
@@ -60,8 +63,6 @@ pub struct Switch {
 #[derive(Default)]
 struct Known {
     mirror: Option<Mirror>,
-    /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
-    is_staged: bool,
 }
 
 /// One call's exclusive use of a switch.
@@ -118,6 +119,7 @@ impl Switch {
             ports: own.ports.clone(),
             shared,
             known: Mutex::default(),
+            is_staged: Default::default(),
             waiting: Semaphore::new(MOST_WAITING),
         })
     }

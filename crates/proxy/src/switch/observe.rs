@@ -30,8 +30,9 @@ impl Turn<'_> {
         let _unreported = self.switch.record.lapse();
         let answer = self.switch.forward(caller, caller.message.clone(), PATIENCE).await;
         if action != PipelineAction::Verify && !answer.as_ref().is_err_and(is_rejection) {
-            let stays_staged = self.known.is_staged && answer.is_err();
-            self.known.is_staged = action == PipelineAction::VerifyAndSave || stays_staged;
+            if action == PipelineAction::VerifyAndSave || answer.is_ok() {
+                self.switch.is_staged.send_replace(Some(action == PipelineAction::VerifyAndSave));
+            }
             self.lose_track();
             drop(self.catch_up().await);
         }

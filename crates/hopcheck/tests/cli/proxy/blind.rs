@@ -6,6 +6,7 @@
 use std::thread::scope;
 
 use hopcheck_proxy::gnmi::Notification;
+use hopcheck_proxy::p4::PipelineAction;
 use hopcheck_proxy::p4::UpdateKind::{Insert, Modify};
 use hopcheck_proxy::simulated::Flaws;
 use nix::sys::signal::Signal;
@@ -147,4 +148,18 @@ fn what_a_restore_has_lost_is_read_again() {
     lab.await_trust();
     assert_eq!(reroute(&controller, "up1"), Ok(Code::Ok));
     assert_eq!(firm_result(&lab), "safe");
+}
+
+#[test]
+fn a_new_proxy_knows_that_a_pipeline_is_only_saved() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
+    lab.proxy = None;
+    eventually("all are blind", || (lab.blind_spots().len() == 4).then_some(()));
+    lab.start_proxy("late_write_ms = 0");
+    lab.await_trust();
+    assert!(lab.cluster.run("show", &["tor1"], "").stdout.contains("set_unmodelled"));
+    lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && it.routes.is_empty());
 }

@@ -135,3 +135,17 @@ fn a_modify_with_no_action_keeps_the_entrys() {
     assert!(lab.switches.entries(SPINE1).contains(&route(RACK2, "t2")));
     lab.agrees();
 }
+
+#[test]
+fn a_packet_that_no_entry_gives_a_vrf_does_not_keep_the_one_that_it_had() {
+    let mut lab = Lab::new(Box::new(|_, _| {}));
+    let edit = r#"{"edits": [{"op": "add_vrf", "vrf": "blue"}]}"#;
+    lab.cluster.run("edit", &["-"], edit).exits(0);
+    lab.start_proxy(&mapping(&lab, r#"otherwise = "discard""#, r#"otherwise = "permit""#));
+    let controller = lab.controller(10);
+    controller.set_pipeline(TOR1).unwrap();
+    controller.insert(TOR1, sai::port("h").into_iter().chain([route(RACK2, "h")]));
+    lab.agrees_on(TOR1, "one route", |it| it.routes.len() == 1);
+    let flags = ["--from", "tor1", "--vrf", "blue", "--dst", "10.1.2.9"];
+    assert_eq!(lab.cluster.run("trace", &flags, "").json()[0]["paths"][0]["end"], "delivered");
+}

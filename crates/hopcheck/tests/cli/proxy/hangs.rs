@@ -2,6 +2,7 @@
 
 use std::thread::scope;
 
+use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::grpc::{Method, encode};
 use hopcheck_proxy::p4::UpdateKind::Modify;
 use hopcheck_proxy::p4::{ReadRequest, TableEntry};
@@ -68,4 +69,42 @@ fn reads_that_one_controller_leaves_unread_hold_up_no_other() {
         controller.codes(1, &[(Modify, route("10.1.1.0/24", "up1"))])
     };
     ends_well(lab, read_and_write, |_| {});
+}
+
+#[test]
+fn a_proxy_that_starts_in_an_outage_relays_at_once() {
+    let (mut lab, _) = lab("");
+    let logs = ["log1", "log2", "log3"];
+    logs.iter().for_each(|it| lab.cluster.kill(it));
+    lab.start_proxy("late_write_ms = 0");
+    assert_eq!(lab.controller(11).codes(TOR1, &[(Modify, route(RACK2, "up1"))]), [Code::Ok]);
+    logs.iter().for_each(|it| lab.cluster.restart(it));
+    lab.agrees();
+    lab.await_trust();
+}
+
+#[test]
+fn a_ports_change_and_an_open_write_do_not_wait_for_each_other() {
+    let mut lab = Lab::with_gnmi(&["up1", "up2", "h", "t1", "t2"]);
+    let controller = lab.program(&format!("{ENFORCE}\ndeadline_ms = 3000"));
+    let logs = ["log1", "log2", "log3"];
+    let reroute = || controller.codes(TOR1, &[(Modify, route(RACK2, "up2"))])[0];
+    logs.iter().for_each(|it| lab.cluster.kill(it));
+    assert_eq!(reroute(), Code::Unavailable);
+    lab.switches.publish(Notification::of_port("up1", false));
+    logs.iter().for_each(|it| lab.cluster.restart(it));
+    eventually("it is installed", || (reroute() == Code::Ok).then_some(()));
+    let turned_down = lab.cluster.run("history", &["--turned-down"], "").json();
+    assert!(turned_down.is_empty(), "{turned_down:?}");
+}
+
+#[test]
+fn a_change_that_is_too_long_for_a_line_is_recorded_in_parts() {
+    let (lab, controller) = lab("");
+    controller.insert(TOR1, [super::sai::interface("long", &"p".repeat(1000))]);
+    controller.insert(TOR1, super::sai::port("long").into_iter().skip(1));
+    let dsts = (0..70_000).map(|it| format!("{}/32", std::net::Ipv4Addr::from(11 << 24 | it)));
+    controller.insert(TOR1, dsts.map(|it| route(&it, "long")));
+    lab.agrees_on(TOR1, "them all", |it| it.routes.len() > 70_000 && it.unmodelled.is_empty());
+    lab.await_trust();
 }

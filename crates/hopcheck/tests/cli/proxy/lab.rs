@@ -233,10 +233,14 @@ impl Lab {
 
 impl Controller {
     pub fn set_pipeline(&self, device_id: u64) -> Result<Bytes, Status> {
+        self.send_pipeline(device_id, PipelineAction::VerifyAndCommit)
+    }
+
+    pub fn send_pipeline(&self, device_id: u64, action: PipelineAction) -> Result<Bytes, Status> {
         let request = p4::SetPipelineRequest {
             device_id,
             election_id: self.election_id,
-            action: PipelineAction::VerifyAndCommit.into(),
+            action: action.into(),
             config: Some(p4::PipelineConfig { p4info: self.p4info.clone(), ..Default::default() }),
             ..Default::default()
         };
