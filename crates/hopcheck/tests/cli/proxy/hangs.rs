@@ -91,7 +91,7 @@ fn a_ports_change_and_an_open_write_do_not_wait_for_each_other() {
     let reroute = || controller.codes(TOR1, &[(Modify, route(RACK2, "up2"))])[0];
     logs.iter().for_each(|it| lab.cluster.kill(it));
     assert_eq!(reroute(), Code::Unavailable);
-    lab.switches.publish(Notification::of_port("up1", false));
+    lab.switches.publish(Notification::of_port("h", false));
     logs.iter().for_each(|it| lab.cluster.restart(it));
     eventually("it is installed", || (reroute() == Code::Ok).then_some(()));
     let turned_down = lab.cluster.run("history", &["--turned-down"], "").json();
