@@ -6,27 +6,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
 use hopcheck_api::{Destination, Numbered, TablesRequest, TablesResponse};
 use hopcheck_client::{
     Client, ClusterClock, Error, Event, Installer, Mark, Session, SessionOptions,
 };
-use hopcheck_model::{Name, Network, Outcome, Position, Seq, Tables, Verdict, json};
+use hopcheck_model::{Network, Outcome, Seq, Tables, Verdict, json};
 use parking_lot::Mutex;
-use serde::Deserialize;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::Console;
-use crate::record::Record;
+use crate::record::{Progress, Record};
 
 /// Each takes a connection from a gateway to the leader.
 const QUESTIONS_AT_ONCE: usize = 32;
 /// Well within the 50 ms after which a cluster, by default, takes a source to be stale.
 const PROGRESS_EVERY: Duration = Duration::from_millis(20);
-const STATUS_EVERY: Duration = Duration::from_secs(5);
-const EDITS_EVERY: Duration = Duration::from_millis(100);
 
 /// It gets `None` for a report that is held, which only a resync will release.
 type OnAnswer = Box<dyn FnOnce(Option<Verdict>) + Send>;
@@ -43,24 +39,6 @@ pub struct Cluster {
     reports: Session,
     gate: Session,
     unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
-}
-
-#[derive(Deserialize)]
-struct Cut {
-    seqs: HashMap<Name, Seq>,
-}
-
-#[derive(Deserialize)]
-struct Status {
-    position: Position,
-    blind_spots: HashSet<BlindSpot>,
-}
-
-#[derive(PartialEq, Eq, Hash, Deserialize)]
-struct BlindSpot {
-    switch: Name,
-    cause: String,
-    since_us: Option<u64>,
 }
 
 impl Cluster {
@@ -121,7 +99,7 @@ impl Cluster {
     }
 
     /// A question gives up on a cluster that is out of reach.
-    async fn persist<T>(&self, ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    pub async fn persist<T>(&self, ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
         loop {
             self.client.working().await?;
             match ask().await {
@@ -194,8 +172,10 @@ impl Cluster {
                 ticks.tick().await;
                 let clock = *clock.lock();
                 for record in records {
-                    if let Some((at, seq)) = record.poll_progress() {
-                        let mark = Mark::new(record.switch.clone(), clock.time_us(at), seq);
+                    if let Some(Progress { at, before_us, seq }) = record.poll_progress() {
+                        let time_us =
+                            clock.time_us(at).min(before_us.map_or(i64::MAX, |it| it - 1));
+                        let mark = Mark::new(record.switch.clone(), time_us, seq);
                         self.reports.mark(Mark { is_measured: true, ..mark });
                     }
                 }
@@ -204,46 +184,6 @@ impl Cluster {
         tokio::select! {
             never = measure => never,
             never = report => never,
-        }
-    }
-
-    /// Has a switch resync when the cluster has lost its changes, as in a restore, or has others.
-    pub async fn find_outdated(&self, records: &[Arc<Record>]) {
-        let records = HashMap::from_iter(records.iter().map(|it| (&it.switch, it)));
-        let mut known = HashSet::default();
-        loop {
-            tokio::time::sleep(STATUS_EVERY).await;
-            let status =
-                self.client.status().await.ok().and_then(|it| serde_json::from_str(&it).ok());
-            if let Some(Status { position, mut blind_spots }) = status {
-                blind_spots.retain(|it| it.cause != "stale");
-                let new = blind_spots.difference(&known).filter_map(|it| records.get(&it.switch));
-                new.for_each(|it| it.note_outdated());
-                known = blind_spots;
-                let cut = self.client.cut(position).await.ok();
-                if let Some(Cut { seqs }) = cut.and_then(|it| serde_json::from_str(&it).ok()) {
-                    let own =
-                        seqs.iter().filter_map(|(name, &seq)| Some((records.get(name)?, seq)));
-                    own.for_each(|(record, seq)| record.compare_seq(seq));
-                }
-            }
-        }
-    }
-
-    /// Keeps the network up to date. All switches resync when its VRFs change.
-    pub async fn follow_edits(&self, records: &[Arc<Record>]) {
-        let mut cursor = String::new();
-        loop {
-            tokio::time::sleep(EDITS_EVERY).await;
-            let Ok((news, _)) = self.client.interfaces(&cursor).await else { continue };
-            if news.whole || news.edited {
-                let last = self.network();
-                let Ok(()) = self.fetch_network().await else { continue };
-                if !self.network().vrfs().eq(last.vrfs()) {
-                    records.iter().for_each(|it| it.note_outdated());
-                }
-            }
-            cursor = news.next;
         }
     }
 }

@@ -1,19 +1,20 @@
 //! Follows a switch that no controller writes, by gNMI alone.
 //!
-//! Its changes are dated by its own timestamps. gNMI has no progress reports, so a notification is taken to
+//! Its changes are ordered and dated by its own timestamps. gNMI has no progress reports, so a notification is taken to
 //! come within a stated delay, and the record is vouched for up to that long before the last sign of life.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use hopcheck_model::Op;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use crate::aft::Aft;
+use crate::aft::{Aft, Held};
 use crate::config::{Aliases, Config};
-use crate::gnmi::{SubscribeResponse, Target};
+use crate::gnmi::{Notification, SubscribeResponse, Target};
 use crate::grpc::{Messages, decode};
 use crate::names::Names;
 use crate::record::{Record, UNREAD};
@@ -35,10 +36,9 @@ struct Told {
     is_synced: bool,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
-    /// When the oldest notification came that hasn't been reported.
-    unreported_since: Option<Instant>,
-    /// The latest timestamp of those.
-    time_us: i64,
+    held: Held,
+    /// The last notification was read late, so more may be waiting at the switch.
+    is_behind: bool,
 }
 
 impl Collector {
@@ -46,7 +46,7 @@ impl Collector {
         let record = &self.record;
         loop {
             drop(record.settle().await);
-            record.set_horizon(Instant::now() - self.config.gnmi_delay());
+            record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
             let Err(failure) = self.subscribe().await else { continue };
             record.note_doubt();
             if record.settle().await.is_ok()
@@ -63,7 +63,8 @@ impl Collector {
         }
     }
 
-    /// It ends well only to begin afresh, when an edit has altered what the switch's entries mean.
+    /// It ends well only to begin afresh, when an edit has altered what the switch's entries mean, or
+    /// a notification has come too late to be put in order.
     async fn subscribe(&self) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
@@ -74,7 +75,7 @@ impl Collector {
             opened => opened,
         }?;
         let mut told =
-            Told { aft, is_synced: false, has_gap: true, unreported_since: None, time_us: 0 };
+            Told { aft, is_synced: false, has_gap: true, held: Held::default(), is_behind: false };
         let alive_at = Mutex::new(Instant::now());
         let probe = async {
             loop {
@@ -85,23 +86,26 @@ impl Collector {
             }
         };
         let listen = async {
-            let mut heard_until = None;
+            let (mut is_quiet, mut listening_since) = (false, Instant::now());
             while told.aft.names.follow(&record.switch, record.cluster.network()) {
-                // What waits to be read may be of any age, so only a pause shows that nothing older is left.
-                let pause = if heard_until.is_some() { LOOK_EVERY } else { LEAST_PAUSE };
-                heard_until = match timeout(pause, responses.try_next()).await {
-                    Ok(response) => {
-                        let ended = || Status::unavailable("the switch has ended it");
-                        told.handle(decode(&response?.ok_or_else(ended)?)?)?;
-                        None
+                let pause = if is_quiet { LOOK_EVERY } else { LEAST_PAUSE };
+                let response = timeout(pause, responses.try_next()).await;
+                is_quiet = response.is_err();
+                if let Ok(response) = response {
+                    let ended = || Status::unavailable("the switch has ended it");
+                    if !told.handle(decode(&response?.ok_or_else(ended)?)?, delay)? {
+                        break;
                     }
-                    Err(_) => Some(*alive_at.lock()),
-                };
-                self.report(&mut told).await;
-                if let Some(until) =
-                    heard_until.filter(|_| told.unreported_since.is_none() && !told.has_gap)
-                {
-                    record.set_horizon(until - delay);
+                    listening_since = Instant::now();
+                }
+                // What waits to be read may be of any age, so only a pause shows that nothing older is
+                // left. In a backlog, flow control makes short ones.
+                let heard_until = Some(*alive_at.lock()).filter(|&it| {
+                    is_quiet && (!told.is_behind || it > listening_since + delay / 2)
+                });
+                self.report(&mut told).await?;
+                if let Some(until) = heard_until.filter(|_| !told.has_gap) {
+                    record.set_horizon(until - delay, told.held.earliest_us());
                 }
             }
             record.note_doubt();
@@ -120,30 +124,43 @@ impl Collector {
         Ok(stream::iter(first.map(Ok)).chain(responses).boxed())
     }
 
-    async fn report(&self, told: &mut Told) {
+    async fn report(&self, told: &mut Told) -> Result<(), Status> {
         let record = &self.record;
-        let may_wait =
-            told.unreported_since.is_some_and(|it| it.elapsed() < self.config.gnmi_delay());
-        if !told.is_synced || may_wait && (told.has_gap || told.aft.is_waiting()) {
-            return;
+        told.held.release(Instant::now(), self.config.gnmi_delay());
+        while let Some((time_us, ops)) = told.next_change()? {
+            if !record.can_report() {
+                drop(record.settle().await);
+            }
+            told.has_gap |= record.needs_reading() || !record.can_report();
+            if !told.has_gap && !ops.is_empty() {
+                record.report_at(time_us, &told.aft.names.network, &ops);
+            }
         }
-        let ops = told.unreported_since.take().map(|_| told.aft.take_change()).unwrap_or_default();
-        let (network, time_us) = (&told.aft.names.network, std::mem::take(&mut told.time_us));
+        told.has_gap |= record.needs_reading();
+        if told.is_synced && told.has_gap {
+            self.resync(told).await?;
+        }
+        Ok(())
+    }
+
+    async fn resync(&self, told: &mut Told) -> Result<(), Status> {
+        let record = &self.record;
         if !record.can_report() {
             drop(record.settle().await);
         }
-        told.has_gap |= record.needs_reading() || !record.can_report();
-        if told.has_gap
-            && let Some(reading) = record.begin_reading()
-        {
-            record.finish_reading(reading, network, told.aft.rules().iter(), false);
-            told.has_gap = false;
-            if !record.is_accepted().await {
-                sleep(RESUBSCRIBE_AFTER).await;
-            }
-        } else if !told.has_gap && !ops.is_empty() {
-            record.report_at(time_us, network, &ops);
+        let Some(reading) = record.begin_reading() else { return Ok(()) };
+        // It counts from now, so it has all that has come.
+        told.held.release(Instant::now(), Duration::ZERO);
+        while let Some(notification) = told.held.pop_released() {
+            told.apply(notification)?;
         }
+        told.aft.take_change();
+        record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
+        told.has_gap = false;
+        if !record.is_accepted().await {
+            sleep(RESUBSCRIBE_AFTER).await;
+        }
+        Ok(())
     }
 }
 
@@ -152,13 +169,36 @@ fn is_about_a_path(refusal: &Status) -> bool {
 }
 
 impl Told {
-    fn handle(&mut self, response: SubscribeResponse) -> Result<(), Status> {
+    /// Says whether it has come in time.
+    fn handle(&mut self, response: SubscribeResponse, delay: Duration) -> Result<bool, Status> {
         self.is_synced |= response.sync_response;
-        self.unreported_since.get_or_insert_with(Instant::now);
-        if let Some(notification) = response.update {
-            self.time_us = self.time_us.max(notification.timestamp_ns / 1000);
-            self.has_gap |= self.aft.handle(notification).map_err(Status::unimplemented)?;
+        match response.update {
+            Some(notification) if self.is_synced => {
+                let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
+                self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
+                return Ok(self.held.push(notification, Instant::now()));
+            }
+            Some(notification) => self.apply(notification)?,
+            None => {}
         }
+        Ok(true)
+    }
+
+    /// The switch's next state that can be put in order, with its time.
+    fn next_change(&mut self) -> Result<Option<(i64, Vec<Op>)>, Status> {
+        let (mut next, mut timestamp_ns) = (self.held.pop_released(), None);
+        while let Some(notification) = next {
+            timestamp_ns = Some(notification.timestamp_ns);
+            self.apply(notification)?;
+            next = self.held.pop_if(|it| {
+                Some(it.timestamp_ns) == timestamp_ns || self.aft.may_be_completed_by(it)
+            });
+        }
+        Ok(timestamp_ns.map(|it| (it / 1000, self.aft.take_change())))
+    }
+
+    fn apply(&mut self, notification: Notification) -> Result<(), Status> {
+        self.has_gap |= self.aft.handle(notification).map_err(Status::unimplemented)?;
         Ok(())
     }
 }

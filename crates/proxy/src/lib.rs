@@ -16,6 +16,7 @@ pub mod grpc;
 mod mapping;
 mod mirror;
 mod names;
+mod outdated;
 pub mod p4;
 mod parts;
 mod pipeline;
@@ -42,6 +43,7 @@ use crate::collector::Collector;
 use crate::config::Mode;
 pub use crate::config::{Config, TlsFiles};
 use crate::names::Names;
+use crate::outdated::Lookout;
 use crate::record::Record;
 use crate::relay::Relay;
 use crate::switch::Switch;
@@ -112,12 +114,12 @@ pub async fn start(
             following.spawn(switch.clone().follow());
             recalls.push(async move { switch.recall_staging().await });
         }
+        let lookout = Lookout::new(&cluster, &records).await?;
         cluster.allow_questions();
         tokio::select! {
             Err(error) = try_join_all(recalls) => Err(error),
             ended = cluster.report_progress(&records) => ended,
-            () = cluster.find_outdated(&records) => Ok(()),
-            () = cluster.follow_edits(&records) => Ok(()),
+            () = lookout.watch() => Ok(()),
         }
     };
     Ok(async move {

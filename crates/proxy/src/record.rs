@@ -17,11 +17,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hopcheck_api::InstallResult;
 use hopcheck_client::Error;
-use hopcheck_model::json::Json;
-use hopcheck_model::{Match, Name, Network, Op, Outcome, Seq, Unmodelled, Verdict};
+use hopcheck_model::json::{self, Json};
+use hopcheck_model::{Expect, Match, Name, Network, Op, Outcome, Seq, Unmodelled, Verdict};
 use parking_lot::Mutex;
 use serde::{Serialize, Serializer};
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::{Notify, oneshot};
 
 use crate::cluster::Cluster;
@@ -29,6 +29,7 @@ use crate::{parts, ports};
 
 /// In a longer outage, one resync takes the place of all further reports.
 const MOST_UNANSWERED: usize = 1000;
+const MOST_EXPECTED: usize = 10_000;
 /// After 30 s the cluster may take a gated change to be installed, though nobody has confirmed it.
 const SURELY_PENDING: Duration = Duration::from_secs(25);
 /// A port's change waits so long for the open proposals, whose verdicts may be waiting for it.
@@ -72,8 +73,19 @@ struct State {
     doubts_read: u64,
     /// For a switch that tells of its changes after the event: up to when it has.
     horizon: Option<Instant>,
-    /// The last moment at which it was complete and its `last_seq` then, unless the cluster has been told.
-    progress: Option<(Instant, Seq)>,
+    /// The timestamp of the earliest that it has told of, and that has yet to be reported.
+    unreported_us: Option<i64>,
+    /// The faults that unreported writes were meant to make. The resync that has those writes names them.
+    expected: Vec<Expect>,
+    /// The latest, unless the cluster has been told.
+    progress: Option<Progress>,
+}
+
+/// The switch had come no further than `seq` until this moment, or this timestamp if that is earlier.
+pub struct Progress {
+    pub at: Instant,
+    pub before_us: Option<i64>,
+    pub seq: Seq,
 }
 
 /// While this lives, the switch's tables may change ahead of the record.
@@ -139,7 +151,8 @@ impl State {
     fn make_progress(&mut self, now: Instant) {
         if self.is_complete(now) {
             let horizon = self.horizon.filter(|_| self.unmodelled.is_none());
-            self.progress = Some((horizon.unwrap_or(now), self.last_seq));
+            let (at, before_us) = (horizon.unwrap_or(now), horizon.and(self.unreported_us));
+            self.progress = Some(Progress { at, before_us, seq: self.last_seq });
         }
     }
 
@@ -170,8 +183,7 @@ impl Record {
         Arc::new(Self { switch, cluster, state, changed: Notify::new() })
     }
 
-    /// For a progress report: a moment, and the `seq` that the switch had come to by then.
-    pub fn poll_progress(self: &Arc<Self>) -> Option<(Instant, Seq)> {
+    pub fn poll_progress(self: &Arc<Self>) -> Option<Progress> {
         let mut state = self.state.lock();
         self.send_what_waits(&mut state);
         state.make_progress(Instant::now());
@@ -205,14 +217,31 @@ impl Record {
         self.state.lock().is_outdated
     }
 
-    /// Takes a `seq` that the cluster has had. An open proposal's verdict may yet account for it.
-    pub fn compare_seq(self: &Arc<Self>, recorded: Seq) {
-        self.update(|state| {
-            // Others may gate changes for a switch that only tells of them afterwards.
-            if state.horizon.is_none() && state.open_proposals == 0 && recorded > state.last_seq {
-                state.note_outdated();
-            }
-        });
+    /// Whether another sender has taken this `seq`. An open proposal's verdict may yet account for it.
+    pub fn is_foreign(&self, recorded: Seq) -> bool {
+        let state = self.state.lock();
+        state.open_proposals == 0 && recorded > state.last_seq
+    }
+
+    /// Others may gate changes for a switch that only tells of them afterwards.
+    pub fn has_other_writers(&self) -> bool {
+        self.state.lock().horizon.is_some()
+    }
+
+    /// For a write that only a resync will tell of. A blanket `expect` would cover the rest of that too.
+    pub fn keep_expected(&self, origin: &Origin) {
+        let (network, expected) = (self.cluster.network(), &mut self.state.lock().expected);
+        let items =
+            origin.expect.iter().flat_map(|it| serde_json::from_str::<Vec<&RawValue>>(it.get()));
+        let before = expected.len();
+        expected.extend(
+            items.flatten().flat_map(|it| json::parse_expect(&network, it.get().as_bytes())),
+        );
+        if expected.len() > before
+            && (expected.len() > MOST_EXPECTED || Expect::is_blanket(expected))
+        {
+            expected.truncate(before);
+        }
     }
 
     pub fn needs_reading(&self) -> bool {
@@ -252,8 +281,9 @@ impl Record {
         self.update(|it| self.send_report(it, line));
     }
 
-    pub fn set_horizon(&self, told_until: Instant) {
-        self.state.lock().horizon = Some(told_until);
+    pub fn set_horizon(&self, told_until: Instant, unreported_us: Option<i64>) {
+        let mut state = self.state.lock();
+        (state.horizon, state.unreported_us) = (Some(told_until), unreported_us);
     }
 
     /// Takes the rules that say which ports are up. They are reported as soon as they can be.
@@ -398,7 +428,10 @@ impl Record {
         state.is_outdated = !state.is_seq_checked;
         // A skipped number tells the cluster that the tables since the last progress report aren't known.
         state.last_seq.0 += u64::from(state.horizon.is_some());
-        let line = Line { resync: true, ..self.line(network, &ops, Note::Proxy("resync")) };
+        let expected = std::mem::take(&mut state.expected);
+        let expect = to_raw_value(&Vec::from_iter(expected.iter().map(|it| Json(network, it))));
+        let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
+        let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
         self.send_report(state, line);
     }
 
@@ -431,7 +464,7 @@ impl Record {
             record.update(|state| {
                 state.open_proposals -= 1;
                 if let (Some(seq), Some(true)) = (verdict.seq, verdict.recorded) {
-                    if seq > state.last_seq.next() {
+                    if seq != state.last_seq.next() {
                         state.note_outdated();
                     }
                     state.last_seq = state.last_seq.max(seq);

@@ -291,7 +291,10 @@ impl Service for Switches {
                     config: self.with(device_id, |it| it.pipeline.clone()),
                 })
             }
-            Method::Capabilities => encode(&CapabilitiesResponse { api_version: "1.4.1".into() }),
+            Method::Capabilities => {
+                Stall::outlast(&self.are_reads_stalled).await;
+                encode(&CapabilitiesResponse { api_version: "1.4.1".into() })
+            }
         }))
     }
 }

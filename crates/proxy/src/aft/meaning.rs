@@ -139,12 +139,22 @@ impl Meaning<'_> {
             group.clone().and_then(|it| groups.get(&it).ok_or_else(|| missing(&it))?.clone());
         match origin(route) {
             "LOCAL" => Ok(Action::Deliver),
+            "DIRECTLY_CONNECTED" if group.as_ref().is_ok_and(|it| self.is_strange(it)) => {
+                Err(unknown(key, "is connected by a tunnel or the like"))
+            }
             // As in an import. Otherwise a link's spare addresses would loop between its ends.
             "DIRECTLY_CONNECTED" if !exits.as_ref().is_ok_and(|it| self.are_edges(it)) => {
                 Ok(Action::Deliver)
             }
             _ => exits.and(group).map(|it| Action::Group(it.describe().into())),
         }
+    }
+
+    /// Whether a next hop of the group has a leaf that isn't understood.
+    fn is_strange(&self, group: &Key) -> bool {
+        let indexes = self.tree.entries.get(group).into_iter().flat_map(|it| members(it).0);
+        let mut next_hops = indexes.map(|it| group.beside(Kind::NextHop, it));
+        next_hops.any(|it| matches!(self.understood(&it, NEXT_HOP_LEAVES), Err(Gap::Unknown(_))))
     }
 
     pub fn are_edges(&self, exits: &Exits) -> bool {
@@ -165,7 +175,8 @@ impl Meaning<'_> {
             return self.group(&key.beside(Kind::Group, backup), resolutions + 1);
         }
         let mut exits = Exits::default();
-        for index in members(group) {
+        let (used, has_spares) = members(group);
+        for index in used {
             let Exits { ports, relied_on } =
                 self.next_hop(&key.beside(Kind::NextHop, index), resolutions)?;
             exits.ports.extend(ports);
@@ -175,7 +186,7 @@ impl Meaning<'_> {
             .ports
             .first()
             .ok_or_else(|| Gap::Missing(format!("{} is empty", key.describe())))?;
-        exits.relied_on.extend(backup.map(|_| first.clone()));
+        exits.relied_on.extend((backup.is_some() || has_spares).then(|| first.clone()));
         Ok(exits)
     }
 
@@ -272,8 +283,8 @@ impl Meaning<'_> {
     }
 }
 
-/// A weight of 0 draws no traffic, unless all have it.
-fn members(group: &ListEntry) -> BTreeSet<&str> {
+/// Those that draw traffic, and whether there are others. One of weight 0 does only when no other can.
+fn members(group: &ListEntry) -> (BTreeSet<&str>, bool) {
     let indexes = group
         .leaves
         .keys()
@@ -282,7 +293,7 @@ fn members(group: &ListEntry) -> BTreeSet<&str> {
         group.get(&format!("next-hops/next-hop[{index}]/state/weight")).is_some_and(|it| it == "0")
     };
     let (idle, used): (BTreeSet<_>, _) = indexes.partition(is_idle);
-    if used.is_empty() { idle } else { used }
+    if used.is_empty() { (idle, false) } else { (used, !idle.is_empty()) }
 }
 
 fn origin(route: &ListEntry) -> &str {

@@ -3,6 +3,7 @@
 //! The rules are a function of the `tree` alone, whatever order its entries came in.
 
 mod meaning;
+mod order;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use hopcheck_model::{Name, Op, Tables};
 
 use self::meaning::{Groups, Meaning};
+pub use self::order::Held;
 use self::tree::{Key, Kind, Tree};
 use crate::gnmi::{Edit, Notification};
 use crate::names::Names;
@@ -97,15 +99,31 @@ impl Aft {
     }
 
     /// Whether a route that has changed refers to an entry that has yet to come.
-    pub fn is_waiting(&mut self) -> bool {
+    fn is_waiting(&mut self) -> bool {
         self.work_out();
         !self.waiting.is_empty()
+    }
+
+    /// Whether a route that has changed lacks a part, and this can only bring such parts. No route that
+    /// is whole is then altered by it, so the two make one change.
+    pub fn may_be_completed_by(&mut self, next: &Notification) -> bool {
+        let is_waiting = self.is_waiting();
+        let is_a_part = |key: Key| match key.kind {
+            Kind::Group | Kind::NextHop => self.tree.is_new(&key),
+            _ => self.waiting.contains(&key) && self.tree.is_new(&key) && !next.atomic,
+        };
+        is_waiting
+            && next
+                .clone()
+                .into_edits()
+                .all(|(path, _)| tree::entry_at(&path).is_some_and(is_a_part))
     }
 
     /// The operations that bring the rules up to date since the last call.
     pub fn take_change(&mut self) -> Vec<Op> {
         self.work_out();
         self.waiting.clear();
+        self.tree.added.clear();
         let ports = self.interfaces.rules(&self.switch, &self.names);
         let mut after = Vec::from_iter(self.meaning().doubts().chain(ports));
         let mut before = std::mem::replace(&mut self.other_rules, after.clone());

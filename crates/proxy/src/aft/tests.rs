@@ -108,6 +108,13 @@ fn each_feature_is_modelled_as_specified_or_not_at_all() {
         ),
         ("unmodelled", vec![recursive, route("::/0", &[(VIA, "1")])]),
         ("a", vec![connected.clone()]),
+        (
+            "unmodelled",
+            vec![
+                connected.clone(),
+                next_hop("0", &[(OUT, "Tunnel1"), ("gre/state/dst-ip", "10.9.9.9")]),
+            ],
+        ),
         ("Deliver", vec![connected, next_hop("0", &[(OUT, "link")])]),
         ("Deliver", vec![route(DST, &[(origin, "LOCAL")])]),
         (
@@ -218,4 +225,13 @@ fn changes_in_any_order_add_up_to_what_the_switch_has() {
         }
     }
     assert!(modelled > 10_000, "{modelled}");
+}
+
+#[test]
+fn a_member_of_weight_0_is_a_backup() {
+    let mut switch = Followed::new();
+    switch.tell([next_hop("0", &[(OUT, "a")]), next_hop("1", &[(OUT, "b")])]);
+    switch.tell([group("1", &[(MEMBERS[0], "0"), (MEMBERS[1], "9")]), route(DST, &[(VIA, "1")])]);
+    let claims = Vec::from_iter(switch.1.premises.by_id().values().map(|it| &it.claim));
+    assert_eq!(claims, [&hopcheck_model::Claim::Port { port: "b".into(), up: true }]);
 }

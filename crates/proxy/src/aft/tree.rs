@@ -71,6 +71,8 @@ pub struct Tree {
     pub entries: BTreeMap<Key, ListEntry>,
     /// Those that have been written or deleted, until somebody takes these.
     pub touched: BTreeSet<Key>,
+    /// Likewise, those that have been written while they didn't exist.
+    pub added: BTreeSet<Key>,
 }
 
 /// A path, held against the place of one kind.
@@ -93,27 +95,29 @@ impl Tree {
         self.entries.range(Key { kind, owner: Name::default(), id: Name::default() }..)
     }
 
+    pub fn is_new(&self, key: &Key) -> bool {
+        !self.entries.contains_key(key) || self.added.contains(key)
+    }
+
     /// Says whether the path bears on forwarding.
     pub fn handle(&mut self, path: &Path, edit: &Edit) -> Result<bool, &'static str> {
         if path.elems.iter().any(|it| it.name == "counters") {
             return Ok(false);
         }
-        let mut places =
-            PLACES.iter().filter_map(|&(kind, place)| Some((kind, locate(path, kind, place)?)));
+        let mut places = places_of(path);
         let Edit::Set { value, is_atomic, .. } = edit else {
             return Ok(places.map(|(kind, located)| self.delete(kind, &located)).count() > 0);
         };
-        let (key, rest) = match places.next() {
-            None => return Ok(false),
-            Some((kind, Located { keys: [Some(owner), id], rest: Some(rest) })) => {
-                (Key { kind, owner, id: id.unwrap_or_default() }, rest)
-            }
-            Some(_) => return Err("it sends whole subtrees, and not single leaves"),
-        };
+        let Some((kind, located)) = places.next() else { return Ok(false) };
+        let (key, rest) =
+            located.within(kind).ok_or("it sends whole subtrees, and not single leaves")?;
         let is_full = self.entries.len() >= MOST_ENTRIES;
         let entry = self.entries.entry(key.clone()).or_default();
         if is_full || entry.leaves.len() >= MOST_LEAVES {
             return Err("it has over 4 million entries, or one with over 4,096 leaves");
+        }
+        if entry.leaves.is_empty() {
+            self.added.insert(key.clone());
         }
         entry.leaves.insert(leaf_name(rest), value.as_deref().unwrap_or("?").into());
         entry.is_atomic = *is_atomic;
@@ -144,6 +148,23 @@ impl Tree {
             self.touched.insert(key);
         }
     }
+}
+
+impl<'a> Located<'a> {
+    /// The one entry that the path lies in, and the rest of the path.
+    fn within(self, kind: Kind) -> Option<(Key, &'a [PathElem])> {
+        let [owner, id] = self.keys;
+        Some((Key { kind, owner: owner?, id: id.unwrap_or_default() }, self.rest?))
+    }
+}
+
+pub fn entry_at(path: &Path) -> Option<Key> {
+    let (kind, located) = places_of(path).next()?;
+    Some(located.within(kind)?.0)
+}
+
+fn places_of(path: &Path) -> impl Iterator<Item = (Kind, Located<'_>)> {
+    PLACES.iter().filter_map(|&(kind, place)| Some((kind, locate(path, kind, place)?)))
 }
 
 fn locate<'a>(path: &'a Path, kind: Kind, place: &str) -> Option<Located<'a>> {

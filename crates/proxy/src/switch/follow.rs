@@ -1,5 +1,6 @@
 //! Reads a switch's tables whenever the mirror may be wrong, and brings the record up to date.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::record::{Record, UNREAD};
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
 /// The id of the unmodelled rule of a switch whose pipeline is saved and not committed.
 const STAGED: &str = "staged";
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(4);
 
 impl Switch {
@@ -80,13 +82,30 @@ impl Switch {
         let mut pause = PAUSES.start;
         loop {
             let began = Instant::now();
-            drop(self.disconnected().await);
+            tokio::select! {
+                _ = self.disconnected() => {}
+                () = self.probe() => {}
+            }
             let unwatched = self.record.lapse();
             self.record.note_doubt();
             let has_lasted = began.elapsed() > PAUSES.end;
             pause = if has_lasted { PAUSES.start } else { PAUSES.end.min(2 * pause) };
             sleep(pause).await;
             unwatched.end_in_doubt();
+        }
+    }
+
+    /// A switch that loses power closes no connection. Any answer will do.
+    async fn probe(&self) {
+        loop {
+            sleep(PROBE_EVERY).await;
+            let request = encode(&p4::AnyRequest { device_id: self.device_id });
+            let mut call =
+                pin!(self.connection.call(Method::Capabilities, Default::default(), request));
+            if timeout(PROBE_EVERY, &mut call).await.is_err() {
+                let _silent = self.record.lapse();
+                drop(call.await);
+            }
         }
     }
 

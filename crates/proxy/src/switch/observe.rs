@@ -45,6 +45,7 @@ impl Turn<'_> {
         let (Some(writes), Some(mirror), true) =
             (writes, &mut self.known.mirror, record.can_report())
         else {
+            record.keep_expected(&caller.origin);
             return self.lose_track();
         };
         let ops = mirror.apply(writes);

@@ -4,8 +4,7 @@ use super::Server;
 use crate::output::{Plain, Printer};
 use hopcheck_proxy::{Config, Console};
 use std::path::PathBuf;
-use std::pin::pin;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 /// Past so many, verdicts go unprinted rather than hold up a write. `watch` has those that were recorded.
 const UNPRINTED_VERDICTS: usize = 10_000;
@@ -33,11 +32,19 @@ impl Args {
         let client = self.server.connect()?;
         let (tell, mut verdicts) = mpsc::channel(UNPRINTED_VERDICTS);
         let console = Console { verdicts: tell, describe: |it| Plain(it).to_string() };
-        let mut running = pin!(hopcheck_proxy::start(client, config, console).await?);
-        eprintln!("ready");
+        // On a thread of its own, since printing blocks when nobody reads.
+        let runtime = tokio::runtime::Handle::current();
+        let (end, mut ended) = oneshot::channel();
+        std::thread::spawn(move || {
+            end.send(runtime.block_on(async {
+                let running = hopcheck_proxy::start(client, config, console).await?;
+                eprintln!("ready");
+                running.await
+            }))
+        });
         loop {
             tokio::select! {
-                ended = &mut running => return ended,
+                ended = &mut ended => return ended?,
                 Some(verdict) = verdicts.recv() => printer.verdict(&verdict).and_then(|()| printer.flush())?,
             }
         }

@@ -30,7 +30,7 @@ pub fn free_ports() -> (u16, TcpListener) {
 
 /// After `SIGSTOP`, it waits for every thread. The others go on working until the one that takes
 /// the signal gets a core.
-fn send_signal(pid: Pid, signal: Signal) {
+pub fn send_signal(pid: Pid, signal: Signal) {
     kill(pid, signal).unwrap();
     let is_paused = || {
         let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();

@@ -8,7 +8,7 @@ pub mod webhook;
 
 pub use background::Background;
 #[allow(unused_imports)]
-pub use cluster::{Cluster, free_ports};
+pub use cluster::{Cluster, free_ports, send_signal};
 
 use serde_json::Value;
 use std::io::Write;

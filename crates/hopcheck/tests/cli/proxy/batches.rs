@@ -13,7 +13,7 @@ use crate::harness::eventually;
 
 #[test]
 fn an_unsafe_update_is_not_forwarded_with_one_that_gets_no_verdict() {
-    let (lab, controller) = lab(&format!("{ENFORCE}\nunknown = 'forward'"));
+    let (lab, controller) = lab(&format!("{ENFORCE}\nunknown = 'forward'\ndeadline_ms = 20_000"));
     let updates = [(Modify, route(RACK2, "t1")), (Insert, route("10.1.1.0/25", "t1"))];
     scope(|scope| {
         let stall = lab.switches.stall_writes();

@@ -163,3 +163,41 @@ fn a_new_proxy_knows_that_a_pipeline_is_only_saved() {
     lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
     lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && it.routes.is_empty());
 }
+
+#[test]
+fn a_vouch_after_a_restore_does_not_stop_the_resync() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    back_up(&lab.cluster);
+    assert_eq!(reroute(&controller, "up2"), Ok(Code::Ok));
+    lab.agrees();
+    let proxy = nix::unistd::Pid::from_raw(lab.proxy.as_ref().unwrap().id() as i32);
+    harness::send_signal(proxy, Signal::SIGSTOP);
+    restore(&mut lab.cluster, &["log1", "log2", "log3"]);
+    lab.cluster.run("switch vouch", &["tor1", "--reason=known", "--for=1h"], "").exits(0);
+    harness::send_signal(proxy, Signal::SIGCONT);
+    lab.agrees();
+}
+
+#[test]
+fn a_switch_that_falls_silent_with_its_connection_open_is_blind() {
+    let (lab, _controller) = lab_with_one_uplink("");
+    let silence = lab.switches.stall_reads();
+    eventually("it is asked", || silence.has_caught_one().then_some(()));
+    eventually("all are blind", || (lab.blind_spots().len() == 4).then_some(()));
+    drop(silence);
+    lab.await_trust();
+}
+
+#[test]
+fn a_write_that_only_a_resync_tells_of_keeps_its_expect() {
+    let (lab, mut controller) = lab("late_write_ms = 0");
+    let expect = json!([{"kind": "loop", "match": {"dst": RACK2}}]).to_string();
+    controller.metadata.insert("hopcheck-expect", expect.parse().unwrap());
+    lab.switches.set_flaws(Flaws { lost_answers: 1.0, ..Flaws::default() });
+    controller.write(super::SPINE1, &[(Modify, route(RACK2, "t1"))]).unwrap_err();
+    let verdict = eventually("it has its verdict", || {
+        let all = lab.cluster.run("history", &["--switch", "spine1"], "").json();
+        all.into_iter().find(|it| it["violations"][0]["kind"] == "loop")
+    });
+    assert_eq!(verdict["expected"], true, "{verdict}");
+}

@@ -108,3 +108,22 @@ fn a_change_that_is_too_long_for_a_line_is_recorded_in_parts() {
     lab.agrees_on(TOR1, "them all", |it| it.routes.len() > 70_000 && it.unmodelled.is_empty());
     lab.await_trust();
 }
+
+#[test]
+fn output_that_nobody_reads_holds_up_nothing() {
+    let mut lab = Lab::new(Box::new(|_, _| {}));
+    let (mut full, _unread) = std::os::unix::net::UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while std::io::Write::write(&mut full, &[0; 4096]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    lab.output = Some(std::os::fd::OwnedFd::from(full).into());
+    lab.start_proxy("");
+    lab.agrees();
+    let losses = || lab.cluster.run("history", &["--result", "unsafe"], "").json();
+    eventually("it has a verdict to print", || losses().pop());
+    let edit = r#"{"edits": [{"op": "add_vrf", "vrf": "blue"}]}"#;
+    let edited = lab.cluster.run("edit", &["-"], edit).json()[0]["position"].as_u64();
+    eventually("it has followed an edit", || {
+        (lab.cluster.status()["position"].as_u64() >= edited.map(|it| it + 4)).then_some(())
+    });
+}

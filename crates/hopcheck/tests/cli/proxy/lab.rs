@@ -35,6 +35,8 @@ pub struct Lab {
     /// Each switch's own, in the proxy's file.
     pub own_settings: &'static str,
     pub p4info: p4::P4Info,
+    /// The next proxy's.
+    pub output: Option<Stdio>,
     /// The switches', from when they are next powered on.
     pub tls: Option<TlsFiles>,
     ports: (u16, TcpListener),
@@ -68,6 +70,7 @@ impl Lab {
             runtime: Runtime::new().unwrap(),
             has_gnmi: false,
             own_settings: "",
+            output: None,
             p4info: sai::p4info(),
             tls: None,
             ports: free_ports(),
@@ -142,7 +145,7 @@ impl Lab {
         command
             .args(["proxy", "--server", &self.cluster.server])
             .arg(path)
-            .stdout(Stdio::null())
+            .stdout(self.output.take().unwrap_or_else(Stdio::null))
             .stderr(Stdio::null());
         self.proxy = Some(Background::start(&mut command));
     }

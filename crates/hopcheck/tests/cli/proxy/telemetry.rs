@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::simulated::Switches;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use super::RACK2;
-use crate::harness::{Background, Cluster, brief, eventually, hopcheck};
+use crate::harness::{self, Background, Cluster, brief, eventually, hopcheck};
 
 const AFTS: &str = "network-instances/network-instance[name=DEFAULT]/afts";
 
@@ -121,4 +121,67 @@ fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_
     });
     fabric.power = None;
     assert!(fabric.changes(5)[3..].iter().all(|it| it["ops"][1]["op"] == "set_unmodelled"));
+}
+
+/// So many milliseconds later than another.
+fn after(first: &Notification, ms: i64, notification: Notification) -> Notification {
+    Notification { timestamp_ns: first.timestamp_ns + ms * 1_000_000, ..notification }
+}
+
+#[test]
+fn one_switchs_notifications_are_taken_in_the_order_of_their_timestamps_too() {
+    let fabric = Fabric::new();
+    let drain = route(RACK2, 0);
+    fabric.tor1.publish(after(&drain, 10, route(RACK2, 1)));
+    fabric.tor1.publish(drain);
+    assert_eq!(fabric.verdicts(4), ["tor1 3 safe", "tor1 4 safe"]);
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
+}
+
+#[test]
+fn a_null_route_hides_no_brief_loop() {
+    let fabric = Fabric::new();
+    let nowhere = format!("{AFTS}/next-hops/next-hop[index=9]");
+    let first = Notification::of(&nowhere, &[("state/index", "9")]);
+    let all =
+        [first.clone(), group(9, 9), route("10.9.0.0/16", 9), route(RACK2, 0), route(RACK2, 1)];
+    all.into_iter()
+        .zip(0..)
+        .for_each(|(it, index)| fabric.spine2.publish(after(&first, 50 * index, it)));
+    assert_eq!(fabric.verdicts(5)[1..], ["spine2 4 unsafe loop", "spine2 5 safe"]);
+}
+
+#[test]
+fn anothers_change_is_taken_back_once_its_time_is_over() {
+    let fabric = Fabric::new();
+    let ops = [harness::route("10.1.1.0/25", &["t1"])];
+    fabric.cluster.submit(&json!({"switch": "spine2", "seq": 3, "ops": ops}).to_string()).exits(0);
+    let shown = || fabric.cluster.run("show", &["spine2"], "").exits(0).stdout;
+    assert!(shown().contains("10.1.1.0/25"));
+    eventually("it is taken back", || (!shown().contains("10.1.1.0/25")).then_some(()));
+}
+
+#[test]
+fn a_backlog_that_comes_in_bursts_is_not_vouched_for() {
+    let (fabric, is_over) = (Fabric::new(), &std::sync::atomic::AtomicBool::new(false));
+    let (tor1, order) = (fabric.tor1.clone(), std::sync::atomic::Ordering::Relaxed);
+    let is_blind = || fabric.cluster.status()["blind_spots"][0]["switch"] == "tor1";
+    let began = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let old = after(&route(RACK2, 1), -60_000, route(RACK2, 1));
+            while !is_over.load(order) && began.elapsed() < harness::PATIENCE {
+                tor1.publish(old.clone());
+                std::thread::sleep(std::time::Duration::from_millis(50));
+            }
+        });
+        eventually("it is blind", || is_blind().then_some(()));
+        is_over.store(true, order);
+    });
+    let change =
+        json!({"switch": "tor1", "ops": [harness::route("10.1.1.0/25", &["h"])]}).to_string();
+    eventually("it is known again", || {
+        (fabric.cluster.run("submit", &["--dry-run", "-"], &change).code == 0).then_some(())
+    });
 }
