@@ -80,6 +80,9 @@ impl Chain {
 impl Machine for Chain {
     fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         self.is_in_term = false;
+        if snapshot.is_some_and(|it| fs::read(it.join("empty")).is_ok_and(|it| !it.is_empty())) {
+            self.failures.report("restored a damaged file".into());
+        }
         let bytes = snapshot.map(|folder| fs::read(folder.join("state"))).transpose()?;
         let state = bytes.map_or(Ok(AppliedState::default()), |bytes| postcard::from_bytes(&bytes));
         let mut history = self.history.lock();
