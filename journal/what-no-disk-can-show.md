@@ -12,6 +12,6 @@ every reachable node with the same bytes, and have opposite right answers. So th
 | One of three is gone, and another restarts | The one that restarted is an old copy, and it and the silent one acknowledged changes that the third lacks | Waits. A mark of a clean stop wouldn't help, as copies of stopped machines have it too |
 | A sole node restarts with new nodes in its file, and they are silent | It is a copy from before the log grew, and they hold later changes | Waits, until they answer or leave the file |
 | Every disk is lost, and with it the revocations | Nothing was ever revoked after the backup | Takes them from any running gateway or log node, and from the administrator's own file |
-| The last block of a sole node's live segment is lost | Power failed during its last write | Cuts it off. After a clean stop a further file could tell them apart, which isn't built. With peers, the node asks them at every start |
+| The last block of a sole node's live segment is lost after a crash | Power failed during its last write | Cuts it off. A clean stop notes where the segment ends. With peers, the node asks them at every start |
 
 [An unnoted commit](bugs/old-disk-overwrites-an-unnoted-commit.md) and [a chosen disk](bugs/chosen-disk-outvotes-acknowledged-changes.md) each leave one more such case.

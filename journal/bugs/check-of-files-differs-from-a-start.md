@@ -6,7 +6,7 @@
 
 **Cause.** The check looked at each file alone. The start took EIO for a fatal error.
 
-**Fix.** The check holds each segment against the length and seal that the writer has synced. A start counts an unreadable segment as damage, and keeps it by a hard link.
+**Fix.** The check holds each segment against the length and seal that the writer has synced. The start after such a stop counts an unreadable segment as damage, and keeps it by a hard link.
 
 **Tests.** `crates/log/tests/log/scrub.rs`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** A sealed segment with no successor is also what a crash leaves, so it proved nothing.
 
-**Fix.** Once the next segment's opening is synced, and before any record goes there, the old one gets a second seal. Two seals with no successor are damage.
+**Fix.** Once the next segment's opening is synced, and before any record goes there, the old one gets a second seal. Two seals with no successor are damage. The tester `disks2` then cut only its tail after a clean stop, so such a stop now notes the length in `log/end`.
 
-**Tests.** `damaged_starts` in the simulation's `disks`, and `a_missing_segment_is_damage`. The test of flipped bits now leaves out the second seal, which a crash may tear, and which holds no data.
+**Tests.** `damaged_starts` in the simulation's `disks`, `a_tail_that_is_lost_after_a_clean_stop_is_damage`, and `a_missing_segment_is_damage`. The test of flipped bits now leaves out the second seal, which a crash may tear, and which holds no data.
 
 **Tried.** Writing the opening before a single seal was considered. But 0.7.0 calls an opening behind an unsealed segment damage, and that is how a lost tail is found.
 

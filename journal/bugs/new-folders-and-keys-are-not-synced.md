@@ -10,4 +10,6 @@
 
 **Tests.** `crates/net/tests/durable.rs`.
 
+**Tried.** Always replacing the cluster file failed on one that is a mount point, as the tester `disks2` found. `certs` edits such a file in place, once it has taken the room.
+
 **Cost.** A few syncs of folders at each start.

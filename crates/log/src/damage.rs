@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::error::is_damage;
+use crate::folder::Mark;
+use crate::host::Lane;
 use crate::replica::Replica;
 use crate::scrub::check_files;
 use crate::{Condition, LogError};
@@ -61,7 +63,13 @@ pub(crate) async fn await_mending(replica: &Replica) -> LogError {
         // Two nodes that find damage at once hear of each other's before either decides.
         sleep(REST).await;
         let Some(damage) = found.filter(|_| has_turn(replica)) else { continue };
-        if has_donors(replica) || is_log_whole == Some(true) {
+        if has_donors(replica) {
+            // If this fails, so does a start that can't read a file.
+            let folder = replica.snapshots.folder.clone();
+            _ = replica.host.offload(Lane::Background, move || folder.mark(Mark::HasDonors)).await;
+            return LogError::stopped(damage);
+        }
+        if is_log_whole == Some(true) {
             return LogError::stopped(damage);
         }
         // The machine's files that are in no snapshot yet are made again from the node's own log.

@@ -46,6 +46,17 @@ pub(crate) fn damaged(what: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what.to_string())
 }
 
+/// Damage that may pass: a file that the disk fails to read.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "can't read {0}. If that lasts, and other log nodes have the log, give this one an empty `data_dir`"
+)]
+pub(crate) struct Unreadable(pub String);
+
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|it| it.is::<Unreadable>())
+}
+
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }

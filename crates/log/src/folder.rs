@@ -9,15 +9,17 @@ use std::sync::atomic::AtomicU64;
 
 use hopcheck_net::{Config, Role, create_private_folder};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::LogError;
-use crate::chosen::read_given_up;
-use crate::error::{damaged, is_damage};
+use crate::chosen::GIVEN_UP;
+use crate::error::{damaged, is_damage, is_unreadable};
 use crate::host::SharedHost;
 use crate::raft::NodeId;
 use crate::snapshot::Snapshots;
+use crate::store::frame::{self, FORMAT, Frames};
 use crate::store::{Contents, Segments};
+use crate::{History, LogError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// In the order of their removal: without snapshots the segments count as damaged, so a crash between is safe.
@@ -31,6 +33,8 @@ pub(crate) enum Mark {
     /// Made before the evidence of damage is removed.
     Damaged,
     SettingAside,
+    /// The node has stopped for its peers to mend it, so it may give up files that it can't read.
+    HasDonors,
 }
 
 /// The node that a folder was written by. Any other node is refused it.
@@ -128,6 +132,7 @@ impl Folder {
             self.finish_setting_aside()?;
         }
         match self.read(&mut restore) {
+            Err(error) if is_unreadable(&error) && !self.has(Mark::HasDonors)? => Err(error),
             Err(error) if is_damage(&error) => {
                 tracing::error!(%error, "the snapshot is damaged; the log will come from peers");
                 self.mark(Mark::Damaged)?;
@@ -160,7 +165,10 @@ impl Folder {
         let records = contents.fit_to(covered);
         segments.append_when_there_is_room(&records)?;
         records.iter().for_each(|record| drop(contents.apply(record)));
-        let given_up = read_given_up(self, contents.history());
+        if self.has(Mark::HasDonors)? {
+            self.unmark(Mark::HasDonors)?;
+        }
+        let given_up = self.read_note(GIVEN_UP, contents.history()).unwrap_or_default();
         Ok(Opened { segments, contents, snapshots, given_up })
     }
 
@@ -184,6 +192,7 @@ impl Folder {
         self.root.join(match mark {
             Mark::Damaged => "damaged",
             Mark::SettingAside => "setting-aside",
+            Mark::HasDonors => "has-donors",
         })
     }
 
@@ -201,6 +210,32 @@ impl Folder {
             fs::remove_file(self.path_of(mark))?;
         }
         self.host.sync_path(&self.root)
+    }
+
+    /// Writes a small file about this history.
+    pub fn store_note(
+        &self,
+        name: &str,
+        history: History,
+        note: &impl Serialize,
+    ) -> io::Result<()> {
+        let (path, mut bytes) = (self.root.join(name), Vec::new());
+        frame::push(&mut bytes, 0, &(FORMAT, history, note));
+        let file = File::create(&path)?;
+        self.host.write(&path, &file, 0, &bytes)?;
+        self.host.sync(&path, &file)?;
+        self.host.sync_path(&self.root)
+    }
+
+    /// `None` if it is missing, damaged or of another history.
+    pub fn read_note<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        history: Option<History>,
+    ) -> Option<T> {
+        let bytes = fs::read(self.root.join(name)).ok()?;
+        let (_, of, note): (u32, History, T) = Frames::new(&bytes).read().ok()??;
+        (Some(of) == history).then_some(note)
     }
 
     /// Empties the folder, and frees its room. If that is cut short, the next opening frees it.

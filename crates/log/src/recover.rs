@@ -5,6 +5,7 @@
 //! an entry that makes the cluster file's log nodes the members. Once their own files name the new
 //! history, those nodes set their data aside and copy this one's.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use hopcheck_net::{Config, Transport};
 use openraft::LogIdOptionExt;
 
-use crate::chosen::{has_begun, store_given_up};
+use crate::chosen::{GIVEN_UP, has_begun};
 use crate::error::damaged;
 use crate::folder::{Folder, Opened};
 use crate::host::{LastJobs, RealHost};
@@ -194,7 +195,12 @@ impl StoppedNode {
         history: History,
         Choice { gone, first, .. }: Choice,
     ) -> Result<(), LogError> {
-        store_given_up(&self.folder, history, &gone.iter().map(|name| node_id(name)).collect())
+        self.folder
+            .store_note(
+                GIVEN_UP,
+                history,
+                &BTreeSet::from_iter(gone.iter().map(|name| node_id(name))),
+            )
             .map_err(LogError::disk(self.folder.root()))?;
         let vote = Vote::new(history.first_term(), node_id(&self.folder.owner.name));
         let members = Payload::Members(Members::listed_in(&self.config));
@@ -218,7 +224,8 @@ impl StoppedNode {
 /// folder is one that was set aside, or the `log` folder of a node that doesn't run.
 pub fn replay_folder(folder: &Path, machine: &mut impl Machine) -> Result<(), LogError> {
     let mut read = || {
-        let Scan { contents, is_damaged, .. } = Scan::of(&folder.join("segments"), |_| Ok(()))?;
+        let Scan { contents, is_damaged, .. } =
+            Scan::of(&folder.join("segments"), false, |_| Ok(()))?;
         let snapshots = folder.join("snapshots");
         let latest = numbers(&snapshots)?.pop().map(|number| numbered(&snapshots, number));
         let manifest = latest.as_deref().map(Manifest::read_and_check).transpose()?;

@@ -155,7 +155,7 @@ impl Launch {
         // It may have applied entries that are durable only on its peers. If their disks are then
         // lost, this one should have them.
         if matches!(ending, Ok(Ending::Stopped)) && !replica.store.is_disk_full() {
-            _ = timeout(STOP_PATIENCE, replica.store.write(Vec::new())).await;
+            _ = timeout(STOP_PATIENCE, replica.store.close()).await;
         }
         ending
     }

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::error::damaged;
+use crate::error::{Unreadable, damaged};
 use crate::folder::Folder;
 use crate::host::{Lane, SharedHost};
 use crate::raft::{LogId, Members};
@@ -101,9 +101,11 @@ impl Manifest {
 
 /// For an error in reading a snapshot's file. One that is missing or unreadable is damage.
 pub(crate) fn as_damage(name: &str, error: io::Error) -> io::Error {
-    let is_lost = error.kind() == io::ErrorKind::NotFound
-        || rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO);
-    if is_lost { damaged(format!("{name}: {error}")) } else { error }
+    let what = format!("{name}: {error}");
+    if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO) {
+        return io::Error::new(io::ErrorKind::InvalidData, Unreadable(what));
+    }
+    if error.kind() == io::ErrorKind::NotFound { damaged(what) } else { error }
 }
 
 /// Where a snapshot keeps a file. Manifests also come from peers and backups, hence the check.
@@ -144,7 +146,7 @@ impl Snapshot {
 /// A node's snapshots. All but [`Self::current`] block.
 #[derive(Clone)]
 pub(crate) struct Snapshots {
-    folder: Folder,
+    pub folder: Folder,
     current: Arc<Mutex<Option<Arc<Snapshot>>>>,
     /// Held while one is made current, so that the highest complete number is always the latest.
     publishing: Arc<Mutex<()>>,

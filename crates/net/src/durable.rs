@@ -76,7 +76,8 @@ pub fn replace_durably<E: From<io::Error>>(
     path: &Path,
     write: impl FnOnce(&Path) -> Result<(), E>,
 ) -> Result<(), E> {
-    fs::rename(draft(path, write)?, path)?;
+    let draft = draft(path, write)?;
+    fs::rename(&draft, path).inspect_err(|_| _ = fs::remove_file(&draft))?;
     Ok(sync_name(path)?)
 }
 

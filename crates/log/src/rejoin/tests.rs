@@ -217,6 +217,7 @@ fn a_chosen_disk_stands_only_for_a_minority_that_is_given_up_and_only_until_its_
     };
     let (joins, waits) =
         (join_in(RESTORED, RESTORED_TERM, 5), Step::Wait(Obstacle::NotBegun(names("n3"))));
+    assert_eq!(step(1, &[(1, told(chosen()))]), Step::Wait(Obstacle::NotBegun(names("n2 n3"))));
     assert_eq!(step_without(&[3], 1, chosen()), joins);
     assert_eq!(step_without(&[2], 1, chosen()), waits);
     assert_eq!(step_without(&[2, 3], 1, chosen()), waits);

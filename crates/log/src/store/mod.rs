@@ -84,6 +84,13 @@ impl Store {
         self.host.offload(Lane::Write, move || Ok(segments.lock().extents())).await
     }
 
+    /// Makes all durable, for a clean stop.
+    pub async fn close(&self) -> io::Result<()> {
+        self.write(Vec::new()).await?;
+        let segments = self.segments.clone();
+        self.host.offload(Lane::Write, move || segments.lock().note_end()).await
+    }
+
     /// Includes what is not durable yet.
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()

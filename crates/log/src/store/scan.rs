@@ -28,19 +28,24 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    /// Changes nothing in the folder.
-    pub fn of(segments: &Path, check: impl Fn(&Owner) -> io::Result<()>) -> io::Result<Self> {
+    /// Changes nothing in the folder. A file that can't be read is an error, unless it `has_donors`.
+    pub fn of(
+        segments: &Path,
+        has_donors: bool,
+        check: impl Fn(&Owner) -> io::Result<()>,
+    ) -> io::Result<Self> {
         let (mut scan, mut ended, mut seals) = (Self::default(), false, 0);
         for number in numbers(segments)? {
             let path = numbered(segments, number);
-            let bytes = match fs::read(&path).map_err(|error| as_damage("a segment", error)) {
-                Err(error) if is_damage(&error) => {
-                    tracing::error!(path = %path.display(), %error, "can't read a segment");
-                    scan.is_damaged = true;
-                    Vec::new()
-                }
-                read => read?,
-            };
+            let bytes =
+                match fs::read(&path).map_err(|error| as_damage(&path.to_string_lossy(), error)) {
+                    Err(error) if has_donors && is_damage(&error) => {
+                        tracing::error!(%error, "a segment counts as damaged");
+                        scan.is_damaged = true;
+                        Vec::new()
+                    }
+                    read => read?,
+                };
             let mut frames = Frames::new(&bytes);
             let opening = Opening::read(&mut frames)?;
             opening.as_ref().map(|opening| check(&opening.owner)).transpose()?;

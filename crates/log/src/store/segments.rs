@@ -25,6 +25,8 @@ use crate::History;
 use crate::folder::{Folder, Mark, Owner};
 use crate::host::{Lane, is_disk_full};
 
+/// The note of the last segment's number and length at a clean stop.
+const END: &str = "end";
 const ZEROING_BYTES: usize = 512 << 10;
 
 /// The first frame of a segment.
@@ -154,7 +156,9 @@ impl Segments {
         fs::create_dir_all(folder.segments())?;
         folder.host.sync_path(folder.root())?;
         let Scan { mut contents, is_damaged, read: mut sealed, last_write, is_sealed, leftovers } =
-            Scan::of(&folder.segments(), |owner| folder.check_owner(owner))?;
+            Scan::of(&folder.segments(), folder.has(Mark::HasDonors)?, |owner| {
+                folder.check_owner(owner)
+            })?;
         let mut ending = None;
         if let Some(extent) = sealed.pop_back() {
             let path = segment_path(folder, extent.number);
@@ -163,7 +167,11 @@ impl Segments {
             ending = Some(Segment { extent, path, file, offset, seals: 0 });
         }
 
-        if is_damaged {
+        let end = folder.read_note::<(u64, u64)>(END, contents.history()).zip(ending.as_ref());
+        let is_cut = end.is_some_and(|((number, length), last)| {
+            last.extent.number == number && last.extent.length < length
+        });
+        if is_damaged || is_cut {
             tracing::error!("a segment of the log is damaged; what follows will come from peers");
             folder.mark(Mark::Damaged)?;
             let cut = ending.as_ref().filter(|_| !is_sealed);
@@ -172,6 +180,10 @@ impl Segments {
         let is_marked = folder.has(Mark::Damaged)?;
         if is_marked {
             contents.head.condition = Condition::Damaged;
+        }
+        // Numbers begin again once the folder is emptied.
+        if fs::remove_file(folder.root().join(END)).is_ok() {
+            folder.host.sync_path(folder.root())?;
         }
         leftovers.iter().rev().try_for_each(fs::remove_file)?;
         folder.host.sync_path(&folder.segments())?;
@@ -266,6 +278,14 @@ impl Segments {
     pub fn extents(&self) -> Vec<(Extent, bool)> {
         let open = self.ending.iter().chain(&self.live).map(|it| (it.extent, it.seals > 0));
         self.sealed.iter().map(|it| (*it, true)).chain(open).collect()
+    }
+
+    /// For a clean stop. The next start then takes no lost tail for a torn write.
+    pub fn note_end(&self) -> io::Result<()> {
+        let Some((live, history)) = self.live.as_ref().zip(self.head.history) else {
+            return Ok(());
+        };
+        self.folder.store_note(END, history, &(live.extent.number, live.extent.length))
     }
 
     pub fn next_number(&self) -> u64 {

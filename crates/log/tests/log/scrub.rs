@@ -64,3 +64,43 @@ async fn known_issue_a_damaged_machine_keeps_every_entry_while_a_peer_is_down() 
     let most_bytes = 10 * (cluster.config.log.snapshot_after_kib << 10);
     assert!(eventually("a's status", status).await.log_bytes < most_bytes, "its log has grown");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_read_error_that_passes_costs_one_start_and_no_entry() {
+    let mut cluster = Cluster::of(&["a"]).await;
+    cluster.write(1000).await;
+    eventually("a snapshot", || (cluster.log("a").status().snapshot_index > 0).then_some(())).await;
+    for part in ["log/segments", "log/snapshots"] {
+        cluster.down(&["a"]).await;
+        let mut paths = files_under(&cluster.data_dir("a").join(part));
+        paths.retain(|it| !it.ends_with("manifest"));
+        let kept = Vec::from_iter(paths.iter().map(|it| fs::read(it).unwrap()));
+        for path in &paths {
+            fs::remove_file(path).unwrap();
+            std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+        }
+        assert!(cluster.try_up("a").await.unwrap_err().to_string().contains("can't read"));
+        for (path, bytes) in paths.iter().zip(kept) {
+            fs::remove_file(path).and_then(|()| fs::write(path, bytes)).unwrap();
+        }
+        // The start that failed may still hold the folder.
+        while let Err(error) = cluster.try_up("a").await {
+            assert!(matches!(error, hopcheck_log::LogError::Locked(_)), "{error}");
+            tokio::task::yield_now().await;
+        }
+        cluster.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn a_tail_that_is_lost_after_a_clean_stop_is_damage() {
+    let mut cluster = Cluster::of(&["a"]).await;
+    cluster.write(10).await;
+    cluster.down(&["a"]).await;
+    let path = files_under(&cluster.data_dir("a").join("log/segments")).pop().unwrap();
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path, &bytes[..bytes.iter().rposition(|byte| *byte != 0).unwrap() - 500]).unwrap();
+    cluster.up(&["a"]).await;
+    cluster.expect_waiting("a", "is empty or damaged").await;
+}

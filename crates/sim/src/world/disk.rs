@@ -161,7 +161,8 @@ impl Disk {
         };
         if let Some(failing) = state.failing_sync.take_if(is_due) {
             if is_first {
-                covered = vec![Unstored::of_zeros(file, 0, metadata.len() as usize)?];
+                let file = File::options().write(true).open(path)?;
+                covered = vec![Unstored::of_zeros(&file, 0, metadata.len() as usize)?];
             }
             state.dropped.extend(covered);
             return Err(io::Error::new(failing.error, FAILED_SYNC));

@@ -1,5 +1,8 @@
 //! `hopcheck certs`: the cluster's authority, and credentials for its nodes and clients.
 
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -141,8 +144,25 @@ async fn running_network(config: &Config, folder: &Path) -> anyhow::Result<Netwo
 }
 
 /// The line goes first, where it is outside every table, and the rest stays as it was written.
-fn turn_on_tls(config: &Path) -> std::io::Result<()> {
-    edit_durably(config, |text| {
-        Ok(format!("tls = \"tls\"\n{}", text.trim_start_matches('\u{feff}')))
-    })
+fn turn_on_tls(config: &Path) -> io::Result<()> {
+    let edit = |text: &str| format!("tls = \"tls\"\n{}", text.trim_start_matches('\u{feff}'));
+    match edit_durably(config, |text| Ok(edit(text))) {
+        // A mount point, or another user's file, can't be replaced.
+        Err(error)
+            if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::PermissionDenied) =>
+        {
+            lengthen_in_place(config, &edit(&fs::read_to_string(config)?))
+        }
+        edited => edited,
+    }
+}
+
+/// Blank lines take the room first, so that a full disk spoils nothing.
+fn lengthen_in_place(path: &Path, text: &str) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let length = file.metadata()?.len();
+    file.write_all_at(&vec![b'\n'; text.len().saturating_sub(length as usize)], length)?;
+    file.sync_all()?;
+    file.write_all_at(text.as_bytes(), 0)?;
+    file.sync_all()
 }

@@ -215,3 +215,20 @@ fn a_lower_max_mib_frees_disks_that_the_history_has_filled() {
     let disks = LOGS.map(|name| cluster.folder().join(name));
     assert!(Command::new("umount").arg("-l").args(disks).status().unwrap().success());
 }
+
+#[needs("root", "mount")]
+#[test]
+fn certs_turns_tls_on_in_a_file_that_is_a_mount_point() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.stop();
+    // Only this thread, and what it starts, sees the mount.
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+    let run = |words: String| {
+        let mut shell = Command::new("sh");
+        assert!(shell.args(["-ec", &words]).current_dir(&cluster.dir).status().unwrap().success());
+    };
+    run(format!("mount --make-rprivate /; mount --bind {CONFIG} {CONFIG}"));
+    upkeep(&cluster, "certs").exits(0);
+    run(format!("umount {CONFIG}"));
+    assert!(hopcheck_net::Config::load(&cluster.dir.path().join(CONFIG)).unwrap().tls.is_some());
+}
