@@ -3,6 +3,7 @@
 //! The segments have consecutive numbers. They begin at 1, or right after the oldest checkpoint,
 //! so the tables can be rebuilt at any position that they hold.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ const SEGMENTS_PER_CHECKPOINT: usize = 64;
 const SEGMENTS_PER_CHECKPOINT_IN_A_LOAD: usize = 256;
 /// A checkpoint is also due once the segments since hold this fraction of its rules.
 const FRACTION: u64 = 4;
+/// Verdicts are stored within this time of their steps, unless something holds them up.
+const OVERDUE_US: u64 = 1_000_000;
 
 #[derive(Clone, Default)]
 pub(crate) struct Archive {
@@ -24,11 +27,15 @@ pub(crate) struct Archive {
     pub oldest: Position,
     pub checkpoints: Vec<Arc<Part>>,
     pub segments: Vec<Arc<Part>>,
+    /// The checkpoints whose verdicts were overdue, each with when those were first seen to be stored.
+    pub delayed: BTreeMap<Position, Option<u64>>,
 }
 
 /// What retention must know of the present.
 pub(crate) struct Present {
     pub stored: Position,
+    /// A reader or a review needs the steps after this.
+    pub held: Option<Position>,
     /// Sweeps have yet to read the steps after this.
     pub swept: Option<Position>,
     pub elapsed_us: u64,
@@ -81,8 +88,21 @@ impl Archive {
             || total(segments, |it| it.bytes) > settings.max_bytes / FRACTION
     }
 
+    fn note_delays(&mut self, present: &Present) {
+        for Summary { through, elapsed_us, .. } in self.checkpoints.iter().map(|it| &it.summary) {
+            if *through > present.stored && elapsed_us + OVERDUE_US < present.elapsed_us {
+                self.delayed.insert(*through, None);
+            }
+        }
+        for (_, judged_us) in self.delayed.range_mut(..=present.stored) {
+            judged_us.get_or_insert(present.elapsed_us);
+        }
+        self.delayed.retain(|&through, _| through > self.oldest);
+    }
+
     /// Lets go of the history that retention no longer asks for.
     pub fn trim(&mut self, present: &Present, settings: &Settings) {
+        self.note_delays(present);
         let mut next = 0;
         while let Some(checkpoint) = self.checkpoints.get(next) {
             let Summary { number, through, elapsed_us, .. } = checkpoint.summary;
@@ -92,8 +112,12 @@ impl Archive {
                 && total(later, |it| it.changes) >= settings.changes
                 && present.swept.is_none_or(|swept| through <= swept);
             let too_large = total(self.parts(), |it| it.bytes) > settings.max_bytes;
-            let may_rewind = age + Duration::from_micros(present.quiet_us) < settings.rewind;
-            let needed = through > present.stored || may_rewind;
+            // A sender has as long to ask again for a verdict that was delayed.
+            let judged_us = self.delayed.get(&through).copied().flatten().unwrap_or(elapsed_us);
+            let judged_for_us = present.elapsed_us.saturating_sub(judged_us) + present.quiet_us;
+            let needed = through > present.stored
+                || present.held.is_some_and(|it| through > it)
+                || Duration::from_micros(judged_for_us) < settings.rewind;
             // A checkpoint that replaces just a base's segments costs no history.
             let is_free = through == Position(0) && present.has_no_attempts;
             if !is_free && (needed || !(outlived || too_large)) {

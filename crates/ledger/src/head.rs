@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+/// The leader's value about reviews of the past. It begins with the first step that they may take
+/// back, if there is one, and retention keeps the steps from there on.
+pub const REVIEWS: &str = "time.memory";
+
 /// The state as of the last entry applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -46,6 +50,13 @@ impl Head {
             "the log's `{name}` has format {found}, which this release can't read; run a newer one"
         );
         Some(postcard::from_bytes(bytes).expect("the log's entries are checksummed"))
+    }
+
+    /// The position just before the first step that a review may take back.
+    pub(crate) fn reviewed_from(&self) -> Option<Position> {
+        let (_, bytes) = self.blobs.get(REVIEWS)?.split_first().filter(|it| *it.0 == 1)?;
+        let floor: Option<Position> = postcard::from_bytes(bytes).ok()?;
+        floor.map(|it| Position(it.0.saturating_sub(1)))
     }
 
     pub fn is_loading(&self) -> bool {

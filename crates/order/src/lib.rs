@@ -4,6 +4,7 @@
 
 mod backlog;
 mod clock;
+mod coverage;
 mod delta_list;
 mod holds;
 mod progress;
@@ -19,6 +20,7 @@ mod stamper;
 mod status;
 
 pub use clock::HandedTime;
+pub use coverage::{Coverage, Reached};
 pub use progress::{Marks, Progress};
 pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};

@@ -84,6 +84,7 @@ impl Leader {
     fn note_refused(&mut self, switch: SwitchId, report: RefusedReport) {
         // A switch that has been removed may be added again.
         if switch.index() < self.network.switch_slots() {
+            self.sequencer.handle_refused(switch, report.fingerprint.time_us);
             self.gating.blind.handle_refused(switch, report, &self.sequencer, self.now_us);
         }
     }
@@ -109,6 +110,7 @@ impl Leader {
     pub(super) fn note_looking_up(&mut self, tag: Tag, change: &Change) {
         let is_in_ledger = self.sequencer.received_seq(change.switch)
             == self.seq_at(change.switch, self.committed());
+        self.sequencer.begin_repeat(change);
         let repeat = self.gating.blind.begin_repeat(change, &self.sequencer, self.now_us);
         self.gating.repeats.insert((tag.link, tag.ticket), (repeat, is_in_ledger));
     }
@@ -130,6 +132,7 @@ impl Leader {
         let Some((repeat, _)) = report else { return self.outbox.answer(tag, answer) };
         let is_clash =
             matches!(&answer, Answer::Refused(why) if *why != Refusal::Skipped.to_string());
+        self.sequencer.end_repeat(repeat.switch, is_clash);
         self.gating.blind.end_repeat(repeat, is_clash, self.now_us);
         match answer {
             Answer::Refused(why) if is_clash => {

@@ -111,6 +111,41 @@ fn the_rewind_window_and_unstored_verdicts_override_the_size() {
     assert!((2000..2100).contains(&retained), "{retained}");
 }
 
+/// A batch a second, with its verdicts or without. Returns where the history then begins.
+fn add_batches(node: &mut Node, random: &mut Generator, count: u64, is_judged: bool) -> Position {
+    for _ in 0..count {
+        let step = random.change(SwitchId(0), vec![Op::Clear; 100]).into();
+        node.apply(&random.batch(vec![step]));
+        if is_judged {
+            node.apply(&Entry::Verdicts { through: random.position, exceptions: Vec::new() });
+        }
+        node.wait_for_files();
+    }
+    node.ledger().oldest()
+}
+
+#[test]
+fn steps_that_are_under_review_override_the_size() {
+    let settings = Settings { max_bytes: 1, ..keep_nothing() };
+    let (mut random, mut node) = (Generator::new(3), Node::new(settings));
+    node.apply(&random.start());
+    let reviews = |floor: Option<u64>| Entry::value(hopcheck_ledger::REVIEWS, 1, &(floor, 0u64));
+    node.apply(&reviews(Some(100)));
+    assert!((1..100).contains(&add_batches(&mut node, &mut random, BATCHES, true).0));
+    node.apply(&reviews(None));
+    assert!(add_batches(&mut node, &mut random, BATCHES, true).0 > BATCHES);
+}
+
+#[test]
+fn a_delayed_verdict_is_kept_for_the_rewind_window() {
+    let settings = Settings { max_bytes: 1, rewind: Duration::from_secs(100), ..keep_nothing() };
+    let (mut random, mut node) = (Generator::new(3), Node::new(settings));
+    node.apply(&random.start());
+    add_batches(&mut node, &mut random, BATCHES, false);
+    assert_eq!(add_batches(&mut node, &mut random, 80, true), Position(0));
+    assert!(add_batches(&mut node, &mut random, BATCHES, true).0 > BATCHES);
+}
+
 #[test]
 fn history_that_is_held_is_dropped_only_afterwards() {
     let (mut random, mut node) = (Generator::new(3), Node::new(keep_nothing()));

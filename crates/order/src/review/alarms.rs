@@ -107,6 +107,11 @@ impl Alarms {
         all.for_each(|it| it.is_questioned = false);
     }
 
+    /// A withdrawal names no intent, so this may drop too many. Those are then only told again.
+    pub fn withdraw(&mut self, step: Position, kinds: &[Kind]) {
+        self.0.entry(step).and_modify(|all| all.retain(|it, _| !kinds.contains(&it.0)));
+    }
+
     pub fn drop_questioned(&mut self, step: Position) {
         self.0.entry(step).and_modify(|all| all.retain(|_, it| !it.is_questioned));
     }

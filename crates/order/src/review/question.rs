@@ -43,7 +43,7 @@ impl Trail {
     }
 }
 
-/// A resync skipped some of a source's reports, so its tables between these times will never be known.
+/// A source's tables between these times will never be known. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     pub switch: SwitchId,

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Judgement, Network, Notice, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Judgement, Network, Notice, Op, Position, Seq, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use super::cases::Cases;
+use super::cases::{Cases, dates_of};
 use super::timeline::Timeline;
 use super::{Found, Gap};
+use crate::coverage::just_before;
 use crate::stamper::Recent;
 use crate::{Stamp, Timing};
 
@@ -30,9 +31,18 @@ pub struct Recall {
     pub(crate) recent: Recent,
     /// Each resync in the place of lost reports, with the gap that it left if its switch was a source.
     pub(crate) gaps: Vec<(Seq, Gap)>,
+    /// How far each switch's own timed reports show it to have got.
+    pub(crate) reported_us: BTreeMap<SwitchId, u64>,
     pub(crate) history_begins_us: u64,
     resume_from: Position,
-    notices: BTreeMap<(SwitchId, Seq), Vec<Notice>>,
+    notices: BTreeMap<Subject, Vec<Notice>>,
+}
+
+/// How a notice names its step.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Change(SwitchId, Seq),
+    Edit(Position),
 }
 
 impl Recall {
@@ -44,10 +54,12 @@ impl Recall {
         notices: Vec<Notice>,
         network: &Network,
     ) -> Self {
-        let mut by_change: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut by_step: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for notice in notices {
-            if let Some(switch) = network.past_switch_id(&notice.switch) {
-                by_change.entry((switch, notice.seq)).or_default().push(notice);
+            let change = network.past_switch_id(&notice.switch);
+            let change = change.map(|it| Subject::Change(it, notice.seq));
+            if let Some(subject) = notice.edit.map(Subject::Edit).or(change) {
+                by_step.entry(subject).or_default().push(notice);
             }
         }
         Self {
@@ -56,9 +68,10 @@ impl Recall {
             reviewed: (Position(0), 0),
             recent: Recent::default(),
             gaps: Vec::new(),
+            reported_us: BTreeMap::new(),
             history_begins_us: 0,
             resume_from,
-            notices: by_change,
+            notices: by_step,
         }
     }
 
@@ -73,6 +86,7 @@ impl Recall {
         if self.timeline.frontier_us() > time_us {
             self.timeline.take_back(time_us);
             self.recent.take_back(time_us);
+            self.reported_us.retain(|_, it| *it <= time_us);
             self.cases.take_back(time_us);
             self.reviewed.1 = self.reviewed.1.min(time_us);
         }
@@ -95,15 +109,21 @@ impl Recall {
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
         for &Change { switch, seq, .. } in resyncs {
-            // How far its progress reports had got isn't stored.
-            let known_us = self.recent.of(switch).last().map_or(0, |[_, at_us]| at_us);
+            let known_us = self.reported_us.get(&switch).copied().unwrap_or(0);
             self.gaps.push((seq, Gap { switch, known_us, until_us: stamp.at_us }));
         }
         for change in &step.changes {
             self.recent.of(change.switch).push([change.seq.0, stamp.at_us]);
+            // The tables that lay under an agent's rule follow its end.
+            if matches!(stamp.timing, Timing::Reported | Timing::AfterGap)
+                && !Op::only_end_unmodelled(&change.ops)
+                && let Some(time_us) = change.time_us
+            {
+                self.reported_us.insert(change.switch, just_before(time_us).min(stamp.at_us));
+            }
         }
-        let change = step.changes.last().map(|change| (change.switch, change.seq));
         if position >= self.resume_from {
+            self.cases.note_dates(position, dates_of(step), stamp);
             // Which switches were doubted then isn't stored.
             let unforeseen = stamp.is_late().then(|| step.footprint());
             self.cases.handle_step(
@@ -118,9 +138,14 @@ impl Recall {
         if let Some(judgement) = judgement {
             self.cases.handle_verdict(stamp, &Found::new(position, judgement.clone()));
         }
-        let notices = change.and_then(|change| self.notices.remove(&change)).unwrap_or_default();
+        let change = step.changes.last().map(|it| Subject::Change(it.switch, it.seq));
+        let notices = self.notices.remove(&change.unwrap_or(Subject::Edit(position)));
+        let notices = notices.unwrap_or_default();
         for notice in &notices {
             self.cases.alarms.raise(position, &notice.violations, notice.expected, !notice.audit);
+            if !notice.expired {
+                self.cases.alarms.withdraw(position, &notice.withdrawn);
+            }
         }
         if position >= self.resume_from && notices.iter().any(|it| it.expired) {
             let step = self.timeline.get(position).expect("it has just been pushed");

@@ -1,24 +1,26 @@
-//! A resync that skips numbers, or takes that of a lost report, says that its source's tables changed
-//! at times which nobody will tell. They are unknown from its last report until the resync, however
-//! far it reports afterwards.
+//! Finds the spans in which a source's tables changed at times that the log will never tell, however
+//! far it reports afterwards. Such a **gap** runs:
+//!
+//! - from its last report until a resync that skips numbers or takes that of a lost report, until a
+//!   report which says that it has lost sight of the switch, or until the switch is removed;
+//! - from a report's own time until its stamp, if it had to follow an untimed step or came in one;
+//! - from a [refused](Sequencer::handle_refused) report until its switch has made up for it.
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, Match, Network, Op, Seq, SwitchId};
 
 use super::Sequencer;
+use crate::coverage::just_before;
 use crate::review::Gap;
+use crate::stamper::Report;
 use crate::{Stamp, Timing};
 
-#[derive(Debug, Default)]
-pub(super) struct Gaps {
-    /// The resyncs that may leave one, and have no position yet.
-    open: BTreeMap<(SwitchId, Seq), Opening>,
-    closed: Vec<Gap>,
-}
+/// The reports that may leave one, and have no position yet.
+pub(super) type Openings = BTreeMap<(SwitchId, Seq), Opening>;
 
 #[derive(Debug)]
-struct Opening {
+pub(super) struct Opening {
     /// Until when its switch was known as it came.
     known_us: u64,
     /// Otherwise it leaves none if the reports before it come in time.
@@ -29,23 +31,62 @@ impl<T> Sequencer<T> {
     /// Call this before the change counts as received.
     pub(super) fn open_gap(&mut self, change: &Change) {
         let (switch, previous) = (change.switch, Seq(change.seq.0 - 1));
-        if !change.may_skip() {
+        if !change.may_skip() && !hides_its_switch(change) {
             return;
         }
         let time_us = change.time_us.map_or(self.present_us(), |it| it.max(0).unsigned_abs());
         let replaces_a_report = self.sources.may_have_lost(switch, change.seq, time_us);
-        if (replaces_a_report
-            || previous > self.holds.received(switch)
-            || self.waits_for(switch, previous).is_some())
-            && let Some(known_us) = self.last_known_us(switch)
+        let may_skip_some = || {
+            previous > self.holds.received(switch) || self.waits_for(switch, previous).is_some()
+        };
+        if (replaces_a_report || change.may_skip() && may_skip_some())
+            && let Some(known_us) = self.covered_us(switch)
         {
-            self.gaps.open.insert((switch, change.seq), Opening { known_us, replaces_a_report });
+            self.openings.insert((switch, change.seq), Opening { known_us, replaces_a_report });
         }
     }
 
-    /// Tells later leaders of a gap that the numbers don't show.
+    /// Call this just before the report gets its stamp.
+    pub(super) fn note_report(&mut self, Report { switch, seq, time_us, moment, .. }: Report) {
+        for (_, later) in self.openings.range_mut((switch, seq.next())..=(switch, Seq(u64::MAX))) {
+            later.known_us = later.known_us.max(moment.time_us);
+        }
+        if moment.timing == Timing::Reported
+            && moment.time_us < self.frontier_us()
+            && let Some(previous_us) = self.stamper.at_or_before(switch, seq)
+        {
+            self.note_redated(switch, time_us, previous_us);
+        }
+    }
+
+    /// A change that was installed at `time_us` counts only from `until_us`.
+    pub(super) fn note_redated(&mut self, switch: SwitchId, time_us: i64, until_us: u64) {
+        if self.sources.roster.reports_progress(switch) {
+            self.add_gap_past_clock_error(Gap { switch, known_us: just_before(time_us), until_us });
+        }
+    }
+
+    /// Call this once the edit has its stamp.
+    pub(super) fn note_removals(&mut self, network: &Network) {
+        for switch in self.sources() {
+            if !network.has_switch(switch)
+                && !self.sources.removed().contains(&switch)
+                && let Some(known_us) = self.seen_until_us(switch)
+            {
+                self.coverage.add_gap(Gap { switch, known_us, until_us: self.frontier_us() });
+            }
+        }
+    }
+
+    pub(super) fn add_gap_past_clock_error(&mut self, gap: Gap) {
+        if gap.until_us.saturating_sub(gap.known_us) > self.near_us() + 1 {
+            self.coverage.add_gap(gap);
+        }
+    }
+
+    /// Tells of a gap that the numbers don't show, for a leader whose release reads no stored gaps.
     pub(super) fn mark_gap(&self, switch: SwitchId, seq: Seq, stamp: &mut Stamp) {
-        let opening = self.gaps.open.get(&(switch, seq));
+        let opening = self.openings.get(&(switch, seq));
         if opening.is_some_and(|it| it.replaces_a_report) {
             stamp.timing = match stamp.timing {
                 Timing::Reported => Timing::AfterGap,
@@ -57,28 +98,35 @@ impl<T> Sequencer<T> {
 
     /// Call this once the change has its stamp, and before it counts as placed.
     pub(super) fn close_gap(&mut self, switch: SwitchId, seq: Seq) {
-        if self.gaps.open.is_empty() && seq == self.holds.placed(switch).next() {
+        if self.openings.is_empty() && seq == self.holds.placed(switch).next() {
             return;
         }
-        let opened = self.gaps.open.extract_if((switch, Seq(0))..=(switch, seq), |_, _| true);
+        let opened = self.openings.extract_if((switch, Seq(0))..=(switch, seq), |_, _| true);
         let (opened, placed) = (Vec::from_iter(opened.map(|it| it.1)), self.holds.placed(switch));
         let opened_us = opened.iter().map(|it| it.known_us).min();
         if (seq > placed.next() || opened.iter().any(|it| it.replaces_a_report))
             && let Some(until_us) = self.stamper.at_or_before(switch, seq)
-            && let Some(known_us) = opened_us.or_else(|| self.last_known_us(switch))
+            && let Some(known_us) = opened_us.or_else(|| self.covered_us(switch))
         {
-            let known_us = known_us.max(self.stamper.at_or_before(switch, placed).unwrap_or(0));
-            self.gaps.closed.push(Gap { switch, known_us, until_us });
+            self.coverage.add_gap(Gap { switch, known_us, until_us });
         }
     }
 
-    /// Takes the resyncs that earlier leaders placed. Only a source's leaves a gap.
+    /// Takes the resyncs that earlier leaders placed, whose release may have stored no gaps. Only a
+    /// source's leaves one.
     pub(super) fn recall_gaps(&mut self, resyncs: Vec<(Seq, Gap)>) {
-        let (roster, near_us) = (&self.sources.roster, self.settings.unwrap_or_default().near_us());
-        let gaps = resyncs.into_iter().filter(|&(seq, gap)| {
-            roster.was_source_since(gap.switch, seq, gap.until_us.saturating_sub(near_us))
-        });
-        self.gaps.closed.extend(gaps.map(|it| it.1));
+        for (seq, gap @ Gap { switch, until_us, .. }) in resyncs {
+            let since_us = until_us.saturating_sub(self.near_us());
+            if self.sources.roster.was_source_since(switch, seq, since_us)
+                && !self.has_gap_until(switch, until_us)
+            {
+                self.coverage.add_gap(gap);
+            }
+        }
+    }
+
+    pub(crate) fn has_gap_until(&self, switch: SwitchId, time_us: u64) -> bool {
+        self.coverage.has_gap_until(switch, time_us)
     }
 
     /// Whether a resync that has yet to be recalled may have left one at this time.
@@ -88,28 +136,33 @@ impl<T> Sequencer<T> {
 
     /// Since when the switch's tables are unknown, while such a resync waits for its position.
     pub(super) fn gap_begins_us(&self, switch: SwitchId) -> Option<u64> {
-        let open = self.gaps.open.range((switch, Seq(0))..=(switch, Seq(u64::MAX)));
+        let open = self.openings.range((switch, Seq(0))..=(switch, Seq(u64::MAX)));
         open.filter(|it| self.holds.get(switch, it.0.1).is_some()).map(|it| it.1.known_us).min()
     }
 
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Gap> {
-        let open = self.gaps.open.iter().filter(|it| self.holds.get(it.0.0, it.0.1).is_some());
+        let open = self.openings.iter().filter(|it| self.holds.get(it.0.0, it.0.1).is_some());
         let open = open.map(|(&(switch, _), it)| Gap {
             switch,
             known_us: it.known_us,
             until_us: u64::MAX,
         });
-        open.chain(self.gaps.closed.iter().copied())
+        open.chain(self.coverage.gaps())
     }
 
     /// No review will go back before this time.
     pub(crate) fn forget_gaps(&mut self, before_us: u64) {
         // One that ends past the frontier is of a time that has been taken back.
         let kept_us = before_us..=self.frontier_us();
-        self.gaps.closed.retain(|it| kept_us.contains(&it.until_us));
+        self.coverage.retain_gaps(|it| kept_us.contains(&it.until_us));
+        self.coverage.take_back(self.sources.horizon_us());
     }
+}
 
-    fn last_known_us(&self, switch: SwitchId) -> Option<u64> {
-        self.known_until_us(switch).map(|it| self.stale_since_us(switch).unwrap_or(it))
-    }
+/// Whether it sets an unmodelled rule for all that its switch does, as a source does that hasn't seen that.
+fn hides_its_switch(change: &Change) -> bool {
+    let is_for_all = |op: &Op| {
+        matches!(op, Op::SetUnmodelled(it) if it.matching == Match::ANY && it.hook.is_none())
+    };
+    change.time_us.is_some() && change.ops.iter().any(is_for_all)
 }

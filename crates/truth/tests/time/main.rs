@@ -5,6 +5,7 @@ mod crowds;
 mod detour;
 mod edits;
 mod endings;
+mod gaps;
 mod harmful_edits;
 mod hidden;
 mod idle;

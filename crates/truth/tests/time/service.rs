@@ -11,9 +11,9 @@ use hopcheck_model::{
     SwitchId,
 };
 use hopcheck_oracle::Oracle;
-use hopcheck_order::review::{Action, Memory, Recall, Review, Reviewer, Task};
+use hopcheck_order::review::{Action, Gap, Memory, Recall, Review, Reviewer, Task};
 use hopcheck_order::{
-    Event, HandedTime, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status,
+    Coverage, Event, HandedTime, Reached, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status,
 };
 use hopcheck_rewind::History;
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
@@ -59,7 +59,7 @@ pub struct Trace {
     pub sign_off_us: Option<u64>,
     /// From this time on, the switch's progress tells of a first report that never comes.
     pub lost_us: BTreeMap<SwitchId, u64>,
-    /// Steps with no changes, each with when it is placed, in that order.
+    /// Untimed steps that no source reports, each with when it is placed, in that order.
     pub edits: Vec<(Step, u64)>,
     /// In these times, these switches' progress reports are lost.
     pub silences_us: Vec<(SwitchId, Range<u64>)>,
@@ -109,10 +109,13 @@ pub struct Log {
     pub notices: Vec<(Notice, u64)>,
     memory: Memory,
     roster: Roster,
+    reached: Reached,
+    gaps: BTreeMap<usize, Vec<Gap>>,
     /// The other log nodes hear of it, and hold it against true time.
     time: Option<HandedTime>,
     was_level: bool,
-    edits: usize,
+    /// The positions of the trace's edits so far.
+    edits: Vec<Position>,
     /// Taken every 100 ms.
     pub statuses: Vec<Status>,
     pub oldest_cases: Vec<Option<OpenCase>>,
@@ -130,6 +133,12 @@ impl Log {
             (it.step.changes[0].switch, it.step.changes[0].seq) == (change.switch, change.seq)
         };
         self.steps.iter().find(is_it).expect("every change is placed")
+    }
+
+    fn network(&self, first: &Network) -> Network {
+        let mut network = first.clone();
+        self.steps.iter().flat_map(|it| &it.step.edits).for_each(|it| network.apply(it).unwrap());
+        network
     }
 
     fn cut(&self, network: &Network, count: usize) -> Vec<Seq> {
@@ -182,6 +191,11 @@ impl<'a> Service<'a> {
         let mut time = log.time.filter(|_| !trace.restarts);
         time.iter_mut().for_each(|it| it.told_ahead_us -= skew_us);
         sequencer.resume_time(time, log.was_level);
+        sequencer.handle_network(&log.network(&trace.network));
+        let mut coverage = Coverage::default();
+        coverage.insert_reached(&log.reached);
+        log.gaps.values().for_each(|it| coverage.insert_gaps(it));
+        sequencer.resume_coverage(coverage);
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
         if trace.is_busy {
             (reviewer.cheap_steps, reviewer.most_unreviewed) = (0, 0);
@@ -256,14 +270,16 @@ impl<'a> Service<'a> {
                 log.steps.push(Placed { position, placed_us: now_us, step, stamp, answer: None });
             }
         }
-        while let Some((step, at_us)) = self.trace.edits.get(log.edits)
+        while let Some((step, at_us)) = self.trace.edits.get(log.edits.len())
             && START_US + at_us <= now_us
+            && let step = &on_the_wall_clock(step)
+            && let Ok((position, stamp)) = self.sequencer.place(&step.changes, wall_us)
         {
-            let (position, stamp) = self.sequencer.place(&[], wall_us).expect("it has no changes");
             self.reviewer.handle_step(position, step, stamp, &self.sequencer);
             let step = step.clone();
             log.steps.push(Placed { position, placed_us: now_us, step, stamp, answer: None });
-            log.edits += 1;
+            log.edits.push(position);
+            self.sequencer.handle_network(&log.network(&self.trace.network));
         }
         let start = Instant::now();
         let is_away = self.trace.away_us.contains(&now_us.wrapping_sub(START_US));
@@ -350,6 +366,8 @@ impl<'a> Service<'a> {
         while let Some((page, switches)) = self.sequencer.poll_roster() {
             log.roster.insert_page(page, switches);
         }
+        log.gaps.extend(std::iter::from_fn(|| self.sequencer.poll_gaps()));
+        self.sequencer.poll_reached().inspect(|it| log.reached.clone_from(it));
         log.time.insert(self.sequencer.handed_time()).told_ahead_us += self.skew_us;
         log.was_level = self.sequencer.is_level().unwrap_or(log.was_level);
         log.crowded = log.crowded.max(self.reviewer.crowded());
@@ -369,6 +387,13 @@ impl<'a> Service<'a> {
             shards.iter().flat_map(|(engine, history)| history.rewind(engine, &review, steps));
         self.reviewer.handle_reply(id, found);
     }
+}
+
+fn on_the_wall_clock(step: &Step) -> Step {
+    let mut step = step.clone();
+    let times = step.changes.iter_mut().filter_map(|it| it.time_us.as_mut());
+    times.for_each(|it| *it += START_US as i64);
+    step
 }
 
 /// Like the leader, it spares a shard the filters that can't match there, and replace none that can.
@@ -557,7 +582,7 @@ impl Trace {
                 log.statuses.push(service.sequencer.status(&self.network));
             }
         }
-        log.edited = log.steps.extract_if(.., |it| it.step.changes.is_empty()).collect();
+        log.edited = log.steps.extract_if(.., |it| log.edits.contains(&it.position)).collect();
         assert_eq!(log.steps.len(), self.changes.len(), "a change is never placed");
         log
     }

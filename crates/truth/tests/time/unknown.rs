@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hopcheck_model::json::parse_base_line;
-use hopcheck_model::{Edit, Op, Seq, Step, SwitchId};
+use hopcheck_model::{Edit, Kind, Op, Seq, Step, SwitchId};
 use hopcheck_order::Settings;
 
 use crate::scripts::{told, trace};
@@ -15,7 +15,7 @@ const A: SwitchId = SwitchId(1);
 const HOUR_MS: f64 = 3_600_000.0;
 
 /// Less the notices that a new leader repeats.
-fn run(trace: &Trace, rewind_s: u64) -> String {
+pub fn run(trace: &Trace, rewind_s: u64) -> String {
     let (mut log, mut seen) = (trace.run(Settings::new(1000, 50, rewind_s)), BTreeSet::new());
     log.notices.retain(|(it, _)| {
         seen.insert((it.switch.clone(), it.seq, it.late, it.unchecked, it.expired))
@@ -23,7 +23,7 @@ fn run(trace: &Trace, rewind_s: u64) -> String {
     told(trace, &log)
 }
 
-fn silent(switches: Range<u32>, ms: Range<u64>) -> Vec<(SwitchId, Range<u64>)> {
+pub fn silent(switches: Range<u32>, ms: Range<u64>) -> Vec<(SwitchId, Range<u64>)> {
     switches.map(|it| (SwitchId(it), ms.start * 1000..ms.end * 1000)).collect()
 }
 
@@ -99,7 +99,7 @@ fn a_late_report_is_not_blamed_for_a_later_edit() {
 }
 
 /// `b` points at `a`, whose first three reports are lost. Its resync has this route.
-fn resynced(a_goes_to: &str) -> Trace {
+pub fn resynced(a_goes_to: &str) -> Trace {
     let mut trace = trace(&[], &[("b", "a", 600.0, 601.0), ("a", a_goes_to, 1500.0, 1501.0)]);
     let resync = &mut trace.changes[1].0;
     (resync.seq, resync.resync) = (Seq(4), true);
@@ -284,7 +284,8 @@ fn a_report_that_a_resync_has_overtaken_keeps_its_time() {
         trace.changes[2].0.resync = true;
         trace.changes[2].0.ops.insert(0, Op::Clear);
         trace.changes.swap(1, 2);
-        let told = run(&trace, 60);
-        assert_eq!(told.contains("loop"), a1 == "b", "{told}");
+        let log = trace.run(Settings::default());
+        let has_loop = trace.alarms(&log).iter().any(|it| it.witness.kind == Kind::Loop);
+        assert_eq!(has_loop, a1 == "b", "{}", told(&trace, &log));
     }
 }

@@ -18,7 +18,7 @@ const CHECKED: &str = "a leader starts only from a time state that it can read";
 
 /// Fails if the time state is of a format that this release doesn't know.
 pub(crate) fn check_time_state(head: &Head) -> Result<(), Error> {
-    stored::read(head).map(drop)
+    stored::read(head).and(stored::coverage(head)).map(drop)
 }
 
 /// What the last leader left. The default if no switch has ever been a source.
@@ -55,6 +55,7 @@ impl Leader {
         self.was_level = stored::was_level(head);
         self.sequencer.resume_time(handed, self.was_level);
         self.sequencer.handle_network(&self.network);
+        self.sequencer.resume_coverage(stored::coverage(head).expect(CHECKED));
         // They spoke of tables that the log may have lost.
         if is_restored {
             self.sequencer.end_vouches();
@@ -75,8 +76,13 @@ impl Leader {
         self.sequencer.set_has_room(self.wants_changes());
         self.log_roster();
         self.log_level();
+        self.sequencer.retain_refusals(|it| self.gating.blind.lacks_something_of(it));
+        self.log_gaps();
         if !self.can_place() {
             return;
+        }
+        if let Some(entry) = self.sequencer.poll_reached().map(stored::reached_entry) {
+            self.log(&entry);
         }
         while let Some((Placed { position, step, stamp }, judgement)) = self.verdicts.poll_alarm() {
             let stamp = stamp.expect("only stamped steps are weighed");
@@ -119,6 +125,13 @@ impl Leader {
             let entry = stored::roster_entry(page, switches);
             self.propose(entry.encode(), Proposed::Other);
             self.holding.has_unlogged = true;
+        }
+    }
+
+    /// Ahead of the steps or refusals that leave them, so that no leader finds those alone.
+    pub(super) fn log_gaps(&mut self) {
+        while let Some((page, gaps)) = self.sequencer.poll_gaps() {
+            self.propose(stored::gaps_entry(page, &gaps).encode(), Proposed::Other);
         }
     }
 

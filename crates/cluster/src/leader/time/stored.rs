@@ -3,15 +3,17 @@
 use bytes::Bytes;
 use hopcheck_ledger::{Entry, Error, Head};
 use hopcheck_model::{Position, Seq, SwitchId};
-use hopcheck_order::review::Memory;
-use hopcheck_order::{Enrolment, Roster};
+use hopcheck_order::review::{Gap, Memory};
+use hopcheck_order::{Coverage, Enrolment, Reached, Roster};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const FORMAT: u8 = 1;
-const MEMORY: &str = "time.memory";
-/// A page's number follows.
+const MEMORY: &str = hopcheck_ledger::REVIEWS;
+/// A page's number follows each of these two.
 const ROSTER: &str = "time.roster.";
+const GAPS: &str = "time.gaps.";
+const REACHED: &str = "time.reached";
 const LEVEL: &str = "time.level";
 /// Releases up to 0.6.0 stored a guess at the nodes' clocks, which are now measured.
 const OLD_LEAD: &str = "time.lead";
@@ -36,6 +38,18 @@ pub fn read(head: &Head) -> Result<(Memory, Roster), Error> {
     Ok((memory, roster))
 }
 
+pub fn coverage(head: &Head) -> Result<Coverage, Error> {
+    let mut coverage = Coverage::default();
+    for (name, bytes) in &head.blobs {
+        if name == REACHED {
+            coverage.insert_reached(&decode_current(bytes)?);
+        } else if name.starts_with(GAPS) {
+            coverage.insert_gaps(&decode_current::<Vec<_>>(bytes)?);
+        }
+    }
+    Ok(coverage)
+}
+
 /// Drops earlier releases' blobs, if there are any. Log the roster first.
 pub fn migration(head: &Head, memory: &Memory) -> Vec<Entry> {
     let old = OLD_BLOBS.into_iter().chain([OLD_LEAD]).filter(|&it| head.blobs.contains_key(it));
@@ -58,6 +72,14 @@ pub fn memory_entry(memory: &Memory) -> Entry {
 
 pub fn roster_entry(page: usize, switches: &[Enrolment]) -> Entry {
     entry(&format!("{ROSTER}{page}"), &switches)
+}
+
+pub fn gaps_entry(page: usize, gaps: &[Gap]) -> Entry {
+    entry(&format!("{GAPS}{page}"), &gaps)
+}
+
+pub fn reached_entry(reached: &Reached) -> Entry {
+    entry(REACHED, reached)
 }
 
 fn entry(name: &str, value: &impl Serialize) -> Entry {

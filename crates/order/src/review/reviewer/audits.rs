@@ -30,6 +30,21 @@ impl Reviewer {
         steps.iter().for_each(|&position| self.audit(position, origin, sequencer));
     }
 
+    /// Gives up the reports that count only from so long after their time that a fault may be missed.
+    pub(super) fn give_up_redated<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
+        let mut steps = Vec::new();
+        while let Some(it) = self.cases.redated.pop_front_if(|it| it.position < unruled) {
+            if it.by_us > 2 * self.settings.near_us() && sequencer.has_gap_until(it.switch, it.at_us)
+            {
+                steps.push(it.position);
+            }
+        }
+        steps.dedup();
+        if let Some(&first) = steps.first() {
+            self.give_up(&steps, first, sequencer);
+        }
+    }
+
     pub(super) fn audit<T>(&mut self, step: Position, origin: Position, sequencer: &Sequencer<T>) {
         if let Some(step) = self.timeline.get(step) {
             self.cases.audit(step, origin, sequencer.reached_us());
