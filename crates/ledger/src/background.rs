@@ -256,7 +256,7 @@ impl Worker {
         let held_from = self.ledger.held_from();
         let present = Present {
             stored: state.head.stored,
- held: held_from.into_iter().chain(state.head.reviewed_from()).min(),
+            held: held_from.into_iter().chain(state.head.reviewed_from()).min(),
             swept: state.head.value(crate::ledger::SWEPT, 1),
             elapsed_us: state.clock.elapsed_us,
             quiet_us: state.shelved_at_us.saturating_sub(state.clock.last_unix_us.unwrap_or(0)),

@@ -36,7 +36,7 @@ mod terms;
 
 pub use entry::{Batch, Entry, Placed, TurnedDown};
 pub use error::Error;
-pub use head::{REVIEWS, Base, Head, Progress, Setup};
+pub use head::{Base, Head, Progress, REVIEWS, Setup};
 pub use history::{Noted, Steps, Verdicts};
 pub use hopcheck_model::Senders;
 use hopcheck_model::rules;

@@ -148,6 +148,7 @@ impl Leader {
     }
 
     pub(super) fn propose_batch(&mut self) {
+        self.log_gaps();
         if self.batches.has_open() {
             self.fleet.seal();
             let (through, size) = (self.verdicts.last(), self.fleet.pace.size());

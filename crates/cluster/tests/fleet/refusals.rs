@@ -194,3 +194,57 @@ fn a_turned_down_line_keeps_its_verdict_while_its_switch_is_out_and_afterwards()
         }
     }
 }
+
+#[test]
+fn progress_that_counts_a_refused_report_confirms_no_suspicion() {
+    use hopcheck_cluster::reads;
+    use hopcheck_model::Position;
+    use hopcheck_order::Progress;
+    use hopcheck_order::review::Memory;
+
+    use crate::ring::set_route;
+
+    /// For a while, each switch that has a `seq` here reports its progress.
+    fn report(world: &mut World, seqs: [Option<u64>; 4]) {
+        for _ in 0..100 {
+            let now_us = world.leader.now_us();
+            let own = |(index, seq): (u32, Option<u64>)| {
+                Some(Progress::new(SwitchId(index), now_us, Seq(seq?)))
+            };
+            let all = (0..).zip(seqs).filter_map(own).collect();
+            world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
+            world.tick();
+        }
+    }
+
+    for fails_over in [false, true] {
+        let (mut world, ring) = crate::start(1, &[("v1", "a"), ("v2", "b")], Some(1));
+        let turn = |world: &World, switch, port| Change {
+            time_us: Some(world.leader.now_us() as i64),
+            ..Change::new(SwitchId(switch), Seq(1), vec![set_route("10.0.2.0/24", port)])
+        };
+        report(&mut world, [Some(0); 4]);
+        // While s0 is silent, its next `seq` goes to another's change.
+        world.submit(Change::new(SwitchId(0), Seq(1), Vec::new()));
+        report(&mut world, [None, Some(0), Some(0), Some(0)]);
+        let refused = turn(&world, 0, "host");
+        report(&mut world, [None, Some(0), Some(0), Some(0)]);
+        world.submit(turn(&world, 1, "left"));
+        report(&mut world, [None, Some(1), Some(0), Some(0)]);
+        world.submit(refused.clone());
+        world.run_until("it is refused", World::is_answered);
+        if fails_over {
+            world.replace_leader();
+            let memory = Memory { floor: Some(Position(1)), resume_from: Position(1) };
+            let recall = reads::recall(&world.ledger, &memory, world.ledger.head().position);
+            world.leader.handle_recall(recall.unwrap());
+        }
+        report(&mut world, [Some(1), Some(1), Some(0), Some(0)]);
+        let ops = [vec![Op::Clear], ring.base[0].ops.clone(), refused.ops].concat();
+        world.submit(Change { seq: Seq(2), resync: true, ops, ..turn(&world, 0, "host") });
+        report(&mut world, [Some(2), Some(1), Some(0), Some(0)]);
+        let notices = world.ledger.notices(Default::default(), 0, usize::MAX).unwrap();
+        let told = Vec::from_iter(notices.iter().map(|it| (it.notice.late, it.notice.expired)));
+        assert_eq!(told, [(false, true)], "{:?}", world.sent[1].1);
+    }
+}

@@ -36,9 +36,8 @@ impl<T> Sequencer<T> {
         }
         let time_us = change.time_us.map_or(self.present_us(), |it| it.max(0).unsigned_abs());
         let replaces_a_report = self.sources.may_have_lost(switch, change.seq, time_us);
-        let may_skip_some = || {
-            previous > self.holds.received(switch) || self.waits_for(switch, previous).is_some()
-        };
+        let may_skip_some =
+            || previous > self.holds.received(switch) || self.waits_for(switch, previous).is_some();
         if (replaces_a_report || change.may_skip() && may_skip_some())
             && let Some(known_us) = self.covered_us(switch)
         {
@@ -161,8 +160,6 @@ impl<T> Sequencer<T> {
 
 /// Whether it sets an unmodelled rule for all that its switch does, as a source does that hasn't seen that.
 fn hides_its_switch(change: &Change) -> bool {
-    let is_for_all = |op: &Op| {
-        matches!(op, Op::SetUnmodelled(it) if it.matching == Match::ANY && it.hook.is_none())
-    };
+    let is_for_all = |op: &Op| matches!(op, Op::SetUnmodelled(it) if it.matching == Match::ANY && it.hook.is_none());
     change.time_us.is_some() && change.ops.iter().any(is_for_all)
 }

@@ -79,7 +79,8 @@ fn removing_a_silent_switch_says_nothing_of_the_time_before() {
     let mut trace = migration();
     trace.changes.pop();
     let removal = Step { edits: vec![Edit::RemoveSwitch(SwitchId(1))], ..Step::default() };
-    let trace = Trace { edits: vec![(removal, 1_000_000)], unstored_us: 4_000_000..4_000_000, ..trace };
+    let trace =
+        Trace { edits: vec![(removal, 1_000_000)], unstored_us: 4_000_000..4_000_000, ..trace };
     for failovers_us in [vec![], vec![1_001_000]] {
         let told = run(&Trace { failovers_us, ..trace.clone() }, 2);
         assert!(told.contains("expired:b1") && !told.contains(":loop"), "{told}");
@@ -108,7 +109,9 @@ fn a_gap_is_kept_while_a_step_in_it_awaits_its_verdict() {
 fn a_new_leader_knows_how_far_a_silent_switch_had_reported() {
     let changes = [("b", "a", 300.0, 3000.0), ("b", "out", 600.0, 3000.0)];
     let trace = Trace { silences_us: silent(1..2, 1500..4000), ..trace(&[], &changes) };
-    for (failovers_us, restarts) in [(vec![], false), (vec![2_500_000], false), (vec![2_500_000], true)] {
+    for (failovers_us, restarts) in
+        [(vec![], false), (vec![2_500_000], false), (vec![2_500_000], true)]
+    {
         let log = Trace { failovers_us, restarts, ..trace.clone() }.run(Default::default());
         assert_eq!(log.steps[0].judgement().kinds(), [Kind::Loop], "{restarts}");
     }
@@ -124,10 +127,12 @@ fn a_new_leader_knows_that_an_alarm_was_withdrawn() {
         ("b", "a", 600.0, 601.0),
     ];
     let mut trace = Trace { without_progress: vec![SwitchId(1)], ..trace(&[], &changes) };
-    let other = |action| format!(r#"{{"op": "set_route", "dst": "11.0.0.0/8", "action": {action}}}"#);
-    let [back, there, gone] =
-        [r#"{"ports": ["b"]}"#, r#"{"ports": ["out"]}"#, r#""deny""#].map(|it| ops(&trace, &other(it)));
-    trace.changes[0].0.ops = ops(&trace, r#"{"op": "set_route", "dst": "10.0.0.0/8", "action": "deliver"}"#);
+    let other =
+        |action| format!(r#"{{"op": "set_route", "dst": "11.0.0.0/8", "action": {action}}}"#);
+    let [back, there, gone] = [r#"{"ports": ["b"]}"#, r#"{"ports": ["out"]}"#, r#""deny""#]
+        .map(|it| ops(&trace, &other(it)));
+    trace.changes[0].0.ops =
+        ops(&trace, r#"{"op": "set_route", "dst": "10.0.0.0/8", "action": "deliver"}"#);
     trace.changes[1].0.ops = back;
     trace.changes[2].0.ops.extend(there);
     trace.changes[3].0.ops = gone;

@@ -13,7 +13,8 @@ use hopcheck_model::{
 use hopcheck_oracle::Oracle;
 use hopcheck_order::review::{Action, Gap, Memory, Recall, Review, Reviewer, Task};
 use hopcheck_order::{
-    Coverage, Event, HandedTime, Reached, OpenCase, Progress, Roster, Sequencer, Settings, Stamp, Status,
+    Coverage, Event, HandedTime, OpenCase, Progress, Reached, Roster, Sequencer, Settings, Stamp,
+    Status,
 };
 use hopcheck_rewind::History;
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};

@@ -34,7 +34,8 @@ impl Reviewer {
     pub(super) fn give_up_redated<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
         let mut steps = Vec::new();
         while let Some(it) = self.cases.redated.pop_front_if(|it| it.position < unruled) {
-            if it.by_us > 2 * self.settings.near_us() && sequencer.has_gap_until(it.switch, it.at_us)
+            if it.by_us > 2 * self.settings.near_us()
+                && sequencer.has_gap_until(it.switch, it.at_us)
             {
                 steps.push(it.position);
             }
