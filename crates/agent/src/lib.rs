@@ -137,17 +137,16 @@ async fn report(
         let own = (settings.switch.as_str(), met.0.clone());
         let latest = record::latest_changes(client, own, met.1, settings.install_within).await;
         let recorded = record::routeless_tables(client, &settings.switch, &met.0).await;
-        let unseen_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, (latest, recorded), unseen_us.or(reported.map(|it| it.time_us + 1))))
+        let stale_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
+        anyhow::Ok((met, (latest, recorded), stale_us))
     };
-    let ((network, last_seq, interfaces, mut clock), (latest, recorded), unseen_us) = tokio::select! {
+    let ((network, last_seq, interfaces, mut clock), (latest, recorded), stale_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
     // The edit may be one that a restore has lost. The resync then skips the lost changes, and their time.
     let lost_seq = reported.map(|it| it.seq).filter(|&it| it > last_seq);
-    let (last_seq, unseen_us) =
-        (lost_seq.unwrap_or(last_seq), unseen_us.filter(|_| lost_seq.is_none()));
+    let last_seq = lost_seq.unwrap_or(last_seq);
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
     let began = std::time::Instant::now();
     let (observe, mut observations) = mpsc::channel(MOST_OBSERVATIONS);
@@ -195,9 +194,14 @@ async fn report(
         ..Mark::new(settings.switch.clone(), time_us, seq)
     };
     // From here on it is a source, and so a blind spot until its tables have been read.
-    unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));
-    let at_start = SentThrough { time_us: clock.time_us(began), seq: last_seq };
-    session.mark(mark(&reporter, reporter.progress().unwrap_or(at_start)));
+    if let Some(stale_us) = stale_us.filter(|_| lost_seq.is_none()) {
+        reporter.handle_unseen_at_least_since(stale_us);
+    } else {
+        let reported = reported.filter(|_| lost_seq.is_none());
+        reported.into_iter().for_each(|it| reporter.handle_unseen_since(it.time_us + 1));
+        let at_start = SentThrough { time_us: clock.time_us(began), seq: last_seq };
+        session.mark(mark(&reporter, reporter.progress().unwrap_or(at_start)));
+    }
     let measure = || Box::pin(measure_later(client));
     // A gated change that the router has no need to install is noticed only by looking.
     let look_every = neighbours::pause_in(&network).min(MOST_BETWEEN_LOOKS);

@@ -77,6 +77,8 @@ pub struct Reporter {
     behind_us: Option<i64>,
     /// Since when no agent had seen the switch, until that has been reported.
     unseen_us: Option<i64>,
+    /// Progress up to an earlier time would vouch for tables that nobody saw.
+    least_progress_us: i64,
     /// The time before a rule ended, until the tables that lay under it have been taken too.
     before_end_us: Option<i64>,
     /// The record is known up to here.
@@ -124,6 +126,7 @@ impl Reporter {
             is_synced: false,
             behind_us: None,
             unseen_us: None,
+            least_progress_us: i64::MIN,
             before_end_us: None,
             seq,
             under_way: BTreeMap::new(),
@@ -144,6 +147,11 @@ impl Reporter {
     /// From this time until the first observation, the switch may have had any tables.
     pub fn handle_unseen_since(&mut self, time_us: i64) {
         self.unseen_us = Some(time_us);
+    }
+
+    /// The same, where it may have been for longer. The cluster knows when the last source fell silent.
+    pub fn handle_unseen_at_least_since(&mut self, time_us: i64) {
+        (self.unseen_us, self.least_progress_us) = (Some(time_us), time_us);
     }
 
     pub fn handle_observed(&mut self, observed: Observed) {
@@ -264,6 +272,7 @@ impl Reporter {
         let since_us = self.unseen_us.or(self.behind_us);
         let time_us = since_us.map(|since_us| since_us - 1).or(self.time_us)?;
         let time_us = time_us.min(self.before_end_us.unwrap_or(time_us));
+        (time_us >= self.least_progress_us).then_some(())?;
         // A refusal would give the `seq` of a report behind the lone one to an earlier report.
         Some(match self.under_way.values().nth(1).filter(|_| self.turn != SeqTurn::Flowing) {
             Some(second) => SentThrough {

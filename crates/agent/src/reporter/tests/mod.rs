@@ -113,6 +113,16 @@ fn the_time_that_no_agent_saw_is_unchecked_until_the_resync() {
 }
 
 #[test]
+fn no_progress_vouches_for_the_time_before_that_if_it_may_have_been_longer() {
+    let mut scene = Scene::unreported();
+    scene.reporter.handle_unseen_at_least_since(100);
+    observe_at(&mut scene, 500, vec![added(0)]);
+    assert_eq!(scene.reporter.progress(), None);
+    assert_eq!(scene.settle()[..2], unchecked());
+    assert_eq!(scene.reporter.progress().map(|it| it.seq), Some(Seq(3)));
+}
+
+#[test]
 fn a_resync_that_is_refused_after_a_gap_is_sent_again() {
     let mut scene = Scene::unreported();
     scene.reporter.handle_unseen_since(100);
