@@ -6,8 +6,8 @@
 
 **Cause.** The past was trimmed by the present time, and steps with no ruling held back only their positions.
 
-**Fix.** The window stands still at the first step with no ruling.
+**Fix.** The past is kept from the earliest time of all the steps that are still to be ruled on or reviewed.
 
 **Tests.** `a_gap_is_kept_while_a_step_in_it_awaits_its_verdict`, in `crates/truth/tests/time/gaps.rs`.
 
-**Cost.** One more window of steps is kept during such an outage.
+**Cost.** Gaps and a few more steps are kept during such an outage.

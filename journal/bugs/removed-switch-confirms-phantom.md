@@ -6,7 +6,7 @@
 
 **Cause.** Reviews left removed sources out, but a rewind takes the removal back.
 
-**Fix.** The removal leaves a stored gap from the source's last report.
+**Fix.** The removal leaves a stored gap from the source's last report. So do a retirement and a vouch, which had the same flaw.
 
 **Tests.** `removing_a_silent_switch_says_nothing_of_the_time_before`, in `crates/truth/tests/time/gaps.rs`.
 

@@ -153,6 +153,7 @@ impl Job {
             || is_near(walker.core.take_largest_graph() as u64, most_nodes as u64)
             || is_near(plane.stacks.len() as u64, plane.most_stacks() as u64);
         walker.close_calls += u64::from(is_close);
+        walker.work += plane.budget.0.used.load(Relaxed).min(limit).min(u32::MAX.into());
         plane.budget.renew(0);
         done
     }

@@ -113,6 +113,11 @@ impl Engine {
         Odometer::of(&self.walker)
     }
 
+    /// The work of its steps and audits so far, in the units of [`Settings::step_work`](crate::Settings::step_work).
+    pub fn work(&self) -> u64 {
+        self.walker.work
+    }
+
     /// Whether any work since `before` came so near a limit that it might pass it with other caches.
     pub fn came_near_a_limit(&self, before: Odometer) -> bool {
         self.walker.close_calls > before.close_calls

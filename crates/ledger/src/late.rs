@@ -33,6 +33,7 @@ struct Subject {
     switch: Name,
     seq: Seq,
     edit: Option<Position>,
+    other_positions: Vec<[Position; 2]>,
 }
 
 const ALL: RangeInclusive<Position> = Position(0)..=Position(u64::MAX);
@@ -115,7 +116,10 @@ impl Ledger {
                     Some(Placement::Placed { position, .. }) => Some(position),
                     _ => subject.edit,
                 };
-                found.extend(step.map(|step| StepNotice { step, stands_at, number, counts_as }));
+                let others =
+                    subject.other_positions.iter().flat_map(|[first, last]| first.0..=last.0);
+                let steps = step.into_iter().chain(others.map(Position));
+                found.extend(steps.map(|step| StepNotice { step, stands_at, number, counts_as }));
             }
         }
         Ok(found)

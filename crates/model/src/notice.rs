@@ -47,6 +47,9 @@ pub struct Notice {
     /// How many more changes that is true of, which have no line of their own.
     #[serde(skip_serializing_if = "is_default")]
     pub others: usize,
+    /// Their positions, as runs from a first to a last.
+    #[serde(skip_serializing_if = "is_default")]
+    pub other_positions: Vec<[Position; 2]>,
     /// The log has been replaced by one that is the same only through `position`. This is about no
     /// change, and is never stored.
     #[serde(skip_serializing_if = "is_default")]

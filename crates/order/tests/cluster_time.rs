@@ -366,3 +366,19 @@ fn no_change_waits_for_a_time_that_the_nodes_had_wrong() {
     scene.pass(SECOND_US);
     scene.check_prompt_change().unwrap();
 }
+
+#[test]
+fn the_lag_of_sources_that_have_fallen_silent_lengthens_no_wait() {
+    let mut scene = Scene::new(vec![Switch::default(); 5], 0, START_US, false);
+    for (delay_us, seconds) in [(0, 2), (20 * SECOND_US, 25)] {
+        scene.delay_all(delay_us);
+        scene.pass(seconds * SECOND_US);
+    }
+    (0..).zip(&mut scene.switches).for_each(|(index, it)| it.delay_us = (index < 2).then_some(0));
+    scene.pass(5 * SECOND_US);
+    scene.switches[1].delay_us = None;
+    let time_us = Some(scene.true_us as i64 + 1);
+    let change = Change { time_us, ..Change::new(SwitchId(0), Seq(1), Vec::new()) };
+    scene.sequencer.handle_change(change, (), scene.wall_us());
+    assert!(scene.pass(5 * TICK_US).is_some());
+}

@@ -185,3 +185,14 @@ fn a_switch_whose_last_report_was_lost_with_the_leader_is_a_source_again() {
         assert_eq!((new.placed_seq(SWITCH), new.sources()), (Seq(4), vec![]));
     }
 }
+
+#[test]
+fn an_administrators_word_says_nothing_of_the_silence_before_it() {
+    for until_us in [None, Some(NOW_US + 2 * HOUR_US)] {
+        let mut sequencer = sequencer();
+        report(&mut sequencer, NOW_US, 3, false);
+        sequencer.set_trust(SWITCH, trust(until_us), NOW_US + HOUR_US);
+        let (_, gaps) = sequencer.poll_gaps().unwrap();
+        assert!(gaps[0].known_us == NOW_US && gaps[0].until_us > NOW_US + HOUR_US - 100_000);
+    }
+}

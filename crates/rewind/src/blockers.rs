@@ -1,11 +1,17 @@
 //! Names the stale switches that a suspicion waits for, so that the others don't bring it back.
 
+use std::collections::BTreeMap;
+
 use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, Key, KeyRange, Kind, Prefix, Row, Scope, SwitchId, Violation};
+use hopcheck_model::{
+    Action, Change, Header, Judgement, Key, KeyRange, Kind, Op, Prefix, Row, Scope, Seq, Step,
+    SwitchId, Violation,
+};
 use hopcheck_order::review::{Found, Review, Task};
 
 use crate::gather::gather;
-use crate::history::History;
+use crate::history::{History, Past};
+use crate::replay::{Order, Replay};
 use crate::rewrites::Rewritten;
 
 /// No longer prefix spans many shards.
@@ -57,23 +63,78 @@ impl History {
         let scope: Scope = keys.map(|key| KeyRange { first: key, last: key }).collect();
         let steps = gather(self.since(earliest_us, review), &scope, rewritten);
         let mut flow = engine.flow(steps.iter().flat_map(|it| [&it.step, &it.undo]));
-        let found = doubted.into_iter().filter_map(|(own, header, passed, mut unheard)| {
+        let (mut found, mut upstream) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (own, header, passed, unknown) in doubted {
             let region = flow.region(header.vrf, Prefix::host(header.family, header.dst));
             let changes = &own.unpack().step.changes;
+            let mut unheard = unknown.clone();
+            // The flow says nothing of where a rewritten packet goes.
+            let is_rewritten = rewritten.meets(&scope_of(&header));
             unheard.retain(|&switch| {
-                passed.contains(network.switch_name(switch))
+                is_rewritten
+                    || passed.contains(network.switch_name(switch))
                     || network.has_switch(switch)
                         && changes.iter().any(|it| flow.leads(region, it.switch, switch))
             });
-            let nothing = Found::new(own.position, Judgement::default());
-            (!unheard.is_empty()).then_some(Found { unheard, ..nothing })
-        });
-        found.collect()
+            match unheard.is_empty() {
+                true => upstream.entry(own.position).or_default().push((header, unknown)),
+                false => found.push((own.position, unheard)),
+            }
+        }
+        if !upstream.is_empty() {
+            let (records, is_named) =
+                (self.since(earliest_us, review), |it| upstream.contains_key(&it));
+            let mut replay =
+                Replay::new(records, (&scope, rewritten), Order::Time, review, is_named, engine);
+            while let Some(index) = replay.upcoming() {
+                let position = replay.steps[index].position;
+                for (header, unknown) in upstream.remove(&position).unwrap_or_default() {
+                    let (engine, steps) = replay.engine();
+                    found.push((position, feeders(engine, &steps[index], &header, unknown)));
+                }
+                replay.pass();
+            }
+        }
+        let found = found.into_iter().filter(|it| !it.1.is_empty());
+        let nothing = |position| Found::new(position, Judgement::default());
+        found.map(|(position, unheard)| Found { unheard, ..nothing(position) }).collect()
     }
 }
 
+fn scope_of(header: &Header) -> Scope {
+    KeyRange { first: Key::of(header), last: Key::of(header) }.into()
+}
+
+/// The `unknown` switches, if the step has another finding when they send the packet everywhere. One of
+/// them may then have led it into a fault, or made it wanted. The engine is just before the step.
+fn feeders(
+    engine: &mut Engine,
+    own: &Past,
+    header: &Header,
+    mut unknown: Vec<SwitchId>,
+) -> Vec<SwitchId> {
+    let network = engine.network().clone();
+    unknown.retain(|&it| network.has_switch(it) && network.has_vrf(header.vrf));
+    let flood = |&switch: &SwitchId| {
+        let action = Action::Ports(network.switch(switch).ports.keys().cloned().collect());
+        let dst = Prefix::host(header.family, header.dst);
+        Change::new(switch, Seq(0), vec![Op::SetRoute { vrf: header.vrf, dst, action }])
+    };
+    unknown.retain(|&it| !network.switch(it).ports.is_empty());
+    let flooding = Step { changes: unknown.iter().map(flood).collect(), ..Step::default() };
+    let [known, flooded] = [Step::default(), flooding].map(|supposed| {
+        let back = engine.inverse(&supposed);
+        engine.apply(&supposed);
+        let judgement = engine.judge_within(&own.step, &scope_of(header), &[]);
+        [&own.undo, &back].into_iter().for_each(|it| engine.apply(it));
+        judgement
+    });
+    let is_known = |it: &Violation| known.violations.iter().any(|old| old.topic() == it.topic());
+    if flooded.violations.iter().all(is_known) { Vec::new() } else { unknown }
+}
+
 /// The stale switches on the witness's paths, or else those that alone make its header wanted.
-fn surely_blocking(
+pub(crate) fn surely_blocking(
     witness: &Violation,
     stale: &[SwitchId],
     engine: &Engine,

@@ -18,12 +18,18 @@ const LOOKS_PER_CUT: usize = 64_000;
 const OWN_VISITS: usize = 100_000;
 const SHARED_VISITS: usize = 200_000;
 const FEWEST_WALKS: usize = 32;
+/// Cuts differ a millionfold in cost. So all that are tried share this much of the engine's work, which
+/// is about a second's, and each step adds some.
+const SHARED_WORK: i64 = 100_000_000;
+const OWN_WORK: i64 = 5_000_000;
 
 pub(crate) struct Budget {
     pub cuts: Allowance,
     /// Walks from every entry.
     pub walks: Allowance,
     pub looks: usize,
+    /// A cut's cost is known only afterwards, so this can be a debt.
+    pub work: i64,
     most_cuts_for_one: usize,
 }
 
@@ -44,6 +50,7 @@ impl Budget {
         Self {
             cuts: Allowance { each, own: 0, shared },
             walks: Allowance { each: walks(OWN_VISITS), own: 0, shared: walks(SHARED_VISITS) },
+            work: SHARED_WORK,
             looks: shared * LOOKS_PER_CUT,
             most_cuts_for_one: MOST_CUTS_FOR_ONE * cheapness,
         }
@@ -52,6 +59,7 @@ impl Budget {
     /// Goes on to another step.
     pub fn renew(&mut self) {
         (self.cuts.own, self.walks.own) = (self.cuts.each, self.walks.each);
+        self.work = SHARED_WORK.min(self.work + OWN_WORK);
     }
 
     /// How many cuts the step at hand can still have.

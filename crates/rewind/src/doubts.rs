@@ -190,7 +190,7 @@ pub(crate) fn overtakers<'a>(
 }
 
 /// Whether it [`follows`], or does by the clocks. `after` can bring two stamps nearer than the clocks are.
-fn surely_follows(later: &Past, earlier: &Past, near_us: u64) -> bool {
+pub(crate) fn surely_follows(later: &Past, earlier: &Past, near_us: u64) -> bool {
     let clock_us = earlier.step.changes.first().and_then(|it| it.time_us?.try_into().ok());
     // A clock that is further behind the stamp than this is wrong.
     let clock_us = clock_us.filter(|it: &u64| it + near_us >= earlier.stamp.at_us);

@@ -9,8 +9,10 @@
 //! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out,  within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
+//! | `audit` | what stands where the past can't be judged |
 //! | `verdict`, `doubts`, `blockers` | judge one step on the way, and tell firm witnesses from suspected ones |
 
+mod audit;
 mod backfill;
 mod blockers;
 mod budget;
@@ -34,7 +36,7 @@ mod window;
 use std::collections::BTreeMap;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope, Violation};
+use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope};
 use hopcheck_order::review::{Found, Review, Task};
 
 pub use backfill::Backfill;
@@ -52,6 +54,10 @@ impl History {
         match &review.task {
             Task::Weigh(steps) => self.weigh(engine, review, steps),
             Task::Rewind { .. } => self.rewind(engine, review, PIECE_STEPS),
+            Task::Given { afters, task } => {
+                let review = Review { task: Task::clone(task), ..review.clone() };
+                self.with_afters(afters).review(engine, &review)
+            }
             Task::Audit { touched, at, as_of_us } => {
                 self.audit(engine, review, touched, *at, *as_of_us)
             }
@@ -107,55 +113,6 @@ impl History {
             self.name_blockers(&mut found, review, engine);
         }
         found
-    }
-
-    fn audit(
-        &self,
-        engine: &Engine,
-        review: &Review,
-        touched: &[Position],
-        at: Position,
-        as_of_us: u64,
-    ) -> Vec<Found> {
-        let rewritten = Rewritten::new(self, engine);
-        let touched: Vec<_> = touched
-            .iter()
-            .filter_map(|&position| self.get(position))
-            .map(|it| if rewritten.rests_on(it) { it.unpack().widened() } else { it.unpack() })
-            .collect();
-        let scope: Scope = reach::scope_of(&touched, engine);
-        if scope.ranges().is_empty() {
-            return Vec::new();
-        }
-        let network = engine.network().clone();
-        let cause_of = |witness: &Violation| {
-            let header = witness.header.resolve(&network)?;
-            touched.iter().rev().find(|past| past.reach.iter().any(|it| it.holds(&header)))
-        };
-        let meant = |witness: &Violation| {
-            Vec::from_iter(
-                cause_of(witness)
-                    .into_iter()
-                    .flat_map(|it| verdict::expected_by(&it.step, witness)),
-            )
-        };
-        let mut replay = Replay::new(
-            self.since(as_of_us, review),
-            (&scope, &rewritten),
-            Order::Positions,
-            review,
-            |position| position > at,
-            engine,
-        );
-        let witnesses = verdict::standing(&mut replay, &scope, as_of_us, meant);
-        let found = witnesses.into_iter().filter_map(|witness| {
-            let cause = cause_of(&witness)?;
-            let unexpected = !verdict::expects(&cause.step, &witness, &network);
-            let judgement =
-                Judgement { violations: vec![witness], unexpected, ..Judgement::default() };
-            Some(Found::new(cause.position, judgement))
-        });
-        Found::merge(found)
     }
 }
 

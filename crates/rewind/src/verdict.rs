@@ -46,6 +46,7 @@ pub(crate) fn judge(
         // No report can settle what rests on an unmodelled rule.
         (judgement.suspected, judgement.doubt) = (Vec::new(), None);
     }
+    let first = open.clone();
     let time_us = if order == Order::Time { own.stamp.at_us } else { own.stamp.as_of_us() };
     let doubts_at = |time_us| Doubts::new(steps, index + 1, Some(own), time_us, order, review);
     let mut times = vec![time_us];
@@ -89,7 +90,7 @@ pub(crate) fn judge(
                     }
                 });
                 is_crowded |= window.is_crowded;
-                found = window.take_unsure(judgement.unexpected);
+                found.extend(window.take_unsure());
             } else if !open.iter().all(|it| doubts.may_spare(it))
                 || weigh(&doubts.stale, &open).len() < open.len()
             {
@@ -99,8 +100,34 @@ pub(crate) fn judge(
     }
     let doubt = (!open.is_empty()).then_some(reason);
     judgement.merge(Judgement { violations: firm, suspected: open, doubt, ..Judgement::default() });
+    let is_stale = review.unknown_in(time_us..time_us + 2 * review.near_us).next().is_some();
+    let reason = doubt.unwrap_or(if is_stale { Reason::Stale } else { Reason::Clock });
+    settle_expected(&mut judgement, (&own.step, first), (order, reason), engine.network());
     found.push(Found { is_crowded, ..Found::new(own.position, judgement) });
     found
+}
+
+/// An unexpected alarm needs a firm witness that the step doesn't expect. If some of its `first` witnesses
+/// were unexpected, and all firm ones are expected, those wait with them while a later look may settle that.
+pub(crate) fn settle_expected(
+    judgement: &mut Judgement,
+    (step, mut first): (&Step, Vec<Violation>),
+    (order, reason): (Order, Reason),
+    network: &Network,
+) {
+    let is_expected = |witness: &Violation| expects(step, witness, network);
+    first.retain(|it| !is_expected(it));
+    let firm = &mut judgement.violations;
+    if first.is_empty() || firm.is_empty() || !firm.iter().all(is_expected) {
+        // Nothing looks again at what a rewind has found too brief.
+        judgement.unexpected &= !firm.is_empty() || (order, reason) != (Order::Time, Reason::Clock);
+    } else if (order, reason) == (Order::Time, Reason::Clock) {
+        judgement.unexpected = false;
+    } else {
+        first.append(firm);
+        let (suspected, doubt) = (first, Some(reason));
+        judgement.merge(Judgement { suspected, doubt, unexpected: true, ..Judgement::default() });
+    }
 }
 
 /// Whether the judgement of a step's past leaves open something that its verdict didn't, or that it is
@@ -160,19 +187,4 @@ pub(crate) fn judge_news(
     let mut told: Vec<Kind> = review.told_of(own.position).map(|(kind, _)| kind).collect();
     told.retain(|&kind| own.step.expectations().all(|it| it.kind != kind));
     engine.judge_within(&own.step, scope, &told)
-}
-
-/// The firm witnesses of what stands before the upcoming step. Where they can be, they are outside the
-/// headers that are `meant`.
-pub(crate) fn standing(
-    replay: &mut Replay,
-    scope: &Scope,
-    time_us: u64,
-    meant: impl Fn(&Violation) -> Vec<Match>,
-) -> Vec<Violation> {
-    let (done, review) = (replay.next, replay.review);
-    let (engine, steps) = replay.engine();
-    let doubts = Doubts::new(steps, done, None, time_us, Order::Positions, review);
-    let faults = engine.faults_within(scope, meant);
-    doubts.choices().flat_map(|doubts| engine.firm_faults(&faults, &doubts)).collect()
 }

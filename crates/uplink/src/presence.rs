@@ -223,7 +223,15 @@ impl Presence {
         self.steady.now_us().saturating_add_signed(self.clocks.lock().nodes_us)
     }
 
-    /// How far a node's clock is ahead of that, if it is by more than the clock error.
+    /// The cluster's time as the last leader told it, counted on until now, and that leader's note.
+    pub fn told_now(&self) -> Option<(u64, Vec<u8>)> {
+        let (clocks, now_us) = (self.clocks.lock(), self.steady.now_us());
+        let MeasuredTime { offset, note } = clocks.last_told.as_ref()?;
+        let ahead_us = offset.as_of(now_us).estimate_us(clocks.nodes_us);
+        Some((now_us.saturating_add_signed(ahead_us), note.clone()))
+    }
+
+    /// How far a node's clock is ahead of the nodes' time, if it is by more than the clock error.
     pub fn wrong_by_us(&self, name: &str) -> Option<i64> {
         let clocks = self.clocks.lock();
         clocks.survey.wrong_by_us(name, clocks.nodes_us, self.config.time.clock_error_us)

@@ -324,3 +324,31 @@ fn a_stream_signs_its_switches_off_although_their_gateway_has_died() {
     assert!(submit.wait().unwrap().success());
     eventually("spine1 has signed off", || (cluster.status()["sources"] == 0).then_some(()));
 }
+
+#[test]
+fn the_clusters_time_outlasts_a_restart_of_all_nodes() {
+    const HOUR_US: i64 = 3_600_000_000;
+    let mut cluster = Cluster::fabric(&[]);
+    let has_lead = |it: &Cluster| it.status()["time"]["lead_us"].as_i64() > Some(HOUR_US / 2);
+    let report = |cluster: &Cluster| {
+        let line =
+            |it| format!("{}\n", json!({"switch": it, "seq": 0, "time_us": now_us() + HOUR_US}));
+        let body = String::from_iter(["tor1", "tor2", "spine1"].map(line));
+        crate::late_copies::post(cluster, "progress", &body);
+    };
+    eventually("the time moves up to the sources'", || {
+        report(&cluster);
+        has_lead(&cluster).then_some(())
+    });
+    for name in [names_of(&cluster, "log"), names_of(&cluster, "log")].concat() {
+        let noted = || std::fs::read(cluster.folder().join(&name).join("time")).ok();
+        let before = noted();
+        eventually("the node notes the time", || {
+            report(&cluster);
+            (noted() != before).then_some(())
+        });
+    }
+    cluster.stop();
+    cluster.resume();
+    assert!(has_lead(&cluster));
+}

@@ -7,8 +7,8 @@ use super::{Clock, NEVER, Voter};
 /// After a restart, sources that were level have this long to get through their backlog.
 const CATCH_UP_US: u64 = 30_000_000;
 
-/// What a leader tells the other log nodes of the time. It is kept in memory, since it means nothing
-/// without a steady clock that has run ever since.
+/// What a leader tells the other log nodes of the time. It means nothing without a steady clock
+/// that has run ever since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HandedTime {
     /// How far the time that sources are told is ahead of the caller's clock. Whoever takes over
@@ -49,11 +49,11 @@ impl Clock {
 
     /// Carries on with that leader's time.
     pub fn resume(&mut self, switches: &[usize], handed: HandedTime, was_level: bool) {
-        self.were_in_step = was_level;
         if handed.does_any_measure {
             self.nodes.followed_us = handed.base_ahead_us();
         }
         let moved_us = self.nodes.followed_us.saturating_sub(handed.base_ahead_us());
+        self.were_in_step = was_level && moved_us <= self.settings.patience_us().cast_signed();
         let lead_us = handed.lead_us.map(|it| it.cast_signed().saturating_sub(moved_us));
         let is_abreast = |it: &i64| it.saturating_add_unsigned(self.settings.patience_us()) >= 0;
         let best = lead_us.filter(is_abreast).map(|it| self.nodes_offset_us().saturating_add(it));
@@ -75,12 +75,22 @@ impl Clock {
         if was_level {
             self.catching_up_until_us = self.steady_us + CATCH_UP_US;
         }
-        (self.were_in_step, self.has_inherited_doubts) = (was_level, !was_level);
+        // Nobody has compared their clocks with this time.
+        (self.were_in_step, self.has_inherited_doubts) = (false, !was_level);
         self.count_votes();
     }
 }
 
 impl HandedTime {
+    /// What counts of it once all log nodes have restarted. That is how an operator ends a time which is
+    /// kept apart from their clocks, for sources that measure.
+    pub fn over_a_restart(mut self, clock_error_us: u64) -> Option<Self> {
+        if self.base_ahead_us().unsigned_abs() <= clock_error_us {
+            self.told_ahead_us -= self.base_ahead_us();
+        }
+        (self.base_ahead_us() == 0 || !self.does_any_measure).then_some(self)
+    }
+
     fn base_ahead_us(&self) -> i64 {
         self.told_ahead_us.saturating_sub_unsigned(self.told_lead_us)
     }

@@ -44,6 +44,8 @@ pub(crate) struct Clock {
     /// The same by those that don't measure.
     told_offset_us: Option<i64>,
     reached_offset_us: Option<i64>,
+    /// The same by the sources that still report, however few.
+    reporting_offset_us: Option<i64>,
     /// The present and the told time at the last count, and the steady time at which either last jumped.
     counted_offsets_us: Option<[i64; 2]>,
     jumped_us: Option<u64>,
@@ -145,6 +147,7 @@ impl Clock {
             lead_offset_us: None,
             told_offset_us: None,
             reached_offset_us: None,
+            reporting_offset_us: None,
             counted_offsets_us: None,
             jumped_us: None,
             jumped_to_us: 0,
@@ -287,6 +290,13 @@ impl Clock {
         self.present_us().saturating_sub(self.lag_us().min(self.settings.rewind_us))
     }
 
+    /// No wait begins for a later time. Sources that lagged and then fell silent don't hold this back.
+    pub fn awaitable_us(&self) -> u64 {
+        let reporting_us =
+            self.reporting_offset_us.map(|it| self.steady_us.saturating_add_signed(it));
+        reporting_us.unwrap_or(0).clamp(self.reached_us(), self.present_us())
+    }
+
     fn nodes_offset_us(&self) -> i64 {
         difference(self.wall_us, self.steady_us).saturating_add(self.nodes.followed_us)
     }
@@ -343,10 +353,11 @@ impl Clock {
         let mut latest = Vec::from_iter(self.voters.iter().filter_map(Voter::latest_vote));
         let reporting = latest.len();
         self.is_confirmed = self.sources == 0 || 2 * reporting > self.sources;
+        self.reporting_offset_us = highest(&mut latest, reporting.div_ceil(10).max(1));
         if self.sources < QUORUM {
             self.reached_offset_us = None;
         } else if self.is_confirmed {
-            self.reached_offset_us = highest(&mut latest, reporting.div_ceil(10));
+            self.reached_offset_us = self.reporting_offset_us;
         }
     }
 

@@ -10,6 +10,7 @@
 //! What weighing gives depends on when it is done, so a ruling must be durable before anyone is
 //! told of it. Nothing else here has to be repeatable: notices may repeat.
 
+mod afters;
 mod alarms;
 mod cases;
 mod pace;

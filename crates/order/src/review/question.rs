@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use hopcheck_model::{Judgement, Kind, Name, NamedHeader, Position, SwitchId, Violation};
+use hopcheck_model::{
+    Judgement, Kind, Name, NamedHeader, Position, Reason, Seq, SwitchId, Violation,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::settings;
@@ -93,7 +95,7 @@ impl Review {
     pub fn searches(&self, step: Position) -> bool {
         match &self.task {
             Task::Rewind { searched, .. } => searched.binary_search(&step).is_ok(),
-            Task::Weigh(_) | Task::Audit { .. } => true,
+            Task::Weigh(_) | Task::Audit { .. } | Task::Given { .. } => true,
         }
     }
 
@@ -132,6 +134,9 @@ pub enum Task {
     },
     /// List the faults that stand at `at`, which shows the time `as_of_us`, in what these steps touch.
     Audit { touched: Vec<Position>, at: Position, as_of_us: u64 },
+    /// Another task, given that these steps come after these changes, which they don't name. It needs
+    /// the second format.
+    Given { afters: Vec<(Position, SwitchId, Seq)>, task: Box<Task> },
 }
 
 impl Task {
@@ -170,7 +175,7 @@ pub struct Found {
 /// The cut of the steps up to `last` in time order, less those `without` and their switches' later ones.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Swap {
-    /// The finding lasts, but the cycle shown passes, and another order may never have it. These sort last.
+    /// A loop lasts, but its cycle passes, and another order may never have it. That is no alarm.
     pub has_unsure_cycle: bool,
     pub last: Position,
     pub without: Vec<Position>,
@@ -185,7 +190,10 @@ impl Found {
     /// Joins the shards' replies into one entry for each position and cut.
     pub fn merge(parts: impl IntoIterator<Item = Found>) -> Vec<Found> {
         let mut found: Vec<Found> = parts.into_iter().collect();
-        found.sort_by(|a, b| (a.position, &a.swap).cmp(&(b.position, &b.swap)));
+        found.sort_by(|a, b| {
+            let [a, b] = [a, b].map(|it| (it.position, &it.swap, !it.judgement.unexpected));
+            a.cmp(&b)
+        });
         found.dedup_by(|later, kept| {
             let same = later.position == kept.position && later.swap == kept.swap;
             if same {
@@ -194,6 +202,12 @@ impl Found {
                 kept.is_wide |= later.is_wide;
                 kept.latest_us = kept.latest_us.max(later.latest_us);
                 kept.is_crowded |= later.is_crowded;
+                // Beside a doubt about all that is unexpected, an expected finding would look like an alarm.
+                let Judgement { unexpected, violations, doubt, .. } = &kept.judgement;
+                let is_open = matches!(doubt, Some(Reason::Stale | Reason::Clock));
+                if *unexpected && is_open && violations.is_empty() && !later.judgement.unexpected {
+                    later.judgement.suspected.append(&mut later.judgement.violations);
+                }
                 kept.judgement.merge(std::mem::take(&mut later.judgement));
             }
             same

@@ -26,6 +26,8 @@ pub struct Memory {
 pub struct Recall {
     pub(super) timeline: Timeline,
     pub(super) cases: Cases,
+    /// The changes that have an `after`, each with it.
+    pub(super) afters: BTreeMap<(SwitchId, Seq), Vec<(SwitchId, Seq)>>,
     /// The last step that needs no more review, and the latest time of those.
     pub(super) reviewed: (Position, u64),
     pub(crate) recent: Recent,
@@ -65,6 +67,7 @@ impl Recall {
         Self {
             timeline: Timeline::new(seqs),
             cases: Cases::default(),
+            afters: BTreeMap::new(),
             reviewed: (Position(0), 0),
             recent: Recent::default(),
             gaps: Vec::new(),
@@ -114,6 +117,9 @@ impl Recall {
         }
         for change in &step.changes {
             self.recent.of(change.switch).push([change.seq.0, stamp.at_us]);
+            if !change.after.is_empty() {
+                self.afters.insert((change.switch, change.seq), change.after.clone());
+            }
             // The tables that lay under an agent's rule follow its end.
             if matches!(stamp.timing, Timing::Reported | Timing::AfterGap)
                 && !Op::only_end_unmodelled(&change.ops)

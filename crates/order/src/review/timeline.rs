@@ -130,13 +130,17 @@ impl Timeline {
         last.map(Entry::from).filter(|it| it.position == position)
     }
 
-    /// The cut of the steps up to `through` that come no later than `last` in time order.
-    pub fn cut(&self, through: Position, last: (u64, Position)) -> Vec<Seq> {
+    /// The cut of the steps up to `through` that come no later than `last` in time order, less those
+    /// `without` and their switches' later ones.
+    pub fn cut(&self, through: Position, last: (u64, Position), without: &[Position]) -> Vec<Seq> {
         let mut seqs = self.seqs.clone();
-        let may_be_later = |entry: &Entry| entry.position > through || entry.frontier_us >= last.0;
-        for entry in self.iter().rev().take_while(may_be_later) {
+        let first = without.iter().copied().fold(through.next(), Position::min);
+        let may_be_lacked = |entry: &Entry| entry.position >= first || entry.frontier_us >= last.0;
+        for entry in self.iter().rev().take_while(may_be_lacked) {
             if let Some((switch, _)) = entry.change
-                && (entry.position > through || (entry.at_us, entry.position) > last)
+                && (entry.position > through
+                    || (entry.at_us, entry.position) > last
+                    || without.contains(&entry.position))
             {
                 seqs[switch.index()] = entry.previous;
             }
@@ -144,7 +148,7 @@ impl Timeline {
         seqs
     }
 
-    fn iter(&self) -> impl DoubleEndedIterator<Item = Entry> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Entry> {
         self.entries.iter().map(Entry::from)
     }
 

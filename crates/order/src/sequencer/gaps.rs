@@ -2,7 +2,7 @@
 //! far it reports afterwards. Such a **gap** runs:
 //!
 //! - from its last report until a resync that skips numbers or takes that of a lost report, until a
-//!   report which says that it has lost sight of the switch, or until the switch is removed;
+//!   report which says that it has lost sight of the switch, or until that is removed, retired or vouched for;
 //! - from a report's own time until its stamp, if it had to follow an untimed step or came in one;
 //! - from a [refused](Sequencer::handle_refused) report until its switch has made up for it.
 
@@ -68,12 +68,18 @@ impl<T> Sequencer<T> {
     /// Call this once the edit has its stamp.
     pub(super) fn note_removals(&mut self, network: &Network) {
         for switch in self.sources() {
-            if !network.has_switch(switch)
-                && !self.sources.removed().contains(&switch)
-                && let Some(known_us) = self.seen_until_us(switch)
-            {
-                self.coverage.add_gap(Gap { switch, known_us, until_us: self.frontier_us() });
+            if !network.has_switch(switch) && !self.sources.removed().contains(&switch) {
+                self.note_silence(switch, self.frontier_us());
             }
+        }
+    }
+
+    /// From this time on, nothing waits for the source.
+    pub(super) fn note_silence(&mut self, switch: SwitchId, until_us: u64) {
+        if self.sources.sure_until_us(switch).is_some()
+            && let Some(known_us) = self.seen_until_us(switch)
+        {
+            self.coverage.add_gap(Gap { switch, known_us, until_us });
         }
     }
 
@@ -151,8 +157,8 @@ impl<T> Sequencer<T> {
 
     /// No review will go back before this time.
     pub(crate) fn forget_gaps(&mut self, before_us: u64) {
-        // One that ends past the frontier is of a time that has been taken back.
-        let kept_us = before_us..=self.frontier_us();
+        // One that ends past these is of a time that has been taken back.
+        let kept_us = before_us..=self.frontier_us().max(self.sources.horizon_us());
         self.coverage.retain_gaps(|it| kept_us.contains(&it.until_us));
         self.coverage.take_back(self.sources.horizon_us());
     }

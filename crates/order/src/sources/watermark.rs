@@ -26,7 +26,7 @@ impl Sources {
             self.sweep();
         }
         let mut is_news = self.backlog.handle_time(steady_us);
-        let heard_us = self.latest_heard_us.min(self.clock.reached_us());
+        let heard_us = self.latest_heard_us.min(self.clock.awaitable_us());
         match self.heard.back_mut() {
             Some(last) if last.1 >= heard_us => {}
             Some(last) if last.0 == steady_us => last.1 = heard_us,

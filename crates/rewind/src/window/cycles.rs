@@ -1,27 +1,23 @@
 //! Keeps a late finding from showing a cycle that only another order than the true one has.
 //!
 //! A loop's finding can last while its cycle changes. The cycle just after the step is then brief, and if
-//! it turns on the order of close steps, it may never have existed. Nor can the finding be left out, since
-//! that order may be the true one. So such a witness is a last resort, and says so.
+//! it turns on the order of close steps, it may never have existed. Nor can the finding be left out in
+//! silence, since that order may be the true one. So a step with only such a witness is unchecked.
 
 use hopcheck_engine::{Doubt, Effort};
-use hopcheck_model::{Hop, Judgement, Kind, Violation};
+use hopcheck_model::{Hop, Kind, Violation};
 use hopcheck_order::review::{Found, Swap};
 
 use super::{Cut, Window};
 use crate::doubts::touched_by;
 
 impl Window<'_> {
-    /// The findings that have had only an unsure cycle since the last call. The leader reports them if no
-    /// other cut has a sure one.
-    pub fn take_unsure(&mut self, unexpected: bool) -> Vec<Found> {
-        let found = std::mem::take(&mut self.unsure).into_iter().map(|(witness, cut)| {
-            let judgement =
-                Judgement { violations: vec![witness], unexpected, ..Judgement::default() };
-            let swap = Some(Swap { has_unsure_cycle: true, ..self.name(&cut) });
-            Found { swap, ..Found::new(self.steps[self.own].position, judgement) }
-        });
-        found.collect()
+    /// Says so if a loop has had only an unsure cycle. The leader calls the step unchecked, unless another
+    /// cut has a sure one.
+    pub fn take_unsure(&mut self) -> Option<Found> {
+        let swap = Some(Swap { has_unsure_cycle: true, ..self.name(&self.home) });
+        let found = Found { swap, ..Found::new(self.steps[self.own].position, Default::default()) };
+        std::mem::take(&mut self.has_unsure_cycle).then_some(found)
     }
 
     /// For a witness on the first cut of a `way` along which its finding lasts, with the engine on that cut.

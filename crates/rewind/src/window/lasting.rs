@@ -22,7 +22,7 @@ impl Window<'_> {
     }
 
     /// A firm witness of the same topic whose finding is new on `cut` and may have lasted. Otherwise
-    /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle goes to [`Self::unsure`].
+    /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle doesn't count.
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = self.steps[self.own];
         let last_us = self.steps[last_of(cut)].stamp.at_us.max(own.stamp.latest_us());
@@ -34,7 +34,7 @@ impl Window<'_> {
         }
         let (mut movers, mut may_have_lasted) =
             (self.movers(cut, witness, Among::ItsHeader), false);
-        let (was_crowded, mut unsure) = (self.is_crowded, None);
+        let (was_crowded, mut is_unsure) = (self.is_crowded, false);
         for among in [Among::ItsEntry, Among::ItsHeader, Among::AllHeaders] {
             if among == Among::AllHeaders {
                 if may_have_lasted && !self.review.searches(own.position) {
@@ -54,13 +54,12 @@ impl Window<'_> {
                     self.is_crowded = was_crowded;
                     return Ok(firm);
                 }
-                Some((witness, false)) => unsure = unsure.or(Some(witness)),
+                Some((_, false)) => is_unsure = true,
                 None => {}
             }
         }
-        if let Some(witness) = unsure {
-            self.is_crowded = was_crowded;
-            self.unsure.push((witness, cut.clone()));
+        if is_unsure {
+            (self.is_crowded, self.has_unsure_cycle) = (was_crowded, true);
             return Err(Reason::Clock);
         }
         if may_have_lasted {
@@ -95,7 +94,7 @@ impl Window<'_> {
     }
 
     fn take_walks(&mut self, count: usize) -> Option<()> {
-        let has_them = (0..count).all(|_| self.budget.walks.take());
+        let has_them = self.may_work() && (0..count).all(|_| self.budget.walks.take());
         self.is_crowded |= !has_them;
         has_them.then_some(())
     }
@@ -113,9 +112,7 @@ impl Window<'_> {
         let (steps, own) = (self.steps.clone(), (&self.steps[self.own].step, self.scope));
         // From one entry a walk is cheap, but only the clocks' order is worth trying.
         let is_cheap = sought.1 == Among::ItsEntry;
-        if !is_cheap {
-            self.take_walks(2)?;
-        }
+        self.take_walks(if is_cheap { 0 } else { 2 })?;
         self.go_before(start);
         let versions = steps.iter().flat_map(|past| [&past.step, &past.undo]);
         let (mut new, standing) = self.engine.new_findings(own, sought, doubts, versions);

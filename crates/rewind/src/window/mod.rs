@@ -5,11 +5,11 @@ mod lasting;
 mod rivals;
 
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Edit, Scope, Step, Violation, VrfId};
+use hopcheck_model::{Edit, Scope, Step, VrfId};
 use hopcheck_order::review::{Review, Swap};
 
 use crate::budget::Budget;
-use crate::doubts::follows;
+use crate::doubts::surely_follows;
 use crate::history::Past;
 use crate::net::apply_net;
 use crate::reach::{self, is_global};
@@ -38,10 +38,12 @@ pub(crate) struct Window<'a> {
     home: Cut,
     detour: Option<Detour>,
     budget: &'a mut Budget,
+    /// The engine's work up to here has been charged to that.
+    charged: u64,
     /// The budget didn't cover every cut, or every way on from one.
     pub is_crowded: bool,
-    /// Witnesses whose findings may have lasted and whose cycles are unsure, each with its cut.
-    unsure: Vec<(Violation, Cut)>,
+    /// A loop may have lasted, but none of its cycles is sure to have existed.
+    has_unsure_cycle: bool,
 }
 
 impl<'a> Window<'a> {
@@ -104,6 +106,7 @@ impl<'a> Window<'a> {
         let detour = Some(begin_detour(engine, span, scope));
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
+            charged: engine.work(),
             engine,
             review,
             scope,
@@ -117,8 +120,15 @@ impl<'a> Window<'a> {
             detour,
             budget,
             is_crowded: false,
-            unsure: Vec::new(),
+            has_unsure_cycle: false,
         }
+    }
+
+    /// Charges the work so far, and says whether more is allowed.
+    fn may_work(&mut self) -> bool {
+        let before = std::mem::replace(&mut self.charged, self.engine.work());
+        self.budget.work = self.budget.work.saturating_sub_unsigned(self.charged - before);
+        self.budget.work > 0
     }
 
     /// The cut before a step that is nearest to the clocks', and holds or lacks these others.
@@ -165,7 +175,7 @@ impl<'a> Window<'a> {
         let (earlier, later) = (self.steps[earlier], self.steps[later]);
         is_barred
             || earlier.stamp.at_us + self.review.near_us < later.stamp.at_us
-            || follows(&later.step, &earlier.step)
+            || surely_follows(later, earlier, self.review.near_us)
     }
 
     fn name(&self, cut: &Cut) -> Swap {
@@ -197,6 +207,7 @@ impl<'a> Window<'a> {
 
 impl Drop for Window<'_> {
     fn drop(&mut self) {
+        self.may_work();
         let home = std::mem::take(&mut self.home);
         self.go_to(&home);
         self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));

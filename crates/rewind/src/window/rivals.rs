@@ -13,7 +13,8 @@ use crate::history::Past;
 use crate::inert::Mix;
 use crate::plan::Rivalry;
 use crate::reach::{self, Part};
-use crate::verdict::{is_told, judge_news};
+use crate::replay::Order;
+use crate::verdict::{is_told, judge_news, settle_expected};
 
 /// With no more cuts than this, it is quicker to try them than to look for idle rivals.
 const FEW_CUTS: usize = 16;
@@ -97,7 +98,7 @@ impl Window<'_> {
     fn try_one(&mut self, sides: &Sides, trial: &mut Trial) -> bool {
         let cut = self.cut_before(self.own, sides);
         let Some(mut cut) = cut.filter(|cut| !trial.tried.contains(cut)) else { return true };
-        if !self.budget.cuts.take() {
+        if !self.may_work() || !self.budget.cuts.take() {
             return false;
         }
         let (Judgement { violations: mut open, unexpected, doubt, .. }, is_idle) =
@@ -112,16 +113,18 @@ impl Window<'_> {
                 && trial.known.iter().all(|known| known.topic() != it.topic())
         });
         let mut judgement = Judgement { unexpected, ..Judgement::default() };
-        for witness in open {
+        for witness in open.iter().cloned() {
             match self.lasting(&cut, &witness) {
                 Ok(firm) => judgement.violations.push(firm),
                 Err(Reason::Stale) => judgement.suspected.push(witness),
                 Err(_) => {}
             }
         }
-        trial.found.extend(self.take_unsure(unexpected));
-        trial.known.extend(judgement.violations.iter().cloned());
+        trial.found.extend(self.take_unsure());
         judgement.doubt = (!judgement.suspected.is_empty()).then_some(Reason::Stale);
+        let (step, reason) = (&self.steps[self.own].step, judgement.doubt.unwrap_or(Reason::Clock));
+        settle_expected(&mut judgement, (step, open), (Order::Time, reason), self.engine.network());
+        trial.known.extend(judgement.violations.iter().cloned());
         if !judgement.is_safe() {
             let swap = Some(self.name(&cut));
             trial.found.push(Found { swap, ..Found::new(position, judgement) });
@@ -148,7 +151,9 @@ impl Window<'_> {
             let Some(choices) = self.choices(&below, self.budget.cuts_left()) else { return true };
             !choices.iter().all(|sides| {
                 let cut = self.cut_before(rival, sides);
-                cut.is_none_or(|cut| self.budget.cuts.take() && self.judge(rival, &cut).1)
+                cut.is_none_or(|cut| {
+                    self.may_work() && self.budget.cuts.take() && self.judge(rival, &cut).1
+                })
             })
         });
     }

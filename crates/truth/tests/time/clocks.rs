@@ -380,7 +380,9 @@ fn and_beside_untimed_changes_and_further_failovers_if_none_measures() {
             trace.changes.sort_by_key(|it| it.1);
             trace.without_progress = vec![A];
         }
-        proved_story(&trace)
+        // With the time lost, these are the very reports of prompt sources to nodes that came back fast.
+        let is_open = trace.restarts && !trace.without_progress.is_empty();
+        if is_open { honest_story(&trace) } else { proved_story(&trace) }
     });
 }
 
@@ -421,6 +423,32 @@ fn nor_that_the_nodes_came_back_fast() {
         }
         honest_story(&Trace { sign_off_us: Some(2_500_000), ..trace })
     });
+}
+
+/// `a` turns away from `b`, with no time, and a second later `b` turns to `a`.
+#[test]
+fn nor_do_they_if_the_leader_hears_nothing_else() {
+    let mut trace = trace(&[], &[("a", "out", 1000.0, 1000.0), ("b", "a", 2000.0, 2200.0)]);
+    trace.changes[0].0.time_us = None;
+    for restarts in [false, true] {
+        let story = honest_story(&Trace {
+            nodes_skews_us: vec![(500_000, 10_000_000)],
+            failovers_us: vec![500_000],
+            restarts,
+            sign_off_us: Some(2_100_000),
+            silences_us: (0..5).map(|it| (SwitchId(it), 400_000..2_200_000)).collect(),
+            without_progress: vec![A],
+            ..trace.clone()
+        });
+        assert!(story.is_ok(), "{story:?}");
+    }
+}
+
+/// With the time lost, a delay that equals the nodes' error looks like no delay.
+#[test]
+#[should_panic = "a phantom"]
+fn known_issue_nodes_that_reboot_slow_into_a_backlog_mislead_nobody() {
+    check_so_many(100, &[], |seed, rng| honest_story(&restart(-2_000_000, seed, rng)));
 }
 
 #[test]

@@ -177,3 +177,22 @@ fn no_fault_of_a_host_is_missed_among_the_changes_to_its_prefix() {
     assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
     assert!(counts.late > 100, "the traces prove nothing");
 }
+
+#[test]
+fn the_orders_of_a_slow_change_are_not_all_tried() {
+    let mut trace = crowd(0, 7, false);
+    let ends = Vec::from_iter((1..=10).map(|it| format!(r#"{{"dst": "10.77.0.{it}"}}"#)));
+    for (change, _) in &mut trace.changes {
+        let is_slow = *trace.network.switch_name(change.switch) == "spoke0";
+        let action = match is_slow {
+            true => format!(r#"{{"encap": [{}]}}"#, ends.join(",")),
+            false => r#"{"ports": ["a"]}"#.into(),
+        };
+        let op = format!(r#"{{"op": "set_route", "dst": "10.77.0.0/24", "action": {action}}}"#);
+        let line = format!(r#"{{"switch": "in", "ops": [{op}]}}"#);
+        let line = parse_base_line(&trace.network, line.as_bytes()).unwrap();
+        (change.ops, change.switch) = (line.ops, if is_slow { line.switch } else { change.switch });
+    }
+    trace.base.clear();
+    assert!(trace.run(Settings::default()).crowded > 0);
+}

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use crate::endings::has_silent_miss;
 use crate::service::{Log, Placed, Trace};
 
 const UNSURE_CYCLES: [u64; 4] = [7320346, 7322151, 23002701, 23009179];
@@ -148,10 +149,7 @@ pub struct Counts {
     pub withdrawn: usize,
     pub phantoms: Vec<u64>,
     /// Those of the phantoms that are late findings, and stood in an order which gives the same reports.
-    /// Those with an unsure cycle aren't counted.
     within_clock_error: usize,
-    /// Such findings that say that their cycle is unsure.
-    unsure_cycles: usize,
     /// In the order that the clocks give.
     pub missed: Vec<u64>,
     /// In true order. Whether a finding is new can turn on which of two close changes came first.
@@ -213,9 +211,8 @@ pub fn run_traces(
         counts.clock += unknown(Reason::Clock);
         counts.late += log.notices.iter().filter(|it| it.0.late).count();
         counts.withdrawn += log.notices.iter().filter(|it| !it.0.withdrawn.is_empty()).count();
-        counts.within_clock_error += excused[0];
-        counts.unsure_cycles += excused[1];
-        let phantoms = tally.phantoms.len() + excused[0] + excused[1];
+        counts.within_clock_error += excused;
+        let phantoms = tally.phantoms.len() + excused;
         counts.phantoms.extend(std::iter::repeat_n(seed, phantoms));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
         counts.truly_missed.extend(tally.missed.iter().map(|_| seed));
@@ -279,10 +276,14 @@ fn nor_in_crowds_of_broad_changes_on_a_small_network() {
 }
 
 #[test]
-fn a_passing_cycle_that_another_order_lacks_is_shown_only_as_unsure() {
-    let counts = run(UNSURE_CYCLES, 700, 1000);
-    assert_eq!((counts.missed, counts.truly_missed), (vec![], vec![]));
-    assert!(counts.phantoms.len() == counts.unsure_cycles && counts.unsure_cycles > 0);
+fn a_passing_cycle_that_another_order_lacks_is_never_shown() {
+    for seed in UNSURE_CYCLES {
+        let trace = trace(seed, 700, 1000);
+        let log = trace.run(Settings::new(1000, 50, 60));
+        check_answers(&trace, &log, seed);
+        assert!(trace.tally(&log, 1000).phantoms.is_empty(), "seed {seed}");
+        assert!(!has_silent_miss(&trace, &log), "seed {seed}");
+    }
 }
 
 /// Another truth behind the same reports, if it keeps to `after`. Its times are all 2 ms later.
@@ -301,20 +302,16 @@ fn with_other_clocks(trace: &Trace, rng: &mut ChaCha8Rng) -> Option<Trace> {
 }
 
 #[test]
-fn the_same_reports_fit_a_truth_that_needs_such_a_finding_and_one_that_lacks_its_cycle() {
+fn a_truth_that_has_such_a_loop_gets_a_line_that_owns_up_to_it() {
     let seed = 23002701;
     let trace = trace(seed, 700, 1000);
-    let [log, mut without] = [(); 2].map(|()| trace.run(Settings::new(1000, 50, 60)));
-    without.notices.retain(|it| !it.0.unsure_cycle);
+    let log = trace.run(Settings::new(1000, 50, 60));
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let others = (0..40).filter_map(|_| with_other_clocks(&trace, &mut rng));
-    let (mut is_needed, mut is_phantom) = (false, false);
     for truth in others.chain([trace.clone()]) {
-        let [with, without] = [&log, &without].map(|it| truth.tally(it, 1000));
-        is_needed |= without.missed.len() > with.missed.len();
-        is_phantom |= with.phantoms.len() > without.phantoms.len();
+        assert!(!has_silent_miss(&truth, &log));
     }
-    assert_eq!((is_needed, is_phantom), (true, true));
+    assert!(log.notices.iter().any(|it| it.0.unchecked));
 }
 
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.

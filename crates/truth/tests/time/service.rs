@@ -625,15 +625,9 @@ impl Trace {
         alarms
     }
 
-    /// Takes from the phantoms the late findings that are real up to the clock error, and counts those
-    /// that don't say so and those that do.
-    pub fn excuse_late_findings(
-        &self,
-        log: &Log,
-        tally: &mut Tally,
-        clock_error_us: u64,
-    ) -> [usize; 2] {
-        let (alarms, mut counts) = (self.alarms(log), [0; 2]);
+    /// Takes from the phantoms the late findings that are real up to the clock error, and counts them.
+    pub fn excuse_late_findings(&self, log: &Log, tally: &mut Tally, clock_error_us: u64) -> usize {
+        let (alarms, mut count) = (self.alarms(log), 0);
         tally.phantoms.retain(|&alarm| {
             let witness = alarms[alarm].witness;
             let has_it = |it: &&Notice| it.violations.iter().any(|it| std::ptr::eq(it, witness));
@@ -641,11 +635,11 @@ impl Trace {
                 let changes = self.changes.iter().map(|it| &it.0);
                 let is_excused =
                     may_have_stood(self.oracle(), changes, (notice, witness), clock_error_us);
-                counts[usize::from(notice.unsure_cycle)] += usize::from(is_excused);
+                count += usize::from(is_excused);
                 !is_excused
             })
         });
-        counts
+        count
     }
 
     /// The longest time from the last report that a late finding may need, or from the end of an

@@ -115,6 +115,11 @@ fn migrate(cluster: &Cluster, servers: [&str; 2]) -> Vec<Value> {
                 + &timed(switch, 2, 6_000_000, 6000, route("10.1.2.0/24", &[port]));
             let (dir, args) = (cluster.dir.path(), ["replay", "--json", "--server", server, "-"]);
             scope.spawn(move || assert_eq!(Run::new(dir, &args, &trace).json().len(), 2));
+            // Each counts from its own start, so the second mustn't start first.
+            eventually("it has begun", || {
+                let status = cluster.status();
+                (status["sources"] != 0 || status["position"] != 0).then_some(())
+            });
         }
     });
     settled(cluster, |lines| lines.len() >= 4)

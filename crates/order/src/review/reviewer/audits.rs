@@ -7,11 +7,15 @@ use hopcheck_model::Position;
 
 use super::Reviewer;
 use crate::Sequencer;
-use crate::review::cases::{Content, Draft, Unaudited};
+use crate::review::alarms::topic;
+use crate::review::cases::{Cases, Content, Draft, Unaudited};
 use crate::review::{Found, Task};
 
 /// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
 const MOST_UNCHECKED: usize = 100;
+/// One line has at most so many runs of those others' positions.
+const MOST_RUNS: usize = 4096;
+const RETRY_EVERY_US: u64 = 500_000;
 
 impl Reviewer {
     /// Calls these steps unchecked, and has them audited.
@@ -22,9 +26,13 @@ impl Reviewer {
         sequencer: &Sequencer<T>,
     ) {
         self.crowded += steps.len() as u64;
-        for (count, &position) in (1..=MOST_UNCHECKED).zip(steps) {
-            let others = if count == MOST_UNCHECKED { steps.len() - count } else { 0 };
-            let content = Content::Unchecked { others };
+        let mut rest = steps;
+        while let Some((&position, later)) = rest.split_first() {
+            let most_runs = if steps.len() - later.len() < MOST_UNCHECKED { 0 } else { MOST_RUNS };
+            let runs = later.chunk_by(|a, b| a.next() == *b).take(most_runs);
+            rest = &later[runs.clone().map(<[_]>::len).sum()..];
+            let content =
+                Content::Unchecked { others: runs.map(|it| [it[0], it[it.len() - 1]]).collect() };
             self.drafts.push_back(Draft::at(sequencer.position(), position, origin, content));
         }
         steps.iter().for_each(|&position| self.audit(position, origin, sequencer));
@@ -57,6 +65,7 @@ impl Reviewer {
         &mut self,
         sequencer: &Sequencer<T>,
     ) -> Option<(Task, (Position, u64), u64)> {
+        self.take_up_doubted(sequencer);
         if self.cases.unchecked.is_empty() || sequencer.steady_us() < self.next_audit_us {
             return None;
         }
@@ -69,7 +78,9 @@ impl Reviewer {
         let Some((at, as_of_us, deadline_us)) = self.audit_cut else {
             let waiting = || self.cases.unchecked.values();
             if waiting().take(1).chain(waiting().next_back()).any(is_due) {
-                let as_of_us = self.timeline.frontier_us();
+                // The last cut shows later times too, and a gap may have ended since.
+                let ends_us = sequencer.gaps().map(|it| it.until_us).filter(|&it| it < u64::MAX);
+                let as_of_us = ends_us.fold(self.timeline.frontier_us(), u64::max);
                 self.audit_cut =
                     Some((sequencer.position(), as_of_us, self.deadline_us(sequencer)));
             }
@@ -80,10 +91,30 @@ impl Reviewer {
             return None;
         }
         self.audit_cut = None;
-        let due = self.cases.unchecked.extract_if(..=at, |_, it| is_due(it));
-        let (touched, needs): (Vec<_>, Vec<_>) = due.map(|(step, it)| (step, it.needs)).unzip();
+        self.cases.in_audit = self.cases.unchecked.extract_if(..=at, |_, it| is_due(it)).collect();
+        for it in self.cases.in_audit.values_mut() {
+            it.doubted_us.get_or_insert(sequencer.reached_us());
+        }
+        let due = self.cases.in_audit.iter().map(|(step, it)| (step, it.needs));
+        let (touched, needs): (Vec<Position>, Vec<_>) = due.unzip();
         let (first, earliest_us) = needs.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))?;
         Some((Task::Audit { touched, at, as_of_us }, (first, earliest_us.min(as_of_us)), as_of_us))
+    }
+
+    /// An audit is over only once each of its faults is firm or gone, or the rewind window has passed.
+    fn take_up_doubted<T>(&mut self, sequencer: &Sequencer<T>) {
+        if self.cases.doubted.is_empty() || sequencer.steady_us() < self.next_retry_us {
+            return;
+        }
+        self.next_retry_us = sequencer.steady_us() + RETRY_EVERY_US;
+        let stale: BTreeSet<_> = sequencer.stale().map(|(switch, _)| switch).collect();
+        let expired_us = self.expired_us(sequencer);
+        let Cases { doubted, unchecked, .. } = &mut self.cases;
+        doubted.retain(|_, (it, _)| it.doubted_us >= Some(expired_us));
+        let due = doubted.extract_if(.., |_, (_, blockers)| {
+            blockers.is_empty() || blockers.iter().any(|it| !stale.contains(it))
+        });
+        unchecked.extend(due.map(|(position, it)| (position, it.0)));
     }
 
     pub(super) fn finish_audit(
@@ -93,14 +124,20 @@ impl Reviewer {
         origin: Position,
         found: Vec<Found>,
     ) {
-        for Found { position, judgement, .. } in found {
+        let audited = std::mem::take(&mut self.cases.in_audit);
+        for Found { position, judgement, blockers, .. } in found {
             let expected = !judgement.unexpected;
             let violations =
                 self.cases.alarms.raise(position, &judgement.violations, expected, false);
             if !violations.is_empty() {
-                let content =
-                    Content::Late { violations, expected, audit: true, unsure_cycle: false };
+                let content = Content::Late { violations, expected, audit: true };
                 self.drafts.push_back(Draft::at(at, position, origin, content));
+            }
+            let is_open = |it| !self.cases.alarms.tells_of(position, &topic(it), expected);
+            if judgement.suspected.iter().any(is_open) {
+                self.cases
+                    .doubted
+                    .extend(audited.get(&position).map(|&it| (position, (it, blockers))));
             }
         }
         for &position in touched {

@@ -30,14 +30,13 @@ impl Reviewer {
             Content::Withdrawn { kinds, expired } => {
                 (notice.withdrawn, notice.expired) = (kinds, expired)
             }
-            Content::Unchecked { others } => (notice.unchecked, notice.others) = (true, others),
-            Content::Late { mut violations, expected, audit, unsure_cycle } => {
-                let mut seqs = self.timeline.cut(through, last);
-                for step in without.iter().filter_map(|&it| self.timeline.get(it)) {
-                    if let Some((switch, _)) = step.change {
-                        seqs[switch.index()] = seqs[switch.index()].min(step.previous);
-                    }
-                }
+            Content::Unchecked { others } => {
+                notice.others =
+                    others.iter().map(|[first, last]| (last.0 - first.0) as usize + 1).sum();
+                (notice.unchecked, notice.other_positions) = (true, others);
+            }
+            Content::Late { mut violations, expected, audit } => {
+                let mut seqs = self.timeline.cut(through, last, &without);
                 // A step that was moved later has passed those of its switch on other headers.
                 let own = self.timeline.get(position).and_then(|step| step.change);
                 if let Some((switch, seq)) = own.filter(|_| !audit) {
@@ -50,7 +49,7 @@ impl Reviewer {
                     witness
                         .fill_seqs(|switch| notice.seqs.get(switch).copied().unwrap_or_default());
                 }
-                notice = Notice { late: true, violations, expected, audit, unsure_cycle, ..notice };
+                notice = Notice { late: true, violations, expected, audit, ..notice };
             }
         }
         self.actions.push_back(Action::Publish(notice));

@@ -1,12 +1,16 @@
 //! Keeps the leader in step with the nodes' time, and the nodes with the cluster's.
 
+pub mod file;
+
 use std::time::Duration;
 
 use hopcheck_log::{Deposed, Log};
+use hopcheck_net::Transport;
 use hopcheck_order::HandedTime;
 use hopcheck_uplink::{BEAT, Timekeeper, ToldTime};
 use tokio::time::{Instant, sleep};
 
+use super::LogNode;
 use super::leadership::Leadership;
 
 /// The leader's own clock never steps, so it takes a new term to follow the nodes' further than this.
@@ -15,18 +19,30 @@ const MOST_ERROR_US: u64 = 1_000_000;
 const HANDOVER_DELAY: Duration = Duration::from_secs(12);
 
 /// The last leader's time, held against this one's clock.
-pub fn handed_time(keeper: &Timekeeper) -> Option<HandedTime> {
-    let told = keeper.last_told()?;
-    let mut time: HandedTime = postcard::from_bytes(&told.note).ok()?;
-    time.told_ahead_us = told.ahead_us;
-    Some(time)
+pub fn handed_time(keeper: &Timekeeper, node: &LogNode) -> Option<HandedTime> {
+    let decode = |told: ToldTime| {
+        let mut time: HandedTime = postcard::from_bytes(&told.note).ok()?;
+        time.told_ahead_us = told.ahead_us;
+        Some(time)
+    };
+    match keeper.last_told() {
+        Some(told) => decode(told),
+        None => decode(file::read(&node.data_dir, keeper.clock())?)?
+            .over_a_restart(node.config.time.clock_error_us),
+    }
 }
 
-pub async fn follow(keeper: Timekeeper, leadership: Leadership, log: Log) -> Result<(), Deposed> {
+pub async fn follow(
+    keeper: Timekeeper,
+    leadership: Leadership,
+    log: Log,
+    transport: Transport,
+) -> Result<(), Deposed> {
     let mut right_at = Instant::now();
     while right_at.elapsed() < HANDOVER_DELAY {
-        let ahead_us = keeper.nodes_ahead_us();
+        let (ahead_us, format) = (keeper.nodes_ahead_us(), transport.releases().format());
         let time = leadership.call(move |leader| {
+            leader.handle_format(format);
             leader.handle_nodes_time(ahead_us);
             leader.handed_time()
         });
