@@ -136,7 +136,7 @@ fn unchecked_changes_with_no_line_of_their_own_are_named_by_position() {
 #[test]
 fn an_audit_that_waited_for_the_shards_does_not_put_off_the_next() {
     let trace = trace(&[], &[("a", "b", 200.0, 3000.0), ("b", "a", 300.0, 7000.0)]);
-    let (away_us, silences_us) = (2_900_000..6_000_000, silent(2..3, 100..7200));
+    let (away_us, silences_us) = (2_900_000..6_000_000, silent(1..2, 100..7200));
     let told = run(&Trace { away_us, silences_us, ..trace }, 2);
     assert!(told.ends_with("audit:b1:loop"), "{told}");
 }

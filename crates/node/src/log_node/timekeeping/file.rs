@@ -14,6 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::log_node::LogNode;
+use crate::process::blocking;
 
 const FILE: &str = "time";
 const WRITE_EVERY: Duration = Duration::from_millis(500);
@@ -56,7 +57,7 @@ pub async fn keep(node: &LogNode) -> Infallible {
             // Without it, the next leader only has more doubts.
             let write =
                 move || std::fs::write(&draft, bytes).and_then(|()| std::fs::rename(draft, path));
-            drop(tokio::task::spawn_blocking(write).await);
+            drop(blocking(write).await);
         }
         tokio::time::sleep(WRITE_EVERY).await;
     }
