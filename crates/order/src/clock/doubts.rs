@@ -26,7 +26,8 @@ impl Clock {
     /// clocks stands, but only for one that has signed off, since any other can yet show its own.
     pub fn may_be_ahead_of(&self, switch: usize, at_us: u64, has_signed_off: bool) -> bool {
         let voter = self.voters.get(switch).copied().unwrap_or_default();
-        let is_believed = has_signed_off && self.were_in_step;
+        let was_compared = self.were_in_step || self.was_level && at_us <= self.logged_until_us;
+        let is_believed = has_signed_off && was_compared;
         let is_open = self.are_in_step.is_none() && !self.has_any_measured_since(at_us);
         !voter.measures
             && (self.may_be_fast() || is_open && !is_believed && self.is_awaited(&voter))

@@ -49,6 +49,7 @@ impl Clock {
 
     /// Carries on with that leader's time.
     pub fn resume(&mut self, switches: &[usize], handed: HandedTime, was_level: bool) {
+        self.was_level = was_level;
         if handed.does_any_measure {
             self.nodes.followed_us = handed.base_ahead_us();
         }
@@ -75,8 +76,7 @@ impl Clock {
         if was_level {
             self.catching_up_until_us = self.steady_us + CATCH_UP_US;
         }
-        // Nobody has compared their clocks with this time.
-        (self.were_in_step, self.has_inherited_doubts) = (false, !was_level);
+        (self.was_level, self.has_inherited_doubts) = (was_level, !was_level);
         self.count_votes();
     }
 }

@@ -69,6 +69,8 @@ pub(crate) struct Clock {
     are_in_step: Option<bool>,
     /// The last that was known of that, to this leader or from the log.
     were_in_step: bool,
+    /// They were under the last leader, so up to `logged_until_us` their dates are on the log's time.
+    was_level: bool,
     /// `are_in_step` for those that don't measure.
     are_unmeasured_in_step: Option<bool>,
     does_any_measure: bool,
@@ -163,6 +165,7 @@ impl Clock {
             is_confirmed: false,
             are_in_step: None,
             were_in_step: false,
+            was_level: false,
             are_unmeasured_in_step: None,
             does_any_measure: false,
             measured_until_us: 0,
