@@ -6,7 +6,7 @@
 
 **Cause.** A rewind's budget counted cuts, and not their cost.
 
-**Fix.** The engine's work on other orders is charged to the rewind. Once that is spent, the steps are `unchecked`.
+**Fix.** The engine's work on dear cuts is charged to the rewind. (Charging every cut left ordinary crowds of broad changes `unchecked`.) Once that is spent, the steps are `unchecked`.
 
 **Tests.** `the_orders_of_a_slow_change_are_not_all_tried`, in `crates/truth/tests/time/crowds.rs`.
 

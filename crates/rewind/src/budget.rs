@@ -18,8 +18,9 @@ const LOOKS_PER_CUT: usize = 64_000;
 const OWN_VISITS: usize = 100_000;
 const SHARED_VISITS: usize = 200_000;
 const FEWEST_WALKS: usize = 32;
-/// Cuts differ a millionfold in cost. So all that are tried share this much of the engine's work, which
-/// is about a second's, and each step adds some.
+/// Those counts suit cuts that take no more of the engine's work than this.
+const PLAIN_WORK: u64 = 10_000_000;
+/// What they take beyond it comes out of this much, which is about a second's, and each step adds some.
 const SHARED_WORK: i64 = 100_000_000;
 const OWN_WORK: i64 = 5_000_000;
 
@@ -29,7 +30,7 @@ pub(crate) struct Budget {
     pub walks: Allowance,
     pub looks: usize,
     /// A cut's cost is known only afterwards, so this can be a debt.
-    pub work: i64,
+    work: i64,
     most_cuts_for_one: usize,
 }
 
@@ -60,6 +61,12 @@ impl Budget {
     pub fn renew(&mut self) {
         (self.cuts.own, self.walks.own) = (self.cuts.each, self.walks.each);
         self.work = SHARED_WORK.min(self.work + OWN_WORK);
+    }
+
+    /// Takes the work of one cut, and says whether another is allowed.
+    pub fn charge(&mut self, work: u64) -> bool {
+        self.work = self.work.saturating_sub_unsigned(work.saturating_sub(PLAIN_WORK));
+        self.work > 0
     }
 
     /// How many cuts the step at hand can still have.

@@ -127,8 +127,7 @@ impl<'a> Window<'a> {
     /// Charges the work so far, and says whether more is allowed.
     fn may_work(&mut self) -> bool {
         let before = std::mem::replace(&mut self.charged, self.engine.work());
-        self.budget.work = self.budget.work.saturating_sub_unsigned(self.charged - before);
-        self.budget.work > 0
+        self.budget.charge(self.charged - before)
     }
 
     /// The cut before a step that is nearest to the clocks', and holds or lacks these others.
