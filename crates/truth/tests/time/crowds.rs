@@ -181,7 +181,7 @@ fn no_fault_of_a_host_is_missed_among_the_changes_to_its_prefix() {
 #[test]
 fn the_orders_of_a_slow_change_are_not_all_tried() {
     let mut trace = crowd(0, 7, false);
-    let ends = Vec::from_iter((1..=10).map(|it| format!(r#"{{"dst": "10.77.0.{it}"}}"#)));
+    let ends = Vec::from_iter((1..=12).map(|it| format!(r#"{{"dst": "10.77.0.{it}"}}"#)));
     for (change, _) in &mut trace.changes {
         let is_slow = *trace.network.switch_name(change.switch) == "spoke0";
         let action = match is_slow {
