@@ -1,10 +1,12 @@
 //! Cables from a file beside the dumps: hopcheck's own, containerlab's or Batfish's.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Context;
 use hopcheck_model::Name;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::device::LinkEnd;
 use crate::files;
@@ -14,6 +16,8 @@ pub struct Declared {
     pub cables: Vec<[LinkEnd; 2]>,
     /// The names of the ports that face the management network, on whichever switch has one.
     pub management: Option<Vec<Name>>,
+    /// Those of `cabling.json`, where one may be misspelt.
+    pub unknown_keys: Vec<String>,
 }
 
 type Reader = fn(&str) -> anyhow::Result<Declared>;
@@ -38,6 +42,7 @@ pub fn read(dir: &Path) -> anyhow::Result<Declared> {
             continue;
         };
         all.cables.extend(own.cables);
+        all.unknown_keys.extend(own.unknown_keys);
         all.management = all.management.or(own.management);
     }
     Ok(all)
@@ -49,13 +54,19 @@ fn own(text: &str) -> anyhow::Result<Declared> {
         #[serde(default)]
         links: Vec<[Name; 4]>,
         management: Option<Vec<Name>>,
+        #[serde(flatten)]
+        others: BTreeMap<String, IgnoredAny>,
     }
-    let Cabling { links, management } = files::json(text)?;
+    let Cabling { links, management, others } = files::json(text)?;
     anyhow::ensure!(text.contains("\"links\"") || management.is_some(), "it has no \"links\"");
     let cables = links
         .iter()
         .map(|[a, a_port, b, b_port]| [LinkEnd::new(a, a_port), LinkEnd::new(b, b_port)]);
-    Ok(Declared { cables: cables.collect(), management })
+    Ok(Declared {
+        cables: cables.collect(),
+        management,
+        unknown_keys: others.into_keys().collect(),
+    })
 }
 
 fn batfish(text: &str) -> anyhow::Result<Declared> {
@@ -78,7 +89,7 @@ fn batfish(text: &str) -> anyhow::Result<Declared> {
     let cables = edges.map(|edge| {
         [edge.node1, edge.node2].map(|it| LinkEnd { switch: it.hostname, port: it.interface_name })
     });
-    Ok(Declared { cables: cables.collect(), management: None })
+    Ok(Declared { cables: cables.collect(), ..Declared::default() })
 }
 
 fn containerlab(text: &str) -> anyhow::Result<Declared> {
@@ -116,5 +127,5 @@ fn containerlab(text: &str) -> anyhow::Result<Declared> {
     let cables: Vec<[LinkEnd; 2]> = cables.collect::<anyhow::Result<_>>()?;
     // It keeps `eth0` for management, unless a node has no such network and a link takes the name.
     let is_free = cables.iter().flatten().all(|end| end.port != "eth0");
-    Ok(Declared { cables, management: is_free.then(|| vec!["eth0".into()]) })
+    Ok(Declared { cables, management: is_free.then(|| vec!["eth0".into()]), ..Declared::default() })
 }

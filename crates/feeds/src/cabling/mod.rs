@@ -21,6 +21,7 @@ pub use management::managed_by_eth0;
 pub use segments::{add_part, agree_on_lans};
 
 use crate::device::{Device, Devices, InterfaceKind, LinkEnd, Neighbour};
+use crate::import::note_some;
 
 #[derive(Default)]
 struct Links {
@@ -59,6 +60,7 @@ pub fn links(
 ) -> anyhow::Result<BTreeSet<[LinkEnd; 2]>> {
     let declared = declared::read(dir)?;
     declared.cables.iter().flatten().try_for_each(|end| must_name_one_port(devices, end))?;
+    note_some("keys of cabling.json were passed over", &declared.unknown_keys, notes);
     management::mark(devices, declared.management.as_deref(), notes);
     let mut heard = Vec::new();
     for device in devices.values() {

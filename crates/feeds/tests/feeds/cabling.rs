@@ -163,3 +163,10 @@ fn with_no_gateway_a_management_port_delivers_only_its_own_subnet() {
         ("a 2001:db8::9", "delivered a:eth0"),
     ]);
 }
+
+#[test]
+fn a_misspelt_key_of_the_cabling_gets_a_note() {
+    let cabling = ("cabling.json", r#"{"links": [], "managment": ["p"]}"#);
+    let notes = hosts(&[("a", "10.0.0.1/24", "")], &[cabling]).import.notes;
+    assert!(notes.contains("these keys of cabling.json were passed over: managment"));
+}

@@ -84,3 +84,10 @@ fn a_route_with_a_number_for_its_type_is_refused_and_a_label_is_not() {
     }
     router("100 via inet 10.2.0.9 dev wan", &[]).expect(&[("r 192.0.2.1", "delivered r:wan")]);
 }
+
+#[test]
+fn a_chains_name_may_begin_like_a_comment() {
+    let rules = "*filter\n:FORWARD ACCEPT\n:#1 -\n-A FORWARD -i lan -j #1\n-A #1 -j DROP\nCOMMIT";
+    crate::kernel::router("", &[("r/iptables.txt", rules)])
+        .expect(&[("r:lan 192.0.2.1", "denied r"), ("r:dmz 192.0.2.1", "delivered r:wan")]);
+}

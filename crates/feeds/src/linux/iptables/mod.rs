@@ -161,7 +161,8 @@ impl IptablesTable {
             self.chains.insert(name.into(), Chain { policy, rules: Vec::new() });
             return Ok(());
         }
-        let words = shlex::split(line).context("a quote isn't closed")?;
+        // A chain's name may begin with `#`, and is never quoted.
+        let words = shlex::split(&line.replace(" #", r" \#")).context("a quote isn't closed")?;
         // With `-c`, a rule begins with its counters.
         let words = words.iter().map(String::as_str).skip_while(|it| it.starts_with('['));
         let ["-A", chain, words @ ..] = &Vec::from_iter(words)[..] else {
