@@ -8,6 +8,6 @@
 
 **Fix.** The step that brings a link's subnet declares it. No other subnet is declared so, since it may be an outage.
 
-**Tests.** `crates/feeds/tests/feeds/healthy.rs`.
+**Tests.** `crates/feeds/tests/feeds/cabling/healthy.rs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Elsewhere they are denied in each family that the port doesn't forward. Denying all would give filters, and so premises, to switches that have none.
 
-**Tests.** `crates/feeds/tests/feeds/healthy.rs`.
+**Tests.** `crates/feeds/tests/feeds/cabling/healthy.rs`.
 
 **Cost.** One more filter on such a switch.

@@ -8,6 +8,6 @@
 
 **Fix.** A segment that is a LAN in any folder is one in all, if it has room for hosts and both ends keep their addresses. Otherwise the gateway may be a mistake, and stays in doubt.
 
-**Tests.** `crates/feeds/tests/feeds/healthy.rs`.
+**Tests.** `crates/feeds/tests/feeds/cabling/healthy.rs`.
 
 **Cost.** On a wide subnet, a mistyped gateway reads as a router with no dump, as it does in one folder.

@@ -9,6 +9,6 @@
 **Fix.** A port counts only if some folder gives it an address, a route, a tunnel or an outside neighbour. A transit switch's other ports are left out of the network.
 A deny on them was rejected: it would hide their traffic once they were put to use, whereas a route by a port that the network lacks is in doubt.
 
-**Tests.** `crates/feeds/tests/feeds/healthy.rs`.
+**Tests.** `crates/feeds/tests/feeds/cabling/healthy.rs`.
 
 **Cost.** Putting such a port to use takes an edit, or a new import.

@@ -8,6 +8,7 @@ use crate::device::{
     Address, Declarations, Device, Devices, Interface, InterfaceKind, LinkEnd, is_host,
     is_link_local,
 };
+use crate::import::note_some;
 
 fn subnets(interface: &Interface) -> impl Iterator<Item = Prefix> {
     interface
@@ -52,8 +53,26 @@ pub fn managed_by_eth0(network: &Network, declarations: &Declarations) -> BTreeS
     open
 }
 
-/// The declared ports, or else each `eth0` on a subnet that has a management port.
+impl Device {
+    /// Cumulus names its front ports `swp1` and so on, and keeps `eth0` for management.
+    pub(crate) fn is_eth0_of_cumulus(&self, port: &str) -> bool {
+        port == "eth0"
+            && self.interfaces.get(port).is_some_and(Interface::is_for_data)
+            && self.interfaces.keys().any(|it| it.starts_with("swp"))
+    }
+}
+
+/// The declared ports, or else each `eth0` of Cumulus, or on a subnet that has a management port.
 pub(super) fn mark(devices: &mut Devices, declared: Option<&[Name]>, notes: &mut BTreeSet<String>) {
+    let mut guessed = Vec::new();
+    for device in
+        devices.values_mut().filter(|it| declared.is_none() && it.is_eth0_of_cumulus("eth0"))
+    {
+        device.interface("eth0").kind = InterfaceKind::Management;
+        guessed.push(device.name.clone());
+    }
+    let what = "switches have `swp` ports, so their eth0 is taken for management, unless cabling.json has a \"management\" list";
+    note_some(what, guessed, notes);
     let all = devices.values().flat_map(|it| it.interfaces.values());
     let known = BTreeSet::from_iter(
         all.filter(|it| it.kind == InterfaceKind::Management).flat_map(subnets),

@@ -106,8 +106,6 @@ impl IpLinks {
     pub fn describe(&self, device: &mut Device) {
         let links = || self.0.values().filter(|link| !link.ifname.is_empty());
         let has_details = links().any(|it| !it.linkinfo.info_kind.is_empty() && !it.is_vrf());
-        // Cumulus names its front ports so, and keeps `eth0` for management.
-        let is_cumulus = links().any(|it| it.ifname.starts_with("swp"));
         for link in links() {
             let has = |flag: &str| link.has(flag);
             let is_in_vrf = link.master.as_ref().is_some_and(|it| self.is_vrf(it));
@@ -125,11 +123,7 @@ impl IpLinks {
                 "tun" if has("POINTOPOINT") => InterfaceKind::OtherTunnel,
                 "" if link.has_a_tunnels_link_layer() => InterfaceKind::OtherTunnel,
                 _ if has("LOOPBACK") || link.ifname == "lo" => InterfaceKind::Loopback,
-                _ if link.master.as_deref() == Some("mgmt")
-                    || is_cumulus && link.ifname == "eth0" =>
-                {
-                    InterfaceKind::Management
-                }
+                _ if link.master.as_deref() == Some("mgmt") => InterfaceKind::Management,
                 _ => InterfaceKind::Port,
             };
             // In these states `ip` says `NO-CARRIER` of a port that has one, and the kernel routes by it.

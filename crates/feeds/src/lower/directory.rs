@@ -251,7 +251,10 @@ impl Device {
         for (name, interface) in routed {
             let role = match interface.kind {
                 InterfaceKind::Port if interface.leads_outside => Role::Outside,
-                InterfaceKind::Port => role_of(name),
+                InterfaceKind::Port => match role_of(name) {
+                    Role::Port if self.is_eth0_of_cumulus(name) => Role::Management,
+                    role => role,
+                },
                 InterfaceKind::Management => Role::Management,
                 InterfaceKind::Vxlan => Role::Vxlan,
                 _ => Role::Other,

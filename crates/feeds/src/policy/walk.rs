@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use hopcheck_model::{Action, Family, Fields, Interval, Masked, Match, Name, Rewrite};
 
 use super::list::{Doubt, ListEntry};
-use super::{Case, ChainRule, Condition, Field, MOST_ENTRIES, RuleStep, TooMany, Value};
+use super::{Case, ChainRule, Condition, Field, MOST_ENTRIES, RuleStep, Test, TooMany, Value};
 
 const MOST_CASES_TRIED: usize = 200_000_000;
 const DEEPEST: usize = 200;
@@ -58,6 +58,13 @@ pub struct Walk<'a> {
 impl Packet {
     pub fn variable(&self, name: &str) -> u128 {
         self.variables.get(name).map_or(0, |it| it.ones)
+    }
+
+    /// `None` if it turns on bits that aren't known.
+    pub fn passes(&self, test: &Test) -> Option<bool> {
+        let Ternary { ones, unknown } =
+            self.variables.get(&test.variable).copied().unwrap_or_default();
+        test.passes(ones, unknown)
     }
 
     /// What the arriving header must match, for this packet's to meet a match now. Also the rule
@@ -215,9 +222,7 @@ impl Walk<'_> {
         case.departures.as_deref().is_none_or(leaves_by).then_some(())?;
         let mut why = case.doubt.clone();
         for test in &case.tests {
-            let Ternary { ones, unknown } =
-                packet.variables.get(&test.variable).copied().unwrap_or_default();
-            match test.passes(ones, unknown) {
+            match packet.passes(test) {
                 Some(passes) => passes.then_some(())?,
                 None => {
                     let own = || format!("it reads the {}, which isn't known there", test.variable);

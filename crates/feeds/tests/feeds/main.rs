@@ -16,6 +16,7 @@ mod nftables;
 mod odd_text;
 mod open_bugs;
 mod openflow;
+mod own_packets;
 mod packets;
 #[path = "../../../compare/tests/patience/mod.rs"]
 mod patience;

@@ -225,7 +225,11 @@ impl IptablesTable {
         for (name, Chain { policy, rules }) in &self.chains {
             let mut chain = json!({"family": family, "table": table, "name": name});
             if let Some(policy) = policy.as_ref().filter(|it| *it == "drop" || !rules.is_empty()) {
-                chain["type"] = json!(if self.name == "nat" { "nat" } else { "filter" });
+                chain["type"] = json!(match (self.name.as_str(), name.as_str()) {
+                    ("nat", _) => "nat",
+                    ("mangle", "OUTPUT") => "route",
+                    _ => "filter",
+                });
                 chain["hook"] = json!(name.to_lowercase());
                 chain["prio"] = json!(priority(&self.name, name));
                 chain["policy"] = json!(policy);

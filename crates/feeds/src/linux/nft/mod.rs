@@ -8,6 +8,7 @@ mod discovery;
 mod mangle;
 mod matching;
 mod nat;
+mod output;
 mod sets;
 mod statements;
 mod unasked;
@@ -79,6 +80,8 @@ enum PacketSort {
     Routed,
     /// Those that follow it, in this `ct state`.
     Later(u128),
+    /// The first of a flow from the router itself, on the `output` hook.
+    Own,
     Discovery(Message),
     /// Those that a bridge passes from one member to another, or else these messages among them.
     Bridged(Option<Message>),
@@ -89,7 +92,7 @@ impl PacketSort {
         match self {
             PacketSort::Discovery(message) => Some(message),
             PacketSort::Bridged(message) => message,
-            PacketSort::Routed | PacketSort::Later(_) => None,
+            PacketSort::Routed | PacketSort::Later(_) | PacketSort::Own => None,
         }
     }
 }
@@ -141,6 +144,8 @@ pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Res
     if order_matters(&bases, &policy.chains) {
         policy.orders.push(in_order(&bases, true));
     }
+    let doubts = output::doubts(device, objects)?;
+    policy.orders.iter_mut().for_each(|it| it.originating.extend_from_slice(&doubts));
     device.policy = policy.into();
     nat::doubt_ranges(device, objects);
     unasked::doubt_bridged(device, objects)?;
@@ -282,11 +287,14 @@ impl<'a> Ruleset<'a> {
     fn base_chain(&mut self, chain: &'a Value) -> Option<BaseChain> {
         let own @ [family, table, name] = key(chain, &chain["name"]);
         let is_bridged = matches!(self.reading, PacketSort::Bridged(_));
+        let is_own = matches!(self.reading, PacketSort::Own);
         let hook = match (family, chain["hook"].as_str()?) {
             _ if !self.reading.message().map_or(family != "arp", |it| it.meets(family)) => {
                 return None;
             }
             _ if self.reading.message().is_some() && chain["type"] == "nat" => return None,
+            ("ip" | "ip6" | "inet", "output") if is_own => Hook::Output,
+            _ if is_own => return None,
             ("bridge", "forward") if is_bridged => Hook::BridgeForward,
             ("bridge", "forward") => return None,
             _ if is_bridged => return None,
@@ -331,7 +339,8 @@ impl<'a> Ruleset<'a> {
         }
         let mut priority = (chain["prio"].as_i64().unwrap_or_default(), i64::MIN);
         if chain["type"] == "nat" {
-            let (at, done) = if hook == Hook::Prerouting { (-100, DNAT) } else { (100, SNAT) };
+            let is_for_dnat = matches!(hook, Hook::Prerouting | Hook::Output);
+            let (at, done) = if is_for_dnat { (-100, DNAT) } else { (100, SNAT) };
             let tests =
                 vec![Test::equals(CT_STATE, u128::MAX, NEW), Test::equals(TRANSLATED, done, 0)];
             (priority, cases) =
@@ -398,7 +407,9 @@ impl<'a> Ruleset<'a> {
             }
         };
         match hook {
-            Hook::Input | Hook::Output if self.reading.message().is_none() => {
+            Hook::Input | Hook::Output
+                if matches!(self.reading, PacketSort::Routed | PacketSort::Later(_)) =>
+            {
                 return self.tunnelled(hook);
             }
             _ if (Hook::Prerouting..=Hook::Postrouting).contains(&hook) => {

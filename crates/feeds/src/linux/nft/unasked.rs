@@ -23,19 +23,19 @@ struct Dropped {
 }
 
 /// The chains of one reading, in the order in which they act.
-struct Chains {
-    rules: Vec<ChainRule>,
-    called: Vec<Vec<ChainRule>>,
+pub(super) struct Chains {
+    pub rules: Vec<ChainRule>,
+    pub called: Vec<Vec<ChainRule>>,
 }
 
 impl Chains {
-    fn read(device: &Device, objects: &[Value], reading: PacketSort) -> anyhow::Result<Chains> {
+    pub fn read(device: &Device, objects: &[Value], reading: PacketSort) -> anyhow::Result<Chains> {
         let (bases, called) = Ruleset::read(device, objects, reading)?;
         let hooks = in_order(&bases, false);
         Ok(Chains { rules: [hooks.arriving, hooks.forwarding, hooks.leaving].concat(), called })
     }
 
-    fn names_leaving_ports(&self) -> bool {
+    pub fn names_leaving_ports(&self) -> bool {
         let mut names_any = false;
         for rule in self.called.iter().flatten().chain(&self.rules) {
             rule.visit(&mut |it| names_any |= it.cases.iter().any(|it| it.departures.is_some()));

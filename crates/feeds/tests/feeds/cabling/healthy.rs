@@ -1,7 +1,8 @@
 //! A healthy network audits clean, and its harmless steps are read firmly.
 
+use hopcheck_feeds::linux::Configuration;
 use hopcheck_feeds::{Format, import};
-use hopcheck_model::Op;
+use hopcheck_model::{Op, Role};
 use tempfile::TempDir;
 
 use crate::{Model, folder};
@@ -100,4 +101,28 @@ fn a_segment_that_a_later_folder_shows_to_be_a_lan_is_one_in_all() {
     assert_eq!(links(24, 2, third), ["a:up (to b up) b:up (to a up)"]);
     assert!(links(30, 2, third).contains(&whole));
     assert!(links(24, 5, "").contains(&whole));
+}
+
+#[test]
+fn eth0_beside_swp_ports_is_for_management_only_if_no_list_is_declared() {
+    let a: Router = (
+        "a",
+        &[("swp0", "10.1.0.1/24"), ("eth0", "10.9.1.1/30")],
+        "10.2.0.0/24 via 10.9.1.2 dev eth0",
+    );
+    let declared = imported(&[dumps(&[a, B], &[("cabling.json", r#"{"management": []}"#)])]);
+    declared.expect(&[("a:swp0 10.2.0.7", "delivered b:lan")]);
+    let guessed = imported(&[dumps(&[a, B], &[])]);
+    guessed.expect(&[("a:swp0 10.2.0.7", "discard a")]);
+    assert!(guessed.import.notes.iter().any(|it| it.contains("eth0 is taken for management")));
+}
+
+#[test]
+fn an_agent_guesses_the_same_unless_eth0_has_been_given_a_role() {
+    let dumps = vec![("interfaces.txt", "1: eth0: <UP>\n2: swp1: <UP>".to_owned())];
+    let router = Configuration::read(dumps, &[]).unwrap();
+    let network = imported(&[self::dumps(&[A], &[])]).import.network;
+    let switch = network.switch(network.switch_id("a").unwrap());
+    let role = |given| router.routeless().declaration(switch, |_| given)[0].role;
+    assert_eq!([Role::Port, Role::Data].map(role), [Role::Management, Role::Data]);
 }
