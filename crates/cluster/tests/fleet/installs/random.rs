@@ -143,7 +143,8 @@ impl Run<'_> {
                 Gating(self.world.gate(&switch, EXPECT, &[&op]))
             }
             Gating(ticket) if !world.sent[ticket].1.is_empty() => {
-                world.fate(ticket).map_or(Idle, |at| self.wait(Position(at)))
+                let go_on = if world.rng.random_ratio(1, 8) { Self::undo } else { Self::wait };
+                world.fate(ticket).map_or(Idle, |at| go_on(self, Position(at)))
             }
             Waiting(at, ticket) => match world.installs[ticket].1 {
                 None => controller,
@@ -184,7 +185,8 @@ impl Run<'_> {
     }
 }
 
-fn try_seed(seed: u64, tally: &mut Tally) {
+/// A short run is all about the first tunnels to each end.
+fn try_seed(seed: u64, is_short: bool, tally: &mut Tally) {
     let (mut world, ring) = (ring_world(), Ring::new(seed));
     world.rng = rand::SeedableRng::seed_from_u64(seed);
     world.narrow_filters();
@@ -195,8 +197,11 @@ fn try_seed(seed: u64, tally: &mut Tally) {
     });
     let mut run = Run { seed, world, cuts: vec![paths_in(&real)], real, recorded, ends: 0, tally };
     let mut controllers = [const { Controller::Idle }; 5];
+    let busy_ticks = if is_short { 3 * SECOND } else { BUSY_TICKS };
     for tick in 0.. {
-        if seed % 2 == 1 {
+        if is_short {
+            run.ends = (2 * tick / SECOND).min(3);
+        } else if seed % 2 == 1 {
             run.ends = (tick / (4 * SECOND)).min(3);
         }
         if run.world.rng.random_ratio(1, if seed % 4 < 2 { 5000 } else { 300 }) {
@@ -206,9 +211,9 @@ fn try_seed(seed: u64, tally: &mut Tally) {
                 other => other,
             });
         }
-        controllers = controllers.map(|it| run.advance(it, tick < BUSY_TICKS));
+        controllers = controllers.map(|it| run.advance(it, tick < busy_ticks));
         run.world.tick();
-        if tick >= BUSY_TICKS && controllers.iter().all(|it| matches!(it, Controller::Idle)) {
+        if tick >= busy_ticks && controllers.iter().all(|it| matches!(it, Controller::Idle)) {
             break;
         }
         assert!(tick < 4 * BUSY_TICKS, "seed {seed} is stuck");
@@ -222,7 +227,8 @@ fn try_seed(seed: u64, tally: &mut Tally) {
 fn packets_go_after_each_install_as_they_did_in_the_cut_of_its_verdict() {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(16, |it| it.parse().unwrap());
     let mut tally = Tally::default();
-    (0..seeds).for_each(|seed| try_seed(seed as u64, &mut tally));
+    (0..seeds).for_each(|seed| try_seed(seed as u64, false, &mut tally));
+    (0..16 * seeds).for_each(|seed| try_seed(seed as u64, true, &mut Tally::default()));
     println!("{tally:?}");
     let Tally { installs, inverses, tunnels, stalls } = tally;
     assert!(
