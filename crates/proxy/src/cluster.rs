@@ -6,69 +6,48 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use hopcheck_api::Numbered;
-use hopcheck_client::{Client, ClusterClock, Event, Installer, Mark, Session, SessionOptions};
-use hopcheck_model::{Name, Network, Outcome, Position, Seq, Verdict, json};
+use hopcheck_api::{Destination, Numbered, TablesRequest, TablesResponse};
+use hopcheck_client::{
+    Client, ClusterClock, Error, Event, Installer, Mark, Session, SessionOptions,
+};
+use hopcheck_model::{Network, Outcome, Seq, Tables, Verdict, json};
 use parking_lot::Mutex;
-use serde::Deserialize;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::Console;
-use crate::record::Record;
+use crate::record::{Progress, Record};
 
 /// Each takes a connection from a gateway to the leader.
 const QUESTIONS_AT_ONCE: usize = 32;
 /// Well within the 50 ms after which a cluster, by default, takes a source to be stale.
 const PROGRESS_EVERY: Duration = Duration::from_millis(20);
-const STATUS_EVERY: Duration = Duration::from_secs(5);
-const EDITS_EVERY: Duration = Duration::from_millis(100);
 
 /// It gets `None` for a report that is held, which only a resync will release.
 type OnAnswer = Box<dyn FnOnce(Option<Verdict>) + Send>;
 
 pub struct Cluster {
-    client: Client,
+    pub client: Client,
     questions: Semaphore,
     pub installer: Installer,
     pub describe: fn(&Verdict) -> String,
     /// Each change then says so, and another simulation may replace it.
     pub is_simulated: bool,
+    /// It is empty until [`Self::fetch_network`].
     network: watch::Sender<Arc<Network>>,
     reports: Session,
     gate: Session,
     unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
 }
 
-#[derive(Deserialize)]
-struct Cut {
-    seqs: HashMap<Name, Seq>,
-}
-
-#[derive(Deserialize)]
-struct Status {
-    position: Position,
-    blind_spots: HashSet<BlindSpot>,
-}
-
-#[derive(PartialEq, Eq, Hash, Deserialize)]
-struct BlindSpot {
-    switch: Name,
-    cause: String,
-    since_us: Option<u64>,
-}
-
 impl Cluster {
     /// The future ends if the cluster turns the proxy away.
-    pub async fn connect(
+    pub fn new(
         client: Client,
         is_simulated: bool,
         Console { verdicts, describe }: Console,
-    ) -> anyhow::Result<(Arc<Self>, impl Future<Output = anyhow::Result<()>>)> {
-        client.working().await?;
-        let network = watch::Sender::new(read_network(&client).await?);
+    ) -> (Arc<Self>, impl Future<Output = anyhow::Result<()>>) {
         let (unanswered, mut drivers) =
             (Arc::<Mutex<Numbered<OnAnswer>>>::default(), JoinSet::new());
         let [reports, gate] = [false, true].map(|if_safe| {
@@ -95,16 +74,61 @@ impl Cluster {
         let installer = client.installer();
         let cluster = Self {
             client,
-            questions: Semaphore::new(QUESTIONS_AT_ONCE),
+            questions: Semaphore::new(0),
             installer,
             describe,
             is_simulated,
-            network,
+            network: watch::Sender::default(),
             reports,
             gate,
             unanswered,
         };
-        Ok((cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) }))
+        (cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) })
+    }
+
+    /// Waits through any outage.
+    pub async fn fetch_network(&self) -> anyhow::Result<()> {
+        let text = self.persist(async || self.client.network().await).await?;
+        self.network.send_replace(json::parse_network(text.as_bytes())?.into());
+        Ok(())
+    }
+
+    /// No record can be settled before this, so no switch is read.
+    pub fn allow_questions(&self) {
+        self.questions.add_permits(QUESTIONS_AT_ONCE);
+    }
+
+    /// A question gives up on a cluster that is out of reach.
+    pub async fn persist<T>(&self, ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        loop {
+            self.client.working().await?;
+            match ask().await {
+                Err(Error::Unreachable(_)) => {}
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Whether the switch's record has an unmodelled rule with this id.
+    pub async fn has_unmodelled(&self, switch: &str, id: &str) -> anyhow::Result<bool> {
+        let _turn = self.questions.acquire().await;
+        let within = vec![Destination { vrf: String::new(), prefix: "0.0.0.0/32".into() }];
+        let request = TablesRequest { switch: switch.into(), within, ..Default::default() };
+        let mut ops = Vec::new();
+        for line in self.persist(async || self.base_lines(request.clone()).await).await? {
+            ops.extend(json::parse_base_line(&self.network(), line.as_bytes())?.ops);
+        }
+        Ok(Tables::from_iter(&ops).unmodelled.contains_key(id))
+    }
+
+    pub async fn base_lines(&self, request: TablesRequest) -> Result<Vec<String>, Error> {
+        let mut lines = Vec::new();
+        let take = |response: TablesResponse| {
+            lines.extend(response.base);
+            Ok(())
+        };
+        self.client.tables(request, take).await?;
+        Ok(lines)
     }
 
     pub fn network(&self) -> Arc<Network> {
@@ -132,7 +156,8 @@ impl Cluster {
 
     /// Tells the cluster, again and again, up to when each record is complete.
     pub async fn report_progress(&self, records: &[Arc<Record>]) -> anyhow::Result<()> {
-        let clock = Mutex::new(ClusterClock::measure(&self.client).await?);
+        let clock =
+            Mutex::new(self.persist(async || ClusterClock::measure(&self.client).await).await?);
         let measure = async {
             loop {
                 tokio::time::sleep(ClusterClock::MEASURE_EVERY).await;
@@ -147,8 +172,10 @@ impl Cluster {
                 ticks.tick().await;
                 let clock = *clock.lock();
                 for record in records {
-                    if let Some((at, seq)) = record.poll_progress() {
-                        let mark = Mark::new(record.switch.clone(), clock.time_us(at), seq);
+                    if let Some(Progress { at, before_us, seq }) = record.poll_progress() {
+                        let time_us =
+                            clock.time_us(at).min(before_us.map_or(i64::MAX, |it| it - 1));
+                        let mark = Mark::new(record.switch.clone(), time_us, seq);
                         self.reports.mark(Mark { is_measured: true, ..mark });
                     }
                 }
@@ -159,47 +186,4 @@ impl Cluster {
             never = report => never,
         }
     }
-
-    /// Has a switch resync when the cluster has lost its changes, as in a restore, or has others.
-    pub async fn find_outdated(&self, records: &[Arc<Record>]) {
-        let records = HashMap::from_iter(records.iter().map(|it| (&it.switch, it)));
-        let mut known = HashSet::default();
-        loop {
-            tokio::time::sleep(STATUS_EVERY).await;
-            let status =
-                self.client.status().await.ok().and_then(|it| serde_json::from_str(&it).ok());
-            if let Some(Status { position, mut blind_spots }) = status {
-                blind_spots.retain(|it| it.cause != "stale");
-                let new = blind_spots.difference(&known).filter_map(|it| records.get(&it.switch));
-                new.for_each(|it| it.note_outdated());
-                known = blind_spots;
-                let cut = self.client.cut(position).await.ok();
-                if let Some(Cut { seqs }) = cut.and_then(|it| serde_json::from_str(&it).ok()) {
-                    let own =
-                        seqs.iter().filter_map(|(name, &seq)| Some((records.get(name)?, seq)));
-                    own.for_each(|(record, seq)| record.compare_seq(seq));
-                }
-            }
-        }
-    }
-
-    /// Keeps the network up to date. All switches resync when its VRFs change.
-    pub async fn follow_edits(&self, records: &[Arc<Record>]) {
-        let mut cursor = String::new();
-        loop {
-            tokio::time::sleep(EDITS_EVERY).await;
-            let Ok((news, _)) = self.client.interfaces(&cursor).await else { continue };
-            if news.whole || news.edited {
-                let Ok(network) = read_network(&self.client).await else { continue };
-                if !self.network.send_replace(network.clone()).vrfs().eq(network.vrfs()) {
-                    records.iter().for_each(|it| it.note_outdated());
-                }
-            }
-            cursor = news.next;
-        }
-    }
-}
-
-async fn read_network(client: &Client) -> anyhow::Result<Arc<Network>> {
-    Ok(json::parse_network(client.network().await?.as_bytes())?.into())
 }
