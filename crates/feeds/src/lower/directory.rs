@@ -223,6 +223,10 @@ impl Surroundings {
             || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
     }
 
+    pub fn has_a_neighbour_at(&self, address: IpAddr) -> bool {
+        self.peers.values().any(|it| it.addresses.contains(&address))
+    }
+
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
     pub fn place(&self, device: &mut Device) {
         self.add_lost_ports(device);
@@ -247,7 +251,10 @@ impl Device {
         for (name, interface) in routed {
             let role = match interface.kind {
                 InterfaceKind::Port if interface.leads_outside => Role::Outside,
-                InterfaceKind::Port => role_of(name),
+                InterfaceKind::Port => match role_of(name) {
+                    Role::Port if self.is_eth0_of_cumulus(name) => Role::Management,
+                    role => role,
+                },
                 InterfaceKind::Management => Role::Management,
                 InterfaceKind::Vxlan => Role::Vxlan,
                 _ => Role::Other,

@@ -16,11 +16,13 @@ mod nftables;
 mod odd_text;
 mod open_bugs;
 mod openflow;
+mod own_packets;
 mod packets;
 #[path = "../../../compare/tests/patience/mod.rs"]
 mod patience;
 mod ports;
 mod reports;
+mod reserves;
 mod settings;
 mod sonic;
 mod tunnels;

@@ -8,6 +8,7 @@ mod discovery;
 mod mangle;
 mod matching;
 mod nat;
+mod output;
 mod sets;
 mod statements;
 mod unasked;
@@ -79,6 +80,8 @@ enum PacketSort {
     Routed,
     /// Those that follow it, in this `ct state`.
     Later(u128),
+    /// The first of a flow from the router itself, on the `output` hook.
+    Own,
     Discovery(Message),
     /// Those that a bridge passes from one member to another, or else these messages among them.
     Bridged(Option<Message>),
@@ -89,7 +92,7 @@ impl PacketSort {
         match self {
             PacketSort::Discovery(message) => Some(message),
             PacketSort::Bridged(message) => message,
-            PacketSort::Routed | PacketSort::Later(_) => None,
+            PacketSort::Routed | PacketSort::Later(_) | PacketSort::Own => None,
         }
     }
 }
@@ -112,9 +115,26 @@ struct Ruleset<'a> {
 /// The tables, chains, rules and sets of a listing.
 pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
     match files::json::<Value>(text)?.get_mut("nftables").map(Value::take) {
-        Some(Value::Array(objects)) => Ok(objects),
+        Some(Value::Array(objects)) => {
+            objects.iter().try_for_each(must_be_listed).map(|()| objects)
+        }
         _ => anyhow::bail!("it is not `nft -j list ruleset`"),
     }
+}
+
+/// Refuses what `nft -j -f` would obey, but no listing has.
+fn must_be_listed(object: &Value) -> anyhow::Result<()> {
+    const COMMANDS: [&str; 9] =
+        ["add", "create", "insert", "replace", "delete", "destroy", "flush", "rename", "element"];
+    if let Some(name) = COMMANDS.into_iter().find(|it| object.get(it).is_some()) {
+        anyhow::bail!("a listing has no `{name}`; edit its rules, and its sets' `elem`, in place");
+    }
+    if let Some(name) =
+        ["index", "position"].into_iter().find(|it| object["rule"].get(it).is_some())
+    {
+        anyhow::bail!("a listed rule has no `{name}`; put the rule in its place among the others");
+    }
+    Ok(())
 }
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
@@ -124,6 +144,8 @@ pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Res
     if order_matters(&bases, &policy.chains) {
         policy.orders.push(in_order(&bases, true));
     }
+    let doubts = output::doubts(device, objects)?;
+    policy.orders.iter_mut().for_each(|it| it.originating.extend_from_slice(&doubts));
     device.policy = policy.into();
     nat::doubt_ranges(device, objects);
     unasked::doubt_bridged(device, objects)?;
@@ -265,11 +287,14 @@ impl<'a> Ruleset<'a> {
     fn base_chain(&mut self, chain: &'a Value) -> Option<BaseChain> {
         let own @ [family, table, name] = key(chain, &chain["name"]);
         let is_bridged = matches!(self.reading, PacketSort::Bridged(_));
+        let is_own = matches!(self.reading, PacketSort::Own);
         let hook = match (family, chain["hook"].as_str()?) {
             _ if !self.reading.message().map_or(family != "arp", |it| it.meets(family)) => {
                 return None;
             }
             _ if self.reading.message().is_some() && chain["type"] == "nat" => return None,
+            ("ip" | "ip6" | "inet", "output") if is_own => Hook::Output,
+            _ if is_own => return None,
             ("bridge", "forward") if is_bridged => Hook::BridgeForward,
             ("bridge", "forward") => return None,
             _ if is_bridged => return None,
@@ -314,7 +339,8 @@ impl<'a> Ruleset<'a> {
         }
         let mut priority = (chain["prio"].as_i64().unwrap_or_default(), i64::MIN);
         if chain["type"] == "nat" {
-            let (at, done) = if hook == Hook::Prerouting { (-100, DNAT) } else { (100, SNAT) };
+            let is_for_dnat = matches!(hook, Hook::Prerouting | Hook::Output);
+            let (at, done) = if is_for_dnat { (-100, DNAT) } else { (100, SNAT) };
             let tests =
                 vec![Test::equals(CT_STATE, u128::MAX, NEW), Test::equals(TRANSLATED, done, 0)];
             (priority, cases) =
@@ -381,7 +407,9 @@ impl<'a> Ruleset<'a> {
             }
         };
         match hook {
-            Hook::Input | Hook::Output if self.reading.message().is_none() => {
+            Hook::Input | Hook::Output
+                if matches!(self.reading, PacketSort::Routed | PacketSort::Later(_)) =>
+            {
                 return self.tunnelled(hook);
             }
             _ if (Hook::Prerouting..=Hook::Postrouting).contains(&hook) => {
