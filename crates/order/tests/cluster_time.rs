@@ -374,6 +374,8 @@ fn the_lag_of_sources_that_have_fallen_silent_lengthens_no_wait() {
         scene.delay_all(delay_us);
         scene.pass(seconds * SECOND_US);
     }
+    scene.switches.iter_mut().for_each(|it| it.delay_us = None);
+    scene.pass(3 * SECOND_US);
     (0..).zip(&mut scene.switches).for_each(|(index, it)| it.delay_us = (index < 2).then_some(0));
     scene.pass(5 * SECOND_US);
     scene.switches[1].delay_us = None;
