@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Edit, End, Expect, Family, Header, Interface, Kind, Match, Name, Network, Op, Port, Prefix,
-    SwitchId, Tables, VrfId,
+    Action, Edit, End, Expect, Family, Header, Interface, Kind, Match, Name, Network, Op, Port,
+    Prefix, SwitchId, Tables, VrfId,
 };
 
 /// Declarations cover a route between them only if they are at most this many bits longer.
@@ -57,6 +57,14 @@ impl Local {
     }
 }
 
+impl Action {
+    /// Whether it sends packets on under another destination. Its switch then takes their address as one that
+    /// delivers them does.
+    pub fn readdresses(&self) -> bool {
+        self.rewrite().is_some_and(|it| it.set.dst.is_some() || !it.encap.is_empty())
+    }
+}
+
 impl Tables {
     /// What a change of this switch may do to its own links' addresses without alarm.
     pub fn link_expectations(&self, ops: &[Op]) -> Vec<Expect> {
@@ -81,7 +89,7 @@ pub struct LocalPrefixes {
     interfaces: BTreeMap<SwitchId, Arc<[Interface]>>,
     /// As they were declared.
     by_id: BTreeMap<(SwitchId, Name), Arc<Local>>,
-    /// As they count.
+    /// As they count. Those of a removed switch don't.
     by_prefix: BTreeMap<(VrfId, Prefix), Vec<Declaration>>,
 }
 
@@ -115,6 +123,7 @@ impl LocalPrefixes {
                 });
                 peers.chain([*id]).collect()
             }
+            Edit::AddSwitch { id, .. } => [*id].into(),
             _ => BTreeSet::new(),
         };
         Arc::make_mut(&mut self.network).apply(edit).expect("a step's edits have been checked");
@@ -123,8 +132,9 @@ impl LocalPrefixes {
 
     fn review(&mut self, switch: SwitchId) {
         let own = self.by_id.range((switch, Name::default())..).take_while(|it| it.0.0 == switch);
-        let links = Vec::from_iter(own.map(|it| it.1).filter(|it| it.is_link).cloned());
-        links.into_iter().for_each(|it| self.insert(switch, it));
+        Vec::from_iter(own.map(|it| it.1.clone()))
+            .into_iter()
+            .for_each(|it| self.insert(switch, it));
     }
 
     fn insert(&mut self, switch: SwitchId, new: Arc<Local>) {
@@ -133,15 +143,16 @@ impl LocalPrefixes {
             true => Arc::new(Local { is_link: false, ..Local::clone(&new) }),
             false => new.clone(),
         };
-        self.by_prefix.entry((new.vrf, new.dst)).or_default().push((switch, counted));
+        if self.network.has_switch(switch) {
+            self.by_prefix.entry((new.vrf, new.dst)).or_default().push((switch, counted));
+        }
         self.by_id.insert((switch, new.id.clone()), new);
     }
 
     fn remove(&mut self, switch: SwitchId, id: &Name) {
         let Some(old) = self.by_id.remove(&(switch, id.clone())) else { return };
         let alike = self.by_prefix.entry((old.vrf, old.dst)).or_default();
-        let place = alike.iter().position(|it| it.0 == switch && it.1.id == *id);
-        alike.swap_remove(place.expect("both maps have it"));
+        alike.retain(|it| it.0 != switch || it.1.id != *id);
         if alike.is_empty() {
             self.by_prefix.remove(&(old.vrf, old.dst));
         }

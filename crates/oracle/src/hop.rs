@@ -56,7 +56,7 @@ impl Layer {
     }
 
     /// What the starting header must match for this layer to meet `matching`, if it can.
-    fn requires(&self, matching: &Match) -> Option<Match> {
+    pub fn requires(&self, matching: &Match) -> Option<Match> {
         let address = |set: Option<IpAddr>, wanted: Option<Masked>| match set.zip(wanted) {
             Some((set, wanted)) => wanted.holds(self.family, Family::split(set).1).then_some(None),
             None => Some(wanted),
@@ -121,6 +121,8 @@ pub(crate) struct Move<'a, To> {
     pub action: Option<&'a Action>,
     /// Whether the action is that of an `in` filter.
     pub is_a_filters: bool,
+    /// Whether its rule does. `action` has only the ports of a rewrite that names some.
+    pub readdresses: bool,
     pub out: Option<&'a str>,
     /// The packet's headers as it goes out of that port.
     pub leaving: Option<Stack>,
@@ -130,7 +132,7 @@ pub(crate) struct Move<'a, To> {
 
 impl<'a, To> Move<'a, To> {
     fn portless(when: Bdd, action: Option<&'a Action>, to: Result<To, End>) -> Self {
-        Move { when, action, is_a_filters: false, out: None, leaving: None, to }
+        Move { when, action, is_a_filters: false, readdresses: false, out: None, leaving: None, to }
     }
 }
 
@@ -286,7 +288,8 @@ impl<'a, 's> Hops<'a, 's> {
             Some(Action::Deny) => End::Denied,
             Some(Action::Discard) => End::Discard,
             Some(Action::Permit) => unreachable!("only filters permit"),
-            Some(Action::Rewrite(rewrite)) => {
+            Some(own @ Action::Rewrite(rewrite)) => {
+                let first = moves.len();
                 for stack in rewritten(&state.stack, rewrite, self.ends(&state.stack, rewrite)) {
                     let next = stack.map(|stack| State { stack, ..state.clone() });
                     match (next, &rewrite.then) {
@@ -297,6 +300,7 @@ impl<'a, 's> Hops<'a, 's> {
                         }
                     }
                 }
+                moves[first..].iter_mut().for_each(|it| it.readdresses = own.readdresses());
                 return;
             }
             Some(forward) => return self.forward(state, when, forward, moves),
@@ -358,6 +362,7 @@ impl<'a, 's> Hops<'a, 's> {
                     when: self.sets.and(when, filtered),
                     action,
                     is_a_filters: false,
+                    readdresses: false,
                     out,
                     leaving: Some(state.stack.clone()),
                     to,

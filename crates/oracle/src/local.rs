@@ -1,9 +1,15 @@
 //! The losses that an audit doesn't count, except as dead ends.
 
 use crate::bdd::Bdd;
-use crate::graph::{Graph, PerNode};
+use crate::blocks::in_vrf;
+use crate::graph::Graph;
+use crate::hop::{Layer, outermost};
 use crate::sets::Sets;
-use hopcheck_model::{Action, CONTAINER_ID_BEGINS, End, Family, Local, Port, Prefix, SwitchId};
+use crate::table::Table;
+use hopcheck_model::{
+    Action, CONTAINER_ID_BEGINS, End, Family, Header, Key, KeyRange, Local, Match, Port, Prefix,
+    Stage, SwitchId,
+};
 use std::collections::BTreeSet;
 
 /// The headers whose loss in this way a local prefix excuses: some switch declares them, and none that
@@ -16,11 +22,6 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
     let mut excused = sets.any(declared.iter().copied());
     if excused == Bdd::FALSE {
         return excused;
-    }
-    let mut delivered = vec![Bdd::FALSE; declared.len()];
-    for (node, here) in graph.nodes.iter().zip(deliveries(graph, sets)) {
-        let all = &mut delivered[node.state.switch.index()];
-        *all = sets.or(*all, here);
     }
     let by_switch = local.iter().map(|own| {
         let here = own.iter().filter(|it| it.vrf == sets.block.range.first.vrf);
@@ -40,25 +41,58 @@ pub(crate) fn excused(graph: &Graph, sets: &mut Sets, end: End) -> Bdd {
         all().filter(|it| it.dst.length() >= if it.dst.family() == Family::V4 { 24 } else { 64 });
     let narrow = sets.first_match(narrow.map(|it| (it.matching(), true)));
     let confirmed = confirmed_links(graph, sets, &local);
-    for ((table, delivered), own) in graph.cut.tables.iter().zip(delivered).zip(declared) {
-        let undeclared = sets.minus(delivered, own);
-        let undeclared = sets.minus(undeclared, confirmed);
-        if sets.and(undeclared, excused) == Bdd::FALSE {
-            continue;
-        }
-        let routes = table.routes.overlapping(sets.block.range).map(|it| it.0);
-        let kinds = routes.map(|it| (it, (is_a_summary(it), it.length() == 0)));
-        for (headers, kind) in sets.longest_match(kinds) {
-            let claimed = match kind {
-                Some((false, _)) => headers,
-                Some((true, false)) => sets.minus(headers, narrow),
-                Some((true, true)) | None => continue,
+    let started = graph.reached(sets, graph.starts.iter().map(|it| it.node), excused);
+    let mut undeclared = graph.ending(sets, |_, end, _| end == End::Delivered);
+    for (node, here) in graph.nodes.iter().zip(&mut undeclared) {
+        let own = sets.or(declared[node.state.switch.index()], confirmed);
+        *here = sets.minus(*here, own);
+    }
+    let (onward, first) = (graph.leading_to(sets, &undeclared), Layer::first(&sets.block));
+    for (id, node) in graph.nodes.iter().enumerate() {
+        let moves = node.moves.iter().filter(|it| it.readdresses);
+        let readdressed = sets.any(moves.map(|it| it.when));
+        let (own, readdressed) = (outermost(&node.state.stack), sets.and(readdressed, onward[id]));
+        for (layer, taken) in
+            [(&first[0], undeclared[id]), (own, undeclared[id]), (own, readdressed)]
+        {
+            let taken = sets.and(taken, started[id]);
+            if taken == Bdd::FALSE {
+                continue;
+            }
+            let rules = naming(graph.cut.table(node.state.switch), layer, sets.block.range);
+            let mut of = |sort: &dyn Fn(Prefix) -> bool| {
+                sets.first_match(rules.iter().filter(|it| sort(it.0)).map(|it| (it.1, true)))
             };
-            let anothers = sets.and(undeclared, claimed);
+            let (specific, summed_up) = (of(&|it| !is_a_summary(it)), of(&|it| it.length() > 0));
+            let summed_up = sets.minus(summed_up, narrow);
+            let claimed = sets.or(specific, summed_up);
+            let anothers = sets.and(taken, claimed);
             excused = sets.minus(excused, anothers);
         }
     }
     excused
+}
+
+/// The prefixes of a switch's routes and policy routes, each with the starting headers that it holds and
+/// whose packets its rule matches in this layer.
+fn naming(table: &Table, layer: &Layer, range: KeyRange) -> Vec<(Prefix, Match)> {
+    let header @ Header { vrf, family, .. } = layer.header();
+    let seen = match layer.fields.dst {
+        Some(_) => KeyRange { first: Key::of(&header), last: Key::of(&header) },
+        None => in_vrf(range, vrf),
+    };
+    let filters = table.filters_for(Stage::In, [seen.first.dst, seen.last.dst]);
+    let filters = filters.filter(|it| !matches!(it.action, Action::Permit | Action::Deny));
+    let routes = table.routes.overlapping(seen).map(|it| Match::route(vrf, it.0));
+    let named = |matching: Match| {
+        let dst = matching.dst.unwrap_or(Prefix::all(family).into());
+        let prefix = Prefix::new(family, dst.bits, dst.mask.leading_ones() as u8);
+        let required = layer.requires(&matching)?;
+        Some((prefix, Match { dst: required.dst.or(Some(prefix.into())), ..required }))
+    };
+    let fits =
+        |it: &Match| family == range.first.family && it.family().is_none_or(|it| it == family);
+    routes.chain(filters.map(|it| it.matching)).filter(fits).filter_map(named).collect()
 }
 
 /// A switch's declarations that excuse this end. If it lists its interfaces, only the subnets of its
@@ -77,7 +111,7 @@ fn excusing(graph: &Graph, switch: SwitchId, end: End) -> Vec<Local> {
         let needs_none = table.interfaces.is_empty() || it.id.starts_with(CONTAINER_ID_BEGINS);
         Local { is_link: it.is_link && (needs_none || is_on_a_link(it)), ..Local::clone(it) }
     });
-    counted.filter(|it| it.excuses(end)).collect()
+    counted.filter(|it| it.excuses(end) && network.has_switch(switch)).collect()
 }
 
 /// A link's subnet doesn't count where its switch sends just that subnet out of a live edge port.
@@ -127,11 +161,4 @@ fn add_up_to(parts: &BTreeSet<Prefix>, whole: Prefix, bits: u8) -> bool {
     parts.contains(&whole)
         || bits > 0
             && [whole.last(), whole.bits()].iter().all(|&it| add_up_to(parts, half(it), bits - 1))
-}
-
-/// The headers that come to each node from some start, and are delivered right there.
-fn deliveries(graph: &Graph, sets: &mut Sets) -> PerNode {
-    let started = graph.reached(sets, graph.starts.iter().map(|it| it.node), Bdd::TRUE);
-    let here = graph.ending(sets, |_, end, _| end == End::Delivered);
-    started.into_iter().zip(here).map(|(started, here)| sets.and(started, here)).collect()
 }

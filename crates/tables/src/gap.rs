@@ -4,6 +4,8 @@ use hopcheck_model::{Family, Header, Interval};
 
 use crate::Cube;
 
+const CUTS_ALONG_A_HOLE: u32 = 16;
+
 /// How much more work a search may do. It counts steps, never time, so that an answer depends only
 /// on the tables.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +31,17 @@ pub fn header_outside(
     holes: &mut [Cube],
     budget: &mut Budget,
 ) -> Result<Option<Header>, Spent> {
+    search(cube, holes, budget, CUTS_ALONG_A_HOLE)
+}
+
+/// Once `cuts` more ranges have been cut along a hole, each further cut halves the holes that end in its
+/// range. So the depth is bounded by the bits of a header, however many holes there are.
+fn search(
+    cube: &Cube,
+    holes: &mut [Cube],
+    budget: &mut Budget,
+    cuts: u32,
+) -> Result<Option<Header>, Spent> {
     budget.spend(holes.len() + 1)?;
     let mut count = 0;
     for place in 0..holes.len() {
@@ -43,16 +56,25 @@ pub fn header_outside(
     let (holes, least) = (&mut holes[..count], cube.least());
     if cube.vrf().is_none() && holes.iter().any(|hole| hole.vrf().is_some()) {
         // No hole names this VRF, so it has every header that any other has.
-        return header_outside(&Cube { vrf: u32::MAX - 1, ..*cube }, holes, budget);
+        return search(&Cube { vrf: u32::MAX - 1, ..*cube }, holes, budget, cuts);
     }
     // Cutting along the widest hole soonest leaves a half that is wholly inside one.
     let in_the_way = holes.iter().filter(|hole| hole.holds(&least));
     let Some(hole) = in_the_way.min_by_key(|hole| cuts_needed(cube, hole)) else {
         return Ok(Some(least));
     };
-    let [outside, rest] = halves(cube, hole);
-    match header_outside(&outside, holes, budget)? {
-        None => header_outside(&rest, holes, budget),
+    let [mut outside, mut rest] = halves(cube, hole);
+    let field = (0..4).find(|&field| rest.ranges[field] != cube.ranges[field]);
+    if let Some(field) = field.filter(|_| cuts == 0) {
+        let ends = holes.iter().map(|it| it.ranges[field].last);
+        let mut ends = Vec::from_iter(ends.filter(|&it| it < cube.ranges[field].last));
+        let middle = ends.len() / 2;
+        let last = *ends.select_nth_unstable(middle).1;
+        (rest.ranges[field].last, outside.ranges[field].first) = (last, last + 1);
+    }
+    let cuts = cuts.saturating_sub(field.is_some().into());
+    match search(&outside, holes, budget, cuts)? {
+        None => search(&rest, holes, budget, cuts),
         found => Ok(found),
     }
 }

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use super::survey::Surveyor;
 use crate::argument::{Claim, Endings};
-use crate::graph::{Ends, NodeId};
-use crate::packet::PLAIN;
+use crate::graph::{Ends, Graph, Node, NodeId};
+use crate::packet::{PLAIN, PacketId};
 
 impl<'a> Surveyor<'a, '_> {
     /// Whether a loss of the packet counts only at a dead end. If so, that is claimed for its class.
@@ -77,18 +77,48 @@ impl<'a> Surveyor<'a, '_> {
         false
     }
 
+    /// Whether a node takes the packet's address for a switch that doesn't declare it. Where only some of its
+    /// headers are taken so, those are exceptions.
     fn claims(&mut self, node: NodeId, declarers: &[SwitchId], end: End) -> bool {
+        let delivers = |graph: &mut Graph, node| {
+            graph.hop(After, node).ends.contains(Ends::DELIVERED)
+                && !declarers.contains(&graph.node(node).switch)
+        };
         let graph = &mut self.reach.graph;
-        let delivers = graph.hop(After, node).ends.contains(Ends::DELIVERED);
-        let (tables, switch, plain) = (graph.tables, graph.node(node).switch, graph.packet(PLAIN));
-        let Dest { vrf, prefix } = plain.dest;
-        delivers
-            && !declarers.contains(&switch)
-            && tables.longest(After, &plain.chain, switch).is_some_and(|(layer, _)| {
-                let (route, network) = (tables.layers[layer].dest.prefix, tables.network(After));
-                let count = |it: &Local| it.excuses(end);
-                let holding = self.ground.local.overruling(route, (vrf, prefix), network, count);
-                !holding.iter().any(|it| it.dst.covers(prefix))
-            })
+        let (Node { switch, packet, .. }, hop) = (graph.node(node), graph.hop(After, node).clone());
+        if delivers(graph, node) {
+            return self.names(switch, PLAIN, end)
+                || packet != PLAIN && self.names(switch, packet, end);
+        }
+        let readdresses =
+            hop.does == Does::Rewrite && graph.switch(node).action(hop.action).readdresses();
+        readdresses
+            && self
+                .reach
+                .flood(After, [node])
+                .iter()
+                .any(|it| delivers(&mut self.reach.graph, it.node))
+            && self.names(switch, packet, end)
+    }
+
+    /// Whether a switch has a rule for a packet whose prefix holds the starting address, and yields to no
+    /// declaration.
+    fn names(&mut self, switch: SwitchId, packet: PacketId, end: End) -> bool {
+        let Graph { tables, store } = &mut self.reach.graph;
+        let (Dest { vrf, prefix }, cube) = (store.packets[PLAIN].dest, store.packets[PLAIN].inner);
+        let rules = tables.forwarding_matches(switch, &store.packets[packet].probe.cube);
+        store.work += rules.len();
+        rules.into_iter().any(|(rule, named)| {
+            let part = store.packets.starting(packet, &rule);
+            let part =
+                part.and_then(|it| it.and(&Dest { vrf, prefix: named }.into())).filter(|_| {
+                    let (network, count) = (tables.network(After), |it: &Local| it.excuses(end));
+                    let holding =
+                        self.ground.local.overruling(named, (vrf, prefix), network, count);
+                    !holding.iter().any(|it| it.dst.covers(prefix))
+                });
+            self.survey.cubes.extend(part.filter(|&it| it != cube));
+            part == Some(cube)
+        })
     }
 }

@@ -78,8 +78,9 @@ impl<'a> Standing<'a> {
             let wanted = !analysis.undelivered(bdd, &self.start_vertices, Set::ALL);
             self.excused.get_or_init(|| {
                 [End::NoRoute, End::Discard]
-                    .map(|end| excused(bdd, analysis, &self.start_vertices, end))
+                    .map(|end| excused(walker, analysis, &self.start_vertices, end))
             });
+            let bdd = &mut walker.bdd;
             for ending in endings().filter(|ending| ending.end.is_lost()) {
                 let wanted = bdd.minus(wanted, self.excused(ending.end));
                 let mut counted = bdd.and(reach.any[ending.vertex], wanted);
@@ -92,6 +93,7 @@ impl<'a> Standing<'a> {
             }
         }
 
+        let bdd = &mut walker.bdd;
         let mixed = entries.iter().map(|&entry| {
             (entry, analysis.fate(entry).finding(bdd, Kind::Inconsistent, Row::From))
         });

@@ -122,16 +122,30 @@ impl<'a> Routes<'a> {
         }
     }
 
+    /// All its actions, if they are listed and so few that it would be a waste to ask each switch.
+    fn sparse(&self) -> Option<Vec<Rule>> {
+        let (listed, most) =
+            (self.listed.as_ref()?, self.around.plane.network().switch_slots() / 2);
+        let around = self.around.levels.iter().flat_map(|it| it.rules());
+        let around = around.filter_map(|it| self.around.action(Side::After, it.switch));
+        let all = Vec::from_iter(around.chain(listed.iter().copied()).take(most + 1));
+        (all.len() <= most).then_some(all)
+    }
+
     fn add_actions(&self, switch: SwitchId, actions: &mut Vec<Rule>) {
         actions.extend(self.around.action(Side::After, switch));
         if let Some(listed) = &self.listed {
-            let own = listed[listed.partition_point(|rule| rule.switch < switch)..].iter();
-            return actions.extend(own.take_while(|it| it.switch == switch));
+            return actions.extend(rules_of(switch, listed));
         }
         let Class { plane, dest, .. } = self.around;
         let own = plane.unlike_routes(switch, dest, |id| !self.watched.excepts(plane.dest_of(id)));
         actions.extend(own.into_iter().map(|it| it.0));
     }
+}
+
+fn rules_of(switch: SwitchId, sorted: &[Rule]) -> impl Iterator<Item = Rule> {
+    let own = sorted[sorted.partition_point(|rule| rule.switch < switch)..].iter();
+    own.take_while(move |it| it.switch == switch).copied()
 }
 
 struct Growth<'a> {
@@ -143,6 +157,8 @@ struct Growth<'a> {
     open: Vec<SwitchId>,
     taken: foldhash::HashSet<EcmpSetId>,
     entered: usize,
+    /// The routes of all the VRFs that few switches have, sorted.
+    sparse: Vec<Rule>,
 }
 
 impl<'a> Growth<'a> {
@@ -161,6 +177,7 @@ impl<'a> Growth<'a> {
             open: Vec::new(),
             taken: Default::default(),
             entered: 0,
+            sparse: Vec::new(),
         }
     }
 
@@ -177,6 +194,8 @@ impl<'a> Growth<'a> {
                 && !std::mem::replace(&mut is_listed, true)
             {
                 routes.iter_mut().for_each(Routes::list);
+                routes.retain(|it| it.sparse().map(|all| self.sparse.extend(all)).is_none());
+                self.sparse.sort_unstable();
             }
             self.expand(switch, &routes);
         }
@@ -217,7 +236,7 @@ impl<'a> Growth<'a> {
     }
 
     fn expand(&mut self, switch: SwitchId, routes: &[Routes]) {
-        let (view, mut actions) = (self.view, Vec::new());
+        let (view, mut actions) = (self.view, Vec::from_iter(rules_of(switch, &self.sparse)));
         routes.iter().for_each(|routes| routes.add_actions(switch, &mut actions));
         actions.sort_unstable();
         actions.dedup();

@@ -67,6 +67,11 @@ impl<'p> Packet<'p> {
         Self { seen: Class { is_whole_prefix: true, ..area.first_class(plane) }, inside, fixed }
     }
 
+    /// The prefix that holds all of their outermost headers.
+    pub fn dest(&self) -> Dest {
+        self.seen.dest
+    }
+
     /// The prefixes that hold some of the packets.
     pub(super) fn levels(&self) -> impl Iterator<Item = &Level<'p>> {
         self.seen.levels.iter().chain(self.inside.iter().map(|it| &it.0.levels[0]))

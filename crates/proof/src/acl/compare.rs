@@ -13,6 +13,9 @@ use smallvec::SmallVec;
 const FEW_ENTRIES: usize = 48;
 /// Two ACLs with more entries than this that only one of them has aren't lined up.
 const MOST_UNMATCHED: usize = 24;
+/// One comparison may take as much work as is allowed for so many denies. The rest are then taken to differ.
+const DENIES_WORTH: u64 = 250;
+const ENTRIES_PER_STEP: usize = 64;
 /// The shelves whose filters keep a packet from the denies below them.
 const PASSING: &[Shelf] = &[Shelf::Permit, Shelf::Steer, Shelf::Closed];
 
@@ -132,6 +135,19 @@ impl Acl {
     /// The entries that are left once the two are lined up, unless they are many. Any other header meets
     /// the same entries in the same order.
     fn unmatched(&self, other: &Self) -> Option<Vec<Cube>> {
+        let are_as_long = self.entries.len().abs_diff(other.entries.len()) <= MOST_UNMATCHED;
+        let sorted = || are_as_long.then(|| self.sorted().unmatched_in_order(&other.sorted()))?;
+        self.unmatched_in_order(other).or_else(sorted)
+    }
+
+    /// The order means nothing within a run of entries that do the same.
+    fn sorted(&self) -> Self {
+        let mut entries = self.entries.clone();
+        entries.chunk_by_mut(|a, b| a.1 == b.1).for_each(<[_]>::sort_unstable);
+        entries.into_iter().collect()
+    }
+
+    fn unmatched_in_order(&self, other: &Self) -> Option<Vec<Cube>> {
         let (mut own, mut others, mut left) = (self.entries(), other.entries(), Vec::new());
         while !own.is_empty() || !others.is_empty() {
             let mut skips = (0..=MOST_UNMATCHED - left.len())
@@ -179,7 +195,9 @@ impl FromIterator<(Cube, bool)> for Acl {
 type Choice<'a> = (&'a Acl, usize);
 
 struct Comparison {
+    /// For the deny at hand, and for all of them.
     budget: Budget,
+    total: Budget,
     found: Vec<Cube>,
     /// If they are known, the cubes that hold all the differences.
     unmatched: Option<Vec<Cube>>,
@@ -206,9 +224,14 @@ impl Comparison {
                 };
                 acl.overlapping(&cube, chosen, unlike);
             }
-            self.found.extend(header_outside(&cube, &mut holes, &mut self.budget)?.map(|_| cube));
+            let scans: usize = choices.iter().map(|it| it.1 / ENTRIES_PER_STEP).sum();
+            let (allowed, header) =
+                (self.budget.0, header_outside(&cube, &mut holes, &mut self.budget));
+            self.total.spend(scans + (allowed - self.budget.0) as usize)?;
+            self.found.extend(header?.map(|_| cube));
             return Ok(());
         };
+        self.total.spend(1 + acl.entries.len() / ENTRIES_PER_STEP)?;
         let mut places = Vec::new();
         acl.overlapping(&cube, acl.entries.len(), |place| places.push(place));
         let covering = places.iter().position(|&place| acl.entries[place].0.covers(&cube));
@@ -237,7 +260,8 @@ pub(crate) fn differences(
         [[a, shared], [b, other]] | [[shared, a], [other, b]] if shared == other => a.unmatched(b),
         _ => None,
     };
-    let mut comparison = Comparison { budget: Budget(0), found: Vec::new(), unmatched };
+    let total = Budget(work.saturating_mul(DENIES_WORTH));
+    let mut comparison = Comparison { budget: Budget(0), total, found: Vec::new(), unmatched };
     for [own, others] in [sides, [sides[1], sides[0]]] {
         for &acl in own.iter().filter(|acl| !others.contains(acl)) {
             for (place, _) in acl.entries.iter().enumerate().filter(|it| it.1.1) {

@@ -1,6 +1,6 @@
 //! The filters that deny what other paths deliver. They needn't have marks themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_core::{Exits, Inquiry, Place};
 use hopcheck_model::{Kind, Stage, SwitchId};
@@ -35,13 +35,15 @@ impl Audit<'_> {
     /// All of an entry's paths pass the same zones. So where an ACL is unlike its zone, that can make a
     /// cause only of the zone's others, or of the exits that it was taken to be like.
     fn of_zones(&mut self) {
-        let mut all = BTreeMap::<Cube, Vec<SwitchId>>::new();
+        let mut all = BTreeMap::<Cube, BTreeSet<_>>::new();
         for &(owner, cube, _) in self.proof.marks.loud.iter() {
             if let Owner::Acl(switch, stage) = owner {
-                all.entry(cube).or_default().extend(self.proof.acls.zones.mates(switch, stage));
+                all.entry(cube).or_default().extend(self.proof.acls.zones.at((switch, stage)));
             }
         }
-        for (whole, mut mates) in all {
+        for (whole, zones) in all {
+            let mut mates =
+                Vec::from_iter(zones.into_iter().flat_map(|it| self.proof.acls.zones.switches(it)));
             mates.sort_unstable();
             mates.dedup();
             for cube in self.parts(whole) {

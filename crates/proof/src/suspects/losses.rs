@@ -4,7 +4,9 @@
 //! inconsistency meets a mark that is no plain loss, so only the headers of those are sifted after that.
 
 use hopcheck_core::{Kinds, Suspect};
+use hopcheck_model::SwitchId;
 use hopcheck_tables::Cube;
+use smallvec::SmallVec;
 
 use super::rewritten::{Among, outermost};
 use super::{Effect, Sifter, Suspects};
@@ -14,7 +16,30 @@ use crate::marks::{NEWEST_LOSSES, Owner};
 /// What may be spent on finding older losses under one touch, and on sifting one sample.
 const SAMPLING_WORK: usize = 400;
 
+/// So many losses at entries need no index.
+const FEW: usize = 16;
+
 impl Sifter<'_> {
+    /// Each route that a step withdraws can be both a touch and a loss.
+    pub(super) fn index_losses(&mut self) {
+        let all = &self.proof.touches.losses;
+        if all.len() > FEW && self.effort.spend(all.len()) {
+            self.losses.get_or_insert_default().set((), all);
+        }
+    }
+
+    pub(super) fn losses_at_entries(&self, touch: &Cube) -> SmallVec<[(&Cube, &SwitchId); 2]> {
+        let (all, mut met) = (&self.proof.touches.losses, SmallVec::new());
+        if let Some(index) = &self.losses {
+            index.overlapping_within(touch, &self.effort, |(), cube, switch| {
+                met.push((cube, switch))
+            });
+        } else {
+            met.extend(all.iter().filter(|it| it.0.overlaps(touch)).map(|it| (&it.0, &it.1)));
+        }
+        met
+    }
+
     /// A few suspects that are likely to have a black hole, with those of the step's own marks first.
     pub fn sample_of_losses(mut self) -> Vec<Suspect> {
         let (marks, touches) = (&self.proof.marks, &self.proof.touches);

@@ -1,0 +1,48 @@
+//! Small tables on which a careless engine takes gigabytes. The tests have a process to themselves.
+
+#![cfg(target_os = "linux")]
+
+mod fabric;
+
+use serde_json::json;
+
+use self::fabric::{add, change, empty, fabric, filter, loaded, out, route, subnet, with};
+
+fn assert_the_process_stayed_small() {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")).unwrap();
+    let mib = peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10;
+    assert!(mib < 400, "it took {mib} MiB");
+}
+
+#[test]
+fn a_redirect_for_each_link_checks_the_neighbours_routes_once() {
+    let ports = Vec::from_iter((0..64).map(|it| format!("p{it}")));
+    let mut case = empty(json!({
+        "switches": [{"name": "core"}, {"name": "border", "edge_ports": ["isp", "firewall"]}],
+        "links": Vec::from_iter(ports.iter().map(|it| ["core", it, "border", it])),
+    }));
+    add(&mut case, "core", [json!({"op": "set_group", "id": "up", "ports": ports})]);
+    for (switch, action) in [("core", json!({"group": "up"})), ("border", out("isp"))] {
+        add(&mut case, switch, (0..10_000).map(|it| route(&subnet(it), action.clone())));
+    }
+    let redirects =
+        ports.iter().map(|it| with(filter(it, 1, json!({}), out("firewall")), "ports", [&it[..]]));
+    assert!(loaded(&case).judge(&change(&case, "border", redirects).into()).is_safe());
+    assert_the_process_stayed_small();
+}
+
+#[test]
+fn an_audit_after_a_roll_out_lists_each_zone_once() {
+    let mut case = fabric(3000, 2, 1);
+    let deny = |it| filter(&format!("block{it}"), 9, json!({"dst": subnet(it)}), json!("deny"));
+    (0..3000).for_each(|it| add(&mut case, &format!("leaf{it}"), (0..20).map(deny)));
+    let mut engine = loaded(&case);
+    (1500..3000).for_each(|it| {
+        engine.apply(&change(&case, &format!("leaf{it}"), (20..60).map(deny)).into())
+    });
+    assert!(engine.proof_size().0 > 50_000, "{:?}", engine.proof_size());
+    let audit = engine.audit();
+    assert!(audit.faults.is_empty() && audit.too_complex.is_empty());
+    assert_the_process_stayed_small();
+}
