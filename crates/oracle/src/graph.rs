@@ -129,15 +129,17 @@ impl<'a> Graph<'a> {
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
             let moves = if meter.has_run_out() { Vec::new() } else { hops.moves(&state) };
-            let moves =
-                moves.into_iter().map(|Move { when, action, is_a_filters, out, to, .. }| Move {
+            let moves = moves.into_iter().map(
+                |Move { when, action, is_a_filters, readdresses, out, to, .. }| Move {
+                    readdresses,
                     leaving: None,
                     when,
                     action,
                     is_a_filters,
                     out,
                     to: to.map(|next| numbering.id(cut, next)),
-                });
+                },
+            );
             nodes.push(Node { moves: moves.collect(), state, sources: Vec::new() });
         }
         (Graph::of_nodes(cut, nodes, meter), firsts)
