@@ -112,7 +112,7 @@ fn a_reordered_blocklist_is_judged() {
 #[test]
 fn an_expect_for_each_port_covers_them_all() {
     unless_it_hangs(|| {
-        let case = fabric(50, 2, 1);
+        let case = fabric(500, 2, 1);
         let (engine, mut step) =
             (loaded(&case), change(&case, "leaf0", [route("10.0.0.0/8", json!("discard"))]));
         let ports = (0..20_000).map(Interval::only).chain([Interval::new(20_000, u16::MAX)]);
@@ -126,6 +126,24 @@ fn an_expect_for_each_port_covers_them_all() {
         step.expect.remove(14_000);
         let judgement = engine.fork().judge(&step.into());
         assert!(judgement.unexpected && judgement.violations[0].header.dport == 14_000);
+    });
+}
+
+#[test]
+fn and_so_do_expects_for_ranges_that_overlap() {
+    unless_it_hangs(|| {
+        let case = fabric(100, 2, 1);
+        let mut step = change(&case, "leaf0", [route("10.0.0.0/8", json!("discard"))]);
+        let ports = (0..12_000)
+            .map(|it| Interval::new(it * 2, it * 2 + 2))
+            .chain([Interval::new(24_000, u16::MAX)]);
+        let matches = ports.map(|dport| Match { dport, ..Match::ANY });
+        step.expect.extend(matches.map(|matching| Expect {
+            kind: Kind::BlackHole,
+            matching,
+            intent: None,
+        }));
+        assert!(loaded(&case).judge(&step.into()).is_expected());
     });
 }
 

@@ -4,6 +4,8 @@
 
 mod fabric;
 
+use std::collections::VecDeque;
+
 use serde_json::json;
 
 use self::fabric::{add, change, empty, fabric, filter, loaded, out, route, subnet, with};
@@ -12,7 +14,7 @@ fn assert_the_process_stayed_small() {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")).unwrap();
     let mib = peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10;
-    assert!(mib < 400, "it took {mib} MiB");
+    assert!(mib < 600, "it took {mib} MiB");
 }
 
 #[test]
@@ -33,14 +35,20 @@ fn a_redirect_for_each_link_checks_the_neighbours_routes_once() {
 }
 
 #[test]
-fn an_audit_after_a_roll_out_lists_each_zone_once() {
+fn a_roll_out_and_its_audit_copy_no_list_of_marks_for_each_switch() {
     let mut case = fabric(3000, 2, 1);
     let deny = |it| filter(&format!("block{it}"), 9, json!({"dst": subnet(it)}), json!("deny"));
     (0..3000).for_each(|it| add(&mut case, &format!("leaf{it}"), (0..20).map(deny)));
     let mut engine = loaded(&case);
-    (1500..3000).for_each(|it| {
-        engine.apply(&change(&case, &format!("leaf{it}"), (20..60).map(deny)).into())
-    });
+    let mut snapshots = VecDeque::new();
+    for leaf in 1500..3000 {
+        while !engine.has_room_for_snapshots() {
+            snapshots.pop_front();
+        }
+        engine.apply(&change(&case, &format!("leaf{leaf}"), (20..60).map(deny)).into());
+        snapshots.push_back(engine.snapshot());
+    }
+    drop(snapshots);
     assert!(engine.proof_size().0 > 50_000, "{:?}", engine.proof_size());
     let audit = engine.audit();
     assert!(audit.faults.is_empty() && audit.too_complex.is_empty());

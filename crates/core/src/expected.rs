@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Family, Header, Kind, Prefix, Step, Violation};
+use hopcheck_model::{Family, Header, Kind, Match, Prefix, Step, Violation};
 use hopcheck_tables::{Cube, Dest, Tables};
 
 use crate::witness;
@@ -19,6 +19,7 @@ impl Expectations {
                 all.entry(dst).or_default().extend(Cube::of(&expect.matching));
             }
         }
+        all.values_mut().for_each(join_ranges);
         Self(all)
     }
 
@@ -30,6 +31,19 @@ impl Expectations {
             (0..own.length()).filter_map(|it| self.0.get(&Prefix::new(family, own.bits(), it)));
         let inside = self.0.range(own..=Prefix::host(family, own.last())).map(|it| it.1);
         around.chain(inside).flatten().copied().collect()
+    }
+}
+
+/// Each class is held against them all, so those whose ranges go on from one another become one.
+fn join_ranges(cubes: &mut Vec<Cube>) {
+    for field in 0..if cubes.len() > 1 { Match::ANY.intervals().len() } else { 0 } {
+        cubes.sort_by_cached_key(|cube| {
+            let own @ Match { vrf, dst, src, .. } = cube.matching();
+            let mut ranges = own.intervals();
+            ranges.rotate_left(field + 1);
+            (vrf, dst, src, ranges)
+        });
+        cubes.dedup_by(|next, kept| kept.extended_by(next).map(|both| *kept = both).is_some());
     }
 }
 

@@ -1,8 +1,8 @@
 //! Keeps count of the memory that an engine's live snapshots hold.
 //!
 //! A snapshot holds the old copies of the pages that were written between it and the next one. That is
-//! estimated from the operations, so it doesn't depend on the allocator, and it is never more than all
-//! of the tables.
+//! estimated from the operations and the proof's long lists, so it doesn't depend on the allocator, and it
+//! is never more than all of the tables.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -66,10 +66,11 @@ impl Snapshots {
     }
 
     /// Call it once a step is open.
-    pub fn note_step(&self, plane: &Plane, step: &Step) {
+    pub fn note_step(&self, plane: &mut Plane, step: &Step) {
         let mut live = self.0.lock();
         let operations = step.ops().count().max(plane.tables.delta.routes.len());
-        live.hold(u64::MAX, operations * BYTES_PER_OPERATION);
+        let copied = plane.proof.as_mut().map_or(0, |it| it.take_copied_bytes());
+        live.hold(u64::MAX, operations * BYTES_PER_OPERATION + copied);
         if let Some(proof) = plane.proof.as_ref().filter(|_| !live.doubts.is_empty()) {
             proof.share_doubts(&plane.tables, &std::mem::take(&mut live.doubts));
         }
