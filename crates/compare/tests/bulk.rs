@@ -68,7 +68,7 @@ fn a_resync_of_policy_routes_below_exemptions_is_judged() {
             |it| filter(&format!("steer{it}"), 2000 - it, json!({"src": subnet(it)}), out("g"));
         let rules =
             (0..1000).map(exempt).chain((0..1000).map(steer)).chain([route("0.0.0.0/0", out("h"))]);
-        let mut case = fabric(1, 0, 1);
+        let mut case = fabric(1, 1, 1);
         add(&mut case, "leaf0", [json!({"op": "clear"})].into_iter().chain(rules));
         let resync = case.base.last().unwrap().clone();
         assert!(loaded(&case).judge(&resync.into()).is_safe());
