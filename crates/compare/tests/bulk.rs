@@ -147,6 +147,47 @@ fn and_so_do_expects_for_ranges_that_overlap() {
     });
 }
 
+#[test]
+fn a_reroute_under_leaked_tunnels_with_one_end_has_no_suspect() {
+    for end in [json!("decap"), json!({"decap": true, "lookup": "vrf2"})] {
+        let mut case = fabric(2, 2, 3);
+        let tunnel = route(&subnet(0), json!({"encap": {"vrf": "vrf1", "dst": "10.0.1.1"}}));
+        let leak = route("10.0.0.0/8", json!({"lookup": "default"}));
+        add(&mut case, "leaf0", [with(tunnel, "vrf", "vrf2"), with(leak, "vrf", "vrf1")]);
+        add(
+            &mut case,
+            "leaf1",
+            [route("10.0.1.1", end), with(route(&subnet(0), out("h")), "vrf", "vrf2")],
+        );
+        let step = change(&case, "leaf0", [route("10.0.0.0/8", out("spine0"))]);
+        assert_eq!(loaded(&case).claims_about(&step.into()).unwrap().unwrap().suspects, []);
+    }
+}
+
+#[test]
+fn a_reroute_beside_many_marks_on_a_link_is_judged() {
+    unless_it_hangs(|| {
+        let mut case = fabric(2, 2, 1);
+        let matches = (0..200).flat_map(|it| {
+            [json!({"dport": it}), json!({"sport": it}), json!({"src": subnet(it)})]
+        });
+        let marks = matches.enumerate().map(|(number, matching)| {
+            let marking = json!({"set": {"dscp": number % 60}});
+            with(filter(&format!("q{number}"), number, matching, marking), "ports", ["leaf0"])
+        });
+        add(&mut case, "spine0", marks);
+        let step = change(&case, "leaf0", [route("10.0.1.0/24", out("spine0"))]);
+        let (mut engine, step) = (loaded(&case), step.into());
+        let suspects = engine.claims_about(&step).unwrap().unwrap().suspects;
+        assert!(
+            suspects
+                .iter()
+                .all(|it| it.matching.dst.is_some_and(|it| it.enclosing().length() == 24))
+        );
+        assert!(engine.judge(&step).is_safe());
+    });
+}
+
 /// leaf1 denies its rack, but for permits of nested ports if those are above that deny. spine0 discards it.
 fn with_nested_permits(priority_of_the_deny: usize) -> Case {
     let (mut case, rack) = (fabric(3, 2, 1), "10.0.1.0/24");

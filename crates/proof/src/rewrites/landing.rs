@@ -1,11 +1,14 @@
 //! Where a tunnel ends.
 
 use hopcheck_model::{Rewrite, SwitchId};
-use hopcheck_tables::{Cube, Dest, Does, Side, Tables};
+use hopcheck_tables::{ActionId, Cube, Dest, Does, Side, Switch, Tables};
 use smallvec::SmallVec;
 
 use crate::flows::Flows;
 use crate::routes::{Routes, View, inner_members, is_exit};
+
+/// An outer header that can be given more destinations than this is taken to have several ends.
+const MOST_RELAYS: usize = 16;
 
 /// The parts of the proof that know the exits.
 pub(crate) type Ends<'a> = (&'a Routes, &'a Flows);
@@ -21,6 +24,10 @@ pub(crate) struct Landing {
     pub is_unknown: bool,
     /// Whether one of those leaves the header on, so that another class's routes may choose its end.
     pub is_relayed: bool,
+    /// The destinations that those give it which only set its fields. Sorted.
+    pub relays: SmallVec<[Dest; 1]>,
+    /// In how many ways the others may take it.
+    pub other_ways: usize,
 }
 
 impl Landing {
@@ -30,7 +37,7 @@ impl Landing {
             let switch = tables.switch(id);
             let action = switch.filters.entry(slot).action;
             if switch.actions.get(action).does == Does::Rewrite {
-                landing.note_unknown(switch.actions.rewrite(action));
+                landing.note_unknown(end, switch, action);
             }
             landing.delivers |= delivers;
         });
@@ -42,7 +49,7 @@ impl Landing {
                     Does::Rewrite if switch.actions.rewrite(action).only_decaps() => {
                         landing.switches.push(id);
                     }
-                    Does::Rewrite => landing.note_unknown(switch.actions.rewrite(action)),
+                    Does::Rewrite => landing.note_unknown(end, switch, action),
                     _ => landing.delivers |= is_exit(switch, action),
                 }
             }
@@ -52,9 +59,37 @@ impl Landing {
         landing
     }
 
-    pub(super) fn note_unknown(&mut self, exit: &Rewrite) {
+    pub(super) fn note_unknown(&mut self, end: Dest, switch: &Switch, action: ActionId) {
+        let Rewrite { decap, set, encap, then } = &**switch.actions.rewrite(action);
         self.is_unknown = true;
-        self.is_relayed |= !exit.decap;
+        self.is_relayed |= !decap;
+        if *decap || !encap.is_empty() {
+            // Without U-turns, it also matters by which port a packet comes.
+            self.other_ways +=
+                1 + usize::from(then.is_some() && !switch.wiring(Side::After).u_turns);
+        } else {
+            let next = Cube::from(end).with_set(set).dest().expect("it is one address");
+            if let Err(place) = self.relays.binary_search(&next) {
+                self.relays.insert(place, next);
+            }
+        }
+    }
+
+    /// Whether all its relays lead on to one end, so that no choice of paths gives a packet another.
+    pub fn has_one_last_end(&self, tables: &Tables, ends: Ends) -> bool {
+        let (mut all, mut place) = (self.clone(), 0);
+        while let Some(&relay) = all.relays.get(place).filter(|_| all.relays.len() <= MOST_RELAYS) {
+            let mut next = Self::of(tables, ends, relay);
+            next.relays.retain(|it| !all.relays.contains(it));
+            next.switches.retain(|it| !all.switches.contains(it));
+            all.relays.extend(next.relays);
+            all.switches.extend(next.switches);
+            all.delivers |= next.delivers;
+            all.other_ways += next.other_ways;
+            place += 1;
+        }
+        place == all.relays.len()
+            && all.switches.len() + usize::from(all.delivers) + all.other_ways <= 1
     }
 
     /// Whether it is all one which exit a packet comes to.

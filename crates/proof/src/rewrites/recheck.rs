@@ -106,7 +106,7 @@ fn landing(tables: &Tables, routes: &Routes, end: Dest) -> Landing {
             } else if is_whole && switch.actions.rewrite(action).only_decaps() {
                 landing.switches.push(id);
             } else {
-                landing.note_unknown(switch.actions.rewrite(action));
+                landing.note_unknown(end, switch, action);
             }
         }
     }
@@ -119,5 +119,7 @@ impl Landing {
             && self.delivers >= other.delivers
             && self.is_unknown >= other.is_unknown
             && self.is_relayed >= other.is_relayed
+            && self.other_ways >= other.other_ways
+            && other.relays.iter().all(|it| self.relays.contains(it))
     }
 }
