@@ -94,7 +94,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 ## Testing
 
 - [from-scratch-checker](from-scratch-checker.md), [black-box-check](black-box-check.md): independent judges.
-- [checking-the-proof](checking-the-proof.md), [exactness](exactness.md): the random comparison, and planted bugs.
+- [checking-the-proof](checking-the-proof.md), [exactness](exactness.md), [shortcuts-read](shortcuts-read.md): the random comparison, planted bugs, and which shortcuts have been read.
 - [simulation](simulation.md), [promise-check](promise-check.md), [promises-under-slow-steps](promises-under-slow-steps.md), [release-check](release-check.md), [live-fabric](live-fabric.md): failures, simulated and real.
 - [workload-labels](workload-labels.md), [the-family](the-family.md): generated networks with known answers.
 

@@ -152,7 +152,7 @@ fn a_reroute_under_leaked_tunnels_with_one_end_has_no_suspect() {
     for end in [json!("decap"), json!({"decap": true, "lookup": "vrf2"})] {
         let mut case = fabric(2, 2, 3);
         let tunnel = route(&subnet(0), json!({"encap": {"vrf": "vrf1", "dst": "10.0.1.1"}}));
-        let leak = route("10.0.0.0/8", json!({"lookup": "default"}));
+        let leak = route("10.0.1.0/24", json!({"lookup": "default"}));
         add(&mut case, "leaf0", [with(tunnel, "vrf", "vrf2"), with(leak, "vrf", "vrf1")]);
         add(
             &mut case,

@@ -63,10 +63,13 @@ impl Landing {
         let Rewrite { decap, set, encap, then } = &**switch.actions.rewrite(action);
         self.is_unknown = true;
         self.is_relayed |= !decap;
-        if *decap || !encap.is_empty() {
+        if *decap {
             // Without U-turns, it also matters by which port a packet comes.
             self.other_ways +=
                 1 + usize::from(then.is_some() && !switch.wiring(Side::After).u_turns);
+        } else if !encap.is_empty() {
+            // It goes on from wherever that tunnel ends, in any VRF.
+            self.other_ways += 2;
         } else {
             let next = Cube::from(end).with_set(set).dest().expect("it is one address");
             if let Err(place) = self.relays.binary_search(&next) {
