@@ -42,7 +42,11 @@ impl Landing {
             landing.delivers |= delivers;
         });
         let view = View::new(tables, &routes.steers, Some(over));
-        for id in tables.layers.outward(over).flat_map(|it| routes.ends.of(tables, it)) {
+        let all = tables.layers.outward(over).flat_map(|it| routes.ends.of(tables, it));
+        let mut all = SmallVec::<[SwitchId; 8]>::from_iter(all);
+        all.sort_unstable();
+        all.dedup();
+        for id in all {
             let switch = tables.switch(id);
             for action in view.parts(id).into_iter().map(|it| it.action) {
                 match switch.actions.get(action).does {
