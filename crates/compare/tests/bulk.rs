@@ -149,16 +149,12 @@ fn and_so_do_expects_for_ranges_that_overlap() {
 
 #[test]
 fn a_reroute_under_leaked_tunnels_with_one_end_has_no_suspect() {
-    for end in [json!("decap"), json!({"decap": true, "lookup": "vrf2"})] {
+    for end in [route("10.0.1.1", json!("decap")), route("10.0.1.0/25", json!("decap"))] {
         let mut case = fabric(2, 2, 3);
         let tunnel = route(&subnet(0), json!({"encap": {"vrf": "vrf1", "dst": "10.0.1.1"}}));
         let leak = route("10.0.1.0/24", json!({"lookup": "default"}));
         add(&mut case, "leaf0", [with(tunnel, "vrf", "vrf2"), with(leak, "vrf", "vrf1")]);
-        add(
-            &mut case,
-            "leaf1",
-            [route("10.0.1.1", end), with(route(&subnet(0), out("h")), "vrf", "vrf2")],
-        );
+        add(&mut case, "leaf1", [end, with(route(&subnet(0), out("h")), "vrf", "vrf2")]);
         let step = change(&case, "leaf0", [route("10.0.0.0/8", out("spine0"))]);
         assert_eq!(loaded(&case).claims_about(&step.into()).unwrap().unwrap().suspects, []);
     }
