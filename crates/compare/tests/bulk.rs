@@ -149,15 +149,24 @@ fn and_so_do_expects_for_ranges_that_overlap() {
 
 #[test]
 fn a_reroute_under_leaked_tunnels_with_one_end_has_no_suspect() {
-    for end in [route("10.0.1.1", json!("decap")), route("10.0.1.0/25", json!("decap"))] {
-        let mut case = fabric(2, 2, 3);
-        let tunnel = route(&subnet(0), json!({"encap": {"vrf": "vrf1", "dst": "10.0.1.1"}}));
-        let leak = route("10.0.1.0/24", json!({"lookup": "default"}));
-        add(&mut case, "leaf0", [with(tunnel, "vrf", "vrf2"), with(leak, "vrf", "vrf1")]);
-        add(&mut case, "leaf1", [end, with(route(&subnet(0), out("h")), "vrf", "vrf2")]);
-        let step = change(&case, "leaf0", [route("10.0.0.0/8", out("spine0"))]);
-        assert_eq!(loaded(&case).claims_about(&step.into()).unwrap().unwrap().suspects, []);
-    }
+    let (mut case, end) = (fabric(2, 2, 3), "9.0.0.1");
+    let (under, tenant) =
+        (|it| with(it, "vrf", "vrf1"), |it| with(route(&subnet(0), it), "vrf", "vrf2"));
+    let uplinks = under(route("0.0.0.0/0", json!({"ports": ["spine0", "spine1"]})));
+    add(
+        &mut case,
+        "leaf0",
+        [
+            tenant(json!({"encap": {"dst": end}})),
+            route(end, json!({"lookup": "vrf1"})),
+            uplinks.clone(),
+        ],
+    );
+    add(&mut case, "leaf1", [under(route(end, json!("decap"))), tenant(out("h"))]);
+    add(&mut case, "spine0", [under(route(end, out("leaf1")))]);
+    add(&mut case, "spine1", [under(route(end, out("leaf1")))]);
+    let step = change(&case, "leaf0", [with(uplinks, "action", out("spine0"))]);
+    assert_eq!(loaded(&case).claims_about(&step.into()).unwrap().unwrap().suspects, []);
 }
 
 #[test]
