@@ -152,7 +152,7 @@ fn a_reroute_under_leaked_tunnels_with_one_end_has_no_suspect() {
     let (mut case, end) = (fabric(2, 2, 3), "9.0.0.1");
     let (under, tenant) =
         (|it| with(it, "vrf", "vrf1"), |it| with(route(&subnet(0), it), "vrf", "vrf2"));
-    let uplinks = under(route("0.0.0.0/0", json!({"ports": ["spine0", "spine1"]})));
+    let uplinks = under(route(end, json!({"ports": ["spine0", "spine1"]})));
     add(
         &mut case,
         "leaf0",
