@@ -151,6 +151,11 @@ impl Disk {
 
     pub fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
         self.burn_fuse()?;
+        self.sync_with_power(path, file)
+    }
+
+    /// For the ledger, which would try again for ever on the simulation's one thread.
+    pub fn sync_with_power(&self, path: &Path, file: &File) -> io::Result<()> {
         let (metadata, state) = (file.metadata()?, &mut *self.state());
         let mut covered =
             Vec::from_iter(state.unsynced.extract_if(.., |it| it.inode == metadata.ino()));

@@ -40,7 +40,7 @@ impl Simulation for Surroundings {
         disks
             .iter()
             .rfind(|it| path.starts_with(it.folder()))
-            .map_or(Ok(()), |it| it.sync(path, file))
+            .map_or(Ok(()), |it| it.sync_with_power(path, file))
     }
 
     fn unix_us(&self) -> u64 {
