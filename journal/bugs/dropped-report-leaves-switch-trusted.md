@@ -10,4 +10,4 @@
 
 **Tests.** `crates/hopcheck/tests/cli/step_files.rs`.
 
-**Cost.** One hash of each line. During an upgrade, old and new gateways don't know each other's refusals for copies.
+**Cost.** One hash of each line. The text counts only from format 2. At first it always did, and the model tester `disks2` had an old gateway's late copy recorded after a new one's refusal.

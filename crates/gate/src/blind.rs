@@ -359,8 +359,7 @@ impl BlindSpots {
     fn note_restored(&mut self, slots: u32, now_us: u64) {
         let Some(aftermath) = self.aftermath.as_mut().filter(|it| it.slots < slots) else { return };
         for switch in std::mem::replace(&mut aftermath.slots, slots)..slots {
-            let missing = self.note(SwitchId(switch), now_us);
-            (missing.is_restored, missing.since_us) = (true, now_us);
+            self.note(SwitchId(switch), now_us).is_restored = true;
         }
     }
 

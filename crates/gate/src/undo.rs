@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_messages::Undo;
-use hopcheck_model::{Change, Inverse, Network, Seq, Step, SwitchId, limits};
+use hopcheck_model::{Change, Expect, Inverse, Network, Seq, Step, SwitchId, limits};
 
 use crate::candidate::Candidate;
 use crate::missing::Lack;
@@ -26,6 +26,7 @@ struct Pending<T> {
     switch: SwitchId,
     seq: Seq,
     sender: Option<hopcheck_model::Name>,
+    may_expect_anything: bool,
     /// The switch's changes that have been placed since the ledger was asked.
     later: Vec<Change>,
     inverse: Option<Inverse>,
@@ -62,12 +63,23 @@ pub fn inverse_change(inverse: Inverse, seq: Seq, network: &Network) -> (Change,
 }
 
 impl<T: Clone> Gate<T> {
-    pub fn handle_undo(&mut self, id: EditId, switch: SwitchId, undo: Undo, view: &View<T>) {
+    pub fn handle_undo(
+        &mut self,
+        id: EditId,
+        switch: SwitchId,
+        undo: Undo,
+        may_expect_anything: bool,
+        view: &View<T>,
+    ) {
         let Undo { seq, attempt, sender, .. } = undo;
         let candidate = self.new_candidate(Step::default(), Asker::Edit(id), attempt, view);
         let Some(candidate) = self.unless_decided(id, candidate) else { return };
         let (later, inverse) = Default::default();
-        self.ask_for_inverse(id, Pending { candidate, switch, seq, sender, later, inverse }, view);
+        self.ask_for_inverse(
+            id,
+            Pending { candidate, switch, seq, sender, may_expect_anything, later, inverse },
+            view,
+        );
     }
 
     fn ask_for_inverse(&mut self, id: EditId, pending: Pending<T>, view: &View<T>) {
@@ -113,7 +125,7 @@ impl<T: Clone> Gate<T> {
             self.ask_for_inverse(id, pending, view);
             return true;
         }
-        let Pending { candidate, switch, sender, .. } = pending;
+        let Pending { candidate, switch, sender, may_expect_anything, .. } = pending;
         let Some(mut candidate) = self.unless_decided(id, candidate) else { return true };
         let (change, _) = inverse_change(inverse, view.placed_seq(switch).next(), view.network);
         let mut step = Step::from(Change { sender, ..change });
@@ -121,7 +133,10 @@ impl<T: Clone> Gate<T> {
         let is_amid_a_burst = self.pending.is_amid_a_burst(switch, view);
         let name = view.network.switch_name(switch);
         let busy = || format!("the agent of {name} is busy reporting; undo this again");
-        match problem_with(&step, view).or_else(|| is_amid_a_burst.then(busy)) {
+        let lacked_right =
+            Expect::check_locals(&step.changes).err().filter(|_| !may_expect_anything);
+        let problem = lacked_right.map(String::from).or_else(|| problem_with(&step, view));
+        match problem.or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
                 candidate.step = Arc::new(step);

@@ -10,16 +10,21 @@ use hopcheck_model::{Name, Seq, Verdict};
 use prost::Message;
 use tonic::Status;
 
+use crate::oversize::Reporters;
 use crate::questions::{Lines, Questions, json};
+use crate::server::Peer;
 
 /// The leader parses an edit itself, so a large one would hold up every change.
 const EDIT_BYTES: usize = 2 << 20;
 
 impl Questions {
-    pub async fn edit(&self, request: EditRequest) -> Lines {
+    pub async fn edit(&self, request: EditRequest, peer: &Peer) -> Lines {
         if request.lines.iter().map(|line| line.json.len()).sum::<usize>() > EDIT_BYTES {
             let problem =
                 format!("an edit may have {} MiB; submit its rules apart", EDIT_BYTES >> 20);
+            if !request.dry_run && !request.if_safe {
+                Reporters::of_file(request.lines, None, peer).await.make_blind(peer).await?;
+            }
             return Err(Status::out_of_range(problem));
         }
         let gated = request.if_safe.then_some(GateMode::IfSafe);
@@ -76,8 +81,12 @@ impl Questions {
             };
             Some(json(&Verdict { switch: Some(switch.clone()), ..verdict }))
         };
-        self.ask(Request::Undo(undo), move |_, all| all.into_iter().filter_map(&verdict).collect())
-            .await
+        let request = if self.must_narrow_undos().await {
+            Request::NarrowUndo(undo)
+        } else {
+            Request::Undo(undo)
+        };
+        self.ask(request, move |_, all| all.into_iter().filter_map(&verdict).collect()).await
     }
 
     pub async fn changes(&self, request: ChangesRequest) -> Result<ChangesResponse, Status> {

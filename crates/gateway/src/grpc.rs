@@ -187,7 +187,8 @@ impl Hopcheck for Service {
         if !request.get_ref().dry_run {
             peer(&request).must_be_admin("edit the network")?;
         }
-        lines(self.0.questions.of(&peer(&request)).edit(request.into_inner()).await)
+        let peer = peer(&request);
+        lines(self.0.questions.of(&peer).edit(request.into_inner(), &peer).await)
     }
 
     async fn inverse(

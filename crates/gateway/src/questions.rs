@@ -8,7 +8,7 @@ use futures::stream::{BoxStream, StreamExt};
 use hopcheck_messages::{self as message, Inquiry, REQUEST_SERVICE, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
-use hopcheck_net::{Caller, LinkError, Retention, unix_s};
+use hopcheck_net::{Caller, Format, LinkError, Retention, Transport, unix_s};
 use hopcheck_uplink::{BEAT, Directory, Exchange, Lineage};
 use hyper::header::HeaderValue;
 use serde::Serialize;
@@ -70,6 +70,7 @@ impl Replies {
 #[derive(Clone)]
 pub(crate) struct Questions {
     directory: Directory,
+    transport: Transport,
     /// Has threads to spare, so that a long reply delays no worker.
     runtime: Handle,
     caller: Option<Arc<Caller>>,
@@ -101,9 +102,10 @@ impl Peer {
 }
 
 impl Questions {
-    pub fn new(directory: Directory, retention: Retention) -> Self {
+    pub fn new(directory: Directory, transport: Transport, retention: Retention) -> Self {
         Self {
             directory,
+            transport,
             runtime: Handle::current(),
             caller: None,
             log: None,
@@ -122,6 +124,17 @@ impl Questions {
             meant_log: peer.meant_log.clone(),
             ..self.clone()
         }
+    }
+
+    /// Whether the caller lacks a right that an inverse may need, and every leader can be told so.
+    pub async fn must_narrow_undos(&self) -> bool {
+        while self.caller.as_ref().is_some_and(|it| !it.access.may_expect_anything()) {
+            match self.transport.releases().heard_format() {
+                Some(format) => return format >= Format::SECOND,
+                None => tokio::time::sleep(BEAT).await,
+            }
+        }
+        false
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {

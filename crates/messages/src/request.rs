@@ -66,6 +66,8 @@ pub enum Request {
     Undo(Undo),
     /// Has the cluster use at least this format, if every node knows it.
     RaiseFormat(u32),
+    /// An undo whose sender may declare no blanket local prefixes. It needs the second format.
+    NarrowUndo(Undo),
 }
 
 impl Request {
@@ -74,7 +76,11 @@ impl Request {
         use super::Inquiry::{Alerts, Declare, Trust, Waivers};
         match self {
             Self::Edit(file) => file.mode != Some(GateMode::DryRun),
-            Self::Load { .. } | Self::Retire { .. } | Self::Undo(_) | Self::RaiseFormat(_) => true,
+            Self::Load { .. }
+            | Self::Retire { .. }
+            | Self::Undo(_)
+            | Self::NarrowUndo(_)
+            | Self::RaiseFormat(_) => true,
             Self::Inquire(it) => {
                 matches!(it, Declare { .. } | Waivers(Some(_)) | Alerts(Some(_)) | Trust(_))
             }

@@ -86,6 +86,26 @@ impl Expect {
         })
     }
 
+    /// Says why not, if a step's local prefixes excuse as much as a blanket `expect`. Each excuses its black
+    /// holes at every switch.
+    pub fn check_locals<'a>(
+        step: impl IntoIterator<Item = &'a crate::Change>,
+    ) -> Result<(), &'static str> {
+        let excused = step.into_iter().flat_map(|it| &it.ops).filter_map(|op| match op {
+            crate::Op::SetLocal(it) => {
+                Some(Expect { kind: Kind::BlackHole, matching: it.matching(), intent: None })
+            }
+            _ => None,
+        });
+        match Self::is_blanket(&Vec::from_iter(excused)) {
+            true => {
+                Err("local prefixes that add up to an IPv4 /8 or an IPv6 /32 need a credential \
+                         made with --expect-anything")
+            }
+            false => Ok(()),
+        }
+    }
+
     /// The part of all headers that it matches, with an IPv6 /24 standing for all of IPv4.
     fn share(&self) -> f64 {
         let Match { vrf: _, dst, src, proto, sport, dport, dscp } = self.matching;

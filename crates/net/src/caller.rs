@@ -6,7 +6,7 @@
 use std::future::pending;
 use std::time::{Duration, SystemTime};
 
-use hopcheck_model::{Change, Expect, Kind, Name, Op};
+use hopcheck_model::{Change, Expect, Name};
 use tokio::sync::watch;
 
 use crate::{Access, Identity, Revoked};
@@ -103,28 +103,13 @@ impl Caller {
         if self.access.may_expect_anything() {
             return Ok(());
         }
-        let (mut expected, mut local) = (Vec::new(), Vec::new());
-        for change in step {
-            expected.extend_from_slice(&change.expect);
-            // A local prefix excuses its black holes at every switch.
-            local.extend(change.ops.iter().filter_map(|op| match op {
-                Op::SetLocal(it) => {
-                    Some(Expect { kind: Kind::BlackHole, matching: it.matching(), intent: None })
-                }
-                _ => None,
-            }));
-        }
+        let step = Vec::from_iter(step);
+        let expected = Vec::from_iter(step.iter().flat_map(|it| &it.expect).cloned());
         if Expect::is_blanket(&expected) {
             return Err("an `expect` this broad needs a credential made with --expect-anything; \
                         give it a `match` that is narrower than an IPv4 /8 or an IPv6 /32");
         }
-        if Expect::is_blanket(&local) {
-            return Err(
-                "local prefixes that add up to an IPv4 /8 or an IPv6 /32 need a credential \
-                        made with --expect-anything",
-            );
-        }
-        Ok(())
+        Expect::check_locals(step)
     }
 
     pub fn check(&self) -> Result<(), Lapse> {

@@ -7,7 +7,9 @@ use hopcheck_gate::{Asker, EditId, Gate, Ground, View};
 use hopcheck_ledger::Base;
 use hopcheck_model::{Change, Intent, Judgement, Name, Position, Verdict};
 
+use super::edit_reports::EditReports;
 use super::gating::Reply;
+use super::orders::StepKind;
 use super::recalling::sending_of;
 use super::{Leader, Tag, Taken};
 use crate::message::{EditFile, GateMode, Undo};
@@ -34,6 +36,7 @@ impl PendingEdit {
 pub struct Edits {
     pending: BTreeMap<EditId, PendingEdit>,
     last: u64,
+    pub reports: EditReports,
 }
 
 impl Edits {
@@ -43,6 +46,7 @@ impl Edits {
     }
 
     pub fn end(&mut self, id: EditId, outcome: EditOutcome) {
+        self.reports.undecided.remove(&id);
         if let Some(PendingEdit(slot)) = self.pending.remove(&id) {
             slot.get_or_init(|| outcome);
         }
@@ -50,17 +54,37 @@ impl Edits {
 }
 
 impl Leader {
-    pub fn edit(&mut self, file: EditFile) -> PendingEdit {
+    pub fn edit(&mut self, mut file: EditFile) -> PendingEdit {
+        if file.mode != Some(GateMode::DryRun) {
+            file.attempt = self.attempt_in_gate(StepKind::Edit, file.attempt);
+        }
+        if file.mode.is_none() && self.earlier_refusal(sending_of(file.attempt)).is_none() {
+            let Edits { last, reports, .. } = &mut self.gating.edits;
+            reports.undecided.insert(EditId(*last + 1), file.clone());
+        }
+        self.begin_file(file)
+    }
+
+    fn begin_file(&mut self, file: EditFile) -> PendingEdit {
         let attempt = Some(file.attempt).filter(|_| file.mode != Some(GateMode::DryRun));
         self.begin_edit(attempt, |gate, id, view| gate.handle_edit(id, file, view))
     }
 
     pub fn undo(&mut self, undo: Undo) -> Result<PendingEdit, String> {
+        self.undo_with_right(undo, true)
+    }
+
+    pub fn undo_with_right(
+        &mut self,
+        mut undo: Undo,
+        may_expect_anything: bool,
+    ) -> Result<PendingEdit, String> {
+        undo.attempt = self.attempt_in_gate(StepKind::Undo, undo.attempt);
         // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
         let switch = self.network.past_switch_id(&undo.switch);
         let switch = switch.ok_or_else(|| format!("there is no switch {:?}", undo.switch))?;
         Ok(self.begin_edit(Some(undo.attempt), |gate, id, view| {
-            gate.handle_undo(id, switch, undo, view)
+            gate.handle_undo(id, switch, undo, may_expect_anything, view)
         }))
     }
 
@@ -80,10 +104,11 @@ impl Leader {
         if self.base.is_spent(attempt) {
             return Ok(Taken::Done);
         }
-        if let Some((position, _)) = self.gating.gate.memory.recorded(attempt) {
+        let in_gate = self.attempt_in_gate(StepKind::Intents, attempt);
+        if let Some((position, _)) = self.gating.gate.memory.recorded(in_gate) {
             return Ok(Taken::AsStep(PendingEdit(Arc::new(EditOutcome::Placed(position).into()))));
         }
-        if let Some(refusal) = self.earlier_refusal(sending_of(attempt)) {
+        if let Some(refusal) = self.earlier_refusal(sending_of(in_gate)) {
             return Err(refusal.reason.unwrap_or_default());
         }
         let (intents, empty) = read?;
@@ -91,7 +116,13 @@ impl Leader {
             return Ok(Taken::Done);
         }
         let (lines, intents) = (Vec::new(), Some(intents));
-        Ok(Taken::AsStep(self.edit(EditFile { mode: None, attempt, lines, sender, intents })))
+        Ok(Taken::AsStep(self.begin_file(EditFile {
+            mode: None,
+            attempt: in_gate,
+            lines,
+            sender,
+            intents,
+        })))
     }
 
     /// A dry run of each change on top of those before it. Its outcome has the first verdict that

@@ -18,6 +18,11 @@ const WITNESS_BYTES: usize = 4 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u32);
 
+impl LinkId {
+    /// For a line whose answer nobody wants.
+    pub(super) const NOBODY: Self = Self(u32::MAX);
+}
+
 /// Who is to be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag {
@@ -70,6 +75,9 @@ impl Outbox {
     }
 
     pub fn answer(&mut self, tag: Tag, answer: Answer) {
+        if tag.link == LinkId::NOBODY {
+            return;
+        }
         let (answers, bytes) = self.answers.entry(tag.link).or_default();
         if let Answer::Judged(verdict) = &answer
             && answers.last().is_none_or(|(_, last)| !answer.shares_with(last))

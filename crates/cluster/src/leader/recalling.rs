@@ -9,6 +9,7 @@ use std::iter::{empty, once};
 use hopcheck_gate::attempt_of_step;
 use hopcheck_ledger::ShelfFilters;
 
+use super::orders::StepKind;
 use super::{Leader, LinkId};
 use crate::message::{GateMode, Sending, ToLeader};
 
@@ -49,7 +50,8 @@ impl Leader {
     }
 
     pub(super) fn recalls_with(&mut self, attempt: u64, order: Option<u64>) -> bool {
-        self.recall(once(sending_of(attempt)), once(attempt).chain(order))
+        let attempts = once(attempt).chain(StepKind::ALL.map(|it| it.claim(attempt)));
+        self.recall(attempts.clone().map(sending_of), attempts.chain(order))
     }
 
     pub(super) fn take_recalled(&mut self) {

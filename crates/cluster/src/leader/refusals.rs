@@ -3,7 +3,7 @@
 //! so a copy that finds the refusal leaves the blind spots as they are.
 
 use hopcheck_gate::{Asker, FORGOTTEN, Ground, attempt_of_step};
-use hopcheck_model::{Change, Reason, SwitchId, Verdict};
+use hopcheck_model::{Change, Name, Reason, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
@@ -58,13 +58,7 @@ impl Leader {
         attempt.into_iter().for_each(|it| self.gating.gate.handle_refused(it));
         let is_copy = sending.is_some_and(|it| !self.keep_refusal(it, Ground::Names));
         for (name, report) in reports.into_iter().filter(|_| !is_copy) {
-            match self.network.past_switch_id(&name) {
-                Some(switch) => self.note_refused(switch, report),
-                None => {
-                    let (sequencer, now_us) = (&self.sequencer, self.now_us);
-                    self.gating.blind.handle_refused_unadded(name, report, sequencer, now_us);
-                }
-            }
+            self.note_refused_by_name(name, report);
         }
         self.answer_once_logged(Tag { link, ticket }, *verdict);
     }
@@ -82,6 +76,16 @@ impl Leader {
     pub(super) fn refuse_report(&mut self, tag: Tag, change: &Change, why: impl ToString) {
         self.note_refused(change.switch, RefusedReport::of(change));
         self.answer_once_logged(tag, Verdict::refused(None, Some(change.seq), why));
+    }
+
+    pub(super) fn note_refused_by_name(&mut self, name: Name, report: RefusedReport) {
+        match self.network.past_switch_id(&name) {
+            Some(switch) => self.note_refused(switch, report),
+            None => {
+                let (sequencer, now_us) = (&self.sequencer, self.now_us);
+                self.gating.blind.handle_refused_unadded(name, report, sequencer, now_us);
+            }
+        }
     }
 
     pub(super) fn note_refused(&mut self, switch: SwitchId, report: RefusedReport) {

@@ -70,3 +70,19 @@ fn no_line_overtakes_another_that_waits_for_a_turn_a_stall_or_the_tables() {
     }
     assert!(recorded > 1_000 && turned_down > 200, "{recorded}, {turned_down}");
 }
+
+#[test]
+fn attempts_at_one_seq_that_pile_up_behind_a_waiting_line_take_a_round_each() {
+    let mut world = ring_world();
+    let stalled = (0, world.leader.now_us());
+    run_with_stall(&mut world, 30, stalled);
+    for line in 1..=200 {
+        let meta = hopcheck_model::Meta::parse(&line.to_string()).ok();
+        let attempt = Change { meta, ..route(2, 1, "10.0.3.0/24", "left") };
+        let change = if line == 3 { route(0, 1, "10.0.0.1", "host") } else { attempt };
+        world.submit_under(1, line, change);
+        run_with_stall(&mut world, usize::from(line > 20), stalled);
+    }
+    run_with_stall(&mut world, 1_000, NOBODY);
+    assert!(world.is_answered());
+}

@@ -195,7 +195,7 @@ pub(super) async fn edit(
         peer.must_be_admin("edit the network")?;
     }
     let request = EditRequest { lines: read(body, &peer).await?, dry_run, if_safe, attempt };
-    Ok(object(gateway.questions.of(&peer).edit(request).await?.concat()))
+    Ok(object(gateway.questions.of(&peer).edit(request, &peer).await?.concat()))
 }
 
 /// The lines of a body, with their numbers as ids. One JSON value is one line, however it is laid out.

@@ -33,6 +33,7 @@ mod promises;
 mod proxy;
 mod questions;
 mod quiet;
+mod refused_edits;
 mod remote;
 mod replay;
 mod searches;

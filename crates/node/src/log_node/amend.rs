@@ -25,9 +25,15 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
     send_outcome(serving, outcome).await
 }
 
-pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
+pub async fn undo(
+    serving: &mut Serving<'_>,
+    undo: Undo,
+    may_expect_anything: bool,
+) -> Result<(), Stop> {
     let attempt = undo.attempt;
-    let begin = |leader: &mut Leader| leader.undo(undo).map(Taken::AsStep);
+    let begin = move |leader: &mut Leader| {
+        leader.undo_with_right(undo, may_expect_anything).map(Taken::AsStep)
+    };
     let Taken::AsStep(pending) = serving.obey(Order::Undo, attempt, begin).await? else {
         unreachable!("an undo is a step")
     };

@@ -144,8 +144,10 @@ async fn declare(
     let network = serving.network()?;
     let read = work(serving, move |ledger| {
         let head = ledger.head();
+        // A load that has failed leaves a new one with no chunks.
         let is_empty = head.position == Position(0)
-            && ledger.tables(&Scope::everything(), head.position)?.next().is_none();
+            && (matches!(head.base, hopcheck_ledger::Base::Loading { chunks: 0, .. })
+                || ledger.tables(&Scope::everything(), head.position)?.next().is_none());
         let intents = read_intents(&network, file, allow_empty);
         Ok(intents.map(|it| (it, is_empty.then_some(head.base))))
     })

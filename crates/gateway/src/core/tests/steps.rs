@@ -82,3 +82,13 @@ fn lines_with_one_id_are_one_attempt_only_if_the_client_has_named_that() {
         assert_eq!(lines[0].1 == lines[1].1, is_keyed);
     }
 }
+
+#[test]
+fn in_the_first_format_a_line_is_known_by_its_id_alone() {
+    let mut script = Script::new();
+    script.core.format = Format::OLDEST;
+    let call = script.open(|it| it.sending = Sendings::Given(1));
+    script.send(call, "a1");
+    let [ToLeader::Submit(lines), ..] = &script.messages()[..] else { panic!() };
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| it.sending)), [0x9e37_79b9_7f4a_7c15]);
+}

@@ -44,6 +44,17 @@ fn a_blanket_local_prefix_needs_the_right_to_expect_anything() {
     let links = ["192.0.2.0/31", "172.16.0.0/16", "2001:db8::/64"];
     assert_eq!(declare("spines", "spine1", &links).verdicts(), ["spine1 1 safe"]);
     assert_eq!(declare("trusted", "spine2", &["11.0.0.0/8"]).verdicts(), ["spine2 1 safe"]);
+
+    let removal = change("spine2", 2, &[json!({"op": "delete_local", "id": "11.0.0.0/8"})]);
+    run_as(&cluster, "admin", "submit -", &removal).exits(0);
+    assert!(
+        run_as(&cluster, "spines", "undo spine2 2", "")
+            .exits(2)
+            .stdout
+            .contains("--expect-anything")
+    );
+    run_as(&cluster, "spines", "undo spine1 1", "").exits(0);
+    run_as(&cluster, "trusted", "undo spine2 2", "").exits(0);
 }
 
 #[test]
