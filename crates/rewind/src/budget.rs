@@ -18,12 +18,19 @@ const LOOKS_PER_CUT: usize = 64_000;
 const OWN_VISITS: usize = 100_000;
 const SHARED_VISITS: usize = 200_000;
 const FEWEST_WALKS: usize = 32;
+/// Those counts suit cuts that take no more of the engine's work than this.
+const PLAIN_WORK: u64 = 10_000_000;
+/// What they take beyond it comes out of this much, which is about a second's, and each step adds some.
+const SHARED_WORK: i64 = 100_000_000;
+const OWN_WORK: i64 = 5_000_000;
 
 pub(crate) struct Budget {
     pub cuts: Allowance,
     /// Walks from every entry.
     pub walks: Allowance,
     pub looks: usize,
+    /// A cut's cost is known only afterwards, so this can be a debt.
+    work: i64,
     most_cuts_for_one: usize,
 }
 
@@ -44,6 +51,7 @@ impl Budget {
         Self {
             cuts: Allowance { each, own: 0, shared },
             walks: Allowance { each: walks(OWN_VISITS), own: 0, shared: walks(SHARED_VISITS) },
+            work: SHARED_WORK,
             looks: shared * LOOKS_PER_CUT,
             most_cuts_for_one: MOST_CUTS_FOR_ONE * cheapness,
         }
@@ -52,6 +60,13 @@ impl Budget {
     /// Goes on to another step.
     pub fn renew(&mut self) {
         (self.cuts.own, self.walks.own) = (self.cuts.each, self.walks.each);
+        self.work = SHARED_WORK.min(self.work + OWN_WORK);
+    }
+
+    /// Takes the work of one cut, and says whether another is allowed.
+    pub fn charge(&mut self, work: u64) -> bool {
+        self.work = self.work.saturating_sub_unsigned(work.saturating_sub(PLAIN_WORK));
+        self.work > 0
     }
 
     /// How many cuts the step at hand can still have.
