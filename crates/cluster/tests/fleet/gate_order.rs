@@ -74,15 +74,15 @@ fn no_line_overtakes_another_that_waits_for_a_turn_a_stall_or_the_tables() {
 #[test]
 fn attempts_at_one_seq_that_pile_up_behind_a_waiting_line_take_a_round_each() {
     let mut world = ring_world();
-    let stalled = (0, world.leader.now_us());
-    run_with_stall(&mut world, 30, stalled);
-    for line in 1..=200 {
+    world.submit(route(3, 5, "10.0.3.1", "host"));
+    world.ticks(5);
+    for line in 1..=400 {
         let meta = hopcheck_model::Meta::parse(&line.to_string()).ok();
-        let attempt = Change { meta, ..route(2, 1, "10.0.3.0/24", "left") };
-        let change = if line == 3 { route(0, 1, "10.0.0.1", "host") } else { attempt };
+        let attempt = Change { meta, ..route(2, 1, "10.0.2.0/24", "left") };
+        let change = if line == 3 { route(3, 0, "10.0.3.1", "host") } else { attempt };
         world.submit_under(1, line, change);
-        run_with_stall(&mut world, usize::from(line > 20), stalled);
+        world.ticks(usize::from(line > 300));
     }
-    run_with_stall(&mut world, 1_000, NOBODY);
-    assert!(world.is_answered());
+    world.ticks(2_000);
+    assert!(world.sent[1..].iter().all(|it| !it.1.is_empty()));
 }
