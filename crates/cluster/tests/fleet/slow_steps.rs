@@ -268,6 +268,15 @@ fn die_among_open_steps(draw_expect: fn(&mut World) -> Vec<Expect>) -> usize {
 
 #[test]
 fn witnesses_come_no_faster_than_they_are_stored_and_yet_all_come() {
+    storm(|world| world.log_is_stalled = true);
+}
+
+#[test]
+fn nor_than_gateways_take_them() {
+    storm(|world| world.leader.set_slow_gateway(true));
+}
+
+fn storm(hold_up: fn(&mut World)) {
     const CHANGES: u64 = 40_000;
     let (mut world, _) = start(1, 2, 1, Settings::default());
     world.pause_verifiers(true);
@@ -275,9 +284,9 @@ fn witnesses_come_no_faster_than_they_are_stored_and_yet_all_come() {
         world.submit(route(2, seq, "10.0.3.0/24", ["right", "left"][seq as usize % 2]));
     }
     world.run_until("all are committed", |it| it.ledger.head().position == Position(CHANGES));
-    world.log_is_stalled = true;
+    hold_up(&mut world);
     world.pause_verifiers(false);
-    world.ticks(30);
+    world.ticks(80);
     let answered = world.sent.iter().filter(|it| !it.1.is_empty()).count() as u64;
     assert!((1..CHANGES * 3 / 4).contains(&answered), "{answered}");
     // Storing may itself wait for the replica, as it does for a weighing.

@@ -136,3 +136,22 @@ fn late_rewrites_are_judged_on_their_targets_past_as_in_one_shard() {
     }
     assert!(late > 20, "{late}");
 }
+
+/// Expected to fail: the set of targets never shrinks.
+#[test]
+#[should_panic = "went to other shards"]
+fn known_issue_a_leak_that_is_withdrawn_should_tie_no_shards_together() {
+    let (mut world, mut ring) = start(1, &THREE, Some(3));
+    assert!(world.edit(None, &[r#"{"edit": "add_vrf", "vrf": "tenant"}"#]).is_none());
+    let leak = r#"{"op": "set_route", "vrf": "tenant", "dst": "0.0.0.0/0", "action": {"lookup": "default"}}"#;
+    for op in [leak, r#"{"op": "delete_route", "vrf": "tenant", "dst": "0.0.0.0/0"}"#] {
+        let seq = world.sent.len() as u64 + 1;
+        world.report("s0", seq, &[op]);
+    }
+    world.ticks(10_000);
+    let fed = |world: &World| world.verifiers.values().map(|it| it.applied).sum::<usize>();
+    let before = fed(&world);
+    world.submit(Change { switch: SwitchId(1), ..ring.change_of(5) });
+    world.ticks(100);
+    assert_eq!(fed(&world) - before, REPLICAS, "a route went to other shards");
+}
