@@ -35,6 +35,8 @@ pub struct Lab {
     /// Each switch's own, in the proxy's file.
     pub own_settings: &'static str,
     pub p4info: p4::P4Info,
+    /// The next proxy's.
+    pub output: Option<Stdio>,
     /// The switches', from when they are next powered on.
     pub tls: Option<TlsFiles>,
     ports: (u16, TcpListener),
@@ -68,6 +70,7 @@ impl Lab {
             runtime: Runtime::new().unwrap(),
             has_gnmi: false,
             own_settings: "",
+            output: None,
             p4info: sai::p4info(),
             tls: None,
             ports: free_ports(),
@@ -142,7 +145,7 @@ impl Lab {
         command
             .args(["proxy", "--server", &self.cluster.server])
             .arg(path)
-            .stdout(Stdio::null())
+            .stdout(self.output.take().unwrap_or_else(Stdio::null))
             .stderr(Stdio::null());
         self.proxy = Some(Background::start(&mut command));
     }
@@ -233,10 +236,14 @@ impl Lab {
 
 impl Controller {
     pub fn set_pipeline(&self, device_id: u64) -> Result<Bytes, Status> {
+        self.send_pipeline(device_id, PipelineAction::VerifyAndCommit)
+    }
+
+    pub fn send_pipeline(&self, device_id: u64, action: PipelineAction) -> Result<Bytes, Status> {
         let request = p4::SetPipelineRequest {
             device_id,
             election_id: self.election_id,
-            action: PipelineAction::VerifyAndCommit.into(),
+            action: action.into(),
             config: Some(p4::PipelineConfig { p4info: self.p4info.clone(), ..Default::default() }),
             ..Default::default()
         };
