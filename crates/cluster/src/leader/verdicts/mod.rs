@@ -28,6 +28,8 @@ const STORE_US: u64 = 4_000;
 /// How long they wait for a batch to go with.
 const STORE_ALONE_US: u64 = 8_000;
 const EXCEPTIONS_PER_ENTRY: usize = 2048;
+/// An entry also ends once its witnesses have so many hops, which is about 1 MiB.
+const HOPS_PER_ENTRY: usize = 25_000;
 
 /// The steps that have a position and no stored verdict, and who waits for each.
 pub struct Verdicts {
@@ -256,18 +258,25 @@ impl Verdicts {
             return None;
         }
         let (mut through, mut exceptions) = (self.window.stored(), Vec::new());
-        let answered = self.window.answered();
+        let (answered, mut hops) = (self.window.answered(), 0);
         for slot in self.window.span(through, answered) {
             through = slot.position;
             let unstored = slot.judgement.as_deref().filter(|_| !slot.is_stored);
             exceptions.extend(unstored.map(|it| (through, it.clone())));
-            if exceptions.len() == EXCEPTIONS_PER_ENTRY {
+            hops += unstored.map_or(0, Judgement::hops);
+            if exceptions.len() == EXCEPTIONS_PER_ENTRY || hops >= HOPS_PER_ENTRY {
                 break;
             }
         }
         self.window.to_store.retain(|&position| position > through);
-        let count = self.window.to_store.len().min(EXCEPTIONS_PER_ENTRY - exceptions.len());
-        let mut ahead = Vec::from_iter(self.window.to_store.drain(..count));
+        let mut ahead = Vec::new();
+        while exceptions.len() + ahead.len() < EXCEPTIONS_PER_ENTRY
+            && hops < HOPS_PER_ENTRY
+            && let Some(position) = self.window.to_store.pop_front()
+        {
+            hops += self.window.slot_mut(position).judgement.as_deref().map_or(0, Judgement::hops);
+            ahead.push(position);
+        }
         ahead.sort_unstable();
         for &position in &ahead {
             let judgement = self.window.slot_mut(position).judgement.as_deref().cloned();

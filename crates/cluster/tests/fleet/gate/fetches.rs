@@ -142,7 +142,7 @@ fn late_rewrites_are_judged_on_their_targets_past_as_in_one_shard() {
 #[should_panic = "went to other shards"]
 fn known_issue_a_leak_that_is_withdrawn_should_tie_no_shards_together() {
     let (mut world, mut ring) = start(1, &THREE, Some(3));
-    assert!(world.edit(None, &[r#"{"edit": "add_vrf", "vrf": "tenant"}"#]).is_none());
+    assert!(world.edit(None, &[r#"{"edits": [{"op": "add_vrf", "vrf": "tenant"}]}"#]).is_none());
     let leak = r#"{"op": "set_route", "vrf": "tenant", "dst": "0.0.0.0/0", "action": {"lookup": "default"}}"#;
     for op in [leak, r#"{"op": "delete_route", "vrf": "tenant", "dst": "0.0.0.0/0"}"#] {
         let seq = world.sent.len() as u64 + 1;
