@@ -16,3 +16,10 @@ and later ones grow with what it has ruled on.
 **Tests.** In `crates/pool/src/schedule.rs`, and `each_short_term_stores_some_of_a_backlog_that_must_be_weighed` in `crates/cluster/tests/fleet/slow_steps.rs`.
 
 **Cost.** In a backlog, short steps have half of the pool. A burst of alarms takes a few more questions, each of which takes the history back.
+
+**Still open.** Seed 60207 ran once after the fix, for 300 s on four cores that other tests were using. No answer was wrong, and the stored position never stood for
+more than about a minute while the faults lasted. But `OnlyTime` was broken: a gated change and an audit still waited long after the last fault.
+
+That run showed a third cause. After five minutes, restarted verifiers still built their replicas at position 2, and so had 200,000 steps to go through before their
+next kill. The reviewer's floor had never moved. By reading, it waits for the oldest open rewind, which each new leader begins again.
+We didn't get to that, nor to the review's back-off of elections after short terms.
