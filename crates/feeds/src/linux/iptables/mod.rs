@@ -161,7 +161,8 @@ impl IptablesTable {
             self.chains.insert(name.into(), Chain { policy, rules: Vec::new() });
             return Ok(());
         }
-        let words = shlex::split(line).context("a quote isn't closed")?;
+        // A chain's name may begin with `#`, and is never quoted.
+        let words = shlex::split(&line.replace(" #", r" \#")).context("a quote isn't closed")?;
         // With `-c`, a rule begins with its counters.
         let words = words.iter().map(String::as_str).skip_while(|it| it.starts_with('['));
         let ["-A", chain, words @ ..] = &Vec::from_iter(words)[..] else {
@@ -224,7 +225,11 @@ impl IptablesTable {
         for (name, Chain { policy, rules }) in &self.chains {
             let mut chain = json!({"family": family, "table": table, "name": name});
             if let Some(policy) = policy.as_ref().filter(|it| *it == "drop" || !rules.is_empty()) {
-                chain["type"] = json!(if self.name == "nat" { "nat" } else { "filter" });
+                chain["type"] = json!(match (self.name.as_str(), name.as_str()) {
+                    ("nat", _) => "nat",
+                    ("mangle", "OUTPUT") => "route",
+                    _ => "filter",
+                });
                 chain["hook"] = json!(name.to_lowercase());
                 chain["prio"] = json!(priority(&self.name, name));
                 chain["policy"] = json!(policy);
