@@ -7,6 +7,7 @@
 **Cause.** A packet that comes back from a firewall meets both routes.
 
 **Fix.** Prefixes are compared without their VRFs.
+**Left:** where another switch translates or tunnels, a packet can meet two routes with disjoint prefixes. Only the gate knows the rewrites' targets, so its answer to a wait would have to say so. Dry runs in both orders would cover two such routes, but not three.
 
 **Tests.** `routes_for_one_prefix_in_two_vrfs_do_not_commute` in `batches.rs`, under `crates/hopcheck/tests/cli/proxy`.
 

@@ -80,3 +80,20 @@ def test_a_deploy_has_passed_if_it_installed_a_change_that_a_later_one_replaces(
     installed: list[Verdict] = []
     assert client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, installed.append).passed
     assert [it.passed for it in installed] == [True]
+
+
+def test_a_deployed_change_and_an_inverse_belong_to_the_log_that_gave_them(tmp_path: Path) -> None:
+    cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+    with Client(cluster.server) as client:
+        with cluster.running():
+            cluster.load()
+            cluster.run("log", "backup", *config, "saved")
+            assert client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, lambda _: None).seq == 1
+            assert client.submit([route("tor2", 1, 1, "up1")], if_safe=True)[0].passed
+            assert client.undo("tor2", 1).seq == 2
+        shutil.rmtree(tmp_path / "cluster/log1")
+        cluster.run("log", "restore", *config, "--name", "log1", "saved")
+        with cluster.running():
+            for switch, seq in [("tor1", 1), ("tor2", 2)]:
+                with pytest.raises(Rejected, match="restored"):
+                    client.confirm(switch, seq)

@@ -108,7 +108,7 @@ pub(crate) fn declare(
     named
 }
 
-/// The ports that something can be routed by in any of these dumps, each with its switch.
+/// The ports that traffic can come in or be routed by in any of these dumps, each with its switch.
 pub(crate) fn used_ports<'a>(
     devices: impl Iterator<Item = &'a Device>,
 ) -> BTreeSet<(&'a Name, &'a Name)> {
@@ -119,6 +119,7 @@ pub(crate) fn used_ports<'a>(
         routed.extend(routes.flat_map(|it| it.target.interfaces()));
         let used = device.ports().filter(|&(name, port)| {
             !port.is_for_data()
+                || !port.is_down
                 || port.leads_outside
                 || port.addresses.iter().any(|it| !is_link_local(it.ip))
                 || routed.contains(name)

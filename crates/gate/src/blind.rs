@@ -234,6 +234,10 @@ impl BlindSpots {
         self.missing.contains_key(&switch)
     }
 
+    pub fn lacking_since_us(&self, switch: SwitchId) -> Option<u64> {
+        Some(self.missing.get(&switch)?.since_us)
+    }
+
     pub(crate) fn lack_of(&self, switch: SwitchId) -> Option<Lack> {
         self.missing.get(&switch)?.lack()
     }

@@ -384,3 +384,18 @@ fn the_lag_of_sources_that_have_fallen_silent_lengthens_no_wait() {
     scene.sequencer.handle_change(change, (), scene.wall_us());
     assert!(scene.pass(5 * TICK_US).is_some());
 }
+
+#[test]
+fn an_old_time_leaves_a_gap_before_a_step_of_reports_but_not_before_a_gated_one() {
+    let source = Switch { delay_us: Some(0), ..Switch::default() };
+    let gaps = [Sequencer::place, Sequencer::place_gated].map(|place| {
+        let mut scene = Scene::new(vec![source; 3], 0, START_US, false);
+        scene.pass(5 * SECOND_US);
+        while scene.sequencer.poll_gaps().is_some() {}
+        let (now_us, change) = (scene.wall_us(), Change::new(SwitchId(0), Seq(1), Vec::new()));
+        let change = Change { time_us: Some((now_us - 2 * SECOND_US) as i64), ..change };
+        place(&mut scene.sequencer, &[change], now_us).unwrap();
+        scene.sequencer.poll_gaps().map_or(0, |it| it.1.len())
+    });
+    assert_eq!(gaps, [1, 0]);
+}

@@ -181,7 +181,7 @@ class Client:
                 verdicts += self._gateways.fetch(
                     "POST", path, body, until, lambda it: _verdicts(it, atomic), own
                 )
-                if own and not log:
+                if own:
                     self._logs.note(verdicts[offset:], own)
                 # Later changes mustn't overtake one that is still open.
                 if reasons := {it.reason for it in verdicts[offset:] if not it.final}:
@@ -245,7 +245,10 @@ class Client:
 
     def _undo(self, switch: str, seq: int, log: Log | None) -> Verdict:
         path = _path("undo", switch=switch, seq=seq, attempt=_attempt())
-        return Verdict.from_json(self._lines("POST", path, b"", math.inf, log)[0])
+        inverse = Verdict.from_json(self._lines("POST", path, b"", math.inf, log)[0])
+        if log:
+            self._logs.note([inverse], log)
+        return inverse
 
     def _take_back(self, switch: str, seq: int, log: Log) -> Verdict:
         if (inverse := self._undo(switch, seq, log)).result == "refused":

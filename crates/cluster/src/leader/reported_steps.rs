@@ -32,7 +32,7 @@ struct Reported {
     step: Step,
     /// There is none for a single report, which only keeps its place behind a step.
     footprint: Option<Footprint>,
-    /// When it was found to lack an earlier report.
+    /// Once it is found to lack an earlier report, since when its switches have. Steps behind one gap share a wait.
     early_us: Option<u64>,
 }
 
@@ -94,7 +94,10 @@ impl Leader {
                 for change in reported.step.changes.iter().filter(|_| reported.early_us.is_none()) {
                     self.note_refused(change.switch, RefusedReport::of(change));
                 }
-                if self.now_us >= *reported.early_us.get_or_insert(self.now_us) + EARLY_US {
+                let switches = reported.step.changes.iter().map(|it| it.switch);
+                let lacks = switches.filter_map(|it| self.gating.blind.lacking_since_us(it));
+                let since_us = lacks.fold(self.now_us, u64::min);
+                if self.now_us >= *reported.early_us.get_or_insert(since_us) + EARLY_US {
                     self.take_reported(reported);
                     continue;
                 }

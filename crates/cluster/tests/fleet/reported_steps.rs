@@ -49,6 +49,17 @@ fn a_step_that_has_overtaken_an_earlier_report_waits_a_moment_for_it() {
 }
 
 #[test]
+fn steps_behind_one_gap_do_not_each_wait_for_it() {
+    let mut world = ring_world();
+    let first = world.report_step(&[empty(1, 2, &[])]);
+    assert_eq!(world.fate(first), Err(Outcome::Refused));
+    let second = world.report_step(&[empty(1, 3, &[])]);
+    world.ticks(20);
+    assert!(!world.sent[second].1.is_empty());
+    assert_eq!(world.fate(second), Err(Outcome::Refused));
+}
+
+#[test]
 fn a_sender_hears_of_a_hold_only_once_a_new_leader_would_know_of_it() {
     let mut world = ring_world();
     world.log_is_stalled = true;

@@ -49,7 +49,7 @@ impl Mirror {
     }
 
     /// The route that an entry with this key stands for.
-    pub(super) fn route_of(&self, key: &EntryKey) -> Option<(VrfId, Prefix)> {
+    pub fn route_of(&self, key: &EntryKey) -> Option<(VrfId, Prefix)> {
         let (vrf, dst) = self.route_key(key)?;
         Some((vrf.ok()?, dst))
     }

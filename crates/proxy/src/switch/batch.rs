@@ -75,12 +75,14 @@ impl Parsed {
 
 /// How many of the first updates mean the same whichever of them the switch applies. It is at least one.
 pub fn independent_run<'a>(mirror: &Mirror, updates: impl Iterator<Item = &'a Parsed>) -> usize {
-    let (mut keys, mut shared) = (HashSet::default(), None);
+    let (mut keys, mut routes, mut shared) = (HashSet::default(), HashSet::default(), None);
     let joins = |update: &&'a Parsed| {
         update.write.as_ref().is_none_or(|EntryWrite { key, .. }| {
             let sort = mirror.sort_of(key);
             shared.replace(sort).is_none_or(|it| it == sort && it != WriteSort::Other)
                 && keys.insert(key)
+                // Entries of several tables can make up one route.
+                && mirror.route_of(key).is_none_or(|it| routes.insert(it))
         })
     };
     updates.take_while(joins).count()

@@ -41,11 +41,13 @@ impl Turn<'_> {
 
     /// As one change, since the order that the switch took them in isn't known.
     pub(super) fn report(&mut self, caller: &Caller, writes: Option<Vec<EntryWrite>>) {
-        let record = &self.switch.record;
+        let (record, is_idle) = (&self.switch.record, writes.as_ref().is_some_and(Vec::is_empty));
         let (Some(writes), Some(mirror), true) =
             (writes, &mut self.known.mirror, record.can_report())
         else {
-            record.keep_expected(&caller.origin);
+            if !is_idle {
+                record.keep_expected(&caller.origin);
+            }
             return self.lose_track();
         };
         let ops = mirror.apply(writes);

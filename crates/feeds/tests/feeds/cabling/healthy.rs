@@ -54,7 +54,8 @@ fn a_spine_with_an_unused_port_is_no_source_of_traffic() {
         (spine.transit, spine.edge_ports().count())
     };
     assert_eq!(spine(&[fabric(("!c", ""), "")]), (true, 0));
-    assert_eq!(spine(&[fabric(("c", "fe80::1/64"), "")]), (true, 0));
+    assert_eq!(spine(&[fabric(("c", "fe80::1/64"), "")]), (false, 1));
+    assert_eq!(spine(&[fabric(("c", ""), ""), fabric(("!c", ""), "")]), (false, 1));
     assert_eq!(spine(&[fabric(("c", ""), "10.3.0.7 dev c")]), (false, 1));
     assert_eq!(spine(&[fabric(("!c", ""), ""), fabric(("c", "10.3.0.1/24"), "")]), (false, 1));
 }

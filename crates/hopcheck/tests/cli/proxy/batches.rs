@@ -39,3 +39,27 @@ fn routes_for_one_prefix_in_two_vrfs_do_not_commute() {
     blue.matches[0].exact = Some(Exact { value: "blue".into() });
     assert_eq!(controller.write(TOR1, &[(Insert, main), (Insert, blue)]), Err(Code::Unimplemented));
 }
+
+/// spine1 translates one address into another, and sends the packet back.
+#[test]
+#[should_panic(expected = "a packet meets both")]
+fn known_issue_nor_do_routes_that_a_packet_meets_before_and_after_a_translation() {
+    let (mut lab, _) = lab("");
+    (lab.proxy, lab.unproxied) = (None, Some("spine1"));
+    lab.cluster.run("switch retire", &["spine1", "--reason=by hand"], "").exits(0);
+    lab.start_proxy(&format!("{ENFORCE}\nlate_write_ms = 0\ndeadline_ms = 60_000"));
+    let nat =
+        json!({"op": "set_route", "dst": "10.9.0.1/32", "action": {"set": {"dst": "10.1.1.7"}}});
+    let nat = json!({"switch": "spine1", "ops": [nat]}).to_string();
+    let passed = eventually("it has passed", || {
+        lab.cluster
+            .run("submit", &["--if-safe", "-"], &nat)
+            .json()
+            .pop_if(|it| it["result"] == "safe" && it["seq"].is_u64())
+    });
+    lab.cluster.run("confirm", &["spine1", &passed["seq"].to_string()], "");
+    let mut controller = lab.controller(11);
+    controller.atomicity = Atomicity::RollbackOnError;
+    let both = [(Insert, route("10.9.0.1/32", "up1")), (Insert, route("10.1.1.7/32", "h"))];
+    assert_eq!(controller.write(TOR1, &both), Err(Code::Unimplemented), "a packet meets both");
+}

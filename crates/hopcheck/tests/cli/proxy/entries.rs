@@ -128,6 +128,23 @@ fn two_tables_may_have_one_route() {
 }
 
 #[test]
+fn a_batch_that_deletes_a_route_from_both_its_tables_is_gated() {
+    let mut lab = Lab::new(Box::new(|_, _| {}));
+    let hosts = "[tables]\nhost_table = { kind = 'routes', dst = 'ipv4_dst' }";
+    let settings = mapping(&lab, "[tables]", hosts);
+    let observed = lab.program(&settings);
+    let twins = [
+        entry("host_table", &["\x0a\x01\x02\x07"], action("set_nexthop_id", &["t2"])),
+        route("10.1.2.7/32", "t2"),
+    ];
+    observed.insert(SPINE1, twins.clone());
+    observed.insert(SPINE1, [route("10.1.2.6/32", "t2")]);
+    observed.insert(SPINE1, [route("10.1.2.6/31", "t1")]);
+    let codes = enforce(&mut lab, &settings).codes(SPINE1, &twins.map(|it| (Delete, it)));
+    assert_eq!(codes, [Code::Ok, Code::FailedPrecondition]);
+}
+
+#[test]
 fn a_modify_with_no_action_keeps_the_entrys() {
     let (lab, controller) = lab(ENFORCE);
     let of_a_counter = TableEntry { action: None, ..route(RACK2, "t2") };

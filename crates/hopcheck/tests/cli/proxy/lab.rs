@@ -35,6 +35,7 @@ pub struct Lab {
     /// Each switch's own, in the proxy's file.
     pub own_settings: &'static str,
     pub p4info: p4::P4Info,
+    pub unproxied: Option<&'static str>,
     /// The next proxy's.
     pub output: Option<Stdio>,
     /// The switches', from when they are next powered on.
@@ -71,6 +72,7 @@ impl Lab {
             has_gnmi: false,
             own_settings: "",
             output: None,
+            unproxied: None,
             p4info: sai::p4info(),
             tls: None,
             ports: free_ports(),
@@ -128,7 +130,8 @@ impl Lab {
     pub fn start_proxy(&mut self, settings: &str) {
         let mut file =
             format!("listen = '127.0.0.1:{}'\nvrfs.main = 'default'\n{settings}\n", self.ports.0);
-        for (device, name) in SWITCHES.iter().enumerate() {
+        for (device, name) in SWITCHES.iter().enumerate().filter(|it| Some(*it.1) != self.unproxied)
+        {
             let port = self.ports.0 + 1;
             file += &format!(
                 "[[switches]]\nname = '{name}'\ndevice_id = {device}\naddress = '127.0.0.1:{port}'\n"
