@@ -5,7 +5,8 @@ use crate::deferring::Deferring;
 use crate::{Case, Tally};
 use hopcheck_engine::{Audit, Blind, Depth, Engine, Settings};
 use hopcheck_model::{
-    Change, Fault, Judgement, Key, KeyRange, Kind, Scope, Seq, Step, SwitchId, Tables, Targets,
+    Change, Fault, Judgement, Key, KeyRange, Kind, Reason, Scope, Seq, Step, SwitchId, Tables,
+    Targets,
 };
 use std::collections::BTreeMap;
 
@@ -207,9 +208,13 @@ fn judge_as_for_the_gate(engine: &mut Engine, step: &Step) -> Judgement {
     let screened = engine.judge_and_meet(step, Depth::Alarm, &Default::default()).0;
     engine.apply(&inverse);
     let pieced = judge_in_two_parts(engine, step, &inverse);
-    let rechecked = engine.snapshot().recheck(step, 100_000);
+    let rechecked = engine.snapshot().recheck_as_far_as_possible(step, 100_000);
     let judgement = engine.judge(step);
-    if let Some(rechecked) = rechecked.filter(|_| judgement.doubt.is_none()) {
+    if let Some((mut rechecked, true)) = rechecked.filter(|_| judgement.doubt.is_none()) {
+        // On a low budget, the work may run out after the search.
+        if rechecked.doubt == Some(Reason::TooComplex) {
+            rechecked.violations.append(&mut rechecked.suspected);
+        }
         let has = |it: &Judgement| {
             [Kind::Loop, Kind::BlackHole, Kind::Inconsistent].map(|kind| it.kinds().contains(&kind))
         };
