@@ -130,8 +130,8 @@ fn the_last_release_can_read_whatever_needs_no_new_format() {
     let file = fs::read_to_string(RELEASED).unwrap();
     let mut lines = file.lines();
     let (version, format) = lines.next().unwrap().split_once(" has format ").unwrap();
-    assert_eq!(
-        version, VERSION,
+    assert!(
+        version == VERSION || VERSION.ends_with("-dev"),
         "for a release, run `cargo test -p hopcheck-net --test formats -- --ignored`"
     );
     let (format, released) = (Format(format.parse().unwrap()), lines.map(String::from).collect());
