@@ -3,7 +3,7 @@
 Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry is true of its day, and this index says which still stand.
 Where one ends with a section called **Reference**, that has internals and rare cases which [the manual](../README.md#manual) leaves out.
 
-[bugs/](bugs) has a note on each mended bug, named by its symptom, and [experiments/](../experiments) has the code of the designs that lost.
+[bugs/](bugs) has a note on each mended bug, named by its symptom. [finds/](finds) has the model testers' reports and scripts, and [experiments/](../experiments) has the code of the designs that lost.
 
 ## The engine
 

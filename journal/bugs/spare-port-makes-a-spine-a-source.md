@@ -6,7 +6,7 @@
 
 **Cause.** Any unlinked port counted as facing hosts.
 
-**Fix.** A port counts only if some folder gives it an address, a route, a tunnel or an outside neighbour. A transit switch's other ports are left out of the network.
+**Fix.** A port counts only if some folder gives it a carrier, an address, a route, a tunnel or an outside neighbour. A transit switch's other ports are left out of the network.
 A deny on them was rejected: it would hide their traffic once they were put to use, whereas a route by a port that the network lacks is in doubt.
 
 **Tests.** `crates/feeds/tests/feeds/cabling/healthy.rs`.

@@ -17,16 +17,8 @@ const CRATES: [&str; 14] = [
     "node", "order", "rewind", "uplink",
 ];
 /// These files, folders and types are only ever JSON or TOML.
-const TEXTUAL: [&str; 8] = [
-    "json",
-    "config.rs",
-    "ledger/src/late.rs",
-    "Notice",
-    "Status",
-    "NodeStatus",
-    "ShardStatus",
-    "ReplicaStatus",
-];
+const TEXTUAL: [&str; 6] =
+    ["json", "config.rs", "Status", "NodeStatus", "ShardStatus", "ReplicaStatus"];
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released-format.txt");
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 

@@ -286,6 +286,8 @@ fn a_report_that_a_resync_has_overtaken_keeps_its_time() {
         trace.changes.swap(1, 2);
         let log = trace.run(Settings::default());
         let has_loop = trace.alarms(&log).iter().any(|it| it.witness.kind == Kind::Loop);
-        assert_eq!(has_loop, a1 == "b", "{}", told(&trace, &log));
+        let told = told(&trace, &log);
+        assert_eq!(has_loop, a1 == "b", "{told}");
+        assert!(has_loop || !told.contains("loop"), "{told}");
     }
 }
