@@ -4,8 +4,8 @@ use std::sync::{Arc, Barrier, mpsc};
 
 use hopcheck_engine::{Ask, Begun, Engine, Judging, Settings, Witnesses};
 use hopcheck_model::{
-    Action, Change, Expect, Family, Interval, Kind, Kinds, Match, Network, Op, Prefix, Scope, Seq,
-    Step, SwitchId, VrfId,
+    Action, Change, Expect, Family, Kind, Kinds, Match, Network, Op, Prefix, Scope, Seq, Step,
+    SwitchId, VrfId,
 };
 use hopcheck_pool::{Class, Pool};
 
@@ -98,9 +98,9 @@ fn classes_go_in_their_order_and_in_one_the_least_served() {
         let mut step = hosts(numbers, via("down"));
         let routes = step.ops().filter_map(|it| it.1.route());
         let expect = |(vrf, dst)| {
-            [Interval::new(0, 99), Interval::new(100, u16::MAX)].map(|dport| Expect {
+            ["0.0.0.0/1", "128.0.0.0/1"].map(|src| Expect {
                 kind: Kind::Loop,
-                matching: Match { dport, ..Match::route(vrf, dst) },
+                matching: Match { src: Some(src.parse().unwrap()), ..Match::route(vrf, dst) },
                 intent: None,
             })
         };

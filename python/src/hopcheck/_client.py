@@ -182,7 +182,7 @@ class Client:
                     "POST", path, body, until, lambda it: _verdicts(it, atomic), own
                 )
                 if own:
-                    self._logs.note(verdicts[offset:], own)
+                    self._logs.note((it for it in verdicts[offset:] if it.recorded), own)
                 # Later changes mustn't overtake one that is still open.
                 if reasons := {it.reason for it in verdicts[offset:] if not it.final}:
                     reason = "deadline" if "deadline" in reasons else "held"
@@ -246,7 +246,7 @@ class Client:
     def _undo(self, switch: str, seq: int, log: Log | None) -> Verdict:
         path = _path("undo", switch=switch, seq=seq, attempt=_attempt())
         inverse = Verdict.from_json(self._lines("POST", path, b"", math.inf, log)[0])
-        if log:
+        if log and inverse.result != "refused":
             self._logs.note([inverse], log)
         return inverse
 

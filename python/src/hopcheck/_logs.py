@@ -14,7 +14,7 @@ class Logs:
         self._by_change: OrderedDict[tuple[str | None, int | None], Log] = OrderedDict()
 
     def note(self, verdicts: Iterable[Verdict], log: Log) -> None:
-        self._by_change.update(((it.switch, it.seq), log) for it in verdicts if it.recorded)
+        self._by_change.update(((it.switch, it.seq), log) for it in verdicts)
         while len(self._by_change) > _MOST_CHANGES:
             self._by_change.popitem(last=False)
 

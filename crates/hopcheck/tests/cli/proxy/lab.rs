@@ -168,8 +168,9 @@ impl Lab {
         };
         let stream =
             |device| eventually("the switch answers", || self.runtime.block_on(arbitrate(device)));
+        let proxied = (0..4).filter(|&it| Some(SWITCHES[it as usize]) != self.unproxied);
         Controller {
-            _streams: (0..4).map(stream).collect(),
+            _streams: proxied.map(stream).collect(),
             connection,
             p4info: encode(&self.p4info),
             election_id,
