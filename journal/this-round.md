@@ -1,7 +1,61 @@
 # This round
 
 The round only fixes bugs, and has four sessions. All helpers and testers are models.
+[finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures. Delete a row when you mend its bug.
 
-## Session 1 of 4 (2027-01-09)
+## Session 1 of 4 (2027-01-09): done. Session 2 is next
 
-It is under way: lost data, false `safe`s and wrong `clear`s come first.
+Mended: lost changes, the engine's false `safe`s, wrong answers of shards, most of the gate's and installs' faults, the cluster's side of time, and most of the proxy's and imports'.
+The changelog has the list. The version is 0.8.0-dev, since a leader knows a mixed cluster by its version strings.
+
+| tester | build | finds | caused by this session's fixes | of those, still open |
+|---|---|---|---|---|
+| record1 | 0.7.0 | 13 | | |
+| connect1 | 0.7.0 | 15 | | |
+| operator1 | 0.7.0 | 10 | | |
+| gate2 | fixes | 12 | 6 | 0 |
+| engine2 | fixes | 2 | 1 | 0 |
+| disks2 | fixes | 4 | 3 | 0 |
+| clients3 | fixes | 10 | 5 | 3 |
+| proxy3 | fixes | 10 | 6 | 2 |
+| time3 | fixes | 10 | 5 | 4 |
+
+The nine open ones came in the last minutes before the freeze, and we tried no fix for them. We kept the fixes that caused them, as we judge the old bugs to be worse: confirmed phantoms,
+split steps, a wrong record that was trusted, and pages that a pending repair resolved. time3 1 and 2 are the closest calls. Undo those fixes if they can't be mended.
+
+### What comes next
+
+1. **The nine regressions:** clients3 1, 8 and 10; proxy3 3 and 6; time3 1, 2, 3 and 5. time3 2 breaks S7, and the exception that docs/blind-spots.md now states is no fix.
+2. **Pages (issue 57).** Not begun. It needs a redesign, so start it at once. operator1's finds about restores, and clients3 5 to 7, belong to it.
+3. **Sources' dating** (agent, proxy), the shut port that passes the gate, gate2 2, 5 and 6, and the rest of proxy3 and time3.
+4. **Lost changes:** the last case of K2, and K6 for others' gRPC clients.
+5. **Stalls:** K54's third cause (the reviewer's floor stands still, and retention now follows it), K55, blocklists, guarded ports and storms.
+6. Not begun: the console, containing panics, the planted bugs, and most of K18 to K39 and K56 to K69.
+
+### Checks that are owed
+
+- **No tester has tried:** engine 7 to 13 and audits 2 to 6; the fixes for gate2's, engine2's and disks2's finds, but for what clients3 met; operator1 3, 7 and 10; clients 17; imports 7 and 8;
+  the back-pressure from slow gateways; and the six fixes that followed clients3, proxy3 and time3.
+- **Tests never seen to fail.** Many tests were written with their fixes, and only the testers' scripts showed the bug on the old code. That goes for most of the second batch for installs, six for time, about ten for disks, and the proxy's unit cases for gNMI.
+  The `pile_up` test in fleet's `gate_order.rs` passes without its fix. So the cause of one `OnlyTime` failure of the promise check is known only by reading.
+- **Altered tests.** [time3](finds/time3/FINDS.md#second-reading-of-altered-tests) and [disks2](finds/disks2/FINDS.md) read them. The two that no ruling justified are strict again. Still to tighten: fleet's `play`, the gateway's clock test,
+  two of truth's, the agent's installs test and `given_up.rs`. Nobody has read two late changes: the pool's test of order, which now splits its `expect` by source to force a search, and the spare port's test.
+- **Open bugs with no expected failure:** K2, K6, K14, K54, K84, K89, the console's, those found only by reading, and the slowness of many intents or DSCP marks.
+- Issue 53's full-size `larkspur` with the leader killed wasn't run. `upgraded-drill-pages.py` needs a build of 0.6.0. `old-chosen-copy-loses-changes.py` and `slow-nodes-hide-backlog.py` can no longer set their scenes.
+- `up` once never got ready after a failed load. The cause is unknown.
+
+### Formats
+
+0.7.0 reads or passes over all of these, but for those that wait for cluster format 2 (bc2404a3). disks2 upgraded a real 0.7.0 cluster, went back, and raised the format, on a build from the middle of the session.
+
+- **Only in format 2:** `Reply::Awaited` (21960563), `Task::Given` (02e43e94), `Request::NarrowUndo` (a8c7871a), and a line's text as part of its identity (a8c7871a).
+- **Ledger values:** `gate.install-facts.N` and `gate.rollbacks.N` (f78c6fd9), `gate.cures.N` (3fe2d787), claims in `gate.orders` (a8c7871a), `time.gaps.N` and `time.reached` (5421888b), `lost-branch` (130c49ae).
+- **Files:** a second seal on segments, `log/damaged`, `log/setting-aside` and `log/given-up` (8fc02452); `log/has-donors` and `log/end` (1c0fd897); `time` (02e43e94); checksums in `revoked.json`, `outbox-N` and `pages-N` (e256b422).
+- **Frames:** `Appendix`, and a drill's author (130c49ae).
+- **JSON fields:** `repaid` and `retractions` (774461bb), `other_positions` (02e43e94).
+
+### Lessons
+
+- Fixes caused 26 of the 48 finds on fixed builds. Give each batch to a tester early enough to mend what comes back.
+- Helpers ran only their own crates' tests, and broke five tests elsewhere. Run every test program side by side, with no stop at a failure: all but `cli` and Python's end in five minutes on a quiet machine.
+- A full test run beside eight helpers took the load to 750, and starved their builds. Incremental caches fill the disk.
