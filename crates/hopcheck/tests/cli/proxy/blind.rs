@@ -204,15 +204,17 @@ fn a_write_that_only_a_resync_tells_of_keeps_its_expect() {
 
 #[test]
 fn but_not_that_of_a_write_which_failed() {
-    let (lab, mut controller) = lab("late_write_ms = 0");
-    let turn_back = [(Modify, route(RACK2, "t1"))];
+    let (mut lab, _) = lab("");
     lab.pause_gateways();
-    lab.switches.set_flaws(Flaws { lost_answers: 1.0, ..Flaws::default() });
-    controller.write(super::SPINE1, &turn_back).unwrap_err();
+    lab.start_proxy("late_write_ms = 0");
+    let (mut controller, turn_back) = (lab.controller(11), [(Modify, route(RACK2, "t1"))]);
     lab.switches.set_flaws(Flaws { failures: 1.0, ..Flaws::default() });
     let expect = json!([{"kind": "loop", "match": {"dst": RACK2}}]).to_string();
     controller.metadata.insert("hopcheck-expect", expect.parse().unwrap());
     assert_ne!(controller.codes(super::SPINE1, &turn_back), [Code::Ok]);
+    lab.switches.set_flaws(Flaws::default());
+    controller.metadata.clear();
+    assert_eq!(controller.codes(super::SPINE1, &turn_back), [Code::Ok]);
     ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.signal(it, Signal::SIGCONT));
     let verdict = eventually("the resync has its verdict", || {
         let all = lab.cluster.run("history", &["--switch", "spine1"], "").json();
