@@ -216,9 +216,15 @@ fn but_not_that_of_a_write_which_failed() {
     controller.metadata.clear();
     assert_eq!(controller.codes(super::SPINE1, &turn_back), [Code::Ok]);
     ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.signal(it, Signal::SIGCONT));
-    let verdict = eventually("the resync has its verdict", || {
+    lab.agrees();
+    // The loop may be only suspected, since the other switches come back in any order.
+    let is_the_resync = |it: &serde_json::Value| {
+        let mut ops = it["ops"].as_array().into_iter().flatten();
+        ops.any(|op| op["dst"] == RACK2 && op["action"]["ports"][0] == "t1")
+    };
+    let resync = eventually("the resync has its verdict", || {
         let all = lab.cluster.run("history", &["--switch", "spine1"], "").json();
-        all.into_iter().find(|it| it["violations"][0]["kind"] == "loop")
+        all.into_iter().rfind(is_the_resync)
     });
-    assert_ne!(verdict["expected"], true, "{verdict}");
+    assert!(resync["expect"].is_null() && resync["expected"] != true, "{resync}");
 }
