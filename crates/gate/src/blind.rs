@@ -196,7 +196,7 @@ impl BlindSpots {
             let is_resent = self.mend(change, now_us);
             if self.cures.has_one_undone_by(change) {
                 self.arrivals += 1;
-                let owed = Owed { arrival: self.arrivals, ..Owed::opaque(change.seq, now_us) };
+                let owed = Owed { arrival: self.arrivals, ..Owed::undone_cure(change.seq, now_us) };
                 self.note(change.switch, now_us).debts.add(owed);
                 self.next_log_us = 0;
             }

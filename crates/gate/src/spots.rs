@@ -105,6 +105,9 @@ impl Spot {
                     .into()
             }
             (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),
+            (BlindCause::Clash, Some(hopcheck_model::Seq(0))) => {
+                "the change that ended its last blind spot was undone; it needs a resync".into()
+            }
             (BlindCause::Clash, Some(seq)) => format!(
                 "its report with seq {seq} clashed with another, or came ahead of one that did; it \
                  needs those ops under a new seq, or a resync"

@@ -2,6 +2,9 @@
 //!
 //! Gated steps are one submission, and each is sent only once the one before is known to be recorded. Steps of
 //! reports are all sent, since their switches have them whatever became of the others.
+//!
+//! Each step has the whole deadline, from its turn. With one for the file, a retry would spend it on the steps that
+//! are recorded already. After a step that is still undecided then, the rest get `deadline` at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,7 +35,6 @@ pub(crate) async fn verdicts(
     changes: Vec<Change>,
     offset: u64,
 ) -> Result<Vec<LineVerdict>, Status> {
-    let due_us = settings.deadline_us.map(|it| it.saturating_add(worker.now_us()));
     let split = move || {
         Vec::from_iter(split_into_steps(&changes, |it| &it.json).into_iter().map(Vec::from))
     };
@@ -47,21 +49,17 @@ pub(crate) async fn verdicts(
         Mode::Record | Mode::RecordStep => Mode::RecordStep,
         Mode::IfSafe | Mode::Atomic => Mode::Atomic,
     };
-    let (mut verdicts, mut open, mut line, mut may_go_on) =
-        (Vec::new(), VecDeque::new(), offset + 1, true);
-    for (index, changes) in steps.into_iter().enumerate() {
-        let deadline_us = due_us.map(|it| it.saturating_sub(worker.now_us()));
-        if deadline_us == Some(0) && index > 0 {
-            verdicts.extend(changes.iter().map(|it| left_open(it, Reason::Deadline)));
-            continue;
-        } else if !may_go_on {
-            verdicts.extend(changes.iter().map(|it| left_open(it, Reason::Held)));
+    let (mut verdicts, mut open, mut line, mut stopped_for) =
+        (Vec::new(), VecDeque::new(), offset + 1, None);
+    for changes in steps {
+        if let Some(reason) = stopped_for {
+            verdicts.extend(changes.iter().map(|it| left_open(it, reason)));
             continue;
         }
+        let due_us = settings.deadline_us.map(|it| it.saturating_add(worker.now_us()));
         let (attempt, due) = (Attempt { line, ..settings.attempt }, verdicts.len() + changes.len());
         line += changes.len() as u64;
-        let own =
-            Settings { mode, attempt, deadline_us, acks: mode == Mode::Atomic, ..settings.clone() };
+        let own = Settings { mode, attempt, acks: true, ..settings.clone() };
         let request = SubmitRequest { changes, ..SubmitRequest::default() };
         let mut responses = call::answer(worker.clone(), own, stream::iter([Ok(request)])).boxed();
         // The verdict of a step that is sent again may wait for the later one that has replaced it.
@@ -70,7 +68,11 @@ pub(crate) async fn verdicts(
             is_recorded = !response.rest.acks.is_empty();
             verdicts.extend(response.verdicts);
         }
-        may_go_on = is_recorded || mode == Mode::RecordStep;
+        stopped_for = match due_us {
+            _ if is_recorded => None,
+            Some(due_us) if due_us <= worker.now_us() => Some(Reason::Deadline),
+            _ => (mode != Mode::RecordStep).then_some(Reason::Held),
+        };
         if verdicts.len() < due {
             open.push_back(responses.map_ok(|it| it.verdicts).try_concat());
         }

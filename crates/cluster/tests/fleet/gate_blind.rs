@@ -128,6 +128,22 @@ fn a_switch_is_blind_again_if_the_resync_that_made_it_known_is_undone() {
 }
 
 #[test]
+fn the_changes_behind_an_undone_resync_can_be_undone_too() {
+    let mut world = ring_world();
+    world.refuse(&route(1, 1, "10.0.8.1", "host"));
+    assert_eq!(world.ask(GateMode::IfSafe, vec![resync(1)]).result, Outcome::Safe);
+    ["10.0.8.2", "10.0.8.3"].into_iter().for_each(|it| world.pass("s1", it));
+    for seq in 1..=3 {
+        world.take_back("s1", seq);
+        world.replace_leader();
+        assert_eq!(world.blind(), ["s1"]);
+    }
+    world.submit(resync(7));
+    world.run_until("it is answered", World::is_answered);
+    assert!(world.blind().is_empty());
+}
+
+#[test]
 fn a_resync_from_before_a_restore_leaves_its_switch_blind() {
     let mut world = ring_world();
     let timed =

@@ -7,15 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::UninstalledChange;
+use hopcheck_ledger::Ledger;
 use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample, part_of};
 use super::{MOST_WATCHES, Pages};
-use crate::probes::prefix_of;
+use crate::probes::{listed_headers, prefix_of};
 use crate::register::{id_of, may_stand_in};
-use crate::replay::Probe;
+use crate::replay::{Probe, is_mended_by};
 use crate::sweep::{Lookback, intersection, union};
 
 /// An alert names so many destinations beside its own.
@@ -109,15 +110,23 @@ impl Outage {
         all.map(|dst| KeyRange::of(header.vrf, dst)).collect()
     }
 
-    /// Whether what has mended it may be in the record alone. Later changes can't be, so it isn't kept for ever.
-    fn awaits_an_install(&self, changes: &[UninstalledChange], network: &Network) -> bool {
-        let Some(mended_at) = self.mended_at else { return false };
+    /// Whether it stands on the cut `at` less these changes. In doubt it does.
+    fn awaits_an_install(
+        &self,
+        changes: &[UninstalledChange],
+        (ledger, at): (&Ledger, Position),
+        network: &Network,
+    ) -> bool {
         let own = union([&self.sample.part, &self.watch(network)]);
-        changes.iter().any(|it| {
-            it.is_watched
-                && (self.sample.opened.position.next()..=mended_at).contains(&it.position)
-                && it.footprint.touches(&own)
-        })
+        let near = changes.iter().filter(|it| {
+            it.is_watched && it.position > self.sample.opened.position && it.footprint.touches(&own)
+        });
+        let witness = self.tracked().fault.witness;
+        let named = listed_headers(&witness, network)
+            .map(|it| Probe { header: it.named(network), ..Probe::of(&witness) });
+        let probes =
+            Vec::from_iter(named.chain([Probe::of_finding(&witness), self.finding.clone()]));
+        is_mended_by(ledger, &probes, &near.map(|it| it.position).collect(), at).unwrap_or(true)
     }
 
     /// Those of its debts and root causes that still stand.
@@ -241,7 +250,7 @@ impl Pages {
         &mut self,
         listing: &Listing,
         (broken, earlier): (&[Lookback], Position),
-        network: &Network,
+        (ledger, network): (&Ledger, &Network),
     ) -> Vec<Outage> {
         for Outage { sample, fired, .. } in &mut self.outages {
             let owed = sample.header().resolve(network).and_then(|it| self.debts.owed_since(&it));
@@ -253,9 +262,11 @@ impl Pages {
         let mut goes_on = Vec::new();
         for ((outage, shares), lookbacks) in self.outages.iter_mut().zip(&shares).zip(lookbacks) {
             let is_unswept = outage.sample.seen > self.debts.swept();
-            outage.mended_at = (shares.is_empty() && !is_unswept)
-                .then(|| outage.mended_at.unwrap_or(self.debts.swept()));
-            let awaits_an_install = outage.awaits_an_install(&self.uninstalled, network);
+            let at = self.debts.swept();
+            let awaits_an_install = shares.is_empty()
+                && !is_unswept
+                && outage.awaits_an_install(&self.uninstalled, (ledger, at), network);
+            outage.mended_at = awaits_an_install.then_some(at);
             // A confirmation takes no position, so nothing else would call for the next sweep.
             self.is_stale |= awaits_an_install;
             let is_unswept = is_unswept || awaits_an_install;

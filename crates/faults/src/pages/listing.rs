@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hopcheck_ledger::Ledger;
 use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
 
 use super::following::Destination;
@@ -157,11 +158,11 @@ impl Pages {
         answer: (Vec<Found>, Vec<Vec<Fault>>),
         asked: &Asked,
         (broken, earlier): (&[Lookback], Position),
-        network: &Network,
+        (ledger, network): (&Ledger, &Network),
     ) {
         let at = self.debts.swept();
         let mut listing = Listing::new(answer, asked, (earlier, at), network);
-        let ended = self.follow_outages(&listing, (broken, earlier), network);
+        let ended = self.follow_outages(&listing, (broken, earlier), (ledger, network));
         let mut gone = Vec::from_iter(ended.into_iter().map(Outage::into_sample));
         gone.extend(self.samples.extract_if(.., |it| {
             it.is_listed

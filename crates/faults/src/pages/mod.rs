@@ -334,7 +334,7 @@ impl Pages {
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
         self.debts.repaid = touched_by(&uninstalled.changes, &self.debts.repaid);
         self.uninstalled = uninstalled.changes;
-        self.take_listing((found, watched), &asked, (&broken, earlier), &network);
+        self.take_listing((found, watched), &asked, (&broken, earlier), (ledger, &network));
         self.uninstalled = Vec::new();
         self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();

@@ -38,7 +38,7 @@ pub(super) struct Outage {
     /// All that it named is mended. It ends with the next sweep, unless one of these finds a fault.
     #[serde(skip)]
     pub lookbacks: Vec<Lookback>,
-    /// Sweeps have found it mended since this cut, but perhaps only by a change that isn't installed.
+    /// The last sweep found it mended on this cut, but only by a change that isn't installed.
     #[serde(skip)]
     pub mended_at: Option<Position>,
 }

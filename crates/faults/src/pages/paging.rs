@@ -34,7 +34,8 @@ impl Pages {
             loss: network.and_then(|network| Loss::of(&it.sample, self, network)),
             ..it.alert()
         });
-        let firing = self.outages.iter().map(|it| TrackedFault { pages: true, ..it.tracked() });
+        let standing = self.outages.iter().filter(|it| it.mended_at.is_none());
+        let firing = standing.map(|it| TrackedFault { pages: true, ..it.tracked() });
         let young = self.samples.iter().filter(|it| it.is_listed);
         let young = young.map(|it| {
             let latest = self.found.get(&id_of(&it.fault)).filter(|_| it.steps.is_empty());

@@ -4,7 +4,7 @@ use hopcheck_cluster::UninstalledChange;
 use hopcheck_model::{Footprint, VrfId};
 
 use super::cases::{HOSTS, Scene};
-use super::world::{route, unroute};
+use super::world::{port, route, unroute};
 
 impl Scene {
     /// The last step, for this destination, is yet to be installed.
@@ -84,5 +84,34 @@ fn a_prefix_is_lost_only_if_a_switch_has_had_it() {
             (!was_installed).then(|| scene.retract());
         }
         assert_eq!(scene.settle() > 0, was_installed);
+    }
+}
+
+#[test]
+fn a_pending_change_that_overlaps_an_outage_is_not_taken_for_its_repair() {
+    let mut scene = Scene::new(Default::default());
+    scene.lead("spine1", HOSTS[0], &[]);
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", port("spare", false));
+    scene.await_install(HOSTS[0]);
+    scene.leader.uninstalled.changes[0].footprint = Footprint::Everything;
+    scene.lead("spine1", HOSTS[0], &["t2"]);
+    assert_eq!(scene.pages_after_some_rounds(), 0);
+    assert!(scene.leader.open_faults(&scene.world.ledger(), &[]).is_empty());
+}
+
+#[test]
+fn a_repair_that_is_tried_again_keeps_the_page_going_though_the_record_lists_no_fault() {
+    let mut scene = Scene::new(Default::default());
+    let loss = vec![route(HOSTS[0], "discard".into())];
+    scene.world.submit("spine1", loss.clone());
+    assert_eq!(scene.settle(), 1);
+    for _ in 0..2 {
+        scene.lead("spine1", HOSTS[0], &["t2"]);
+        scene.await_install(HOSTS[0]);
+        assert_eq!(scene.pages_after_some_rounds(), 1);
+        assert!(scene.leader.open_faults(&scene.world.ledger(), &[]).is_empty());
+        scene.world.submit("spine1", loss.clone());
+        scene.retract();
     }
 }
