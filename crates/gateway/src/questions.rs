@@ -128,13 +128,18 @@ impl Questions {
 
     /// Whether the caller lacks a right that an inverse may need, and every leader can be told so.
     pub async fn must_narrow_undos(&self) -> bool {
-        while self.caller.as_ref().is_some_and(|it| !it.access.may_expect_anything()) {
+        self.caller.as_ref().is_some_and(|it| !it.access.may_expect_anything())
+            && self.format().await >= Format::SECOND
+    }
+
+    /// The cluster's, once a node has told of it.
+    pub async fn format(&self) -> Format {
+        loop {
             match self.transport.releases().heard_format() {
-                Some(format) => return format >= Format::SECOND,
+                Some(format) => return format,
                 None => tokio::time::sleep(BEAT).await,
             }
         }
-        false
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {

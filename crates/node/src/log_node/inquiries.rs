@@ -62,7 +62,10 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
                     let traced = match of {
                         TraceOf::Cut(at) => Traced::at(ledger, at),
                         TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
-                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, &header),
+                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, None, &header),
+                        TraceOf::NthLateFinding(at, index) => {
+                            Traced::late_finding(ledger, at, Some(index), &header)
+                        }
                     };
                     past::trace(ledger, traced?, start, &header, most_paths)
                 })
