@@ -3,7 +3,9 @@
 The round only fixes bugs, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures. Delete a row when you mend its bug.
 
-## Session 1 of 4 (2027-01-09): done. Session 2 is next
+## Session 2 of 4 (2027-01-09): under way
+
+## Session 1 of 4 (2027-01-09)
 
 Mended: lost changes, the engine's false `safe`s, wrong answers of shards, most of the gate's and installs' faults, the cluster's side of time, and most of the proxy's and imports'.
 The changelog has the list. The version is 0.8.0-dev, since a leader knows a mixed cluster by its version strings.

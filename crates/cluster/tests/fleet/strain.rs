@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hopcheck_cluster::ShardId;
 use hopcheck_cluster::message::Question;
-use hopcheck_model::{Change, Meta, Name};
+use hopcheck_model::{Change, Meta};
 
 use crate::ring::Ring;
 use crate::world::{TICK_US, World};
@@ -134,7 +134,7 @@ fn a_judge_that_is_far_behind_may_die_beside_a_standby_that_is_catching_up_too()
 }
 
 /// Also gives that shard's judge and its standby.
-fn leave_a_shard_far_behind() -> (World, Ring, [Name; 2]) {
+fn leave_a_shard_far_behind() -> (World, Ring, [String; 2]) {
     let (mut world, mut ring) = start(24, &THREE, Some(2));
     world.stuck = Some(ShardId(world.leader.status().shards[0].id));
     // More than the 64 MiB that the leader holds of steps.
