@@ -234,6 +234,12 @@ impl BlindSpots {
         self.missing.contains_key(&switch)
     }
 
+    /// The earliest time of the refused reports that the switch owes. It is 0 for one with no time.
+    pub fn first_owed_us(&self, switch: SwitchId) -> Option<i64> {
+        let debts = self.missing.get(&switch)?.debts.iter();
+        debts.map(|it| it.fingerprint.time_us.unwrap_or(0).min(it.arrived_us)).min()
+    }
+
     pub fn lacking_since_us(&self, switch: SwitchId) -> Option<u64> {
         Some(self.missing.get(&switch)?.since_us)
     }

@@ -2,19 +2,20 @@
 //! far it reports afterwards. Such a **gap** runs:
 //!
 //! - from its last report until a resync that skips numbers or takes that of a lost report, until a
-//!   report which says that it has lost sight of the switch, or until that is removed, retired or vouched for;
+//!   report which says that it has lost sight of the switch, or until that is removed;
+//! - from its last report until progress that ends a silence, if that is the first to count an undo's `seq`;
 //! - from a report's own time until its stamp, if it had to follow an untimed step or came in one;
 //! - from a [refused](Sequencer::handle_refused) report until its switch has made up for it.
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Match, Network, Op, Seq, SwitchId};
+use hopcheck_model::{Change, Match, Network, Op, Seq, SwitchId, UndoNote};
 
 use super::Sequencer;
-use crate::coverage::just_before;
+use crate::coverage::{just_before, resynced_us};
 use crate::review::Gap;
 use crate::stamper::Report;
-use crate::{Stamp, Timing};
+use crate::{Progress, Stamp, Timing};
 
 /// The reports that may leave one, and have no position yet.
 pub(super) type Openings = BTreeMap<(SwitchId, Seq), Opening>;
@@ -34,6 +35,7 @@ impl<T> Sequencer<T> {
         if !change.may_skip() && !hides_its_switch(change) {
             return;
         }
+        self.give_up_silence(switch);
         let time_us = change.time_us.map_or(self.present_us(), |it| it.max(0).unsigned_abs());
         let replaces_a_report = self.sources.may_have_lost(switch, change.seq, time_us);
         let may_skip_some =
@@ -47,6 +49,7 @@ impl<T> Sequencer<T> {
 
     /// Call this just before the report gets its stamp.
     pub(super) fn note_report(&mut self, Report { switch, seq, time_us, moment, .. }: Report) {
+        self.coverage.take_undo(switch, seq);
         for (_, later) in self.openings.range_mut((switch, seq.next())..=(switch, Seq(u64::MAX))) {
             later.known_us = later.known_us.max(moment.time_us);
         }
@@ -60,24 +63,41 @@ impl<T> Sequencer<T> {
 
     /// A change that was installed at `time_us` counts only from `until_us`.
     pub(super) fn note_redated(&mut self, switch: SwitchId, time_us: i64, until_us: u64) {
-        if self.sources.roster.reports_progress(switch) {
-            self.add_gap_past_clock_error(Gap { switch, known_us: just_before(time_us), until_us });
-        }
+        self.add_gap_past_clock_error(Gap { switch, known_us: just_before(time_us), until_us });
     }
 
     /// Call this once the edit has its stamp.
     pub(super) fn note_removals(&mut self, network: &Network) {
         for switch in self.sources() {
-            if !network.has_switch(switch) && !self.sources.removed().contains(&switch) {
-                self.note_silence(switch, self.frontier_us());
+            if !network.has_switch(switch)
+                && !self.sources.removed().contains(&switch)
+                && !self.is_vouched_for(switch)
+                && let Some(known_us) = self.seen_until_us(switch)
+            {
+                self.coverage.add_gap(Gap { switch, known_us, until_us: self.frontier_us() });
             }
         }
     }
 
-    /// From this time on, nothing waits for the source.
-    pub(super) fn note_silence(&mut self, switch: SwitchId, until_us: u64) {
-        if self.sources.sure_until_us(switch).is_some()
-            && let Some(known_us) = self.seen_until_us(switch)
+    pub(super) fn note_resync_or_undo(&mut self, change: &Change, stamp: Option<Stamp>) {
+        if change.time_us.is_none()
+            && self.sources.roster.reports_progress(change.switch)
+            && change.meta.as_ref().and_then(UndoNote::of).is_some()
+        {
+            self.coverage.add_undo(change.switch, change.seq);
+        }
+        if let Some(time_us) = stamp.and_then(|it| resynced_us(change, it)) {
+            self.coverage.add_resync(change.switch, time_us);
+        }
+    }
+
+    /// A source that was silent may be counting a report of its own, under the `seq` that an undo has taken.
+    pub(super) fn note_progress(&mut self, Progress { switch, time_us, last_seq, .. }: Progress) {
+        if last_seq <= self.holds.placed(switch)
+            && self.coverage.take_undo(switch, last_seq)
+            && let known_us = self.heard_until_us(switch)
+            && let until_us = time_us.min(self.present_us())
+            && until_us > known_us + self.settings.unwrap_or_default().patience_us()
         {
             self.coverage.add_gap(Gap { switch, known_us, until_us });
         }
@@ -152,14 +172,14 @@ impl<T> Sequencer<T> {
             known_us: it.known_us,
             until_us: u64::MAX,
         });
-        open.chain(self.coverage.gaps())
+        open.chain(self.coverage.gaps()).chain(self.silences())
     }
 
     /// No review will go back before this time.
     pub(crate) fn forget_gaps(&mut self, before_us: u64) {
         // One that ends past these is of a time that has been taken back.
         let kept_us = before_us..=self.frontier_us().max(self.sources.horizon_us());
-        self.coverage.retain_gaps(|it| kept_us.contains(&it.until_us));
+        self.coverage.retain(kept_us);
         self.coverage.take_back(self.sources.horizon_us());
     }
 }

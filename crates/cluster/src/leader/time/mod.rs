@@ -82,7 +82,7 @@ impl Leader {
         self.sequencer.set_has_room(self.wants_changes());
         self.log_roster();
         self.log_level();
-        self.sequencer.retain_refusals(|it| self.gating.blind.lacks_something_of(it));
+        self.sequencer.settle_all_refusals(|it| self.gating.blind.first_owed_us(it));
         self.log_gaps();
         if !self.can_place() {
             return;
