@@ -152,7 +152,7 @@ mod tests {
     fn a_page_of_gaps_is_read_with_or_without_its_silences() {
         let gaps = vec![Gap { switch: SwitchId(1), known_us: 2, until_us: 3 }];
         let (mut head, page) =
-            (Head::default(), GapPage { gaps: gaps.clone(), silences: Vec::new() });
+            (Head::default(), GapPage { gaps: gaps.clone(), ..GapPage::default() });
         let read = [entry("time.gaps.0", &gaps), gaps_entry(0, &page)].map(|it| {
             apply(&mut head, it);
             assert_eq!(decode_current::<Vec<Gap>>(&head.blobs["time.gaps.0"]).unwrap(), gaps);
