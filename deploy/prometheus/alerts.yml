@@ -21,6 +21,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a new fault in a change that it had judged safe"
           description: "This is a bug in hopcheck. Its log has the position and the witness. Restart it to clear this alert."
+      - alert: HopcheckPanicked
+        expr: hopcheck_contained_panics > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} met a bug of its own, so a change may be unjudged or a page missing"
+          description: "Its log has the panic. Look for `too_complex` verdicts. Restart it to clear this alert."
       - alert: HopcheckCannotPage
         expr: max by (job) (hopcheck_cluster_failing_webhooks) > 0
         for: 2m

@@ -64,6 +64,25 @@ impl History {
         }
     }
 
+    /// The answer to a review that has panicked. It confirms nothing, and disproves nothing.
+    pub fn give_up(&self, task: &Task) -> Vec<Found> {
+        *self.learned.lock() = Default::default();
+        match task {
+            Task::Weigh(steps) => {
+                let own = steps.iter().filter_map(|it| self.get(it.0)).filter(|it| !it.was_safe);
+                own.map(|it| Found::new(it.position, Judgement::too_complex())).collect()
+            }
+            Task::Rewind { late, again, fresh, .. } => {
+                let named = late.iter().chain(again).filter_map(|&it| self.get(it));
+                let all = named.chain(self.between(fresh.clone()));
+                all.map(|it| piece::crowded(it.position)).collect()
+            }
+            Task::Given { task, .. } => self.give_up(task),
+            // Its steps have been called unchecked.
+            Task::Audit { .. } => Vec::new(),
+        }
+    }
+
     fn weigh(
         &self,
         engine: &Engine,

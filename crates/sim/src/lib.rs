@@ -125,7 +125,10 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),
     };
-    let outcome = std::panic::catch_unwind(run).unwrap_or_else(|_| Err("a node panicked".into()));
+    let panics = hopcheck_node::contained_panics();
+    let outcome = std::panic::catch_unwind(run).ok();
+    let outcome = outcome.filter(|_| hopcheck_node::contained_panics() == panics);
+    let outcome = outcome.unwrap_or_else(|| Err("a node panicked".into()));
     outcome.map_err(|failure| format!("seed {seed}: {failure}"))
 }
 

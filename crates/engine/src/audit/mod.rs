@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::area::{Area, clip};
 use crate::budget::Job;
+use crate::panics::planted;
 use crate::store::{Dest, Plane};
 use crate::walk::Walker;
 use causes::Standing;
@@ -45,6 +46,7 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
 }
 
 fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
+    planted::in_tables(&plane.tables, planted::IN_AUDITS);
     let mut audit = Job::Audit.run(plane, walker, |plane, walker| causes(plane, walker, excuses));
     crate::intents::audit(plane, walker, excuses, &mut audit);
     audit

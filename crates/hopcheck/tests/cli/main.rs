@@ -27,6 +27,8 @@ mod long_verdicts;
 mod measure;
 mod overload;
 mod paging;
+#[cfg(debug_assertions)]
+mod panics;
 mod plan;
 mod plan_order;
 mod promises;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::past::Traced;
 use super::requests::{Serving, Stop};
 use super::{history, past};
-use crate::process::in_background;
+use crate::process::{contained, in_background};
 use hopcheck_cluster::message::TraceOf;
 
 const INCOMPLETE: &str = r#"{"incomplete":true}"#;
@@ -134,8 +134,11 @@ async fn work_long<T: Send + 'static>(
 ) -> Result<T, Stop> {
     let turn = serving.leadership.desk.long_turns.clone().acquire_owned().await;
     let ledger = serving.node.ledger.clone();
-    let task = async move { (work(&ledger), drop(turn)).0 };
-    in_background("diff".into(), STACK_BYTES, task).await.ok_or(Stop::Retry)?
+    let task = contained(async move { (work(&ledger), drop(turn)).0 });
+    in_background("diff".into(), STACK_BYTES, task)
+        .await
+        .ok_or(Stop::Retry)?
+        .ok_or_else(Stop::panicked)?
 }
 
 async fn declare(

@@ -25,7 +25,7 @@ use super::alerts::{settings, stored_outbox};
 use super::faults::{self, AUDIT_EVERY, AUDIT_PAUSE_FACTOR, Background, load};
 use super::requests::Stop;
 use super::restores::ancestry;
-use crate::process::{on_own_thread, thread_time};
+use crate::process::{contained, on_own_thread, thread_time};
 
 pub const BLOB: &str = "pages";
 /// What release 0.6.0 had in its place.
@@ -264,16 +264,25 @@ impl<'a> Driver<'a> {
         self.has_changed = true;
         let (pages, conditions) = (self.pages.clone(), conditions.clone());
         // It holds history while it runs, so it gives way by its pauses, and not by priority.
-        let looked = on_own_thread("pages".into(), STACK_BYTES, async move {
-            let mut pages = pages.lock();
-            swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it.0, it.1))?;
-            let start = thread_time();
-            pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK)?;
-            // This is done once for each page, and mustn't put off the next.
-            let spent = thread_time();
-            pages.account_ahead(&ledger, conditions.now_ms).map(|()| spent)
-        });
-        let spent = looked.await.ok_or(Stop::Retry)??;
+        let looked = on_own_thread(
+            "pages".into(),
+            STACK_BYTES,
+            contained(async move {
+                let mut pages = pages.lock();
+                swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it.0, it.1))?;
+                let start = thread_time();
+                pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK)?;
+                // This is done once for each page, and mustn't put off the next.
+                let spent = thread_time();
+                pages.account_ahead(&ledger, conditions.now_ms).map(|()| spent)
+            }),
+        );
+        let Some(spent) = looked.await.ok_or(Stop::Retry)? else {
+            // They may be half updated, so it goes on as a new leader would.
+            *self.pages.lock() = Pages::clone(&self.stored);
+            return Err(Stop::panicked());
+        };
+        let spent = spent?;
         self.look_at = Instant::now() + spent * LOOK_PAUSE_FACTOR;
         Ok(())
     }

@@ -1,0 +1,13 @@
+# A change with 100,000 denies got no verdict for minutes
+
+**Found by** the model tester `stalls`.
+
+**How it showed.** No verdict after five minutes, and `watch` stood still.
+
+**Cause.** For each suspect, and each touch, the sifter read all of the step's filters again. No budget counted that.
+
+**Fix.** What depends on the step alone is worked out once.
+
+**Test.** `a_long_blocklist_is_judged`, in `crates/compare/tests/bulk.rs`.
+
+**Cost.** None.
