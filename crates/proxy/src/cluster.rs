@@ -109,8 +109,8 @@ impl Cluster {
         }
     }
 
-    /// Whether the switch's record has an unmodelled rule with this id.
-    pub async fn has_unmodelled(&self, switch: &str, id: &str) -> anyhow::Result<bool> {
+    /// The reason of the unmodelled rule with this id, if the switch's record has one.
+    pub async fn why_unmodelled(&self, switch: &str, id: &str) -> anyhow::Result<Option<String>> {
         let _turn = self.questions.acquire().await;
         let within = vec![Destination { vrf: String::new(), prefix: "0.0.0.0/32".into() }];
         let request = TablesRequest { switch: switch.into(), within, ..Default::default() };
@@ -118,7 +118,7 @@ impl Cluster {
         for line in self.persist(async || self.base_lines(request.clone()).await).await? {
             ops.extend(json::parse_base_line(&self.network(), line.as_bytes())?.ops);
         }
-        Ok(Tables::from_iter(&ops).unmodelled.contains_key(id))
+        Ok(Tables::from_iter(&ops).unmodelled.get(id).map(|it| it.why.clone()))
     }
 
     pub async fn base_lines(&self, request: TablesRequest) -> Result<Vec<String>, Error> {

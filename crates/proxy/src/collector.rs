@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use crate::aft::{Aft, Held};
+use crate::aft::{Aft, Held, Written};
 use crate::config::{Aliases, Config};
 use crate::gnmi::{Notification, SubscribeResponse, Target};
 use crate::grpc::{Messages, decode};
@@ -30,10 +30,18 @@ pub struct Collector {
     pub config: Arc<Config>,
 }
 
+/// With its `time_us`.
+type Change = (i64, Vec<Op>);
+
 /// What one subscription has told.
 struct Told {
     aft: Aft,
-    is_synced: bool,
+    /// When the first reading ended.
+    synced_at: Option<Instant>,
+    /// Nothing older than the first reading is still to come. Until then that is held like any notification.
+    is_read: bool,
+    /// The latest timestamp since the first reading, whose own may be those of its collection.
+    newest_ns: Option<i64>,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
     held: Held,
@@ -74,8 +82,15 @@ impl Collector {
             Err(refusal) if is_about_a_path(&refusal) => self.open(&aft.paths(false)).await,
             opened => opened,
         }?;
-        let mut told =
-            Told { aft, is_synced: false, has_gap: true, held: Held::default(), is_behind: false };
+        let mut told = Told {
+            aft,
+            synced_at: None,
+            is_read: false,
+            newest_ns: None,
+            has_gap: true,
+            held: Held::default(),
+            is_behind: false,
+        };
         let alive_at = Mutex::new(Instant::now());
         let probe = async {
             loop {
@@ -125,19 +140,27 @@ impl Collector {
     }
 
     async fn report(&self, told: &mut Told) -> Result<(), Status> {
-        let record = &self.record;
-        told.held.release(Instant::now(), self.config.gnmi_delay());
-        while let Some((time_us, ops)) = told.next_change()? {
+        let (record, delay) = (&self.record, self.config.gnmi_delay());
+        if !told.is_read {
+            told.is_read = told.synced_at.is_some_and(|it| it.elapsed() >= delay);
+            if !told.is_read {
+                return told.apply_held(delay);
+            }
+            told.apply_held(Duration::ZERO)?;
+            told.held = Held::after(told.newest_ns);
+        }
+        told.held.release(Instant::now(), delay);
+        while let Some(changes) = told.next_changes()? {
             if !record.can_report() {
                 drop(record.settle().await);
             }
             told.has_gap |= record.needs_reading() || !record.can_report();
-            if !told.has_gap && !ops.is_empty() {
-                record.report_at(time_us, &told.aft.names.network, &ops);
+            for (time_us, ops) in changes.iter().filter(|it| !told.has_gap && !it.1.is_empty()) {
+                record.report_at(*time_us, &told.aft.names.network, ops);
             }
         }
         told.has_gap |= record.needs_reading();
-        if told.is_synced && told.has_gap {
+        if told.has_gap {
             self.resync(told).await?;
         }
         Ok(())
@@ -150,10 +173,7 @@ impl Collector {
         }
         let Some(reading) = record.begin_reading() else { return Ok(()) };
         // It counts from now, so it has all that has come.
-        told.held.release(Instant::now(), Duration::ZERO);
-        while let Some(notification) = told.held.pop_released() {
-            told.apply(notification)?;
-        }
+        told.apply_held(Duration::ZERO)?;
         told.aft.take_change();
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
@@ -171,30 +191,47 @@ fn is_about_a_path(refusal: &Status) -> bool {
 impl Told {
     /// Says whether it has come in time.
     fn handle(&mut self, response: SubscribeResponse, delay: Duration) -> Result<bool, Status> {
-        self.is_synced |= response.sync_response;
-        match response.update {
-            Some(notification) if self.is_synced => {
-                let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
-                self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
-                return Ok(self.held.push(notification, Instant::now()));
-            }
-            Some(notification) => self.apply(notification)?,
-            None => {}
+        if response.sync_response {
+            self.synced_at.get_or_insert_with(Instant::now);
         }
-        Ok(true)
+        let Some(notification) = response.update else { return Ok(true) };
+        if self.synced_at.is_some() {
+            let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
+            self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
+            self.newest_ns = self.newest_ns.max(Some(notification.timestamp_ns));
+        }
+        Ok(self.held.push(notification, Instant::now()) || !self.is_read)
     }
 
-    /// The switch's next state that can be put in order, with its time.
-    fn next_change(&mut self) -> Result<Option<(i64, Vec<Op>)>, Status> {
-        let (mut next, mut timestamp_ns) = (self.held.pop_released(), None);
+    /// The way to the switch's next state that can be put in order, with the times. A route counts from
+    /// when its last part came, or from when it changed if it still lacks one.
+    fn next_changes(&mut self) -> Result<Option<[Change; 2]>, Status> {
+        let Some(first) = self.held.pop_released() else { return Ok(None) };
+        let (first_ns, mut last_ns) = (first.timestamp_ns, None);
+        let (mut next, mut written) = (Some(first), Written::default());
         while let Some(notification) = next {
-            timestamp_ns = Some(notification.timestamp_ns);
+            if last_ns.replace(notification.timestamp_ns) != last_ns {
+                written = Written::default();
+                written.admit(&notification);
+            }
             self.apply(notification)?;
-            next = self.held.pop_if(|it| {
-                Some(it.timestamp_ns) == timestamp_ns || self.aft.may_be_completed_by(it)
+            next = self.held.pop_if(|it| match Some(it.timestamp_ns) == last_ns {
+                true => written.admit(it),
+                false => self.aft.may_be_completed_by(it),
             });
         }
-        Ok(timestamp_ns.map(|it| (it / 1000, self.aft.take_change())))
+        let last_ns = last_ns.unwrap_or(first_ns);
+        let unfinished = if first_ns < last_ns { self.aft.take_waiting() } else { Vec::new() };
+        Ok(Some([(first_ns / 1000, unfinished), (last_ns / 1000, self.aft.take_change())]))
+    }
+
+    /// Applies those that have been held for so long, with no report.
+    fn apply_held(&mut self, delay: Duration) -> Result<(), Status> {
+        self.held.release(Instant::now(), delay);
+        while let Some(notification) = self.held.pop_released() {
+            self.apply(notification)?;
+        }
+        Ok(())
     }
 
     fn apply(&mut self, notification: Notification) -> Result<(), Status> {

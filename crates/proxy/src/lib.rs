@@ -3,7 +3,7 @@
 //! The `relay` passes on every call as bytes. A `switch` takes its writes one at a time, and keeps a
 //! `mirror` of its table entries, which a `mapping` turns into hopcheck's rules. Its `record` is the
 //! cluster's copy of those, which is trusted only for as long as the proxy says that it is complete.
-//! Nothing is kept on disk: whenever the mirror is in doubt, the switch is read again.
+//! No table is kept on disk: whenever the mirror is in doubt, the switch is read again.
 //!
 //! A switch that no controller writes has a `collector` instead, which follows its `aft` by gNMI.
 

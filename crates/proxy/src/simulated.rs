@@ -39,6 +39,8 @@ pub struct Switches {
 #[derive(Default)]
 struct Telemetry {
     told: Vec<Bytes>,
+    /// These follow the next subscriber's first reading.
+    overtaken: Vec<Bytes>,
     subscribers: Vec<mpsc::UnboundedSender<Bytes>>,
 }
 
@@ -151,13 +153,20 @@ impl Switches {
         telemetry.told.push(told);
     }
 
+    pub fn publish_after_first_reading(&self, notification: Notification) {
+        let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
+        self.telemetry.lock().overtaken.push(told);
+    }
+
     fn subscribe(&self) -> Messages {
         let (mut telemetry, (subscriber, news)) =
             (self.telemetry.lock(), mpsc::unbounded_channel());
         telemetry.subscribers.push(subscriber);
+        let overtaken = std::mem::take(&mut telemetry.overtaken);
         let so_far = [
             &telemetry.told[..],
             &[encode(&SubscribeResponse { update: None, sync_response: true })],
+            &overtaken,
         ]
         .concat();
         futures::stream::iter(so_far).chain(UnboundedReceiverStream::new(news)).map(Ok).boxed()

@@ -2,11 +2,12 @@
 //!
 //! Whatever the gate records ends in a confirmation, an undo or a resync.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hopcheck_api::{InstallResult, InstallState};
-use hopcheck_model::{Op, Outcome, Seq, Verdict};
+use hopcheck_model::{Network, Op, Outcome, Seq, Verdict};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -15,6 +16,7 @@ use super::batch::{Parsed, independent_run};
 use super::observe::{applied, have_distinct_keys};
 use super::{Caller, Turn, is_rejection};
 use crate::config::OnUnknown;
+use crate::grpc::Method;
 use crate::mirror::Mirror;
 use crate::p4::{Atomicity, PipelineAction, UpdateStatus, WriteRequest};
 
@@ -126,6 +128,7 @@ impl Turn<'_> {
             return self.observe_pipeline(caller, action).await;
         };
         let record = &self.switch.record;
+        record.end_unmodelled();
         let keep_pending = async {
             loop {
                 sleep(WRITE_WITHIN).await;
@@ -207,8 +210,14 @@ impl Turn<'_> {
     ) -> Result<Option<(Seq, Vec<Op>)>, Stop> {
         let mut tries = 0;
         loop {
-            self.prepare().await?;
-            let [ops, inverse] = change(self.mirror());
+            let [ops, inverse] = match (self.prepare().await, self.switch.staged()) {
+                (Ok(()), _) => change(self.mirror()),
+                // There is no mirror until such a call has passed.
+                (Err(_), Some(staging)) if caller.method == Method::SetPipeline => {
+                    [vec![Op::Clear], vec![staging.rule()]]
+                }
+                (Err(stop), _) => return Err(stop),
+            };
             let Some(verdict) = self.gate(caller, &ops) else { return Ok(None) };
             let seq = self.decision(verdict).await?;
             let waited = self.unless_cut_off(self.switch.record.wait(seq)).await?;
@@ -249,6 +258,11 @@ impl Turn<'_> {
         self.known.mirror.as_mut().expect("the turn has been prepared")
     }
 
+    fn network(&self) -> Arc<Network> {
+        let own = self.known.mirror.as_ref().map(|it| it.names.network.clone());
+        own.unwrap_or_else(|| self.switch.record.cluster.network())
+    }
+
     /// `None` if there is nothing to judge.
     pub(super) fn gate(
         &mut self,
@@ -256,7 +270,7 @@ impl Turn<'_> {
         ops: &[Op],
     ) -> Option<oneshot::Receiver<Verdict>> {
         let record = &self.switch.record;
-        (!ops.is_empty()).then(|| record.gate(&self.mirror().names.network, ops, &caller.origin))
+        (!ops.is_empty()).then(|| record.gate(&self.network(), ops, &caller.origin))
     }
 
     /// A change that misses the deadline may yet be recorded, so the turn then has no mirror any more.
@@ -316,7 +330,7 @@ impl Turn<'_> {
 
     pub(super) fn undo(&mut self, seq: Seq, inverse: &[Op]) {
         let record = &self.switch.record;
-        record.undo(seq, &self.mirror().names.network, inverse);
+        record.undo(seq, &self.network(), inverse);
     }
 
     pub(super) fn forwards(&self, stop: &Stop) -> bool {

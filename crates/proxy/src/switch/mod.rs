@@ -8,6 +8,7 @@ mod elections;
 mod enforce;
 mod follow;
 mod observe;
+mod staging;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -23,6 +24,7 @@ use tonic::metadata::MetadataMap;
 use tonic::{Code, Status};
 
 use self::elections::Elections;
+use self::staging::Staging;
 use crate::config::{Aliases, Config, Mode, SwitchConfig};
 use crate::grpc::{Connection, Method, decode};
 use crate::mirror::Mirror;
@@ -53,9 +55,8 @@ pub struct Switch {
     ports: Aliases,
     shared: Arc<Shared>,
     known: Mutex<Known>,
-    /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
     /// `None` until this proxy has seen one set, or the record has told what an earlier proxy saw.
-    is_staged: watch::Sender<Option<bool>>,
+    staging: watch::Sender<Option<Staging>>,
     waiting: Semaphore,
 }
 
@@ -119,7 +120,7 @@ impl Switch {
             ports: own.ports.clone(),
             shared,
             known: Mutex::default(),
-            is_staged: Default::default(),
+            staging: Default::default(),
             waiting: Semaphore::new(MOST_WAITING),
         })
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
+use futures::future::OptionFuture;
 use tonic::Status;
 
 use super::{Caller, PATIENCE, Turn, is_rejection};
@@ -28,10 +29,16 @@ impl Turn<'_> {
         action: PipelineAction,
     ) -> Result<Bytes, Status> {
         let _unreported = self.switch.record.lapse();
+        let take_back = match action {
+            PipelineAction::VerifyAndSave => Some(self.switch.set_staged(true).await),
+            _ => None,
+        };
         let answer = self.switch.forward(caller, caller.message.clone(), PATIENCE).await;
-        if action != PipelineAction::Verify && !answer.as_ref().is_err_and(is_rejection) {
-            if action == PipelineAction::VerifyAndSave || answer.is_ok() {
-                self.switch.is_staged.send_replace(Some(action == PipelineAction::VerifyAndSave));
+        if answer.as_ref().is_err_and(is_rejection) {
+            OptionFuture::from(take_back).await;
+        } else if action != PipelineAction::Verify {
+            if action != PipelineAction::VerifyAndSave && answer.is_ok() {
+                drop(self.switch.set_staged(false).await);
             }
             self.lose_track();
             drop(self.catch_up().await);

@@ -164,6 +164,49 @@ fn a_new_proxy_knows_that_a_pipeline_is_only_saved() {
     lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && it.routes.is_empty());
 }
 
+/// The proxy that forwards it is gone before the cluster is back.
+fn send_in_an_outage(lab: &mut Lab, controller: &Controller, action: PipelineAction) {
+    let logs = ["log1", "log2", "log3"];
+    lab.pause_gateways();
+    logs.iter().for_each(|it| lab.cluster.kill(it));
+    controller.send_pipeline(TOR1, action).unwrap();
+    lab.proxy = None;
+    ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.kill(it));
+    logs.iter().chain(&["gateway1", "gateway2"]).for_each(|it| lab.cluster.restart(it));
+    lab.start_proxy("late_write_ms = 0");
+}
+
+#[test]
+fn and_knows_of_a_save_that_the_cluster_never_heard_of() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    send_in_an_outage(&mut lab, &controller, PipelineAction::VerifyAndSave);
+    lab.agrees_on(TOR1, "been resynced", |it| it.routes.is_empty());
+    assert!(lab.cluster.run("show", &["tor1"], "").stdout.contains("set_unmodelled"));
+}
+
+#[test]
+fn a_pipeline_that_is_committed_in_an_outage_does_not_stay_staged() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
+    send_in_an_outage(&mut lab, &controller, PipelineAction::Commit);
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && !it.filters.is_empty());
+}
+
+#[test]
+fn a_staged_pipelines_commit_is_gated_like_any_new_pipeline() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
+    lab.start_proxy(&format!("{ENFORCE}\nlate_write_ms = 0\ndeadline_ms = 60_000"));
+    let mut controller = lab.controller(11);
+    controller.send_pipeline(TOR1, PipelineAction::Commit).unwrap_err();
+    let expect = json!([{"kind": "black_hole"}, {"kind": "inconsistent"}]).to_string();
+    controller.metadata.insert("hopcheck-expect", expect.parse().unwrap());
+    controller.send_pipeline(TOR1, PipelineAction::Commit).unwrap();
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && !it.filters.is_empty());
+}
+
 #[test]
 fn a_vouch_after_a_restore_does_not_stop_the_resync() {
     let (mut lab, controller) = lab_with_one_uplink("");

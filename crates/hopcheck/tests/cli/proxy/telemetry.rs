@@ -35,6 +35,10 @@ fn group(id: usize, next_hop: usize) -> Notification {
 
 impl Fabric {
     fn new() -> Self {
+        Self::starting_with(|_| {})
+    }
+
+    fn starting_with(prepare_tor1: impl FnOnce(&Switches)) -> Self {
         let (cluster, power) =
             (Cluster::fabric(&["--max-wait-ms", "8000"]), Runtime::new().unwrap());
         let mut file = "vrfs.DEFAULT = 'default'\ngnmi_delay_ms = 3000\n".to_owned();
@@ -64,6 +68,7 @@ impl Fabric {
             power.spawn(switch.clone().serve(listener, None).unwrap());
             switch
         });
+        prepare_tor1(&tor1);
         let (path, mut command) = (cluster.dir.path().join("proxy.toml"), hopcheck());
         std::fs::write(&path, file).unwrap();
         command.args(["proxy", "--server", &cluster.server]).arg(path).stdout(Stdio::null());
@@ -184,4 +189,49 @@ fn a_backlog_that_comes_in_bursts_is_not_vouched_for() {
     eventually("it is known again", || {
         (fabric.cluster.run("submit", &["--dry-run", "-"], &change).code == 0).then_some(())
     });
+}
+
+#[test]
+fn two_states_of_a_route_may_have_one_timestamp() {
+    let fabric = Fabric::new();
+    let back = route(RACK2, 0);
+    let all = [back.clone(), after(&back, 0, route(RACK2, 1))];
+    let later = [1, 2].map(|it| after(&back, 50 * it, route(&format!("10.1.1.{it}/32"), 0)));
+    all.into_iter().chain(later).for_each(|it| fabric.spine2.publish(it));
+    assert_eq!(fabric.verdicts(4)[..2], ["spine2 3 unsafe loop", "spine2 4 safe"]);
+}
+
+#[test]
+fn a_new_next_hop_gives_its_timestamp_to_no_route_that_it_does_not_complete() {
+    let fabric = Fabric::new();
+    let next_hop = |index: usize| {
+        let entry = format!("{AFTS}/next-hops/next-hop[index={index}]");
+        Notification::of(&entry, &[("state/index", &index.to_string())])
+    };
+    let first = next_hop(9);
+    let all = [
+        (0, first.clone()),
+        (0, group(9, 9)),
+        (0, route("10.9.0.0/16", 9)),
+        (0, route("10.1.1.0/25", 0)),
+        (100, next_hop(10)),
+        (200, route("10.8.0.0/16", 9)),
+        (300, next_hop(11)),
+        (400, route("10.1.1.128/25", 0)),
+    ];
+    all.into_iter().for_each(|(ms, it)| fabric.spine2.publish(after(&first, ms, it)));
+    let ms = |it: &Value| (it["time_us"].as_i64().unwrap() - first.timestamp_ns / 1000) / 1000;
+    assert_eq!(Vec::from_iter(fabric.changes(5)[2..].iter().map(ms)), [0, 200, 400]);
+}
+
+#[test]
+fn an_older_notification_does_not_overwrite_the_first_reading() {
+    let older = route(RACK2, 0);
+    let fabric = Fabric::starting_with(|tor1| tor1.publish_after_first_reading(older));
+    fabric.tor1.publish(route("10.1.1.0/25", 2));
+    eventually("all is recorded", || {
+        fabric.cluster.run("show", &["tor1"], "").stdout.contains("10.1.1.0/25").then_some(())
+    });
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
 }

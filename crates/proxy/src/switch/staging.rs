@@ -1,0 +1,103 @@
+//! Remembers that a pipeline is saved and not committed, so that reads and writes aren't of the tables that forward.
+//!
+//! No reading shows that. The record tells any later proxy, but it misses what passes in an outage, and a
+//! restore sets it back. So a file has it too, and the later of the two is right.
+
+use std::path::PathBuf;
+
+use hopcheck_model::{Match, Op, Seq, Unmodelled};
+use serde::{Deserialize, Serialize};
+
+use super::Switch;
+use crate::record::Record;
+
+/// The id of such a switch's unmodelled rule.
+pub const STAGED: &str = "staged";
+const SINCE: &str = "since_us ";
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Staging {
+    since_us: i64,
+    pub is_staged: bool,
+}
+
+impl Staging {
+    pub fn why(self) -> String {
+        format!(
+            "a pipeline is saved and not committed; if the switch has dropped it, send its present one \
+             through the proxy with RECONCILE_AND_COMMIT; {SINCE}{}",
+            self.since_us
+        )
+    }
+
+    pub fn rule(self) -> Op {
+        let (id, why) = (STAGED.into(), self.why());
+        Op::SetUnmodelled(Unmodelled { id, matching: Match::ANY, hook: None, why }.into())
+    }
+
+    fn of_rule(why: &str) -> Self {
+        let since_us = why.rsplit_once(SINCE).and_then(|it| it.1.parse().ok());
+        Self { since_us: since_us.unwrap_or(0), is_staged: true }
+    }
+}
+
+impl Switch {
+    /// Waits through any outage.
+    pub async fn recall_staging(&self) -> anyhow::Result<()> {
+        let Record { cluster, switch, .. } = &*self.record;
+        let recorded = match cluster.last_seq(switch).await? {
+            Seq(0) => None,
+            _ => cluster.why_unmodelled(switch, STAGED).await?.as_deref().map(Staging::of_rule),
+        };
+        // A call that is under way may yet take its note back.
+        let _turn = self.turn().await;
+        let latest = recorded.max(self.noted_staging()).unwrap_or_default();
+        self.staging.send_modify(|it| _ = it.get_or_insert(latest));
+        Ok(())
+    }
+
+    pub(super) fn staged(&self) -> Option<Staging> {
+        self.staging.borrow().filter(|it| it.is_staged)
+    }
+
+    /// Returns what takes that back.
+    pub(super) async fn set_staged(&self, is_staged: bool) -> impl Future<Output = ()> {
+        let (known, noted) = (*self.staging.borrow(), self.noted_staging());
+        if known.is_none_or(|it| it.is_staged != is_staged) {
+            let earliest_us = known.max(noted).map_or(0, |it| it.since_us.saturating_add(1));
+            let new = Staging { since_us: hopcheck_api::unix_us().max(earliest_us), is_staged };
+            self.note_staging(new).await;
+            self.staging.send_replace(Some(new));
+        }
+        async move {
+            self.note_staging(noted.unwrap_or_default()).await;
+            self.staging.send_replace(known);
+        }
+    }
+
+    fn noted_staging(&self) -> Option<Staging> {
+        serde_json::from_slice(&std::fs::read(self.staging_file()?).ok()?).ok()
+    }
+
+    /// A disk that fails stops no call, since the record mostly does as well.
+    async fn note_staging(&self, staging: Staging) {
+        let Some(file) = self.staging_file() else { return };
+        let folder = self.shared.config.data.clone();
+        let write = move || {
+            let written = hopcheck_net::create_folder(&folder, 0o700).and_then(|()| {
+                hopcheck_net::replace_privately(&file, &serde_json::to_vec(&staging)?)
+            });
+            if let Err(problem) = written {
+                tracing::warn!(?file, %problem, "can't note whether a pipeline is saved; set `data`");
+            }
+        };
+        drop(tokio::task::spawn_blocking(write).await);
+    }
+
+    /// Simulated switches end with the proxy.
+    fn staging_file(&self) -> Option<PathBuf> {
+        let config = &self.shared.config;
+        let name = self.record.switch.replace('%', "%25").replace('/', "%2F");
+        (!config.is_simulated).then(|| config.data.join(format!("{name}.pipeline")))
+    }
+}
