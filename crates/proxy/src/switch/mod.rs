@@ -11,7 +11,7 @@ mod observe;
 mod staging;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -57,6 +57,9 @@ pub struct Switch {
     known: Mutex<Known>,
     /// `None` until this proxy has seen one set, or the record has told what an earlier proxy saw.
     staging: watch::Sender<Option<Staging>>,
+    /// What the file said at the start, and what that and the record came to.
+    first_noted: Option<Staging>,
+    recalled: OnceLock<Staging>,
     waiting: Semaphore,
 }
 
@@ -115,6 +118,8 @@ impl Switch {
                 .with_context(|| format!("{:?} needs a `device_id`", own.name))?,
             connection: Connection::new(address, shared.config.switch_tls.as_ref())?,
             elections: Elections::default(),
+            first_noted: Staging::noted(&shared.config, &own.name),
+            recalled: OnceLock::new(),
             record,
             mode: own.mode.unwrap_or(shared.config.mode),
             ports: own.ports.clone(),

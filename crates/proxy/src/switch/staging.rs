@@ -9,6 +9,7 @@ use hopcheck_model::{Match, Op, Seq, Unmodelled};
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
+use crate::config::Config;
 use crate::record::Record;
 
 /// The id of such a switch's unmodelled rule.
@@ -35,6 +36,10 @@ impl Staging {
         Op::SetUnmodelled(Unmodelled { id, matching: Match::ANY, hook: None, why }.into())
     }
 
+    pub fn noted(config: &Config, switch: &str) -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(file_of(config, switch)?).ok()?).ok()
+    }
+
     fn of_rule(why: &str) -> Self {
         let since_us = why.rsplit_once(SINCE).and_then(|it| it.1.parse().ok());
         Self { since_us: since_us.unwrap_or(0), is_staged: true }
@@ -49,9 +54,8 @@ impl Switch {
             Seq(0) => None,
             _ => cluster.why_unmodelled(switch, STAGED).await?.as_deref().map(Staging::of_rule),
         };
-        // A call that is under way may yet take its note back.
-        let _turn = self.turn().await;
-        let latest = recorded.max(self.noted_staging()).unwrap_or_default();
+        let latest =
+            *self.recalled.get_or_init(|| recorded.max(self.first_noted).unwrap_or_default());
         self.staging.send_modify(|it| _ = it.get_or_insert(latest));
         Ok(())
     }
@@ -62,7 +66,8 @@ impl Switch {
 
     /// Returns what takes that back.
     pub(super) async fn set_staged(&self, is_staged: bool) -> impl Future<Output = ()> {
-        let (known, noted) = (*self.staging.borrow(), self.noted_staging());
+        let (known, noted) =
+            (*self.staging.borrow(), Staging::noted(&self.shared.config, &self.record.switch));
         if known.is_none_or(|it| it.is_staged != is_staged) {
             let earliest_us = known.max(noted).map_or(0, |it| it.since_us.saturating_add(1));
             let new = Staging { since_us: hopcheck_api::unix_us().max(earliest_us), is_staged };
@@ -71,17 +76,13 @@ impl Switch {
         }
         async move {
             self.note_staging(noted.unwrap_or_default()).await;
-            self.staging.send_replace(known);
+            self.staging.send_modify(|it| *it = known.or(self.recalled.get().copied()));
         }
-    }
-
-    fn noted_staging(&self) -> Option<Staging> {
-        serde_json::from_slice(&std::fs::read(self.staging_file()?).ok()?).ok()
     }
 
     /// A disk that fails stops no call, since the record mostly does as well.
     async fn note_staging(&self, staging: Staging) {
-        let Some(file) = self.staging_file() else { return };
+        let Some(file) = file_of(&self.shared.config, &self.record.switch) else { return };
         let folder = self.shared.config.data.clone();
         let write = move || {
             let written = hopcheck_net::create_folder(&folder, 0o700).and_then(|()| {
@@ -93,11 +94,10 @@ impl Switch {
         };
         drop(tokio::task::spawn_blocking(write).await);
     }
+}
 
-    /// Simulated switches end with the proxy.
-    fn staging_file(&self) -> Option<PathBuf> {
-        let config = &self.shared.config;
-        let name = self.record.switch.replace('%', "%25").replace('/', "%2F");
-        (!config.is_simulated).then(|| config.data.join(format!("{name}.pipeline")))
-    }
+/// Simulated switches end with the proxy.
+fn file_of(config: &Config, switch: &str) -> Option<PathBuf> {
+    let name = switch.replace('%', "%25").replace('/', "%2F");
+    (!config.is_simulated).then(|| config.data.join(format!("{name}.pipeline")))
 }

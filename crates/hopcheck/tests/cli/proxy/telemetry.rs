@@ -221,7 +221,9 @@ fn a_new_next_hop_gives_its_timestamp_to_no_route_that_it_does_not_complete() {
     ];
     all.into_iter().for_each(|(ms, it)| fabric.spine2.publish(after(&first, ms, it)));
     let ms = |it: &Value| (it["time_us"].as_i64().unwrap() - first.timestamp_ns / 1000) / 1000;
-    assert_eq!(Vec::from_iter(fabric.changes(5)[2..].iter().map(ms)), [0, 200, 400]);
+    fabric.changes(5);
+    let reports = super::changes_after(&fabric.cluster, "spine2", 2);
+    assert_eq!(Vec::from_iter(reports.iter().map(ms)), [0, 200, 400]);
 }
 
 #[test]
