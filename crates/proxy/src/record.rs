@@ -329,11 +329,6 @@ impl Record {
         })
     }
 
-    /// A gated change has deleted the rule which said that nothing is known, if there was one.
-    pub fn end_unmodelled(self: &Arc<Self>) {
-        self.update(|it| it.doubts += u64::from(it.unmodelled.take().is_some()));
-    }
-
     /// Call [`Self::end_installs`] once it has been confirmed, undone or put in doubt.
     pub fn gate(
         self: &Arc<Self>,

@@ -2,12 +2,11 @@
 //!
 //! Whatever the gate records ends in a confirmation, an undo or a resync.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hopcheck_api::{InstallResult, InstallState};
-use hopcheck_model::{Network, Op, Outcome, Seq, Verdict};
+use hopcheck_model::{Op, Outcome, Seq, Verdict};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -16,7 +15,6 @@ use super::batch::{Parsed, independent_run};
 use super::observe::{applied, have_distinct_keys};
 use super::{Caller, Turn, is_rejection};
 use crate::config::OnUnknown;
-use crate::grpc::Method;
 use crate::mirror::Mirror;
 use crate::p4::{Atomicity, PipelineAction, UpdateStatus, WriteRequest};
 
@@ -118,6 +116,8 @@ impl Turn<'_> {
             _ => Ok(None),
         };
         let gated = match gated {
+            // It was saved while the proxy only observed, and the switch can't be read until this has passed.
+            Err(_) if action == PipelineAction::Commit && self.switch.is_staged() => None,
             Err(stop) if !self.forwards(&stop) => {
                 let UpdateStatus { canonical_code, message } = stop.status();
                 return Err(Status::new(canonical_code.into(), message));
@@ -128,7 +128,6 @@ impl Turn<'_> {
             return self.observe_pipeline(caller, action).await;
         };
         let record = &self.switch.record;
-        record.end_unmodelled();
         let keep_pending = async {
             loop {
                 sleep(WRITE_WITHIN).await;
@@ -210,14 +209,8 @@ impl Turn<'_> {
     ) -> Result<Option<(Seq, Vec<Op>)>, Stop> {
         let mut tries = 0;
         loop {
-            let [ops, inverse] = match (self.prepare().await, self.switch.staged()) {
-                (Ok(()), _) => change(self.mirror()),
-                // There is no mirror until such a call has passed.
-                (Err(_), Some(staging)) if caller.method == Method::SetPipeline => {
-                    [vec![Op::Clear], vec![staging.rule()]]
-                }
-                (Err(stop), _) => return Err(stop),
-            };
+            self.prepare().await?;
+            let [ops, inverse] = change(self.mirror());
             let Some(verdict) = self.gate(caller, &ops) else { return Ok(None) };
             let seq = self.decision(verdict).await?;
             let waited = self.unless_cut_off(self.switch.record.wait(seq)).await?;
@@ -258,11 +251,6 @@ impl Turn<'_> {
         self.known.mirror.as_mut().expect("the turn has been prepared")
     }
 
-    fn network(&self) -> Arc<Network> {
-        let own = self.known.mirror.as_ref().map(|it| it.names.network.clone());
-        own.unwrap_or_else(|| self.switch.record.cluster.network())
-    }
-
     /// `None` if there is nothing to judge.
     pub(super) fn gate(
         &mut self,
@@ -270,7 +258,7 @@ impl Turn<'_> {
         ops: &[Op],
     ) -> Option<oneshot::Receiver<Verdict>> {
         let record = &self.switch.record;
-        (!ops.is_empty()).then(|| record.gate(&self.network(), ops, &caller.origin))
+        (!ops.is_empty()).then(|| record.gate(&self.mirror().names.network, ops, &caller.origin))
     }
 
     /// A change that misses the deadline may yet be recorded, so the turn then has no mirror any more.
@@ -330,7 +318,7 @@ impl Turn<'_> {
 
     pub(super) fn undo(&mut self, seq: Seq, inverse: &[Op]) {
         let record = &self.switch.record;
-        record.undo(seq, &self.network(), inverse);
+        record.undo(seq, &self.mirror().names.network, inverse);
     }
 
     pub(super) fn forwards(&self, stop: &Stop) -> bool {

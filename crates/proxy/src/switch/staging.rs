@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use hopcheck_model::{Match, Op, Seq, Unmodelled};
+use hopcheck_model::Seq;
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
@@ -29,11 +29,6 @@ impl Staging {
              through the proxy with RECONCILE_AND_COMMIT; {SINCE}{}",
             self.since_us
         )
-    }
-
-    pub fn rule(self) -> Op {
-        let (id, why) = (STAGED.into(), self.why());
-        Op::SetUnmodelled(Unmodelled { id, matching: Match::ANY, hook: None, why }.into())
     }
 
     pub fn noted(config: &Config, switch: &str) -> Option<Self> {
@@ -60,8 +55,8 @@ impl Switch {
         Ok(())
     }
 
-    pub(super) fn staged(&self) -> Option<Staging> {
-        self.staging.borrow().filter(|it| it.is_staged)
+    pub(super) fn is_staged(&self) -> bool {
+        self.staging.borrow().is_some_and(|it| it.is_staged)
     }
 
     /// Returns what takes that back.

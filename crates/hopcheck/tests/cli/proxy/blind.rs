@@ -194,16 +194,12 @@ fn a_pipeline_that_is_committed_in_an_outage_does_not_stay_staged() {
 }
 
 #[test]
-fn a_staged_pipelines_commit_is_gated_like_any_new_pipeline() {
+fn enforcing_does_not_keep_a_saved_pipeline_from_being_committed() {
     let (mut lab, controller) = lab_with_one_uplink("");
     controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
     lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
     lab.start_proxy(&format!("{ENFORCE}\nlate_write_ms = 0\ndeadline_ms = 60_000"));
-    let mut controller = lab.controller(11);
-    controller.send_pipeline(TOR1, PipelineAction::Commit).unwrap_err();
-    let expect = json!([{"kind": "black_hole"}, {"kind": "inconsistent"}]).to_string();
-    controller.metadata.insert("hopcheck-expect", expect.parse().unwrap());
-    controller.send_pipeline(TOR1, PipelineAction::Commit).unwrap();
+    lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
     lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && !it.filters.is_empty());
 }
 
