@@ -41,6 +41,7 @@ impl Leader {
     /// The cluster has come to this format.
     pub fn handle_format(&mut self, format: Format) {
         self.reviewer.gives_afters = format >= Format::SECOND;
+        self.tells_lines_apart = format >= Format::SECOND;
     }
 
     /// The time that gateways are to tell, and what the next leader needs to carry it on.
