@@ -13,7 +13,7 @@ proof, apply the step, prove afresh, and call it `too_complex`. [The engine's pa
 **Not taken.** Going on with the same engine after a panic in a search, since the proof has caches that a search fills. A checkpoint before each step would copy pages at every write.
 A reason of its own would be a new format.
 
-**Tests.** `crates/hopcheck/tests/cli/panics.rs`, on real processes. A debug build panics at a filter with one of four ids. All five tests failed with a hook that always aborts.
+**Tests.** `crates/hopcheck/tests/cli/panics.rs`, on real processes. A debug build panics at a filter with one of four ids. With a hook that always aborts, one test failed and the other four got no verdict.
 
 **Still open.** A panic in the tables' own writing recurs in each rebuild, so that shard stands still. One that recurs in each sweep, or each look at the pages, holds pages up.
 The alert fires in both cases. A stack overflow, or a limit on memory or threads, still ends the process. No test plants a panic in a rewind or a fork.

@@ -25,6 +25,7 @@ mod late_copies;
 mod loads;
 mod long_verdicts;
 mod measure;
+mod old_leader;
 mod overload;
 mod paging;
 #[cfg(debug_assertions)]

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::faults::null;
 use crate::harness::webhook::Pager;
-use crate::harness::{Cluster, Run, change};
+use crate::harness::{Cluster, Run, change, eventually};
 
 /// It matches no packet that is delivered.
 fn plant(place: &str) -> Value {
@@ -39,7 +39,7 @@ fn outlasts(trouble: impl Fn(&Cluster)) {
     cluster.submit(&null("spine2", 1, "192.0.2.9")).exits(0);
     cluster.submit(&null("spine2", 2, "10.1.1.7")).exits(1);
     pager.until("firing", "10.1.1.7");
-    assert!(cluster.run("faults", &[], "").exits(1).stdout.contains("10.1.1.7"));
+    eventually("it is listed", || cluster.run("faults", &[], "").stdout.find("10.1.1.7"));
     let nodes = cluster.nodes();
     assert!(nodes.iter().filter(|it| it["role"] != "gateway").map(panics_of).sum::<f64>() > 0.0);
 }

@@ -28,10 +28,6 @@ impl Upstream {
         self.waiting.clear();
     }
 
-    pub fn leader(&self) -> Option<mpsc::Sender<FromVerifier>> {
-        self.leader.clone()
-    }
-
     /// Whether a message would go out at once.
     pub fn is_clear(&self) -> bool {
         self.waiting.is_empty()
