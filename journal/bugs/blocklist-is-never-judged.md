@@ -6,8 +6,9 @@
 
 **Cause.** For each suspect, and each touch, the sifter read all of the step's filters again. No budget counted that.
 
-**Fix.** What depends on the step alone is worked out once.
+**Fix.** What depends on the step alone is worked out once. That alone left 52 s in a debug build, since each suspect still scanned the list. So a long row of filters
+is sorted by signature once it has been scanned often.
 
 **Test.** `a_long_blocklist_is_judged`, in `crates/compare/tests/bulk.rs`.
 
-**Cost.** None.
+**Cost.** 16 bytes a filter in such a row.

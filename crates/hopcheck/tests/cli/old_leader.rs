@@ -33,14 +33,16 @@ fn relay(Call { mut near, greeting, from, inner, .. }: Call) -> io::Result<()> {
 
 #[test]
 fn replicas_that_follow_a_switch_are_built_again_once_this_release_leads() {
-    let mut cluster = Cluster::start_with(fabric(), &[], &[("shards", "2")]);
+    let mut cluster = Cluster::start_in(fabric(), &["--shards", "2"]);
     let _ports = in_front_of_logs(&mut cluster, relay);
     let premise = json!({"op": "set_premise", "id": "rp", "why": "rp_filter", "subject": "sources",
         "dst": "10.1.1.0/24", "each": [["t1"]], "never": ["t2"]});
     cluster.run("load", &["-"], &(base() + &change("spine1", 0, &[premise]))).exits(0);
     cluster.submit(&null("spine2", 1, "10.1.2.7")).exits(1);
     IS_OLD.store(false, Relaxed);
-    cluster.change_leader();
+    let logs = ["log1", "log2", "log3"];
+    logs.iter().for_each(|it| cluster.kill(it));
+    logs.iter().for_each(|it| cluster.restart(it));
     eventually("a replica is built again", || {
         let logs = std::fs::read_dir(cluster.folder().join("logs")).unwrap();
         let mut logs = logs.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap());
