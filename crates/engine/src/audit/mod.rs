@@ -2,6 +2,7 @@
 
 mod causes;
 mod classes;
+mod deliveries;
 mod excuses;
 mod extents;
 mod growth;
@@ -19,6 +20,7 @@ use crate::store::{Dest, Plane};
 use crate::walk::Walker;
 use causes::Standing;
 use classes::Auditor;
+pub use deliveries::Bounded;
 pub use excuses::Excuses;
 pub use extents::{Deliveries, Extent};
 

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_cluster::message::Restore;
 use hopcheck_cluster::{Uninstalled, UninstalledChange};
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Fault, Footprint, KeyRange, Name, Position, Scope, Waiver};
+use hopcheck_model::{Fault, Footprint, KeyRange, Match, Name, Network, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
 use self::losses::Inherited;
@@ -65,6 +65,8 @@ pub struct Pages {
     too_complex: Vec<String>,
     /// When a sweep last found that retention had dropped steps which none had read.
     gap_ms: Option<u64>,
+    /// When one last couldn't work out all that its steps had lost.
+    unsure_ms: Option<u64>,
     /// The steps, unswept or unsampled, that only took back changes which were never installed.
     retractions: BTreeSet<Position>,
     /// Those in the cut of the sweep that is being taken in.
@@ -175,7 +177,7 @@ impl Pages {
             let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms));
             let outages = own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps));
             let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
-            let doubts = (&own.too_complex, own.gap_ms);
+            let doubts = (&own.too_complex, own.gap_ms, own.unsure_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
             (own.base, firing, &own.weighed, inherited, doubts, &own.retractions)
         }
@@ -197,7 +199,10 @@ impl Pages {
         // A later time is by a clock that was ahead of this one.
         let outages = self.outages.iter_mut().map(|it| &mut it.sample);
         let opened = self.samples.iter_mut().chain(outages).map(|it| &mut it.opened.unix_ms);
-        opened.chain(&mut self.gap_ms).for_each(|it| *it = conditions.now_ms.min(*it));
+        opened
+            .chain(&mut self.gap_ms)
+            .chain(&mut self.unsure_ms)
+            .for_each(|it| *it = conditions.now_ms.min(*it));
         if conditions.after_ms.is_none() {
             // Sweeps go on, so their samples are there when alerts are turned on.
             self.reading = Reading::at(self.debts.swept().min(head.stored), head);
@@ -292,7 +297,8 @@ impl Pages {
         debts.trim();
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
         let fresh = granted.clone().filter(|it| !self.weighed.contains(&it.id));
-        let retiring = fresh.filter(|it| self.follows_a_page(it)).cloned().collect();
+        let retiring = fresh.flat_map(|it| Some(self.retiring(it, &head.setup.as_ref()?.network)));
+        let retiring = retiring.flatten().collect();
         let asked = Asked {
             base: head.base,
             now_ms: conditions.now_ms,
@@ -319,11 +325,22 @@ impl Pages {
         let Some(asked) = self.asked.take().filter(|it| it.base == self.base) else {
             return Ok(());
         };
-        let Swept { debts, found, standing, watched, broken, too_complex, has_gap } = swept;
+        let Swept {
+            debts,
+            found,
+            standing,
+            watched,
+            broken,
+            too_complex,
+            has_gap,
+            is_unsure,
+            grown,
+        } = swept;
         let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
         self.ahead.keep_after(self.debts.swept());
         (self.too_complex, self.weighed) = (too_complex, asked.weighed.clone());
         self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
+        self.unsure_ms = is_unsure.then_some(asked.now_ms).or(self.unsure_ms);
         match asked.is_resynced {
             true => _ = self.inherited.drain(..asked.inherited),
             false => {
@@ -334,7 +351,7 @@ impl Pages {
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
         self.debts.repaid = touched_by(&uninstalled.changes, &self.debts.repaid);
         self.uninstalled = uninstalled.changes;
-        self.take_listing((found, watched), &asked, (&broken, earlier), &network);
+        self.take_listing((found, watched, grown), &asked, (&broken, earlier), &network);
         self.uninstalled = Vec::new();
         self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();
@@ -342,13 +359,20 @@ impl Pages {
         Ok(())
     }
 
-    /// Only a waiver that is granted after a page can retire what that was about.
-    fn follows_a_page(&self, waiver: &Waiver) -> bool {
-        let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
-        all.any(|it| {
-            it.paged_ms.is_some_and(|at| at <= waiver.granted_us / 1000)
-                && it.is_about(&waiver.expect.matching, &self.debts)
-        })
+    /// A waiver can retire only a loss that had paged when it was granted. So this cuts it down to the
+    /// VRFs that have one.
+    fn retiring(&self, waiver: &Waiver, network: &Network) -> Vec<Waiver> {
+        let all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+        let paged = all.filter(|it| it.paged_ms.is_some_and(|at| at <= waiver.granted_us / 1000));
+        let lost = paged.flat_map(|it| it.losses(&self.debts, network));
+        let own =
+            lost.filter(|&(vrf, dst)| waiver.expect.matching.overlaps(&Match::route(vrf, dst)));
+        let within = |vrf| {
+            let mut own = waiver.clone();
+            own.expect.matching.vrf = Some(vrf);
+            own
+        };
+        BTreeSet::from_iter(own.map(|it| it.0)).into_iter().map(within).collect()
     }
 
     /// The oldest go, and of several with one probe all but the latest.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Name, Position, TrackedFault};
+use hopcheck_model::{Name, Position, Row, TrackedFault};
 use serde::{Deserialize, Serialize};
 
 use super::following::Destination;
@@ -13,7 +13,7 @@ use crate::register::{id_of, tracked};
 use crate::replay::Probe;
 use crate::sweep::{Lookback, union};
 
-/// A root cause has this many alerts beside its first. Further outages share the last.
+/// A root cause has this many alerts for one destination, as it cuts off more and more. Others share them.
 const MOST_APART: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,7 +106,9 @@ impl Outage {
             && other.opened.position > other.unlisted_at
             && other.opened.position == own.opened.position;
         let is_of_its_cause = self.causes.contains(id)
-            && (is_fresh || other.origin == Origin::Cause || own.shows(other));
+            && (is_fresh
+                || other.origin == Origin::Cause
+                || own.shows(other) && !self.is_outgrown_by(other));
         // A prefix that several switches withdraw is one outage, and is named after the first.
         let is_lost_alike =
             other.is_lost_everywhere() && own.is_lost_everywhere() && own.shows(other);
@@ -114,6 +116,14 @@ impl Outage {
         self.is_as_grave_as(other)
             && (is_of_its_step || is_of_its_cause || is_lost_alike || is_owed_alike)
             || self.is_one_incident_with(other)
+    }
+
+    /// Whether a later verdict shows more than another path into the same fault.
+    fn is_outgrown_by(&self, other: &Sample) -> bool {
+        let Probe { header, intent, row, .. } = &other.probe;
+        other.origin == Origin::Verdict
+            && other.opened.position > self.fired
+            && (*header != self.finding.header || intent.is_some() || *row == Some(Row::CutsOff))
     }
 
     /// Whether a later verdict has found its finding new. It was mended then, though no sweep saw that.
@@ -173,7 +183,11 @@ impl Pages {
             let mut all = self.outages.iter().enumerate();
             let shared = (all.position(|(index, it)| it.speaks_for(&sample, &id, index >= older)))
                 .or(has_label(apart).copied())
-                .or(namesakes.get(MOST_APART).copied());
+                .or(namesakes
+                    .iter()
+                    .copied()
+                    .filter(|&it| self.outages[it].sample.shows(&sample))
+                    .nth(MOST_APART));
             match shared {
                 Some(index) => self.outages[index].add(sample, id),
                 None if self.outages.len() >= MOST_KEPT => {}

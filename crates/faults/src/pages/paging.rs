@@ -17,12 +17,15 @@ pub struct Paging {
     pub(crate) switches: BTreeMap<Name, BTreeSet<Name>>,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
+    /// The ids of all the root causes that the alerts speak for.
+    told: BTreeSet<Name>,
     /// The base and the position of this leader's last sweep.
     pub swept: Option<(Base, Position)>,
     /// The ids of the root causes that it listed, which are neither expected nor waived.
     listed: BTreeSet<Name>,
     pub too_complex: Vec<String>,
     pub(crate) gap_ms: Option<u64>,
+    pub(crate) unsure_ms: Option<u64>,
     /// Nothing that a restore has lost remains to be taken over.
     pub has_inherited: bool,
 }
@@ -34,7 +37,12 @@ impl Pages {
             loss: network.and_then(|network| Loss::of(&it.sample, self, network)),
             ..it.alert()
         });
-        let firing = self.outages.iter().map(|it| TrackedFault { pages: true, ..it.tracked() });
+        // An alert keeps its label when another root cause takes over, but a line's id follows its cause.
+        let firing = self.outages.iter().map(|it| TrackedFault {
+            id: id_of(&it.sample.fault),
+            pages: true,
+            ..it.tracked()
+        });
         let young = self.samples.iter().filter(|it| it.is_listed);
         let young = young.map(|it| {
             let latest = self.found.get(&id_of(&it.fault)).filter(|_| it.steps.is_empty());
@@ -62,10 +70,12 @@ impl Pages {
             alerts: alerts.collect(),
             switches,
             faults,
+            told: self.outages.iter().flat_map(|it| it.causes.iter().cloned()).collect(),
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
             listed: self.listed.clone(),
             too_complex: self.too_complex.clone(),
             gap_ms: self.gap_ms,
+            unsure_ms: self.unsure_ms,
             has_inherited: self.inherited.is_empty(),
         }
     }
@@ -82,7 +92,8 @@ impl Paging {
     ) -> Vec<TrackedFault> {
         let mut others = self.faults.clone();
         for fault in &mut audited {
-            fault.pages = others.remove(&fault.id).is_some_and(|it| it.pages);
+            fault.pages = others.remove(&fault.id).is_some_and(|it| it.pages)
+                || self.told.contains(&fault.id);
             let (witness, is_listed) = (&fault.fault.witness, self.listed.contains(&fault.id));
             let header = witness.header.resolve(network);
             let waiver =

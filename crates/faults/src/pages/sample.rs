@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Blast, End, Family, Fault, Footprint, Header, Key, KeyRange, Kind, Match, Moment, Name,
-    NamedHeader, Network, Op, Position, Prefix, Row, Scope, Violation, Waiver,
+    Blast, End, Family, Fault, Footprint, Header, Key, KeyRange, Kind, Moment, Name, NamedHeader,
+    Network, Op, Position, Prefix, Row, Scope, Violation, VrfId, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,12 +149,25 @@ impl Sample {
         self.shows(other) || header.is_some_and(|it| self.part.holds(Key::of(&it)))
     }
 
-    /// Whether the match has any of its destinations.
-    pub fn is_about(&self, matching: &Match, debts: &Debts) -> bool {
-        let Some(dst) = matching.dst.map(|it| it.enclosing()) else { return false };
-        let mut owed = self.steps.iter().flat_map(|it| debts.owed_by(it.position));
-        listed_prefixes(&self.fault.witness).any(|it| it.overlaps(dst))
-            || owed.any(|(_, it)| it.overlaps(dst))
+    /// The destinations that it is about and that are owed, or may turn out to be.
+    pub fn losses(&self, debts: &Debts, network: &Network) -> Vec<(VrfId, Prefix)> {
+        let mut all = Vec::from_iter(self.steps.iter().flat_map(|it| debts.owed_by(it.position)));
+        if let Some(header) = self.header().resolve(network) {
+            // One that is listed less its longer routes may lack any address.
+            let whole =
+                self.fault.witness.addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+            let named = whole.chain([Prefix::host(header.family, header.dst)]);
+            let is_anothers = |dst: &Prefix| {
+                let since = debts.owed_since(&Header::to(header.vrf, dst.family(), dst.bits()));
+                since.is_some_and(|it| {
+                    self.paged_ms < Some(it.unix_ms)
+                        && !self.steps.contains(&Culprit::of(it))
+                        && !self.is_listed
+                })
+            };
+            all.extend(named.filter(|it| !is_anothers(it)).map(|dst| (header.vrf, dst)));
+        }
+        all
     }
 
     /// Whether it has yet to be given its verdict's step.
@@ -186,14 +199,16 @@ impl Sample {
         is_undeclared(&self.fault.witness) || self.fault.cause.ends_with("out of an unlinked port")
     }
 
-    /// An undeclared port is worth a warning only if nothing delivers any of its destinations.
-    fn weigh(&mut self, engine: &mut Engine, network: &Network) {
+    /// An undeclared port is worth a warning only if nothing delivers any of its destinations, or did.
+    fn weigh(&mut self, engine: &mut Engine, is_owed: bool, network: &Network) {
         let witness = &self.fault.witness;
+        let was_delivered =
+            is_owed || self.origin == Origin::Verdict && witness.finding != Some(Row::DeadEnd);
         if self.is_of_an_unlinked_port() {
             let all = listed_headers(witness, network).filter_map(|it| engine.faults_of(&it));
             let is_delivered = all.flatten().any(|it| it.witness.finding != Some(Row::DeadEnd));
             let is_whole = self.fault.prefix_count() == witness.addresses.len() as u64;
-            self.is_mild = is_whole && !is_delivered;
+            self.is_mild = is_whole && !is_delivered && !was_delivered;
         }
     }
 
@@ -234,7 +249,7 @@ impl Pages {
     pub(super) fn examine(
         &self,
         ledger: &Ledger,
-        samples: Vec<Sample>,
+        mut samples: Vec<Sample>,
         (now, now_ms): (Position, u64),
         is_late: &dyn Fn() -> bool,
     ) -> Result<Vec<Sample>, Error> {
@@ -247,6 +262,13 @@ impl Pages {
             false if it.lacks_its_step() => Position(it.seen.0.saturating_sub(1)),
             false => it.seen,
         };
+        // Its age is by the clock, so a repair counts even if its verdict is held up.
+        let logged = ledger.head().position;
+        if logged > now {
+            let probes = Vec::from_iter(samples.iter().map(|it| (logged, &it.probe)));
+            let mut lives = lives(ledger, &probes, logged, is_late)?.into_iter();
+            samples.retain(|_| lives.next().flatten().is_some());
+        }
         let probes = Vec::from_iter(samples.iter().map(|it| (start(it), &it.probe)));
         let (lives, mut standing) = (lives(ledger, &probes, now, is_late)?, Vec::new());
         for (mut sample, life) in samples.into_iter().zip(lives) {
@@ -289,7 +311,7 @@ impl Pages {
         let headers = standing.iter().map(|it| it.1).chain(others).collect();
         let (mut engine, _) = engine_for(ledger, now, headers)?;
         let named = standing.into_iter().filter_map(|(mut sample, header)| {
-            sample.weigh(&mut engine, &network);
+            sample.weigh(&mut engine, self.debts.owed_since(&header).is_some(), &network);
             let counts = self.name(&mut sample, &header, &mut engine);
             counts.then_some(sample)
         });

@@ -40,6 +40,8 @@ pub(super) struct Agenda<'a> {
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
     pub gains: &'a [Gain],
+    /// What each harmful step moved, oldest first.
+    pub harmed: &'a [Scope],
     pub watches: &'a [Scope],
     pub waivers: &'a [Expect],
     pub accepted: &'a [Accepted],
@@ -55,6 +57,7 @@ pub(super) struct Findings {
     /// were expected, since their steps will be gone when their waivers end.
     pub waived: Vec<Fault>,
     pub watched: Vec<Vec<Fault>>,
+    pub grown: Vec<Fault>,
     pub too_complex: BTreeSet<String>,
     /// The indices of the debts whose packets are all delivered or denied, after all.
     pub harmless: BTreeSet<usize>,
@@ -121,6 +124,7 @@ impl Auditor<'_> {
             self.report(debts, &plain, listing.unexcused);
         }
         self.list_fragile(&rest, &mut causes);
+        self.list_growth(&rest, &causes);
         let found =
             causes.into_iter().map(|fault| Found { fault, origin: Origin::Cause, is_mild: false });
         self.findings.found.extend(found);
@@ -251,6 +255,22 @@ impl Auditor<'_> {
             if shown.len() > known {
                 self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild: true });
             }
+        }
+    }
+
+    /// A cause's list that is cut short doesn't show what it has gained, so the steps' own are audited.
+    fn list_growth(&mut self, rest: &Scope, causes: &[Fault]) {
+        let wide = BTreeSet::from_iter(
+            causes.iter().filter(|it| it.prefixes.is_some()).map(|it| &it.cause),
+        );
+        if wide.is_empty() {
+            return;
+        }
+        let (older, newest) =
+            self.agenda.harmed.split_at(self.agenda.harmed.len().saturating_sub(MOST_GAINS));
+        for scope in newest.iter().chain([&union(older)]) {
+            let faults = self.list(&intersection(scope, rest)).unexcused.into_iter();
+            self.findings.grown.extend(faults.filter(|it| wide.contains(&it.cause)));
         }
     }
 

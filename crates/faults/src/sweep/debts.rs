@@ -35,6 +35,8 @@ pub struct Debts {
     /// By switch, what it didn't claim until then, and no switch has rerouted since.
     pub(super) unused: BTreeMap<Name, Vec<Part>>,
     pub(super) accepted: Vec<Accepted>,
+    /// Those of them that took over while their destinations were down, and hold until those are back.
+    pub(super) provisional: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
     pub(super) lapsed: Vec<Lapsed>,
     /// Holds every destination that has a loss which counts, and isn't accepted.
@@ -56,7 +58,7 @@ pub struct Debts {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owed {
     pub since: Moment,
-    /// The switch that claimed them last, if that is known.
+    /// The switch that claimed them last. With none, each of these headers is known to have been delivered.
     pub switch: Option<Name>,
     pub demand: Demand,
     /// It isn't due while any of these lasts.
@@ -165,6 +167,14 @@ impl Part {
 impl Owed {
     pub fn scope(&self) -> Scope {
         self.parts.iter().map(Part::range).collect()
+    }
+
+    /// Its part in a scope, if it has one.
+    pub fn within(&self, scope: &Scope) -> Option<Self> {
+        let parts = self.parts.iter().flat_map(|it| {
+            scope.within(it.range()).flat_map(prefixes).map(|(vrf, dst)| Part { vrf, dst, ..*it })
+        });
+        Some(Self { parts: parts.collect(), ..self.clone() }).filter(|it| !it.parts.is_empty())
     }
 
     pub fn is_inherited(&self) -> bool {
@@ -383,6 +393,9 @@ impl Debts {
             let accepted = lost.accepted.into_iter();
             self.accepted
                 .extend(accepted.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
+            let provisional = lost.provisional.into_iter();
+            self.provisional
+                .extend(provisional.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
             let renumbered = |it: Suspended| {
                 Some(Suspended {
                     header: own_header(it.header)?,
@@ -439,6 +452,7 @@ impl Debts {
             self.unused.entry(switch).or_default().extend(parts);
         }
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
+        self.provisional.extend(other.provisional);
         self.suspended.extend(other.suspended);
         self.lapsed.extend(other.lapsed);
         self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));

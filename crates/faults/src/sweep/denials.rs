@@ -84,6 +84,8 @@ impl Denials {
         (claims, claimed): (&Claims, &Scope),
         gained: &RangeMap<Arc<Moment>>,
     ) -> Result<Vec<Headers>, Unsupplied> {
+        // A route that denies hides a loss as a filter does.
+        let claimed = &union([claimed, &claims.denied]);
         for denial in &mut self.new {
             denial.headers.within = intersection(&denial.still_claimed(claims, gained), claimed);
         }

@@ -1,14 +1,17 @@
 //! Follows one header's root causes from step to step, and says which of them were expected.
 //!
 //! - A cause that begins with a step which expected it is *meant*, until it ends.
-//! - So is one that takes over from causes which were all meant, with no new finding.
+//! - So is one that takes over from causes which were all meant, with no new finding. If the header is
+//!   delivered nowhere then, that is *provisional*: it ends when the header is delivered again.
 //! - An unexpected finding that joins a meant cause *suspends* it, until no such finding is left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 use std::sync::Arc;
 
-use hopcheck_model::{Expect, Fault, Header, Kind, Match, Name, Network, Position, Row};
+use hopcheck_model::{
+    Expect, Fault, Header, Key, Kind, Match, Name, Network, Position, Row, SwitchId,
+};
 use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
@@ -35,6 +38,7 @@ pub(super) struct Meant {
     /// The step that expected it, unless an earlier sweep read that.
     pub expected_at: Option<Position>,
     pub was_suspended: bool,
+    pub is_provisional: bool,
 }
 
 /// The step with which a header came to have a cause.
@@ -42,6 +46,8 @@ pub(super) struct Meant {
 pub(super) struct Onset {
     pub position: Position,
     pub cause: String,
+    /// It had the cause before, but no audit would have listed that.
+    pub was_latent: bool,
 }
 
 /// What stands for a header at one position.
@@ -51,19 +57,31 @@ pub(super) struct Sight {
     /// Those that an audit lists.
     pub listed: Vec<Fault>,
     pub findings: Vec<Finding>,
+    /// If it has several black holes, the switches whose entries have a path to each.
+    pub senders: Option<BTreeMap<String, BTreeSet<SwitchId>>>,
     pub is_delivered: bool,
     pub network: Arc<Network>,
 }
 
 impl Meant {
     pub fn new(all: Arc<Headers>) -> Self {
-        Self { all, onsets: Vec::new(), expected_at: None, was_suspended: false }
+        Self {
+            all,
+            onsets: Vec::new(),
+            expected_at: None,
+            was_suspended: false,
+            is_provisional: false,
+        }
     }
 
     /// The entry for a fault that a step has begun.
     fn passed_to(&self, fault: &Fault, step: Option<Position>) -> (String, Self) {
         let mut own = self.clone();
-        own.onsets.extend(step.map(|position| Onset { position, cause: fault.cause.clone() }));
+        own.onsets.extend(step.map(|position| Onset {
+            position,
+            cause: fault.cause.clone(),
+            was_latent: false,
+        }));
         (fault.cause.clone(), own)
     }
 }
@@ -114,6 +132,11 @@ impl Trail {
         // A header that is too complex to follow keeps what it has.
         let Some(after) = after else { return };
         let before = self.seen.take();
+        if !after.network.has_vrf(self.header.vrf) {
+            self.seen = Some(after);
+            return;
+        }
+        self.meant.retain(|_, it| !(it.is_provisional && after.is_delivered));
         if let Some(before) = &before {
             for faults in after.faults.chunk_by(|a, b| a.witness.topic() == b.witness.topic()) {
                 self.advance_topic(faults, [before, &after], step, expectations);
@@ -164,6 +187,9 @@ impl Trail {
         // A blanket `expect` isn't about a fault that its step only gives another cause.
         let is_worse = after.new_findings(before, topic).next().is_some();
         let is_about_it = |it: &&Expectation| is_worse || !Expect::is_blanket(from_ref(&it.expect));
+        let is_unused = !(before.is_delivered
+            || after.is_delivered
+            || expectations.iter().any(|it| it.owed.holds(Key::of(&self.header))));
         let mut expectations = expectations.iter().filter(is_about_it);
         if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
             let meant = Meant { expected_at: step, ..Meant::new(all) };
@@ -174,8 +200,21 @@ impl Trail {
             } else {
                 self.meant.extend(new.iter().map(|it| meant.passed_to(it, step)));
             }
+            // An entry has no route for an unused address, which is no fault until it is sent there.
+            let bared = after.listed.iter().filter(|it| {
+                it.witness.topic() == topic
+                    && has(&before.faults, &it.cause)
+                    && !has(&before.listed, &it.cause)
+            });
+            for (cause, mut own) in bared.filter(|_| is_unused).map(|it| meant.passed_to(it, step))
+            {
+                own.onsets.iter_mut().for_each(|it| it.was_latent = true);
+                self.meant.entry(cause).or_insert(own);
+            }
             return;
         }
+        let unmeant = before.listed.iter().filter(|it| it.witness.topic() == topic);
+        let unmeant = Vec::from_iter(unmeant.filter(|it| !self.meant.contains_key(&it.cause)));
         let unexpected = || after.digests(after.new_findings(before, topic));
         for (overlap, _) in self.suspended.iter_mut().filter(|it| it.0.topic() == topic) {
             overlap.unexpected.extend(unexpected());
@@ -193,10 +232,43 @@ impl Trail {
         } else {
             let old = before.listed.iter().filter(|it| it.witness.topic() == topic);
             let old: Option<Vec<_>> = old.map(|it| self.meant.get(&it.cause)).collect();
-            let Some(meant) = old.and_then(|mut it| it.pop()).cloned() else { return };
-            let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
-            self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
+            if let Some(meant) = old.and_then(|mut it| it.pop()) {
+                let is_provisional = kind == Kind::BlackHole && !after.is_delivered;
+                let meant = Meant { is_provisional, ..meant.clone() };
+                let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
+                self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
+            }
         }
+        for Fault { cause, .. } in
+            faults.iter().filter(|it| kind == Kind::BlackHole && has(&before.faults, &it.cause))
+        {
+            let strays = self.strays_into(cause, [before, after], &unmeant);
+            if let Some(meant) = (!strays.is_empty()).then(|| self.meant.remove(cause)).flatten() {
+                self.suspended.push((overlap(Some(cause.clone()), strays), meant));
+            }
+        }
+    }
+
+    /// The findings of the entries that an unexpected step has brought to a meant black hole: from a
+    /// sound path, or from one of the `unmeant` causes.
+    fn strays_into(
+        &self,
+        cause: &str,
+        [before, after]: [&Sight; 2],
+        unmeant: &[&Fault],
+    ) -> BTreeSet<u64> {
+        let is_wanted = before.is_delivered || after.is_delivered;
+        let is_astray = |it: &&Finding| {
+            let Site::Entry(switch, _) = it.site else { return false };
+            let is_new = is_wanted && before.findings.binary_search(it).is_err();
+            let has_moved = || {
+                !before.sends(switch, cause)
+                    && unmeant.iter().any(|it| before.sends(switch, &it.cause))
+            };
+            after.sends(switch, cause) && (is_new || has_moved())
+        };
+        let all = after.findings_of((Kind::BlackHole, None));
+        after.digests(all.take_while(|_| self.meant.contains_key(cause)).filter(is_astray))
     }
 }
 
@@ -205,6 +277,14 @@ pub(super) fn has(faults: &[Fault], cause: &str) -> bool {
 }
 
 impl Sight {
+    /// Whether a switch that loses the header has a path to one of its black holes.
+    fn sends(&self, switch: SwitchId, cause: &str) -> bool {
+        match &self.senders {
+            Some(all) => all.get(cause).is_some_and(|it| it.contains(&switch)),
+            None => has(&self.faults, cause),
+        }
+    }
+
     /// Whether a verdict would call one of its findings new.
     fn has_news_for(&self, before: &Sight, topic: (Kind, Option<&Name>)) -> bool {
         let is_wanted = self.is_delivered || before.is_delivered;
