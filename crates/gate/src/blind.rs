@@ -196,7 +196,7 @@ impl BlindSpots {
             let is_resent = self.mend(change, now_us);
             if self.cures.has_one_undone_by(change) {
                 self.arrivals += 1;
-                let owed = Owed { arrival: self.arrivals, ..Owed::opaque(change.seq, now_us) };
+                let owed = Owed { arrival: self.arrivals, ..Owed::undone_cure(change.seq, now_us) };
                 self.note(change.switch, now_us).debts.add(owed);
                 self.next_log_us = 0;
             }
@@ -232,6 +232,12 @@ impl BlindSpots {
 
     pub fn lacks_something_of(&self, switch: SwitchId) -> bool {
         self.missing.contains_key(&switch)
+    }
+
+    /// The earliest time of the refused reports that the switch owes. It is 0 for one with no time.
+    pub fn first_owed_us(&self, switch: SwitchId) -> Option<i64> {
+        let debts = self.missing.get(&switch)?.debts.iter();
+        debts.map(|it| it.fingerprint.time_us.unwrap_or(0).min(it.arrived_us)).min()
     }
 
     pub fn lacking_since_us(&self, switch: SwitchId) -> Option<u64> {

@@ -131,7 +131,7 @@ fn each_class(
                 unknown.extend(own.ranges());
                 continue;
             };
-            let key = |&dst| Key { dst, ..class.dest.first() };
+            let key = |&dst: &u128| Key { dst, ..class.dest.first() };
             for (dsts, fields) in parts {
                 let range = KeyRange { first: key(dsts.start()), last: key(dsts.end()) };
                 own.within(range).for_each(|it| found.entry(fields).or_default().push(it));

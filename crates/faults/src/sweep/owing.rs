@@ -250,7 +250,7 @@ impl Account {
             let ranges = lost.ranges().iter().flat_map(|&it| news(&demand_of(&fields), it));
             self.lose(
                 occasion,
-                &routes,
+                moves,
                 Headers::new(fields, difference(&ranges.collect(), &told)),
             );
         }
@@ -286,14 +286,21 @@ impl Account {
     }
 
     /// Owes headers that were delivered before the step, and that it has lost everywhere.
-    fn lose(&mut self, occasion: &Occasion, routes: &[RouteMove], lost: Headers) {
+    fn lose(&mut self, occasion: &Occasion, moves: &Moves, lost: Headers) {
         let mut names = RangeMap::default();
         for &range in lost.within.ranges() {
             self.forget(range, |it| is_a_delivery(it) && is_within(it, &lost.matching));
             prefixes(range)
                 .for_each(|(vrf, dst)| names.insert(KeyRange::of(vrf, dst), Names::only(dst)));
         }
-        for (moved, own) in routes.iter().filter_map(|it| Some((it, names_of(it)?))) {
+        let filtered = moves.matches().filter_map(|it| Some((it, it.dst?.enclosing())));
+        let mut filtered = Vec::from_iter(filtered.filter(|it| it.1.length() > 0));
+        filtered.sort_by_key(|it| it.1.length());
+        for (matching, dst) in filtered {
+            let own = intersection(&lost.within, &destinations(matching, occasion.network));
+            own.ranges().iter().for_each(|&it| names.insert(it, Names::only(dst)));
+        }
+        for (moved, own) in moves.routes.iter().filter_map(|it| Some((it, names_of(it)?))) {
             // A leak or a default route is far wider than what it delivered.
             if own.lost.length() > 0
                 && moved.before.is_some_and(|it| !matches!(it.handling, Handling::Leaks(_)))
